@@ -1,7 +1,7 @@
 # A leader must earn its place
 
 **Decided:** members time each request against what the network costs, and do not wait for a fixed timeout. A commit vote is signed with its prepare vote.
-**Status:** those two ideas hold. The timers, probation and patience below are superseded by [a leader on a full link](a-leader-on-a-full-link.md); [docs/leaders.md](../docs/leaders.md) has the present policy. **Code:** `ring/src/pacemaker/`, `ring/src/veil.rs`.
+**Status:** those two ideas hold. The timers, probation and patience below are superseded by [a leader on a full link](a-leader-on-a-full-link.md); [docs/leaders.md](../docs/leaders.md) has the present policy. **Code:** `consensus/src/pacemaker/`, `consensus/src/signer/presigned_commit.rs`.
 
 **The problem.** A leader that is slow on purpose must be held close to what the network costs, and an honest one must
 keep its place whatever its clients do. One seed on random round trips had said that both held
@@ -100,13 +100,13 @@ At peak on separate machines, the slow leader's worst p99 was 564 ms, the slow s
 
 **A save waited for the signer twice,** once for each vote, and each time for the signature under way too. Unsigned prepares
 would have made a lock that proves nothing. Signing the commit early is forbidden because its leaf can be guessed, so we made it
-unguessable: its sibling is a secret, and showing the path casts the vote (`ring/src/veil.rs`, 88d2aaf). Nothing on the wire
+unguessable: its sibling is a secret, and showing the path casts the vote (`consensus/src/signer/presigned_commit.rs`, 88d2aaf). Nothing on the wire
 changed. With 80 ms signers the trials' p99 excess fell from 304 to 166 ms.
 
 **The bound had five excuses,** each added for one bad run: a constant for capacity, a strain, a count of other late leaders, a
 credit and a stretch. Each was a switch that a leader could sit behind, as seed 61716 showed. Now there are two ideas (07db25f).
 
-- *Drag* moves the bound. It is what a member measures of its own timers, votes and backlog, and of its pulses' echoes. We first
+- *Drag* moves the bound. It is what a member measures of its own timers, votes and backlog, and of its heartbeats' echoes. We first
   meant members to tell each other these. They need not: if slow members hold a ring up, they are among those whose complaints
   are needed, and what is never told cannot be lied about.
 - *Patience* never moves it. It is spent while the leader is late: 160 ms for a hiccup, and more for a burst or after a storm.
@@ -134,7 +134,7 @@ The rows for separate machines are from different clusters and include other wor
 
 **Going home too soon.** With `lost-leaders.toml` each leader was replaced in 0.6 s, and yet the ring stalled for 2 s, later. A member
 that was paused or restarted says that it is fit while it is still working through what it missed. It was given its ring back, failed,
-and was followed by another like it. Members now compare its pulses with their own height, and prefer those that keep up. That has a
+and was followed by another like it. Members now compare its heartbeats with their own height, and prefer those that keep up. That has a
 simulated test, and has not yet run on separate machines.
 
 **The opponent had to improve.** Complaints now come later, so it overshot and was deposed in 4 seeds of 6, which flatters us. It now
@@ -157,7 +157,7 @@ At 40 saves a second, five slow ones make the 99th percentile. In four of those 
 Heartbeats now fall on the clock's whole seconds, so a leader's rings share syncs, signatures and packets. An idle primary
 under `keel-lab up` went from 5.2% of a core to 4.4%, side by side on a crowded machine. The bar of 3% is not met. A profile
 taken before the change had 69% of the time in the threads for the network and its alarms, which also make the lab's delays, and
-about half in the kernel, waking threads. We left the pulses alone, since they are what finds a dead leader.
+about half in the kernel, waking threads. We left the heartbeats alone, since they are what finds a dead leader.
 
 ## What still gets through
 
@@ -170,7 +170,7 @@ about half in the kernel, waking threads. We left the pulses alone, since they a
   of ours does that.
 - A member that stalls for 200 ms starts its clocks afresh. On a machine so starved that echoes ran a second late, a dead leader
   was replaced only after 6 s.
-- A leader whose pulses stop for 350 ms is taken for dead. A server that is starved of cores for that long still loses its rings.
+- A leader whose heartbeats stop for 350 ms is taken for dead. A server that is starved of cores for that long still loses its rings.
 - In a crowded ring only the guaranteed share is timed: two requests for each user, and 64 in all. A leader can tell which those
   are, and could delay the rest. We chose that over letting any writer depose it.
 - After a long outage, each view may take 2.8 s longer to begin. In 1,000 storms the 99th percentile of the time from the healing

@@ -90,7 +90,7 @@ None of these forms was committed. Each is a few lines from the present code.
 | A window that grows and shrinks by a share of each block | It acts on blocks that are a round trip old, and swung between empty and twice full at 100 Mbit/s. Aiming at `load × target / time taken` settles. |
 | Stop the window whenever the oldest block is overdue | Best on narrow links, but with 1% lost some block is always overdue: 586 saves/s of 1,000. |
 | Double a busy leader's deadline | No leader was replaced at four times the load, in six seeds. But a leader that is slow on purpose soon looks busy too, and one that added 300 ms outlasted its test. |
-| Shrink the window for any late block | A delay that is not a queue starved the ring: 7.7 s under the searching leader. The window now shrinks only if it is full, or if the leader's own pulses queue. |
+| Shrink the window for any late block | A delay that is not a queue starved the ring: 7.7 s under the searching leader. The window now shrinks only if it is full, or if the leader's own heartbeats queue. |
 | A witness drops what a busy leader neglects, and its clients stop using it | Being busy for 300 ms bought a liar 5 s with no witness. |
 | A witness keeps those requests, and forwards them when the leader is no longer busy | Each lull released a flood: four times the least copies, and six leaders replaced. Forwards now name ids. |
 | Narrow the client's gate whenever a save is late twice | It stayed narrow after the leader was replaced: 893 ms in place of 113. |

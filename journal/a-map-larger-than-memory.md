@@ -1,7 +1,7 @@
 # A map larger than memory
 
 **Decided:** while the disk is cold, a machine sets work aside until other threads have made a dry run of it. The map's collector has a thread of its own.
-**Status:** holds, with the gaps in the last section. **Code:** `machine/src/prefetch.rs`, `ring/src/seat/prefetch.rs`, `tree/src/prefetch.rs`, `rules/src/dry_run.rs`, `store/src/page_cache.rs`, `store/src/readers.rs`.
+**Status:** holds, with the gaps in the last section. **Code:** `machine/src/prefetch.rs`, `consensus/src/replica/prefetch.rs`, `reads/src/prefetch.rs`, `execution/src/dry_run.rs`, `store/src/page_cache.rs`, `store/src/readers.rs`.
 
 **The problem.** A node that was not in memory was read on the thread that runs all of a server's rings, one read at a time. With three million files
 and an empty page cache, saves waited 5 s at the median. At 300 million files that is the normal case. [An earlier trial](the-map-on-disk.md#reading-ahead-built-and-not-kept)

@@ -79,8 +79,8 @@ The wheel is packed from the same tree as the tarball, and not by maturin, so al
 Each was installed in a new Debian 12 root with no network, and ran `keel demo`, a save, a read and `man`. The tarball and the wheel were installed by a user without root. The Debian package was also installed in a virtual
 machine under systemd, where it ran one server of four and both gateways, through a reinstall, a restart and a purge. No machine with an older glibc was tried, and the container recipe was not run.
 
-The virtual machine was emulated in software, and so very slow. With four processors its idle cluster kept changing leaders and answered nothing. With eight it worked, but each idle ring certified about six heads a second
-in place of one. The same binary idles normally on real processors. We have not found out why slowness makes empty heads.
+The virtual machine was emulated in software, and so very slow. With four processors its idle cluster kept changing leaders and answered nothing. With eight it worked, but each idle ring certified about six headers a second
+in place of one. The same binary idles normally on real processors. We have not found out why slowness makes empty headers.
 
 The package has since gained a changelog, and stops its units through `deb-systemd-invoke`, as `lintian` asked. That change was checked with `lintian`, on a package of the development binary, and not under systemd.
 The maintainer's address is a placeholder.

@@ -1,7 +1,7 @@
 # A test for every rule
 
 **Decided:** each rule has a scripted test, and a planted bug that the test must catch. The bugs are patches to a scratch copy, and never switches in the code.
-**Status:** holds. **Code:** `xtask/mutants.toml`, `ring/tests/member/`.
+**Status:** holds. **Code:** `xtask/mutants.toml`, `consensus/tests/member/`.
 
 **The problem.** A rule that guards against a rare attack can be deleted and leave every test green. We wanted each
 one to have a test that fails without it, and a way to show that it does.

@@ -1,7 +1,7 @@
 # Abridged answers, and what else a read costs
 
 **Decided:** a read names the certificate and the nodes of the map that its client holds, and the answer leaves them out. The followers of an idle ring ask once in 8 s.
-**Status:** holds. It supersedes the head that a link has seen, in [work that fills the machine](work-that-fills-the-machine.md). **Code:** `client/src/core/proof_cache.rs`, `tree/src/serve/recent.rs`, `tree/src/follow/parent.rs`.
+**Status:** holds. It supersedes the header that a link has seen, in [work that fills the machine](work-that-fills-the-machine.md). **Code:** `client/src/core/read/proof_cache.rs`, `reads/src/serve/recent.rs`, `reads/src/follow/parent.rs`.
 
 ## A read sent twice its content
 
@@ -27,7 +27,7 @@ Only reads of one version are abridged. A scan could visit a held node any numbe
 | 20,000, read evenly, so that most leaves are sent | 5,070 | 300 |
 
 **It saved no processor time that we could measure.** The client hashes less, but spends 6% of its time on the walk. At 25,000 reads a second a read now costs the secondary 22 µs and the lab's client 54 µs, where
-an earlier study on a busy machine found 24 and 60. In a project that is being saved to, the upper nodes change with every head, so less is left out.
+an earlier study on a busy machine found 24 and 60. In a project that is being saved to, the upper nodes change with every header, so less is left out.
 
 ## The processor time is still spread thin
 
@@ -46,7 +46,7 @@ Nothing is a bottleneck, so we tuned nothing. Halving it would take fewer second
 
 ## An idle ring's followers
 
-Twice a second, each follower of each ring renewed its seat and asked a witness for its newest head: six messages a second, beside one push. But an idle ring certifies an empty block each second, so a
+Twice a second, each follower of each ring renewed its seat and asked a witness for its newest header: six messages a second, beside one push. But an idle ring certifies an empty block each second, so a
 parent that hides a save must stop passing those on. While the last push was empty and is under 1.5 s old, a follower now asks once in 8 s, which leaves 1.4 messages a second.
 
 The price: the first save after a quiet spell can be hidden for up to 1 s longer, and a follower that dies then keeps its seat for up to 10 s in place of 2.

@@ -13,7 +13,7 @@ would fall behind the real one.
   rolled-back disk, as it should. So the equivocator executes a second chain itself, with half of the requests, and its
   accomplices vote for both. The simulator has twins as well, which run from the start.
 - **Lies.** Flipped bits only test that a hash is compared. The liar also invents a small state, proves its false answer from
-  that, and signs the head with its own key.
+  that, and signs the header with its own key.
 - **The slow leader** adds 100 ms of delay a second until a member complains, and then backs off by a fifth. It also sits on
   any request that nobody has forwarded.
 

@@ -1,7 +1,7 @@
 # Balancing without an operator
 
 **Decided:** the catalog's rules decide every split and move, from the median of its members' reports, under a policy that the administrators sign once.
-**Status:** holds. [docs/balancing.md](../docs/balancing.md) has the design and the argument against liars. **Code:** `rules/src/balance/`, `admin/src/balance/`, `proof/src/balance.rs`.
+**Status:** holds. [docs/balancing.md](../docs/balancing.md) has the design and the argument against liars. **Code:** `execution/src/balance/`, `admin/src/balance/`, `proof/src/cluster/balance.rs`.
 
 **The problem.** From 16 to 32 primaries, throughput grew 1.4 times, because the busiest group stayed as busy
 ([growing the cluster](growing-the-cluster.md)). Splits and moves existed, but each needed a threshold of the administrators' keys. A timer
@@ -19,7 +19,7 @@ These were weighed, and only the last was built.
 | **Members of the catalog report, and its rules decide** | Nobody has a choice. The price is that the planner is part of the replicated state machine, so a change to it is a change of format. |
 
 A ring has to check a decision knowing only the cluster's id, and so does a client that follows a split. So the policy names the catalog's
-committee, and a mandate carries the policy, the catalog's epochs since, and a certified proof of the decision. All the code that takes an
+committee, and a proven order carries the policy, the catalog's epochs since, and a certified proof of the decision. All the code that takes an
 administrators' order then takes a decision unchanged.
 
 Every server follows the catalog, and so runs the planner once for each report. With 256 primaries and 513 rings a step of the model takes about 7 ms,
@@ -27,8 +27,8 @@ on a crowded machine. It took 30 ms when the planner looked through all rings fo
 
 ## What counts as load
 
-The members' own counts of requests were there already. They include refused requests, which any stranger can send. So each head now
-counts the updates that were applied. That adds 8 bytes to a head and hashes nothing more, where a counter in the map would have changed one more path in every block.
+The members' own counts of requests were there already. They include refused requests, which any stranger can send. So each header now
+counts the updates that were applied. That adds 8 bytes to a header and hashes nothing more, where a counter in the map would have changed one more path in every block.
 
 We did not send the certificates to the catalog. Some hundreds of them do not fit in a request, and the median of the members' reports gives the same
 guarantee. A ring's size is still its members' word, by the median.
@@ -52,8 +52,8 @@ numbers of primaries. The groups of the founding dissolve as a result, so a prim
 - *A move of the leader's seat is one handover.* The joiner was to lead the new epoch. It is the last to learn of that epoch, 200 ms after the
   old leader in the simulator, and was deposed in the runs that we traced. Taking it to be fit from the handover on only changed the complaint from "silent" to "late". A member that stays now leads
   first, and hands over to the joiner once that has caught up. The longest save across such a move fell from 509 ms to 298 ms (simulated, f = 1).
-- *A decision's proof can hold the catalog's successions as they are.* A succession can hold a mandate, so the message type became recursive, and one
-  frame could have overflowed any server's stack as it was decoded. A review found it by reading, a quarter of an hour after it went in. The successions now stay encoded.
+- *A decision's proof can hold the catalog's epoch changes as they are.* An epoch change can hold a proven order, so the message type became recursive, and one
+  frame could have overflowed any server's stack as it was decoded. A review found it by reading, a quarter of an hour after it went in. The epoch changes now stay encoded.
 
 ## A project that outgrows its leader's link
 
@@ -80,7 +80,7 @@ primary sent, in runs of 60 s with `--wan packets`. Each row is one run on a cro
 - At a split, each member sent a proof of 6 KB for every waiting save: 8 MB at once, on a link of 5 MB a second. Each connection now gets one.
   That removed those bytes, and did not visibly raise the rate of answers.
 - The most bytes now go to requests that members send to the leader, in bursts. A leader that does not yet count as busy asks every
-  member for all that it holds, with no limit but the length of its queue (`on_holding` in `ring/src/seat/forward.rs`). We suspect that, and have not
+  member for all that it holds, with no limit but the length of its queue (`on_holding` in `consensus/src/replica/forward.rs`). We suspect that, and have not
   shown it: one run with a limit of four requests for each message was no better, on a machine too crowded to tell.
 - Surveys took about 2 MB a second over all 32 primaries, at a period of 3 s.
 
@@ -91,11 +91,11 @@ primary sent, in runs of 60 s with `--wan packets`. Each row is one run on a cro
 | A ring compared only the number of the catalog's epoch. The keys of any past epoch could certify more epochs of their own, and then take over the ring. | A proof must lead through the very committee that the ring knows. |
 | Rings heard of the catalog's epochs only when a project was created, a user revoked or the like. | The catalog's members show each epoch to every ring. |
 | A policy still verified after a change of administrators that kept enough of its signers. | It must name the last change. |
-| Successions of earlier epochs were passed over unverified, so anyone could pad a mandate. A joiner kept the first that it got, and then could not fit its request. A member could pad a split so that it could never be announced. | No spare succession, and at most 48 KiB. |
-| Anyone could make a joiner swap its mandate for an old one that the ring refuses. The joiner then got the blame. | Only a later decision displaces an earlier. |
+| Epoch changes of earlier epochs were passed over unverified, so anyone could pad a proven order. A joiner kept the first that it got, and then could not fit its request. A member could pad a split so that it could never be announced. | No spare epoch change, and at most 48 KiB. |
+| Anyone could make a joiner swap its proven order for an old one that the ring refuses. The joiner then got the blame. | Only a later decision displaces an earlier. |
 | A ring that moved one seat at a time tried only its first dead member, even if nobody could replace that member. | It tries each. |
 | A lying joiner held up a repair of 1 TB for twelve days. Its word on its progress is worth nothing. | 17 hours at first, doubling with each expiry. A slow honest joiner pays by starting again. |
-| Every move adds to a lineage that each survey carries whole. At 8 MiB the server could no longer be surveyed, even for a recovery. | Splits and moves for load stop at 4 MiB. A survey that asks only for new epochs would lift that limit, and is not built. |
+| Every move adds to an epoch chain that each survey carries whole. At 8 MiB the server could no longer be surveyed, even for a recovery. | Splits and moves for load stop at 4 MiB. A survey that asks only for new epochs would lift that limit, and is not built. |
 
 The test of uneven load had its bound widened from an eighth to a fifth above the mean after a failure. It now also checks, at every site, that
 no seat is left whose move the planner's own rule calls for.
@@ -104,7 +104,7 @@ no seat is left whose move the planner's own rule calls for.
 
 A site's readers of a ring all met at one secondary, and left it only once it was slow. Spreading every ring over two secondaries from the start would
 halve each cache's hits for the many rings that are not hot. A client cannot tell that a ring is hot, since it sees only its own reads. So the secondary
-says so, in a small reply of its own, and clients widen (`client/src/core/spread.rs`). They deal out users and not single reads, because
+says so, in a small reply of its own, and clients widen (`client/src/core/read/spread.rs`). They deal out users and not single reads, because
 a user's floor would often be ahead of the next secondary.
 
 With `hot-file.toml` at 14,000 reads a second for 20 s, the site's six secondaries sent 106 to 325 MiB each. The threshold of 4,000 reads a second is a

@@ -1,7 +1,7 @@
 # Bounding a read
 
 **Decided:** a read moves past a late server only with a token that answers have earned, or after a wait: 150 ms at first, and then doubling from 600 ms. A server whose answer
-is overdue is passed over by every read until it speaks. The code is in `machine/src/hedges.rs` and `client/src/core/search.rs`, whose first comment adds up the bound:
+is overdue is passed over by every read until it speaks. The code is in `machine/src/flow/hedges.rs` and `client/src/core/read/hedged_request.rs`, whose first comment adds up the bound:
 **at most 9 requests in a read's 10 s however late servers are, and 22 if they refuse it.** This supersedes the budget in [reading past bad caches](reading-past-bad-caches.md).
 **Status:** holds.
 
@@ -44,7 +44,7 @@ Servers are few, so they may start with some. And one lucky probe gave a slow fo
 
 **One row then missed, in one seed of ten:** "1 of 4: Lie", in its time until followers are current. We guessed that a push had overtaken another, and that was wrong.
 A trace showed the follower at the site without a member trying a nearer parent, leaving it, and then waiting out the 100 ms between two requests for blocks before it asked the
-far member again. That rest is now waived for a new parent that is not shunned (`tree/src/follow/parent.rs`). The fault was older than the hedges, which only changed the seed's course.
+far member again. That rest is now waived for a new parent that is not shunned (`reads/src/follow/parent.rs`). The fault was older than the hedges, which only changed the seed's course.
 
 ## The first wait, and a busy server
 

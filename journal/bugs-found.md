@@ -104,39 +104,39 @@
 - **Cause.** The server was wiped, copied a state of epoch 1, and was killed before its log was synced. At the next
   start it knew that epoch only from the checkpoint, and logged promises on top of it. Then its index was damaged, and
   the log alone could not prove the epoch.
-- **Fix.** Every start logs the lineage first.
+- **Fix.** Every start logs the epoch chain first.
 - **Test.** `an_epoch_learnt_from_a_copied_state_outlives_that_state` in `crates/sim/tests/restarts.rs`.
 
 ## Nine that were found by reading the ring as an attacker
 
 The storms had missed all of them, since no planned attack sends just these messages. Most of the tests are in
-`crates/ring/tests/member/`. Each fix has a mutant that takes it out again.
+`crates/consensus/tests/member/`. Each fix has a mutant that takes it out again.
 
 | symptom | cause | fix | test |
 |---|---|---|---|
-| Any server, even a secondary, could crash every primary with one message. | A `Standing` was asked for the last head of a recovery before that was verified, and the accessor panics on any other order. | Ask which epoch it claims to end, which can fail. | `a_recovery_that_rests_on_some_other_order_crashes_nobody` |
+| Any server, even a secondary, could crash every primary with one message. | A `Standing` was asked for the last header of a recovery before that was verified, and the accessor panics on any other order. | Ask which epoch it claims to end, which can fail. | `a_recovery_that_rests_on_some_other_order_crashes_nobody` |
 | One liar could make every honest leader resign as it took office. | A `NewView` was taken from any member. A liar that withholds its own statement has 2f+1 first, and a leader whose view was begun for it does not lead. | Only the view's leader may send one. | `a_liar_cannot_begin_a_view_ahead_of_its_leader_and_so_make_it_resign` |
-| A lying leader could keep a ring for good, and then stop it. | A batch's view was checked only as it was proposed. The leader proposed a handover's head with a false batch, members fetched the true one, and its view, 2^64 - 1, became the next epoch's first. No view follows that. | Check the view of the block that is voted for. | `a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing` |
+| A lying leader could keep a ring for good, and then stop it. | A batch's view was checked only as it was proposed. The leader proposed a handover's header with a false batch, members fetched the true one, and its view, 2^64 - 1, became the next epoch's first. No view follows that. | Check the view of the block that is voted for. | `a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing` |
 | A lying leader could fill a member's memory. | The bound counted entries, which may have 64 KiB each, and only in blocks that named the current view. Fetched ancestors name any. | Weigh all that is taken without a quorum's word in a view, up to 128 MiB. The recent past is weighed too. | `a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes` |
-| Lying secondaries could slow a member that had to catch up. | Their pulses were heard, and each that claimed a later epoch took a turn of its inquiries. | Pulses count only from primaries. | `a_secondary_cannot_draw_a_members_inquiries` |
+| Lying secondaries could slow a member that had to catch up. | Their heartbeats were heard, and each that claimed a later epoch took a turn of its inquiries. | Heartbeats count only from primaries. | `a_secondary_cannot_draw_a_members_inquiries` |
 | A member could park a whole frame, 8 MiB, in each of thousands of vote slots. | Votes are kept before their seals are checked, and only the check bounded a seal's path. | A long path does not decode. Messages kept for the next epoch have a size limit too. | `an_endless_path_does_not_decode` |
-| Whoever saw one order of the administrators could take most of a ring's time. | Any request that carried a valid order or mandate had a user's guaranteed share, under any key. | A mandate counts only for its joiners, and an order only until it is carried out. | `an_order_earns_its_bearer_a_share_only_until_it_is_carried_out` |
+| Whoever saw one order of the administrators could take most of a ring's time. | Any request that carried a valid order or proven order had a user's guaranteed share, under any key. | A proven order counts only for its joiners, and an order only until it is carried out. | `an_order_earns_its_bearer_a_share_only_until_it_is_carried_out` |
 | One liar could have an honest leader deposed, and starve its users. | Any primary could mark its forwards as guaranteed. They go first, and all senders shared one limit, so an honest member's were dropped. | Each member has a limit of its own. | `a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests` |
 | When seven leaders stalled together, each in its own ring, some were never deposed. | A server that found three leaders late took itself for the slow one. Only the first to be late drew complaints. | That excuses 3 s and no more. | `leaders_that_stall_together_do_not_excuse_each_other_for_long` |
 
 ## A follower blamed honest parents after a recovery that went back
 
-- **Symptom.** After the administrators recovered a ring from a head below a secondary's, that secondary stayed behind.
-- **Cause.** It ordered heads by height alone, and a push without blocks did not carry the recovery that would verify it.
-- **Fix.** Heads order by epoch first. A later epoch that does not build on our head starts a copy (a0b05ac).
-- **Test.** `followers_go_through_a_recovery_even_one_that_loses_their_head` in `crates/tree/tests/tree/following.rs`.
+- **Symptom.** After the administrators recovered a ring from a header below a secondary's, that secondary stayed behind.
+- **Cause.** It ordered headers by height alone, and a push without blocks did not carry the recovery that would verify it.
+- **Fix.** Headers order by epoch first. A later epoch that does not build on our header starts a copy (a0b05ac).
+- **Test.** `followers_go_through_a_recovery_even_one_that_loses_their_header` in `crates/reads/tests/reads/following.rs`.
 
 ## A member copied a state twice
 
 - **Symptom.** A second copy began just as the first was done. After damage it would have read all content again.
 - **Cause.** The ring part repeats `Behind` until it is answered, and a repeat crossed the answer.
 - **Fix.** The tree ignores a `Behind` for 200 ms after a `Copied` (25cdff8).
-- **Test.** `a_wiped_member_copies_the_state_and_all_content_across_a_handover` in `crates/tree/tests/tree/copying.rs`.
+- **Test.** `a_wiped_member_copies_the_state_and_all_content_across_a_handover` in `crates/reads/tests/reads/copying.rs`.
 
 ## Leavers deleted a file that their successors did not have yet
 
@@ -145,7 +145,7 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Cause.** A joiner takes stock before it asks for its seat. A file saved after that rests on the old members'
   receipts, and the joiner fetches it in the background. The leavers deleted their copies at the new epoch's first
   certificate.
-- **Fix.** Members take stock again when someone leaves, and say so in their pulses. A leaver deletes only once 2f+1
+- **Fix.** Members take stock again when someone leaves, and say so in their heartbeats. A leaver deletes only once 2f+1
   have, and until then is asked for chunks that no member has.
 - **Test.** `leavers_keep_a_recent_file_until_their_successors_have_fetched_it` in `crates/sim/tests/seats/`.
 
@@ -191,10 +191,10 @@ The storms had missed all of them, since no planned attack sends just these mess
   the trials found.
 - **Test.** `crates/sim/tests/trials.rs`.
 
-## The operator panicked when no member of an offshoot answered
+## The operator panicked when no member of a child ring answered
 
 - **Symptom.** In 1 storm of 1,000, moving seats panicked during a blackout.
-- **Cause.** An offshoot is known only from its members, so a later survey can lack a ring that the plan has.
+- **Cause.** A child ring is known only from its members, so a later survey can lack a ring that the plan has.
 - **Fix.** The operator waits for the next survey.
 - **Test.** The storms.
 
@@ -217,7 +217,7 @@ The storms had missed all of them, since no planned attack sends just these mess
   lost its shared budget of retries at the same time. A review found that less strict, so the budget is back.
 - **Test.** `test_a_counter_is_exact_while_leaders_die` in `crates/s3/tests/test_faults.py`.
 
-## An offshoot's members took their own vote for a rolled-back disk
+## A child ring's members took their own vote for a rolled-back disk
 
 - **Symptom.** In 2 storms of 150, saves did not resume after a split: honest members had given up their keys.
 - **Cause.** A new seat has no log, and was shown the certificate of the split with its own vote in it.
@@ -227,14 +227,14 @@ The storms had missed all of them, since no planned attack sends just these mess
 ## A listing went backward across a split
 
 - **Symptom.** In 1 storm of 600, a user saw version 39 of a file, and then a listing with version 33.
-- **Cause.** The file was in the offshoot. The listing came from the parent's last head before the split, which was at
+- **Cause.** The file was in the child ring. The listing came from the parent's last header before the split, which was at
   the user's floor for the parent and still covered both halves.
-- **Fix.** A read refuses any head whose range the client knows to be divided.
+- **Fix.** A read refuses any header whose range the client knows to be divided.
 - **Test.** `a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on` in `crates/sim/tests/splits.rs`.
 
 ## A challenge brought an expired chunk back
 
-- **Symptom.** With one member cut off from new heads, the others collected an expired chunk and then had it again.
+- **Symptom.** With one member cut off from new headers, the others collected an expired chunk and then had it again.
 - **Cause.** A member fetched whatever it was challenged for and lacked. The stale member asked for the expired chunk, a
   third had not collected it yet, and it spread again with a new lease.
 - **Fix.** A challenge only brings the census forward, which fetches what the member's own state needs.
@@ -266,9 +266,9 @@ The storms had missed all of them, since no planned attack sends just these mess
   not epoch 0". The witness was then shunned for 64 s. No answer was wrong.
 - **Cause.** A follower that knew epoch 1 asked a witness for its tip, lost power, came back knowing only epoch 0, and asked
   again. The answer to the first question arrived and was taken for the second's. It rightly left out the handover, so it could
-  not be verified. The first guess, that a sender forgot a succession, was wrong. By the code, an offer of a copy had the same flaw.
-- **Fix.** A tip that leaves out successions that we lack is ignored. A liar gains nothing by it that silence would not give.
-- **Test.** `an_answer_to_what_was_asked_before_a_restart_blames_nobody` in `crates/tree/tests/tree/following.rs`.
+  not be verified. The first guess, that a sender forgot an epoch change, was wrong. By the code, an offer of a copy had the same flaw.
+- **Fix.** A tip that leaves out epoch changes that we lack is ignored. A liar gains nothing by it that silence would not give.
+- **Test.** `an_answer_to_what_was_asked_before_a_restart_blames_nobody` in `crates/reads/tests/reads/following.rs`.
 
 ## The simulator held a save against members that had not ordered it
 
@@ -301,7 +301,7 @@ The storms had missed all of them, since no planned attack sends just these mess
 ## One liar could make every honest member erase its voting key
 
 - **Symptom.** Found by an attack in the simulator. Every ring stopped, and `recover` found no member to go on from.
-- **Cause.** A member took any vote of its own that a seat did not remember as proof of a rolled-back disk. An offshoot's early
+- **Cause.** A member took any vote of its own that a seat did not remember as proof of a rolled-back disk. A child ring's early
   epochs are its parent's, and a new seat remembers nothing, so any vote from the parent would do.
 - **Fix.** The vote must be from an epoch of the seat's own ring.
 - **Test.** Both in `crates/sim/tests/seats/lost_votes.rs`.
@@ -309,14 +309,14 @@ The storms had missed all of them, since no planned attack sends just these mess
 ## A member that was replaced while it was cut off never found out
 
 - **Symptom.** With real processes. It stayed in its old epoch, and `rebalance` waited for it for ever.
-- **Cause.** A member asks for news only when a pulse says that there is some, and nobody sends pulses to a former member.
+- **Cause.** A member asks for news only when a heartbeat says that there is some, and nobody sends heartbeats to a former member.
 - **Fix.** A member asks each silent member where the ring stands, once a second. A move gives its order to every joiner that answers.
 - **Test.** `a_member_that_was_replaced_while_it_was_cut_off_finds_out_and_can_join_again` in `crates/sim/tests/seats/absences.rs`.
 
 ## Retired administrators could take over any ring
 
 - **Symptom.** Found by reading. With no server's help, their recovery was taken by the catalog, and so by every client.
-- **Cause.** A mandate was checked against the chain of changes that it brought itself.
+- **Cause.** A proven order was checked against the chain of changes that it brought itself.
 - **Fix.** See [keys-that-are-stolen-later.md](keys-that-are-stolen-later.md).
 - **Test.** `retired_administrators_cannot_recover_a_ring`, in the same file.
 
@@ -338,8 +338,8 @@ The storms had missed all of them, since no planned attack sends just these mess
 
 - **Symptom.** Found by reading. A version could be given the id `null` although versioning was on, and deleting `null` would erase it.
 - **Cause.** The gateway took its read of the state to be as new as the version that it had just seen. That holds within one ring. After
-  a split the two can be in different rings, and any secondary may answer for the state with an old head.
-- **Fix.** It checks that the head is late enough, and else reads fresh.
+  a split the two can be in different rings, and any secondary may answer for the state with an old header.
+- **Fix.** It checks that the header is late enough, and else reads fresh.
 - **Test.** `test_versioning_holds_across_a_split_when_the_secondaries_replay` in `crates/s3/tests/test_across_sites.py`.
 
 ## A restart held up fresh reads for a second
@@ -389,7 +389,7 @@ is unchanged.
 **Symptom.** The independent check saw `PUT 57; GET 57`, a restart of `keel s3 --max-stale`, and then `GET 54`. And after
 `PUT 8`, `keel cat --max-stale` gave 5. **Cause.** The gateway neither read nor wrote the floors in the user's profile. It made up
 for that with one fresh read for each bucket, which covers one ring, and a split project has several. **Fix.** It recalls the
-profile before each request and writes it before each answer, with one write for all that wait (`client/src/keeper.rs`).
+profile before each request and writes it before each answer, with one write for all that wait (`client/src/floor_store.rs`).
 **Test.** `test_gateways_and_commands_of_one_profile_never_show_less_than_each_other`.
 
 ## A liar kept the long timeouts that a storm had left
@@ -401,7 +401,7 @@ profile before each request and writes it before each answer, with one write for
   certified at the usual pace, or by one step in 33 s. The liar dropped half of its proposals, so hardly a block was quick: the
   evidence that would end the stretch was in the hands of the one who gained by it.
 - **Fix.** The stretch no longer moves the bound. It is patience, spent while the leader is late, so any leader gets 2.8 s of
-  lateness in all (`ring/src/seat/patience.rs`). A network that really is slow is now measured (`ring/src/drag.rs`).
+  lateness in all (`consensus/src/replica/patience.rs`). A network that really is slow is now measured (`consensus/src/drag.rs`).
 - **Test.** `a_leader_cannot_keep_its_stretch_by_making_every_block_slow` in `crates/sim/tests/views.rs`, and the planted bug
   `watch-stretch-is-never-spent`. The fix changes the seed's course, so its passing now shows little.
 
@@ -413,7 +413,7 @@ profile before each request and writes it before each answer, with one write for
 - **Fix.** Members refuse copies only when the leader too says that it is busy, and the next in line takes them even then.
   Clients send that one member most of their copies: see [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).
 - **Test.** `beyond_a_ration_a_suspects_saves_go_to_one_witness_and_then_to_all_if_late` in `crates/client/tests/core/updates.rs`,
-  and `under_overload_only_the_next_in_line_takes_copies` in `crates/ring/tests/member/watch.rs`.
+  and `under_overload_only_the_next_in_line_takes_copies` in `crates/consensus/tests/member/watch.rs`.
 
 ## A ring that was joined again at once lost its nodes
 
@@ -429,7 +429,7 @@ profile before each request and writes it before each answer, with one write for
 - **Symptom.** Found by reading. A server whose checkpoint lay above a recovery's cut came back from a restart with the lost state.
 - **Cause.** Checkpoints were ordered by height alone. Behind that lay a second fault: the collector had retired nodes which the
   lost state lacked, and which the recovered one needed.
-- **Fix.** They are ordered by epoch first. When a checkpoint's head turns out to be lost, the collector takes back what it retired.
+- **Fix.** They are ordered by epoch first. When a checkpoint's header turns out to be lost, the collector takes back what it retired.
 - **Test.** `a_recovery_that_goes_back_brings_dead_nodes_to_life`, in the same file.
 
 ## The cache missed a chunk while it gave it a second chance
@@ -498,22 +498,22 @@ profile before each request and writes it before each answer, with one write for
 
 - **Symptom.** `cargo xtask sim caches "2 of 4: SlowFeed 300"`: a p99 of 377 ms at the site with no member, for good.
 - **Cause.** A late server loses standing only if another answers in time, and the other that was asked was as slow.
-- **Fix.** There, a late read goes next to the nearest member (`client/src/core/route.rs`).
+- **Fix.** There, a late read goes next to the nearest member (`client/src/core/read/route.rs`).
 - **Test.** `a_site_with_no_member_gets_past_two_followers_that_fetch_late` in `crates/sim/tests/trials.rs`.
 
-## A link was shown the head that had ended an epoch
+## A link was shown the header that had ended an epoch
 
-- **Symptom.** Found by reading. For up to 250 ms after a split, a server could answer under the head that made it, which readers refuse.
-- **Cause.** That head's lineage already has the next epoch, and lineages were what `tree/src/serve/shown.rs`, now `recent.rs`, compared.
-- **Fix.** The older head must itself be of the newest epoch.
-- **Test.** `a_link_is_not_shown_the_head_that_ended_an_epoch_once_the_next_has_one`.
+- **Symptom.** Found by reading. For up to 250 ms after a split, a server could answer under the header that made it, which readers refuse.
+- **Cause.** That header's epoch chain already has the next epoch, and epoch chains were what `reads/src/serve/shown.rs`, now `recent.rs`, compared.
+- **Fix.** The older header must itself be of the newest epoch.
+- **Test.** `a_link_is_not_shown_the_header_that_ended_an_epoch_once_the_next_has_one`.
 
 ## A follower went back to the member that had starved its parent
 
 - **Symptom.** When the secondaries' ranking got a new hash, a follower was still behind three seconds after its site's member began to delay pushes.
 - **Cause.** It left its parent, moved up to that member on its word, and then allowed it a doubled lag. The old ids had been lucky in their timing.
 - **Fix.** A parent that a follower moves up to is on probation, and may trail by only 100 ms.
-- **Test.** `a_parent_that_withholds_or_trails_is_left_within_three_seconds` in `crates/tree/tests/tree/following.rs`, unchanged.
+- **Test.** `a_parent_that_withholds_or_trails_is_left_within_three_seconds` in `crates/reads/tests/reads/following.rs`, unchanged.
 - **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats.rs`.
 
 ## A liar could be convicted only once
@@ -521,7 +521,7 @@ profile before each request and writes it before each answer, with one write for
 - **Symptom.** Found by reading. A member that had been caught voting twice, and then changed its key, could do it again and
   still be asked to lead. In the catalog it needed to do nothing, since every epoch changes the keys.
 - **Cause.** A conviction lapses with the key, but the first proof against a member kept out every later one.
-- **Fix.** A later epoch's proof takes its place (`ring/src/seat/evidence.rs`).
+- **Fix.** A later epoch's proof takes its place (`consensus/src/replica/evidence.rs`).
 - **Test.** `a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each`, and the planted bug `evidence-only-once`.
 
 ## A leader that lay low for five seconds could sit on three saves in a hundred
@@ -537,7 +537,7 @@ profile before each request and writes it before each answer, with one write for
 - **Symptom.** Under the rash searcher, saves waited up to 1,923 ms around a change of view (`sim trials rashly`, seeds 41, 43, 55).
 - **Cause.** Beyond its ration, a client showed a late save to the next in line, even if that one had it already. It was the
   leader's accomplice, and the save reached an honest member only a second later.
-- **Fix.** The second witness is another member (`client/src/core/update.rs`). The longest wait in 60 seeds is now 1,026 ms.
+- **Fix.** The second witness is another member (`client/src/core/save/update.rs`). The longest wait in 60 seeds is now 1,026 ms.
 - **Test.** `a_witness_that_did_not_help_is_not_asked_again`, and `watch-same-witness-twice`.
 
 ## An accomplice that took over was trusted at once
@@ -619,7 +619,7 @@ unlocks before it closes. The test is unchanged.
 - **Symptom.** Found by reading. A member took a leader for a liar, though that leader had proposed nothing.
 - **Cause.** An invalid proposal was blamed on the present leader if its view had the present number. But each epoch numbers its own views, and an epoch can end while a worker executes the block.
 - **Fix.** The epoch must match too.
-- **Test.** `an_invalid_block_of_an_epoch_that_has_ended_is_not_blamed_on_the_next_epochs_leader` in `crates/ring/tests/member/offload.rs`.
+- **Test.** `an_invalid_block_of_an_epoch_that_has_ended_is_not_blamed_on_the_next_epochs_leader` in `crates/consensus/tests/member/offload.rs`.
 
 ## A recovery waited for members that balancing had replaced
 

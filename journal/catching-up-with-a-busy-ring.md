@@ -1,7 +1,7 @@
 # Catching up with a busy ring
 
 **Decided:** a member whose gap does not fit in one answer fetches final blocks by height, oldest first, 16 ranges at once from several peers. Each range ends in a certificate.
-**Status:** holds, if the member's link carries more than twice what the ring writes. **Code:** `ring/src/blocks/ranges.rs`, `ring/src/seat/fetch_ranges.rs`.
+**Status:** holds, if the member's link carries more than twice what the ring writes. **Code:** `consensus/src/blocks/ranges.rs`, `consensus/src/replica/fetch_ranges.rs`.
 
 ## The problem
 
@@ -23,7 +23,7 @@ the 64 MiB of the member that was behind.
 | option | |
 |---|---|
 | larger answers, and more memory for waiting blocks | Moves the limit, and memory still grows with the gap. Not built. |
-| fetch the heads first, and then the blocks by hash, oldest first | Allows many fetches at once. But nothing is final until the newest block's certificate, so the state after each block stays in memory. Not built. |
+| fetch the headers first, and then the blocks by hash, oldest first | Allows many fetches at once. But nothing is final until the newest block's certificate, so the state after each block stays in memory. Not built. |
 | ranges of heights, each with a certificate (kept) | A range is checked alone, and is final once executed. Peers keep the certificates of their recent blocks. |
 
 A fetch by hash still comes first, since locks and bases have no certificate, and most gaps are a few blocks. Ranges begin when its answer is full.

@@ -1,9 +1,9 @@
 # Changing a whole project
 
 **Decided.** A project's first ring decides on its settings and rights, and an owner copies the result to its other rings by
-compare-and-set (`rules/src/settings.rs`, `client/src/handle/settings.rs`). A removal is a two-phase commit, which the catalog
-decides on certified proof (`rules/src/removal.rs`, `client/src/handle/removal.rs`). The administrators give a project an owner by
-an order that each ring checks for itself (`rules/src/takeover.rs`).
+compare-and-set (`execution/src/settings.rs`, `client/src/handle/settings.rs`). A removal is a two-phase commit, which the catalog
+decides on certified proof (`execution/src/removal.rs`, `client/src/handle/removal.rs`). The administrators give a project an owner by
+an order that each ring checks for itself (`execution/src/takeover.rs`).
 **Status:** holds.
 
 Nothing here was timed. These are rare operations, and the options were weighed by what each lets go wrong.

@@ -1,7 +1,7 @@
 # Changing the view, and coming back to a chain
 
 **Decided:** one unsigned complaint serves every reason to change the view, votes are never sent again, and a member that was fed a fork may rejoin its view.
-**Status:** holds, as rules V1, C3 and P2 of [the protocol](../docs/protocol.md). For the present timers, see [docs/leaders.md](../docs/leaders.md). **Code:** `ring/src/pacemaker/view_sync.rs`, `ring/src/pbft/`.
+**Status:** holds, as rules V1, C3 and P2 of [the protocol](../docs/protocol.md). For the present timers, see [docs/leaders.md](../docs/leaders.md). **Code:** `consensus/src/pacemaker/view_sync.rs`, `consensus/src/pbft/`.
 
 ## One message for every reason to move
 
@@ -22,10 +22,10 @@ too. Without them, liars can complain to one member only and draw it out of the 
 honest complaints first, the member's move counts as a standing complaint, and the ring then runs only for as
 long as the liars themselves vote. We judged that cheaper than a signature, at up to 80 ms, on every complaint.
 
-**Pulses.** Timing requests alone finds a dead leader late. By our arithmetic for the farthest ring: the client
+**Heartbeats.** Timing requests alone finds a dead leader late. By our arithmetic for the farthest ring: the client
 waits 300 ms before it shows the request to all, the members 400 ms more, and the change itself and the first
-certificate take 450 ms. That is over the bar of a second. So primaries send each other a pulse ten times a
-second, from the thread that runs agreement, and 350 ms of silence is a complaint. The pulse also says how far
+certificate take 450 ms. That is over the bar of a second. So primaries send each other a heartbeat ten times a
+second, from the thread that runs agreement, and 350 ms of silence is a complaint. The heartbeat also says how far
 each ring has got, which is how a starved member learns that it is behind.
 
 ## A leader that gives way sends its requests ahead
@@ -47,7 +47,7 @@ We first had every outgoing leader do this, deposed or not. Then
 
 ## Votes and proposals are never sent again
 
-A lost vote needs no repair, because a certificate on a later head makes the earlier ones final. A lost proposal
+A lost vote needs no repair, because a certificate on a later header makes the earlier ones final. A lost proposal
 shows up as a missing parent, which is fetched by hash. So a leader whose pipeline is late simply proposes
 another block, empty if need be.
 
@@ -57,10 +57,10 @@ The design has a member vote along one chain in a view. Taken strictly, a leader
 fork and lose their votes until the view ends, and a member that caught up by a copy could not know whether its old
 votes were on the chain.
 
-So the tip may also move to any head that is prepared in this view and at least as high (rule P2). Suppose two
-conflicting heads were prepared in one view. An honest member voted for both, so between those votes it moved its
-tip to a third head, prepared already, from which its second vote descends. That head is at least as high as its
-first vote and does not descend from it, so those two conflict as well. We have swapped one of the pair for a head
+So the tip may also move to any header that is prepared in this view and at least as high (rule P2). Suppose two
+conflicting headers were prepared in one view. An honest member voted for both, so between those votes it moved its
+tip to a third header, prepared already, from which its second vote descends. That header is at least as high as its
+first vote and does not descend from it, so those two conflict as well. We have swapped one of the pair for a header
 that was prepared strictly earlier, and that cannot go on for ever.
 
 The first exhaustive model did not have this rule. `spec/model.py` now does.

@@ -1,7 +1,7 @@
 # Collecting abandoned uploads
 
 **Decided:** an uploaded chunk is leased in its ring's time, and is collected once the lease has ended and no version names it.
-**Status:** holds. [A later entry](expiring-and-collecting.md) shortens the lease and collects more. **Code:** `depot/`.
+**Status:** holds. [A later entry](expiring-and-collecting.md) shortens the lease and collects more. **Code:** `chunks/`.
 
 Chunks reach the members before the update that names them, and the update may never come. A member has to free
 them some day, and must never free one that a saved version needs. The dangerous case is a member that has given
@@ -16,7 +16,7 @@ a receipt and not yet heard of the save that rests on it. These options were wei
 
 A chunk is leased for 48 hours of its ring's time whenever it is put or offered, and a receipt lasted 24
 ([now five minutes](expiring-and-collecting.md#two-leases)). A census
-notes the time of the latest certified head, goes through every version, and then discards the chunks whose lease
+notes the time of the latest certified header, goes through every version, and then discards the chunks whose lease
 ended before that time and that no version named. A save that rests on a receipt is stamped no later than the receipt's
 end, so it is in the state that the census reads. The member's own clock is never consulted: one that is cut off
 collects nothing new, however long it waits.

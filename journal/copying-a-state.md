@@ -1,7 +1,7 @@
 # Copying a state
 
 **Decided:** a copy descends the Merkle map from a certified root, and stops at nodes whose serial numbers show that it has them. Content follows, from several members.
-**Status:** holds. **Code:** `tree/src/copy/`.
+**Status:** holds. **Code:** `reads/src/state_transfer/`.
 
 An empty secondary, or a member that lost its disk, takes a certified state from a peer that it does not trust, while the
 ring goes on. It descends the Merkle map from the certified root and fetches what it lacks. The question is when it may
@@ -27,7 +27,7 @@ Nodes come from one source, which pins its state. Content needs no pin, so it co
 once. A source gives secondaries at most 64 MB/s together, and primaries 512. Both figures are guesses.
 
 Chunks used to be dealt to those three by their hashes. A source that answered just inside its 1.5 s then filled the window, and the other two stood idle.
-Each chunk is now asked of the source with the fewest answers to give (`tree/src/pulls.rs`). **Not solved:** the one source of the nodes can still take 2 s over
+Each chunk is now asked of the source with the fewest answers to give (`reads/src/pulls.rs`). **Not solved:** the one source of the nodes can still take 2 s over
 each window of 8,192.
 
 ## Copies that take hours
@@ -54,7 +54,7 @@ was 130 ms, against 72 ms before and 137 ms after. Neither has been measured at 
 ## A chunk that nobody will give
 
 **Decided:** a copy never judges that a chunk is not needed. Once every member has denied having it, but for at most f that have delivered
-nothing for 10 s, the copy goes on and leaves the search to the depot (`tree/src/copy/refill.rs`).
+nothing for 10 s, the copy goes on and leaves the search to the depot (`reads/src/state_transfer/refill.rs`).
 
 A version may expire during a long copy, and its chunks are then collected everywhere. The copy used to go on only if *every* member denied
 the chunk. With one member silent it asked for ever. In the simulator, three honest members of four then saved nothing for ten minutes.

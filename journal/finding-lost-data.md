@@ -1,7 +1,7 @@
 # Finding lost data
 
 **Decided:** members challenge each other for a random piece of a certified version, and each reads its own disk back.
-**Status:** holds. **Code:** `depot/src/challenge.rs`, `depot/src/scrub.rs`.
+**Status:** holds. **Code:** `chunks/src/challenge.rs`, `chunks/src/scrub.rs`.
 
 **Problem.** A member that drops content goes on voting, since a vote covers only hashes. Nobody would know until the
 other copies were gone too. The scrub did not help with that, began again at every restart although a round can take a
@@ -17,7 +17,7 @@ month, and did not read the Merkle map.
 The answer is a bao slice of about 2 KiB, or the whole chunk if that is at most 16 KiB.
 
 **Not blaming the honest.** "Not yet": the version must be ten minutes old, and a member that is behind or taking stock
-says so. "No longer": a member that lacks a chunk names its head, and the challenger waits for that head and looks the
+says so. "No longer": a member that lacks a chunk names its header, and the challenger waits for that header and looks the
 version up again. A liar can hide behind either excuse, so twenty in a row are reported too.
 
 To try that, storms 0 to 1,199 were run once with five challenges a second for versions only 2 s old. In 168 a member failed

@@ -15,7 +15,7 @@ sends, about the ring and epoch that it was in.
 
 ## How it works
 
-The forger overhears the whole network, and files each piece of a message by its type and sender: votes, certificates, successions, orders, epochs and
+The forger overhears the whole network, and files each piece of a message by its type and sender: votes, certificates, epoch changes, orders, epochs and
 nonces. A forgery is a message that it has just overheard with some pieces replaced, or a blank message of any kind filled with pieces. It comes from a member, another
 primary, a secondary, a writer or a stranger, and mostly arrives before the genuine one. The forger signs nothing but its own passes.
 

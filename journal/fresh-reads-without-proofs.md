@@ -1,7 +1,7 @@
 # Fresh reads need no prepared proofs
 
 **Decided:** a member attests only its position, and a read is fresh once its certificate is at or past any 2f+1 attestations.
-**Status:** holds, as rules Q3 and Q4 of [the protocol](../docs/protocol.md#reads). **Code:** `proof/src/fresh.rs`, `tree/src/serve/fresh.rs`.
+**Status:** holds, as rules Q3 and Q4 of [the protocol](../docs/protocol.md#reads). **Code:** `proof/src/consensus/fresh.rs`, `reads/src/serve/fresh.rs`.
 
 **The problem.** A client can hold a certificate before any member knows of the commit. So a fresh read asks
 the members how far they have *prepared*, and accepts only a certificate at or past that. A liar could name a
@@ -20,4 +20,4 @@ below the certificate in hand.
 - It is never slower, since it takes the best 2f+1 and not the first.
 - An attestation is a position and a seal: about 200 bytes, and one signature to check.
 
-This was settled on paper; the first design was never built. The rule is in `crates/proof/src/fresh.rs`.
+This was settled on paper; the first design was never built. The rule is in `crates/proof/src/consensus/fresh.rs`.

@@ -1,14 +1,14 @@
 # Giving up a key, and what a stolen ring can reach
 
 **Decided.** A server that is shown its own lost vote erases all its voting keys. No ring's word makes it erase a key that
-another ring uses (`ring/src/keyring.rs`, `ring/src/seat/rejoin.rs`). A key is offered with a proof of possession (`proof/src/possession.rs`). A handover keeps its ring's
-range, and a split carries the administrators' order (`proof/src/lineage.rs`). The options below were reasoned about, and only
+another ring uses (`consensus/src/signer/keyring.rs`, `consensus/src/replica/restart.rs`). A key is offered with a proof of possession (`proof/src/crypto/possession.rs`). A handover keeps its ring's
+range, and a split carries the administrators' order (`proof/src/consensus/epoch_chain.rs`). The options below were reasoned about, and only
 the chosen ones built. Nothing here was timed. The design passed 880 of the simulator's storms.
 **Status:** holds.
 
 ## One mistake stopped every ring
 
-An attack in the simulator showed honest members a vote from a parent ring, and they took it for a vote that the offshoot's log had
+An attack in the simulator showed honest members a vote from a parent ring, and they took it for a vote that the child ring's log had
 lost: see [bugs-found.md](bugs-found.md). The mistake was one line. The damage was total because a server had one key, and gave it
 up in all rings at once. Reading for the same shape found a second way in: a member also gave up that key when any one ring's
 epoch named a key that it did not have, which 2f+1 keys of that ring can arrange.
@@ -38,7 +38,7 @@ and then fail to account for it. We went through the ways in which an intact log
 |---|---|
 | The vote is in the parent ring's log | Only a vote of the same ring counts. This was the first mistake. |
 | A recovery lowered a fenced member's lock below its last commit vote | A log that holds the fence holds every vote of that epoch, so none counts as lost. Shown by a test. |
-| An offshoot's checkpoint comes from a fork of the epochs, so its log does not replay | Such a state is not stored. Found by reading, and not tested. |
+| A child ring's checkpoint comes from a fork of the epochs, so its log does not replay | Such a state is not stored. Found by reading, and not tested. |
 | The server's `founding.keel` does not list the ring, so its log is not replayed | The file is written before the ring is opened. If that write failed, the votes really are lost. |
 
 **The price.** A further mistake of this kind would stop the member in every ring, and not in one. We accept that, because a stop costs
@@ -60,17 +60,17 @@ deleted. A server's report to the operator needed the proof too: one copied key 
 
 | they could | now |
 |---|---|
-| Claim another ring's range, split it, and so make clients refuse that ring's heads | The successors must have the ring's own range and cluster. |
-| Split without end. Each offshoot takes a record that every client reads, and a seat on each member. | A split's succession carries the order for that ring and range. |
-| Try boundaries until an offshoot's 32-bit number is a sibling's | The same. The operator's tool orders no split whose number is taken. |
+| Claim another ring's range, split it, and so make clients refuse that ring's headers | The successors must have the ring's own range and cluster. |
+| Split without end. Each child ring takes a record that every client reads, and a seat on each member. | A split's epoch change carries the order for that ring and range. |
+| Try boundaries until a child ring's 32-bit number is a sibling's | The same. The operator's tool orders no split whose number is taken. |
 | Fork the epochs, and crash a member whose copy came from the other fork | The copy is ignored. |
 | Fill honest members' disks, or make them blame each other | Still open, and in [the limits](../docs/guarantees.md#the-limits). |
 
-The first was shown by a test, and the others found by reading. The order in a succession is not covered by the certificate, so
+The first was shown by a test, and the others found by reading. The order in an epoch change is not covered by the certificate, so
 whoever relays it could pad it with signatures. An order may therefore have at most 64.
 
 ## A boundary is public
 
-A ring split at the path of its middle file, and every head names its range. Hiding the range from a survey would hide nothing,
+A ring split at the path of its middle file, and every header names its range. Hiding the range from a survey would hide nothing,
 since clients route by it and the catalog announces it. So the ring now samples two files, a sixteenth to either side of the middle,
 and takes the shortest prefix that tells them apart. The price is halves that may be that much less even.

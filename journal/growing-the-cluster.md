@@ -1,7 +1,7 @@
 # Growing the cluster
 
 **Decided:** no server or client does work for every other. The search for a moved ring slows as the cluster grows, and a client dials only its own projects' rings.
-**Status:** holds. The clients' budgets have since changed ([bounding a read](bounding-a-read.md)), and rings can now split and move by themselves. **Code:** `tree/src/follow/lookout.rs`, `proof/src/placement.rs`.
+**Status:** holds. The clients' budgets have since changed ([bounding a read](bounding-a-read.md)), and rings can now split and move by themselves. **Code:** `reads/src/follow/discovery.rs`, `proof/src/cluster/placement.rs`.
 
 The design meant that nothing should grow with the cluster: trees of bounded fan-out, two followers a site for each ring, and
 primaries in groups that never talk to each other. In a calm cluster that held. What broke was all in the paths for when
@@ -12,20 +12,20 @@ something is wrong or new, which a small cluster never strains. [docs/scaling.md
 The first start of 1,000 processes, on one crowded machine, never finished its preload. The load average reached 1,700. One
 secondary's log showed 232 connections to primaries, where it needs about 40.
 
-A follower with no head, or one three seconds old, supposed that the ring's members might all have been replaced. So twice a second,
+A follower with no header, or one three seconds old, supposed that the ring's members might all have been replaced. So twice a second,
 for each of its rings, it asked another primary, and all began with the same one. With 8 primaries that is one stranger at
 most. With 256 it is some 16,000 questions a second, most needing a handshake, just when the rings are trying to certify their
-first heads. Each primary that was asked also kept an empty holding for that ring, and polled it for ever.
+first headers. Each primary that was asked also kept an empty holding for that ring, and polled it for ever.
 
 We did not remove the search: it is how followers find a ring that was recovered onto new machines while the catalog was down.
-Now, in `tree/src/follow/lookout.rs`:
+Now, in `reads/src/follow/discovery.rs`:
 
 - Age counts from when the follower began, so a start is no emergency.
 - It asks first those whom the catalog names as the ring's new members.
 - It asks other strangers from a random place in the list, and the more there are, the more slowly.
 - A level of the tree with four times the followers asks its far elders a quarter as often. This spares the catalog's members.
 
-The busiest server's peers, in the tree's test world (`crates/tree/tests/tree/crowds.rs`):
+The busiest server's peers, in the tree's test world (`crates/reads/tests/reads/crowds.rs`):
 
 | | asking at every beat | now |
 |---|---|---|
@@ -47,7 +47,7 @@ All of a site's clients also read the catalog from the same secondary, though ev
 
 That change of hash made a fault test fail: `a_parent_that_withholds_or_trails_is_left_within_three_seconds`. A follower left its
 parent, and then moved up to the very member that had starved that parent. With other ids the timing had been lucky. We tried
-making a better elder push a current head before it is trusted, and the test passed. We dropped that, since the rule that holds such a
+making a better elder push a current header before it is trusted, and the test passed. We dropped that, since the rule that holds such a
 parent to 100 ms ([the-trees-of-secondaries.md](the-trees-of-secondaries.md)) arrived meanwhile and passes it too. The test is unchanged.
 
 ## What a silent connection costs

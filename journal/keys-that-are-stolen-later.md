@@ -1,7 +1,7 @@
 # Keys that are stolen later
 
 **Decided:** the catalog's members have a new key in each epoch, each epoch names the administrators that it knows, and a server's wait for a new key doubles up to six days.
-**Status:** holds. **Code:** `ring/src/catalog_key.rs`, `rules/src/appoint.rs`, `rules/src/rekey.rs`.
+**Status:** holds. **Code:** `consensus/src/signer/catalog_key.rs`, `execution/src/appoint.rs`, `execution/src/rekey.rs`.
 
 **The problem.** Anyone can walk a ring's chain of epochs from the founding, so whoever gets the keys of any past link can forge
 another chain from there. Three such gaps stood in guarantees.md as limits: the catalog's voting keys, retired administrators'
@@ -43,12 +43,12 @@ wants both the signatures and the catalog's word.
 
 ## A chain too long to send
 
-The wait between one server's new keys stopped doubling at 512 s, so a liar could fill a message in weeks. Sending lineages in pages
+The wait between one server's new keys stopped doubling at 512 s, so a liar could fill a message in weeks. Sending epoch chains in pages
 would touch every message that carries one, and leave checkpoints and newcomers to pay for the liar. Now the wait doubles up to six days.
 The first nine waits are as before, but an honest server earns a doubling back in a week and not in twenty minutes.
 
 ## Evidence across views
 
-A fork across views needs f+1 members who committed a head and then signed a view change with a lower lock. Those two statements are now
+A fork across views needs f+1 members who committed a header and then signed a view change with a lower lock. Those two statements are now
 evidence, as two votes are. A member checks each new view against its last certificate. If it never saw the view begin, it shows that
 certificate's votes to those who did. Nobody stores old certificates or view changes for this, so a fork that is hidden long enough names nobody.

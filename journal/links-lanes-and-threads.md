@@ -18,7 +18,7 @@ A server sends only on connections that it dialled. Two servers that talk both w
 and in return there is no tie to break when both dial at once, and "down" is one side's own knowledge. Links
 are dialled on first use and closed when idle, so their number follows whom a server talks to, not the size
 of the cluster. Dialling costs two round trips, which a new leader's first proposal cannot afford, so members
-that exchange pulses keep their batch lane open too.
+that exchange heartbeats keep their batch lane open too.
 
 ### After a partition
 
@@ -84,7 +84,7 @@ the last two, connections take turns, and one with 2 MiB waiting is not read. No
 
 We guessed that an idle server's cost was mostly tokio's workers waking each other. With one network thread in
 place of four, an idle primary of the demo fell only from 5.4% of a core to 4.8%. The rest is the protocol's own
-traffic: about twelve rings that each certify a heartbeat a second, and ten pulses a second to each of seven
+traffic: about twelve rings that each certify a heartbeat a second, and ten heartbeats a second to each of seven
 peers. So we kept four threads, and the goal of 3% is missed. An idle secondary takes 1.8% and 30 MiB.
 
 ## Stopping

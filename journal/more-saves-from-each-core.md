@@ -2,7 +2,7 @@
 
 **Decided:** heavy blocks are executed on worker threads. Whatever a connection delivers without a pause is treated together: a client's signatures
 are checked in one equation, and a server's votes take one turn. The answers for one connection and block share a reply. No signature's format changed.
-**Status:** holds. **Code:** `ring/src/seat/offload.rs`, `machine/src/job.rs`, `server/src/{workers,intake}.rs`, `net/src/accept/reader.rs`, `wire/src/outcomes.rs`.
+**Status:** holds. **Code:** `consensus/src/replica/offload.rs`, `machine/src/job.rs`, `server/src/{workers,intake}.rs`, `net/src/accept/reader.rs`, `wire/src/outcomes.rs`.
 
 ## The problem
 
@@ -35,7 +35,7 @@ A quarter of the storms give every block to a worker, since few of their blocks 
 - **A member's job takes the block's waiting descendants too.** A leader's blocks grow by themselves when it is behind. A member's do not, so with one block
   a job it would have had no way to catch up.
 - **Anything can happen during a job.** The view can change, or a copy can replace the state. `on_drafted` and `on_checked` therefore judge the result again, and
-  a result that was built on a replaced state is thrown away, even if the head is the same: the old state's nodes may be gone.
+  a result that was built on a replaced state is thrown away, even if the header is the same: the old state's nodes may be gone.
 - **A block may now have 150 saves of 4 KiB, and not 86,** since it no longer holds up other rings. We first let a full block be followed at once. A test of
   fairness failed: two costly requests then filled the window before any other user's had arrived. So a full block is followed after 3 ms, however many rings are busy.
 
@@ -108,8 +108,8 @@ up. `threads` in `server.toml` overrides that.
 
 ## What is left
 
-- **An idle primary** took 8% of a core on a quiet machine, with the lab's delay line, and woke 1,500 times a second. A wake-up costs about 50 µs there, so 1% allows 200. Pulses
-  alone come 70 times a second, and each wakes two threads. Only rings that fall silent when idle could meet that bar, and the policy on leaders rests on the pulses. We left it.
+- **An idle primary** took 8% of a core on a quiet machine, with the lab's delay line, and woke 1,500 times a second. A wake-up costs about 50 µs there, so 1% allows 200. Heartbeats
+  alone come 70 times a second, and each wakes two threads. Only rings that fall silent when idle could meet that bar, and the policy on leaders rests on the heartbeats. We left it.
 - **At peak** we estimate 7,000 small writes and as many reads a second on each primary: votes, attestations, proposals, pushes, and above all the chunks that secondaries pull. With the
   signatures that is most of the network's threads, which are half of a primary.
 - **What a witness and admission cost.** A witness receives each save a second time and checks its signature alone, for about 65 µs, which is 3% of the primaries at peak.

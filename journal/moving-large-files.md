@@ -1,7 +1,7 @@
 # Moving large files
 
 **Decided:** the client sends each chunk once, and the members relay it along a chain. A member narrows its window when its small messages run late.
-**Status:** holds. **Code:** `client/src/core/content/`, `depot/`.
+**Status:** holds. **Code:** `client/src/core/content/`, `chunks/`.
 
 A large file has to reach seven members on three continents, from a client with one uplink, past members that may
 drop or alter it. Up to "Over real TCP", every figure is from one 32-core machine with one disk, with the lab's built-in delay, which
@@ -222,7 +222,7 @@ One run on a file of 200 MB, with f = 1. `strace` counted the bytes on the clien
 
 ## An upload whose ring moves
 
-**Decided:** a server that has left a ring hands the chunks of unfinished uploads to the members before it deletes them (`depot/src/handoff.rs`).
+**Decided:** a server that has left a ring hands the chunks of unfinished uploads to the members before it deletes them (`chunks/src/handoff.rs`).
 
 A joiner copies what versions name, and an upload has no version until its end. So when all of a ring's members were replaced during an upload, its first
 chunks went with them, and the upload failed at the very end.

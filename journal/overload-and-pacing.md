@@ -1,7 +1,7 @@
 # Overload, pacing and TCP
 
 **Decided:** under overload, requests queue where users can take turns, and a server spaces its blocks by how many of its rings are busy.
-**Status:** mostly superseded: the policy by [a leader on a full link](a-leader-on-a-full-link.md), and the choice of Reno by [TCP or QUIC](tcp-or-quic.md). **Code:** `ring/src/pool/`, `ring/src/pace.rs`.
+**Status:** mostly superseded: the policy by [a leader on a full link](a-leader-on-a-full-link.md), and the choice of Reno by [TCP or QUIC](tcp-or-quic.md). **Code:** `consensus/src/pool/`, `consensus/src/batch_interval.rs`.
 
 All the figures on separate machines here are single runs of `peak.toml`, 20 to 30 s long, on 24 virtual machines
 whose hosts took 3 to 36% of their time. They were good enough to find causes. `docs/benchmarks.md` has the results.
@@ -85,9 +85,9 @@ A constant for capacity is wrong on every machine but one. It did three jobs, an
 
 | job | now |
 |---|---|
-| allow for a slow pipeline | the *drag* that each member measures (`ring/src/drag.rs`) |
+| allow for a slow pipeline | the *drag* that each member measures (`consensus/src/drag.rs`) |
 | time only the guaranteed requests | the ring certifies a whole least window in a save's time, or our own votes are usually late |
-| say "busy" to copies, so that clients send less | that, and the leader's pulse says that its queue is long (`ring/src/seat/crowd.rs`) |
+| say "busy" to copies, so that clients send less | that, and the leader's heartbeat says that its queue is long (`consensus/src/replica/crowd.rs`) |
 
 Our first try also said "busy" whenever the member itself was behind. On a saturated machine that was always, nobody forwarded anything,
 and a slow leader had a p99 of 12 s. The leader's window now ignores lateness that the drag explains, up to 400 ms, so a machine that is

@@ -1,7 +1,7 @@
 # Our own agreement core
 
 **Decided:** Keel has its own chained, pipelined PBFT, and uses no existing engine.
-**Status:** holds. **Code:** `ring/src/pbft/`.
+**Status:** holds. **Code:** `consensus/src/pbft/`.
 
 **The problem.** A ring needs pipelined Byzantine agreement whose commit votes are a certificate of the
 *result*, with many rings on one server. Agreement is the easiest part of Keel to get subtly wrong, so we
@@ -36,7 +36,7 @@ broke its API.
 
 ## What we chose
 
-Chained, pipelined PBFT in `crates/ring`, with no IO and no clock. Two syncs a block, shared by all rings;
+Chained, pipelined PBFT in `crates/consensus`, with no IO and no clock. Two syncs a block, shared by all rings;
 one signature for everything that waits. It was a bet, since there was no core of ours to measure, and the
 table above is what it had to beat. `docs/benchmarks.md` sets the two side by side.
 

@@ -3,7 +3,7 @@
 **Decided:** a server paces the proposals of all its rings at one rate, which it finds from the queueing delay and the delivered
 bytes that its kernel reports. A busy leader that works hard gets one larger slack, in place of three kinds of extra grace.
 **Status:** holds. [docs/leaders.md](../docs/leaders.md) states the policy.
-**Code:** `crates/ring/src/pool/pacer.rs`, `crates/net/src/tcp_info.rs`, `crates/ring/src/pacemaker/deadline.rs`.
+**Code:** `crates/consensus/src/pool/pacer.rs`, `crates/net/src/tcp_info.rs`, `crates/consensus/src/pacemaker/deadline.rs`.
 
 ## The problem
 
@@ -42,7 +42,7 @@ the link's capacity, so the plateau of CUBIC's curve came too low, and the pacer
 between 284 and 628 Mbit/s. While a queue stands, the rate at which bytes are acknowledged *is* the capacity. With that figure the
 rate stays between 356 and 454 Mbit/s, and the queue under 25 ms.
 
-**Other signals, which we did not build.** Echoes of pulses are portable, but they wait in a busy server's mailbox and behind lost
+**Other signals, which we did not build.** Echoes of heartbeats are portable, but they wait in a busy server's mailbox and behind lost
 packets, so a shortage of cores would look like a full link. The socket's unsent bytes, our guess last time, say nothing: `ss` showed
 almost none during the overflow, since BBR had put everything into the link's buffer. `TCP_INFO` costs the project its only `unsafe` block.
 
@@ -104,7 +104,7 @@ seven shortages at one seed. Figures are p99 excess in ms unless they say otherw
 | the window | four times what the cores hold: a light user 9,969 against 899 | kept |
 | the second window, for heavy users | nothing there, but a flood on separate machines: 881 and 7 leaders replaced, against 214 and 1 | kept |
 | the members' delay in the window's target | 1% lost: 175 saves a second of 1,000 | kept |
-| the echoes of pulses | 1% lost: 5 leaders replaced | kept |
+| the echoes of heartbeats | 1% lost: 5 leaders replaced | kept |
 | a member's own lag | stalling disks: the leader replaced in each seed | kept |
 | f witnesses after a late save | the searching leader: 773 against 236 | kept |
 | a second try with f witnesses | four times what the cores hold: a leader replaced | kept |
@@ -116,7 +116,7 @@ seven shortages at one seed. Figures are p99 excess in ms unless they say otherw
 | sending requests ahead of a planned change; offering saves to a member that turned one away | nothing. These trials have no planned change, and none has thousands of clients in overload | kept |
 | judging hard work against the best leader, and lowering that standard | nothing | **deleted** |
 | waiving hard work while the member measures delay | nothing | **deleted** |
-| shrinking the window when pulses queue; forgetting an unused window; growing a late window | nothing beyond the noise | **deleted** |
+| shrinking the window when heartbeats queue; forgetting an unused window; growing a late window | nothing beyond the noise | **deleted** |
 
 The pacer also replaced the two discounts on grace, a new leader's extra grace, its smaller first window, and the client's second timer.
 We did not switch off rule L7's limits or the backoff, each of which has a test of its own.

@@ -56,7 +56,7 @@ Someone who had not written the design attacked it before it was built, and foun
 | A right can be lost without a change of key. | The library refuses a plain change of rights. `project show` and `project members` list holders who have no right. |
 | Members can be added until a change of key no longer fits in a request. | At most 400 holders. The log is read in pages, and no quota counts it. |
 | Servers can splice chunks, parts and versions, so that a member publishes the wrong one. | **Not fixed, and documented.** It takes more than f liars. Binding a version to its path would stop the ring from moving files, and the lesser splices add nothing while that one stands. |
-| A leader may stamp heads 3 s ahead, so a wait of 5 s is too short. A laptop's monotonic clock stops while it sleeps. | The wait runs from the stamp of the change. Leases use the wall clock, and are checked when the plain text is in hand. |
+| A leader may stamp headers 3 s ahead, so a wait of 5 s is too short. A laptop's monotonic clock stops while it sleeps. | The wait runs from the stamp of the change. Leases use the wall clock, and are checked when the plain text is in hand. |
 | Trust on first use is silent, and anyone can wrap a key for anyone. | A client saves only in a project that its user founded or accepted. |
 | Small files show when they are equal, and their exact length. | They are padded to 64 bytes. **Equality stays visible:** with a random salt, `sync` and `certificate check` could not compare a local file without fetching the version, which may have expired. |
 | A recovery of the ring can cut off the keyring's last entry. | The profile keeps the keyring apart from the memory that users are then told to remove, so those who saw the key can still read. It keeps the last eight entries whole, and an owner's next `share` or `unshare` appends those that are missing. |

@@ -1,7 +1,7 @@
 # Pushing or pulling small content
 
 **Decided:** a secondary pulls content when it is first read, and is not sent it with each batch.
-**Status:** holds, though the two have not been compared at peak load. **Code:** `tree/src/pulls.rs`.
+**Status:** holds, though the two have not been compared at peak load. **Code:** `reads/src/pulls.rs`.
 
 A secondary needs a file's bytes only if someone at its site reads them. They can ride with each certified batch, or be
 pulled by hash at the first read. Pushing is commit 983932d, "Push small content with each batch". We kept pulling.

@@ -1,7 +1,7 @@
 # Reading past bad caches
 
 **Decided:** a client judges a server by its record, and a secondary leaves a parent that habitually lags or skips blocks.
-**Status:** holds, but the budget for hedges is superseded by [bounding a read](bounding-a-read.md). **Code:** `client/src/core/route.rs`, `tree/src/follow/parent.rs`.
+**Status:** holds, but the budget for hedges is superseded by [bounding a read](bounding-a-read.md). **Code:** `client/src/core/read/route.rs`, `reads/src/follow/parent.rs`.
 
 **The problem.** Under `peak.toml` with `bad-caches.toml`, the worst p99 of plain reads was 508 ms, against a bar of 200.
 Our guess was the client's budget for hedges: spent, it holds a read for up to a second.
@@ -11,7 +11,7 @@ fault at a time on the same place of every site's tree, under 800 reads and 50 s
 
 **The guess was mostly wrong.** Dead, silent and forging secondaries cost next to nothing. The damage came from a *parent*
 that replays: it drops half of what it owes its child. Readers caught it at once, and moved to that child. But the child stayed
-with it for ever, since it never trailed by the 400 ms that we took for evidence. So every read that needed a newer head waited,
+with it for ever, since it never trailed by the 400 ms that we took for evidence. So every read that needed a newer header waited,
 and four in five of all reads ended at the ring. A parent that is always 300 ms late did the same.
 
 The worst of three seeds, in ms. "Before" is b7deccc. A wait is the p99 from 3 s after the fault, at the worst site with a member
@@ -89,11 +89,11 @@ That gave 207. The rest was a double count: the slack was learnt from waits that
 **Two lying members: 3.1 s became none.** We had guessed that a follower left the liar as merely slow, and tried it again. A trace
 did show that, and we mended it twice: a lie about anything now moves a server's rings off the liar, and a current follower asks a
 second elder before it copies. The figure stayed at 3.1. What it measured was the *ring*: a liar claimed to be alone in a later view,
-and two seconds on the others changed view to fetch it, which left 400 ms between two heads. A member that was lately caught lying is
+and two seconds on the others changed view to fetch it, which left 400 ms between two headers. A member that was lately caught lying is
 no longer fetched. Remembering that for each ring alone mended two seeds of three, and for the whole server all.
 
 A liar that forges nothing else can still cause that pause, ever more seldom. The trial would then blame the followers, since it
-compares the stamps of heads. Such a gap between heads is also why "two members stall" now reads 2.3 s; we did not find what makes it.
+compares the stamps of headers. Such a gap between headers is also why "two members stall" now reads 2.3 s; we did not find what makes it.
 
 ## A secondary's memory
 

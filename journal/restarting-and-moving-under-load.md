@@ -1,7 +1,7 @@
 # Restarting and moving under load
 
 **Decided:** the lab times rolling restarts and moves under load, with real processes.
-**Status:** a record of measurements. A restart missed its bar of 500 ms. **Code:** `lab/`, `ring/src/seat/membership.rs`.
+**Status:** a record of measurements. A restart missed its bar of 500 ms. **Code:** `lab/`, `consensus/src/replica/membership.rs`.
 
 **The problem.** A rolling restart may stall no ring for over 500 ms, and a move may add no more than 150 ms to the worst p99. Both had
 been timed only in the simulator, where a restart's longest wait was 414 ms. The lab could not stop a server gently, nor run an

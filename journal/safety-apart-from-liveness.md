@@ -1,6 +1,6 @@
 # Safety apart from liveness
 
-**Decided.** All of safety is in `crates/ring/src/pbft/`, and all of liveness in `crates/ring/src/pacemaker/` (6ef84ab). Each has
+**Decided.** All of safety is in `crates/consensus/src/pbft/`, and all of liveness in `crates/consensus/src/pacemaker/` (6ef84ab). Each has
 private fields and returns effects. `seat/agree.rs` calls both, and carries the effects out.
 **Status:** holds.
 

@@ -1,7 +1,7 @@
 # Moving seats, and recovering a ring
 
-**Decided:** the administrators' orders carry their own proof of authority, a joiner asks for its own seat, and a recovery takes the highest prepared head that a survivor holds.
-**Status:** holds, as rules M1 to M5 and F1 to F4 of [the protocol](../docs/protocol.md#epochs). The fence had a hole: see [writing the protocol down](writing-the-protocol-down.md). **Code:** `ring/src/seat/membership.rs`, `admin/src/recover.rs`, `proof/src/mandate.rs`.
+**Decided:** the administrators' orders carry their own proof of authority, a joiner asks for its own seat, and a recovery takes the highest prepared header that a survivor holds.
+**Status:** holds, as rules M1 to M5 and F1 to F4 of [the protocol](../docs/protocol.md#epochs). The fence had a hole: see [writing the protocol down](writing-the-protocol-down.md). **Code:** `consensus/src/replica/membership.rs`, `admin/src/recover.rs`, `proof/src/cluster/proven_order.rs`.
 
 **The problem.** A ring's members must change when a server is lost, and a ring that has lost f members and a
 site has no quorum left to agree on that. Both need the administrators' authority, in a form that a ring's
@@ -13,12 +13,12 @@ execution and every client can check.
 |---|---|
 | A record in the catalog, brought in with its proof | The catalog is a ring too, and the same flood may have taken its quorum. |
 | Each ring keeps the administrators' keys in its state | Every rotation must reach every ring, and a client cannot read the state of a ring that is down. |
-| A mandate that carries its own chain from the founding | Chosen. It is checked knowing only the cluster's id. |
+| A proven order that carries its own chain from the founding | Chosen. It is checked knowing only the cluster's id. |
 
 For that, the id commits to the founding administrators apart from the rest of the founding document, so that a
-mandate opens a few keys and not a list of a thousand servers.
+proven order opens a few keys and not a list of a thousand servers.
 
-The weakness is that a chain cannot show that it is the newest. Servers refuse a mandate that leaves out the
+The weakness is that a chain cannot show that it is the newest. Servers refuse a proven order that leaves out the
 administrators they know from the catalog, but a client checks an old recovery by the keys of its time. So
 each epoch now names the administrators that it knows of: see [keys-that-are-stolen-later.md](keys-that-are-stolen-later.md).
 
@@ -28,16 +28,16 @@ each epoch now names the administrators that it knows of: see [keys-that-are-sto
 request that ends the epoch is signed by the joiner, which makes it only once it has caught up. It is an ordinary
 request, as is the one for a new voting key, so the leader is timed on it like any other.
 
-## Recovery takes the highest head that is *kept*
+## Recovery takes the highest header that is *kept*
 
-The design says "the highest prepared head". But a member can know of a prepared head whose blocks it has not
-fetched yet, and those blocks may have drowned with the site. Members therefore track the highest prepared head
+The design says "the highest prepared header". But a member can know of a prepared header whose blocks it has not
+fetched yet, and those blocks may have drowned with the site. Members therefore track the highest prepared header
 whose chain they hold. A signer of a certificate held its chain, so nothing saved is above that. The tool then
-waits until f+1 survivors hold the chosen head before anyone signs it, in case the one that showed it lies.
+waits until f+1 survivors hold the chosen header before anyone signs it, in case the one that showed it lies.
 
 ## Wrong guesses
 
-- We first let any head of an older epoch be the parent of a new epoch's first block, reasoning that members vote
+- We first let any header of an older epoch be the parent of a new epoch's first block, reasoning that members vote
   only for descendants of the epoch's start anyway. A test of the rules failed, rightly: execution should not lean
   on agreement for that. A recovered committee now names its parent's hash.
 - We meant a server to erase its voting key whenever it left any ring. But one key serves all of a server's rings,
@@ -53,9 +53,9 @@ each of which now has a scenario in `crates/sim/tests/seats/`:
   down every offer from an epoch that had ended.
 - **A joiner that caught up by blocks never got the large content,** since the depot worked only for members. It now
   works for guests too, and a joiner asks for its seat only after a census.
-- **A ring could not grow.** A mandate swapped one member for one, and 5 and 6 are no sizes for a ring. It now names
+- **A ring could not grow.** A proven order swapped one member for one, and 5 and 6 are no sizes for a ring. It now names
   the whole next membership. Each joiner reports ready, and the last one's request is the handover.
-- **An epoch could get two successors.** If the highest prepared head is a handover, someone may hold its certificate
+- **An epoch could get two successors.** If the highest prepared header is a handover, someone may hold its certificate
   and be in the next epoch already, for good. We thought of letting a recovery override a handover, but a server sends
   only what follows the asker's epoch, so such a client would never be shown it. Instead the recovery takes two epochs.
   The first has members who do not exist, so that a liar who passes on only that one can start nothing. For the same
@@ -66,14 +66,14 @@ The jobs are ordinary async functions over a four-method `Line`. The simulator p
 
 ## How a retired ring is kept from passing as current
 
-The catalog keeps each ring's newest committee, and a client starts its lineage there instead of at the founding.
+The catalog keeps each ring's newest committee, and a client starts its epoch chain there instead of at the founding.
 
 | who tells the catalog | verdict |
 |---|---|
 | The administrators, by an order | Another round of signatures after every move, and an interrupted job would leave it undone. |
-| Anyone, by showing the successions | Chosen. The catalog checks them from the committee that it last recorded. |
+| Anyone, by showing the epoch changes | Chosen. The catalog checks them from the committee that it last recorded. |
 
-| if the catalog has no recent head | verdict |
+| if the catalog has no recent header | verdict |
 |---|---|
 | Refuse to use any ring | One ring's outage would stop all 12,000 users. |
 | Go on, and ask again in a minute | Chosen. A thief then needs 2f+1 old keys *and* to keep the client from the catalog. |
@@ -83,7 +83,7 @@ asks when an operation is 2 s late, which is how it finds a ring whose members h
 ring's recoveries too, or a client that starts there could not tell that it had seen more than one kept.
 
 The catalog's own members have [keys that are erased with each epoch](keys-that-are-stolen-later.md). An invitation carries
-the catalog's successions, so a new user starts from the present.
+the catalog's epoch changes, so a new user starts from the present.
 
 ## What it costs
 

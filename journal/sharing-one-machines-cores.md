@@ -48,7 +48,7 @@ In an earlier set, as it was, 8% gave 461 and 6,743, with 768 MB/s. So the secon
 threads bought nothing that we could see.
 
 Never moving readers would leave them with a secondary that drops reads, so what we kept is milder: a secondary that answers within
-40 ms of its site's member is forgiven (`client/src/core/overtaken.rs`). With 80 ms, or with forgiveness when the member is abroad, the
+40 ms of its site's member is forgiven (`client/src/core/read/overtaken.rs`). With 80 ms, or with forgiveness when the member is abroad, the
 simulator's trials of slow secondaries missed their bars. The milder rule was not timed against the others.
 
 One run with longer rests on every thread, and one thread for both lanes, gave 42 and 79. It was the last and calmest, so it proves little.

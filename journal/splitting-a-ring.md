@@ -1,26 +1,26 @@
 # Splitting a ring
 
 **Decided:** a split is a handover with two successors, which begin with the same state.
-**Status:** holds, as rules S1 to S5 of [the protocol](../docs/protocol.md#splits). **Code:** `rules/src/split.rs`, `ring/src/seat/split.rs`.
+**Status:** holds, as rules S1 to S5 of [the protocol](../docs/protocol.md#splits). **Code:** `execution/src/split.rs`, `consensus/src/replica/split.rs`.
 
 **The problem.** A ring must fit on one server and has one leader, so one project could outgrow the system. A split
 must work under load, take no longer for a large ring, and break no promise on the way.
 
 ## A split is a handover with two successors
 
-The head already named a list of successors, and a lineage was already the proof of who may sign. So a lineage now
-branches. The ring keeps its number and the lower keys. Its *offshoot* has the same lineage up to the split, so epochs,
+The header already named a list of successors, and an epoch chain was already the proof of who may sign. So an epoch chain now
+branches. The ring keeps its number and the lower keys. Its *child ring* has the same epoch chain up to the split, so epochs,
 heights, catching up, copying, recovery and evidence needed almost nothing new. Both halves begin with the same
 state, which is how both halves carry on the outcomes and the rights.
 
-| where the offshoot comes from | verdict |
+| where the child ring comes from | verdict |
 |---|---|
 | A new ring, founded in the catalog | The split would need the catalog's quorum, and two rings would have to agree on one moment. |
 | Two new rings, and the old one ends | Every client, secondary and disk would start over for both halves, rather than one. |
-| **A branch of the lineage** | Anyone who can check a handover can check it. The catalog is told afterwards. |
+| **A branch of the epoch chain** | Anyone who can check a handover can check it. The catalog is told afterwards. |
 
 Nobody hands out its number. It is a hash of the parent's number and range, beside the founded ancestor's number. So any
-server can trace an offshoot from the founding, and the operator can see a clash before anyone signs.
+server can trace a child ring from the founding, and the operator can see a clash before anyone signs.
 
 ## The nodes
 
@@ -45,9 +45,9 @@ depot has not heard of, because it is slow to come back. So every seat pins its 
 
 ## The clients
 
-An errand runs in one ring, and begins again when its key moves. A user's floors are by ring, and the plan was to copy
-the parent's to the offshoot. It turned out that nothing has to be copied: every head of either half is above all that
-came before the split. It is enough to refuse the heads of the undivided ring.
+A task runs in one ring, and begins again when its key moves. A user's floors are by ring, and the plan was to copy
+the parent's to the child ring. It turned out that nothing has to be copied: every header of either half is above all that
+came before the split. It is enough to refuse the headers of the undivided ring.
 
 ## The quota
 
@@ -72,14 +72,14 @@ run on a ring of more than a few thousand files.
 
 ## Wrong guesses
 
-- *The head at the split is safe to read from, since both halves start there.* For one key it is. But a listing from it
+- *The header at the split is safe to read from, since both halves start there.* For one key it is. But a listing from it
   also covers the other half, which the user may have seen move on. One storm in 600 showed it.
 - *A new seat has no votes to have lost.* It is shown its parent's last certificate, with its own vote in it, and took
   that for a rolled-back disk. Two storms in the first 150 ended without a quorum.
-- *A ring that encloses a project may collect it.* A member can be current in the offshoot and not yet have seen the
+- *A ring that encloses a project may collect it.* A member can be current in the child ring and not yet have seen the
   parent split. This was found by reading, and has a scenario now.
 
 ## Left undone
 
 Rings never merge. The middle is by number of files, not by
-bytes or load. An offshoot stays with its parent's secondaries.
+bytes or load. A child ring stays with its parent's secondaries.

@@ -92,7 +92,7 @@ QUIC has one real advantage: it needs nothing of the kernel, so it would help an
 ## What BBR keeps while idle
 
 All of its window. On loopback, a window of 326 packets was still 326 after 12 s of silence, where CUBIC's fell from 634 to 10.
-Linux skips its slow start after idleness for BBR. So padding is sent once, and members' pulses keep the connection open.
+Linux skips its slow start after idleness for BBR. So padding is sent once, and members' heartbeats keep the connection open.
 
 What we kept staggers the padding by up to 2 s and spaces it by 300 ms, so a connection is ready within about 4 s. With primaries on links of
 100 Mbit/s, and half of `quiet.toml` begun without a warm-up, the p99 excess was 70 and 55 ms with it, and 55 and 77 without.

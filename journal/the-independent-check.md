@@ -201,7 +201,7 @@ Someone who wrote none of it read each change since 34777a2 against what it repl
 | change | verdict | done |
 |---|---|---|
 | The searching leader takes a relayed request as a warning. | **Less strict.** The old one is deposed more often, and that costs more: it missed the bar in 9 seeds of 60, one of them among the usual six, where the new one misses in 2. | Both are opponents in the trials and tests; storms and the lab have only the new one. Two bugs were fixed, and 5 seeds still miss. |
-| The staged members' pulses follow the member's height. | As strict on when it complains. With the old pulses three tests fail, since a member whose fellows all trail now asks to lead itself. That case had dropped out. | `it_stops_no_clock_that_all_the_others_trail` has it, with the old times. |
+| The staged members' heartbeats follow the member's height. | As strict on when it complains. With the old heartbeats three tests fail, since a member whose fellows all trail now asks to lead itself. That case had dropped out. | `it_stops_no_clock_that_all_the_others_trail` has it, with the old times. |
 | `within_a_users_fair_share…` floods all the time. | Stricter: the leader also says "busy", and the complaint must come in 1.2 s, not 1.8 or more. Its planted bug is caught. | Nothing. |
 | Probation's unit tests were rewritten. | **Less strict.** "Only quick saves count" gave way to a test save, and nothing showed that failing that test keeps a leader on probation. | `probation_ends_only_if_the_save_that_goes_alone_is_not_sat_on`, and a planted bug. |
 | `watch-late-leaders-excuse-each-other` was removed. | Rightly: the code is gone, and its test is unchanged. But nothing tested drag, which took its place, against liars. | Two tests and planted bugs: f liars' echoes, and the cap. |
@@ -235,7 +235,7 @@ These changes to tests since 8e28821 were read, and their old forms were not run
 | `watch-no-probation` is caught by a test of the client, not by a trial. | The same planted bug, and the trial is unchanged. Nothing now shows that the trial needs probation. |
 | The simulated disk orders checkpoints by epoch, then height. | As strict. It follows the real store, which has a new test of a recovery that goes back. |
 | The log's crash test also carries chunks, in up to 180 steps, not 120. | Stricter. It closes a gap: chunks had met torn writes only in the simulator. |
-| `a_link_is_shown_a_new_head…`, and the rest | One more case, or new tests. `seats.rs` became a folder and lost no line but imports. No seed, bar or length of a storm or trial changed, and no planted bug was removed. |
+| `a_link_is_shown_a_new_header…`, and the rest | One more case, or new tests. `seats.rs` became a folder and lost no line but imports. No seed, bar or length of a storm or trial changed, and no planted bug was removed. |
 | `a_member_that_keeps_stalling…` pauses for 270 ms, not 140. | **A harder fault, and a longer limit:** 9.4 s, from 8.5. The old pauses were under the 200 ms that now count as a stall. |
 | The planted bug for guaranteed requests is caught by a test of one member, not by a trial. | As for `watch-no-probation`. |
 
@@ -250,7 +250,7 @@ These changes to tests since 8e28821 were read, and their old forms were not run
 in the minute when the load average leapt to 485, but the lab's echo was on time. The cause is not known, and a regression is not ruled out.
 
 **Seed 29458** has no liar. A member entered a view that the others never did, for the second time in 12 s. The others fetch such a stray once,
-and then not for 55 s, lest a liar pose as one (`ring/src/seat/strays.rs`). So the ring saved, but with no fault to spare. That is read from the trace and the code.
+and then not for 55 s, lest a liar pose as one (`consensus/src/replica/strays.rs`). So the ring saved, but with no fault to spare. That is read from the trace and the code.
 It was mended afterwards (ba618bd), so these runs do not cover that change.
 
 **In the storm** all servers lost power three times, one or two sites five times, and the sites were parted three times. The machine with all of

@@ -1,7 +1,7 @@
 # The S3 gateway
 
 **Decided:** the gateway keeps no state and no rules. Each S3 write is one *call* to the ring, which checks the right, applies it
-once and remembers its effect (`crates/proof/src/call.rs`, `crates/rules/src/{calls,rollback,uploads}.rs`). The first gateway kept
+once and remembers its effect (`crates/proof/src/files/call.rs`, `crates/execution/src/{calls,rollback,uploads}.rs`). The first gateway kept
 these rules by convention. The sections marked *superseded* describe it, and [a later one](#the-ring-keeps-the-rules) says why it went.
 **Status:** holds, but for the sections marked superseded.
 

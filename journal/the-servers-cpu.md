@@ -1,7 +1,7 @@
 # The servers' CPU
 
 **Decided:** signatures are checked in batches, and a busy thread rests briefly so that nobody has to wake it.
-**Status:** the batches hold. The threads and their rests have changed since, first in [work that fills the machine](work-that-fills-the-machine.md). **Code:** `proof/src/together.rs`, `server/`.
+**Status:** the batches hold. The threads and their rests have changed since, first in [work that fills the machine](work-that-fills-the-machine.md). **Code:** `proof/src/crypto/batch_verify.rs`, `server/`.
 
 With the load and all 24 servers on one 32-core machine, `peak.toml` took 29 cores, and saves queued for CPU:
 their median excess was 60 ms. The servers took 20: network threads 8.9, trees 5.5, rings 3.3, the store 1.3,

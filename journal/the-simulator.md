@@ -33,7 +33,7 @@ last 3 to 24 s. Two seeds in three have four members, and the rest seven.
 - Each seed uses about half of the kinds of fault, so that those few meet often.
 - A fault aims at a leader four times in ten.
 - One kind loses just the proposals, or just the commit votes, for some members. Random loss almost never
-  leaves a head prepared at one member and nowhere else.
+  leaves a header prepared at one member and nowhere else.
 - A twin that is started from a copy of a disk would find itself rolled back and give up its key. So twins run
   in step from the founding, with the same dice and the same inputs, and only one is heard until they are split.
 
@@ -46,7 +46,7 @@ We planted 13, one at a time, and ran 150 seeds on each.
 | a quorum of 2f | 150 | too few signatures |
 | a new view ignores locks | 79 | a fork |
 | a commit vote in a view that was left | 69 | conflicting votes |
-| a fresh read from committed heads | 68 | a fresh read misses a save |
+| a fresh read from committed headers | 68 | a fresh read misses a save |
 | no check for an earlier outcome | 68 | applied twice |
 | the client keeps no floor | 88 | a read goes backward |
 | a vote before its sync | 17 | saves never resume |

@@ -1,7 +1,7 @@
 # What the load costs, and what hedging costs
 
 **Decided:** a late read is sent again only from a budget, and the client allocates less for each operation.
-**Status:** the budget is superseded by [bounding a read](bounding-a-read.md). **Code:** `machine/src/hedges.rs`.
+**Status:** the budget is superseded by [bounding a read](bounding-a-read.md). **Code:** `machine/src/flow/hedges.rs`.
 
 **The problem.** With the cluster and the load of `peak.toml` on one machine of 32 cores, the load's process took 8.7
 of them: 134 µs for each of 65,000 operations a second. Signatures were 1.9 cores, the kernel 1.5, BLAKE3 1.0, the

@@ -1,7 +1,7 @@
 # When a client stops waiting
 
 **Decided:** a client finds a save late by what the network costs, and a read goes down a fixed list of servers.
-**Status:** the list holds. The rules for saves are superseded by [a leader on a full link](a-leader-on-a-full-link.md), and the waits of reads by [bounding a read](bounding-a-read.md). **Code:** `client/src/core/update.rs`, `client/src/core/search.rs`.
+**Status:** the list holds. The rules for saves are superseded by [a leader on a full link](a-leader-on-a-full-link.md), and the waits of reads by [bounding a read](bounding-a-read.md). **Code:** `client/src/core/save/update.rs`, `client/src/core/read/hedged_request.rs`.
 
 **The problem.** A client normally talks to one server: the leader for a save, its site's secondary for a read.
 Either may be dead, slow on purpose, or merely busy. Turning to the others too late lets a liar set the pace.
@@ -59,7 +59,7 @@ nearest first. A late server stays asked, and the first good answer wins.
 
 - A denial carried no freshness, so a liar could answer a fresh read by replaying a denial from before the share.
 - "2f+1 say it is invalid" counted any server's word, so three lying secondaries could end a save as unknown.
-- After a recovery that lost a head, the ring reaches the same height again with other contents, and a floor of
+- After a recovery that lost a header, the ring reaches the same height again with other contents, and a floor of
   heights alone would accept it. The client now compares its floor with where the recovery went on from.
 
 Each has a test in `crates/client/tests/core/`.

@@ -94,7 +94,7 @@ the budget for arriving frames.
 | Charge by project | An enrolled user can found any number of projects. |
 | Share among founders, and then among each one's users | Chosen. Only administrators can make a founder. A ring notes each project's founder. |
 
-The code is `Account::group` and `GroupTurns`. With them at the door alone, 1 leader was replaced, but the worst 5 s still had a p99 of 4,015 ms,
+The code is `Account::group` and `GroupFairQueue`. With them at the door alone, 1 leader was replaced, but the worst 5 s still had a p99 of 4,015 ms,
 since a leader's queue was shared by key as well. Connections are grouped only when three quarters of the places are taken, because
 an honest project may have thousands of readers.
 
@@ -110,7 +110,7 @@ windows' own doing, so they and the delay grew together. A poll also executed up
 | a second window for heavy users, and 32 entries a poll | 91 | 247 | 0 |
 
 With no allowance, the window of a leader that lagged behind its other rings appeared to close on everyone. So heavy users, whose
-sponsor has 2 MiB of weight in the pool, need room in a second window (`ring/src/seat/propose.rs`). That one allows for no delay
+sponsor has 2 MiB of weight in the pool, need room in a second window (`consensus/src/replica/propose.rs`). That one allows for no delay
 while the server itself lags. We first called a user heavy by the length of its queue, but an open window keeps that short. The same flood
 under 1,000 keys gave 105 and 286 ms. One ring at 10,000 honest saves a second had a p99 excess of 28 ms without the change, and 31 ms with it.
 
@@ -163,5 +163,5 @@ That is the fault of [a leader on a full link](a-leader-on-a-full-link.md) again
   following a ring as a secondary does.
 - A frame is decoded before its size is checked against the table, and may take about eight times its size in memory. One server's
   frames of 8 MiB can so take a small secondary past its setting.
-- Reads that wait for a round or a head share 16,384 places in each ring, whoever sent them.
+- Reads that wait for a round or a header share 16,384 places in each ring, whoever sent them.
 - Budgets for frames are for each server, so many dishonest servers together can pass a small secondary's memory setting.

@@ -1,7 +1,7 @@
 # Work that fills the machine
 
-**Decided:** a secondary hashes once for each push, proves a read under a head that the reader has already checked, and runs on fewer threads.
-**Status:** holds, but the tables for checking signatures are deleted, and an answer now leaves out what the reader holds. **Code:** `rules/src/lib.rs`, `tree/src/serve/recent.rs`.
+**Decided:** a secondary hashes once for each push, proves a read under a header that the reader has already checked, and runs on fewer threads.
+**Status:** holds, but the tables for checking signatures are deleted, and an answer now leaves out what the reader holds. **Code:** `execution/src/lib.rs`, `reads/src/serve/recent.rs`.
 
 **The problem.** On one machine of 32 cores, `peak.toml` took about 25: clients 7.7, primaries 9.8, secondaries 7.8.
 Everything queued. We set out to halve the cost of the clients, the secondaries and the links. **We did not.** Each change
@@ -28,7 +28,7 @@ Each figure is a single run. The variants were switches in one build, which we d
 | change | side by side | cores without | with |
 |---|---|---|---|
 | tables for the voting keys (`f57cc30`) | clients, secondaries | 2.04, 2.70 | 1.86, 2.54 |
-| a head that is checked already (`0d9b80e`), and one hashing a push (`a0c3494`) | clients, secondaries | 2.10, 2.67 | 1.86, 2.54 |
+| a header that is checked already (`0d9b80e`), and one hashing a push (`a0c3494`) | clients, secondaries | 2.10, 2.67 | 1.86, 2.54 |
 | a secondary's tree on its network thread (`9b0dcbe`) | secondaries | 2.93 | 2.61 |
 
 **Tables.** Nearly every signature that a reader checks is by one of a few voting keys. With a table of a key's multiples, a
@@ -37,9 +37,9 @@ only its plain additions, not the vectorised ones. A table takes 640 KiB, so the
 short cut can only say yes, and all else goes to the ordinary check, so the rule is still ZIP-215.
 **The tables have since been deleted:** 9% of a client's time is not worth curve arithmetic that nobody else has reviewed.
 
-**The head that a link has seen.** The plain way to show readers fewer certificates is to push less often, which delays every
-save's spread. Instead a secondary proves a read under the head that it last showed that link, for up to 250 ms, provided the
-newest head gives the same answer. The price is a second lookup, and that an answer may call itself 250 ms older than it is.
+**The header that a link has seen.** The plain way to show readers fewer certificates is to push less often, which delays every
+save's spread. Instead a secondary proves a read under the header that it last showed that link, for up to 250 ms, provided the
+newest header gives the same answer. The price is a second lookup, and that an answer may call itself 250 ms older than it is.
 
 **One hashing a push.** [We had left this](the-servers-cpu.md), because the map numbers its nodes block by block. Numbering
 and hashing are now apart, so the roots are the same. A block that looks back at the state before it, as upkeep does, still

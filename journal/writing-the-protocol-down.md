@@ -2,18 +2,18 @@
 
 **Decided:** the rules of safety are numbered and argued on one page, a small model checks them exhaustively, and a fence outlasts a handover.
 The certificate's format has a page from which a second verifier reads its types.
-**Status:** holds, with two gaps in recovery that the page names. **Code:** [docs/protocol.md](../docs/protocol.md), `spec/`, `ring/src/fences.rs`.
+**Status:** holds, with two gaps in recovery that the page names. **Code:** [docs/protocol.md](../docs/protocol.md), `spec/`, `consensus/src/fences.rs`.
 
-**The problem.** The rules were spread over the heads of a dozen files, and no document named the PBFT paper. Nobody could check one against the other.
+**The problem.** The rules were spread over the headers of a dozen files, and no document named the PBFT paper. Nobody could check one against the other.
 
 ## The argument found a hole
 
 We wrote each rule from the code, with the reason that it suffices. For recovery the reason was "after the fence, nothing more can be saved". That is true
-of the fenced epoch. But if the highest prepared head is a handover, the recovery signs a second order that ends the *next* epoch at that same head, and
+of the fenced epoch. But if the highest prepared header is a handover, the recovery signs a second order that ends the *next* epoch at that same header, and
 nothing had fenced that one. A member forgot its fence on entering any epoch.
 
 So a liar keeps a handover's certificate to itself, waits for the orders to be signed, and then shows it. In the simulator, with f = 1, one liar and one lost site, the fenced
-members entered the new epoch, and a client was told that version 2 was saved. The signed orders went on from a head without it. The member that the handover replaced had also deleted its copy, and the recovery
+members entered the new epoch, and a client was told that version 2 was saved. The signed orders went on from a header without it. The member that the handover replaced had also deleted its copy, and the recovery
 never ended. No storm had found this. A test of a handover beside a recovery existed, but in it the certificate's holder stayed down.
 
 | option | why not, or why |
@@ -29,7 +29,7 @@ the operator did not wait for are a quorum of four. So a recovery from a handove
 ## The model
 
 The first model took it as given that a member votes along one chain in a view. The new one explores the steps within a view, so it has P2 and crashes, and it adds late commits, lost logs and
-recoveries. Two reductions keep it small. Views are explored one after another, and of the sets of heads that a view can prepare only the largest are kept, since a liar need not show a quorum that it has.
+recoveries. Two reductions keep it small. Views are explored one after another, and of the sets of headers that a view can prepare only the largest are kept, since a liar need not show a quorum that it has.
 
 With every rule, no property fails in 84,476 states of three views, nor in 860,295 states of four. Each of 25 removals gives a counterexample.
 
@@ -49,7 +49,7 @@ of every record and command, so a change to the Rust fails until the page has it
 The page is longer than we expected, because a split or a recovery carries an order, an order may hold any of the catalog's records, and Borsh cannot skip a value that it does not know. An order that was signed as
 opaque bytes would cut the types by a third. We did not change that. The page and the verifier have one author, who had read the Rust, so it is not yet shown that a stranger could write a verifier from the page alone.
 
-Reading the types for the page showed that a new field had made them recursive: a succession held a mandate, which held the catalog's successions. One frame could then have overflowed a server's stack. Those successions now stay encoded.
+Reading the types for the page showed that a new field had made them recursive: an epoch change held a proven order, which held the catalog's epoch changes. One frame could then have overflowed a server's stack. Those epoch changes now stay encoded.
 
 ## Events as an enum
 

@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, LazyLock};
 
+use keel_execution::{Executed, Rules};
 use keel_proof::catalog::{Fact, Project, Record, User};
 use keel_proof::content::Content;
 use keel_proof::map::MemoryNodes;
 use keel_proof::*;
-use keel_rules::{Executed, Rules};
 
 pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(Cluster::new);
 
@@ -111,18 +111,18 @@ impl Cluster {
     }
 
     /// The ring's last server changes its key.
-    pub fn handover(&self) -> Succession {
-        let (_, Executed { head, successors, .. }) = self.ring.execute(&self.steps[self.steps.len() - 1..]);
-        Succession::Handover { certificate: self.ring.certify(head), successors, split: None }
+    pub fn handover(&self) -> EpochChange {
+        let (_, Executed { header, successors, .. }) = self.ring.execute(&self.steps[self.steps.len() - 1..]);
+        EpochChange::Handover { certificate: self.ring.certify(header), successors, split: None }
     }
 
     /// The administrator restarts the ring from its tip.
-    pub fn recovery(&self) -> Succession {
-        let (last, committee) = (&self.ring.tip.head, &self.ring.rules.committee);
+    pub fn recovery(&self) -> EpochChange {
+        let (last, committee) = (&self.ring.tip.header, &self.ring.rules.committee);
         let next = Committee { recovered_from: Some(last.hash()), ..committee.successor(View(0)) };
         let command = Command::Recover { last: last.clone().into(), next: next.into() };
         let order = Order::new(committee.cluster, command).signed_by(&key(USER));
-        Succession::Recovery(Mandate::new(self.founding.charter(), Vec::new(), order).into())
+        EpochChange::Recovery(ProvenOrder::new(self.founding.founding_summary(), Vec::new(), order).into())
     }
 }
 
@@ -135,8 +135,8 @@ impl Ring {
 
     /// The next block, with those steps that are valid.
     pub fn execute(&self, steps: &[Step]) -> (Block, Executed) {
-        let mut draft = self.rules.draft(&self.tip.head, &self.tip.state, View(0), NOW);
-        for (nonce, (author, name, op)) in (self.tip.head.height.0 << 32..).zip(steps.iter().cloned()) {
+        let mut draft = self.rules.draft(&self.tip.header, &self.tip.state, View(0), NOW);
+        for (nonce, (author, name, op)) in (self.tip.header.height.0 << 32..).zip(steps.iter().cloned()) {
             let (cluster, author) = (self.rules.committee.cluster, key(author));
             let request = Request { cluster, author: author.public(), expires: NOW, nonce, key: name, op };
             drop(draft.push(Entry { signed: request.sign(&author), receipts: Vec::new() }));
@@ -145,24 +145,27 @@ impl Ring {
     }
 
     pub fn answer(&self, query: &Query) -> Answer {
-        let (_, proof) = self.tip.state.prove(&self.tip.head.range, query).expect("every node is in memory");
-        Answer { successions: Vec::new(), certificate: self.certify(self.tip.head.clone()), proof }
+        let (_, proof) =
+            self.tip.state.prove(&self.tip.header.range, query).expect("every node is in memory");
+        Answer { epoch_changes: Vec::new(), certificate: self.certify(self.tip.header.clone()), proof }
     }
 
     pub fn freshness(&self) -> Freshness {
         let ((nonce, mut paths), position) = (merkle_paths(&[Hash::default(), NONCE]), Position::default());
-        let seals = self.seals(Claim::Fresh { nonce, position });
-        let attestations = seals.map(|(server, seal)| Attestation { server, position, seal }).collect();
+        let batch_signatures = self.batch_signatures(Claim::Fresh { nonce, position });
+        let attestations = batch_signatures
+            .map(|(server, batch_signature)| Attestation { server, position, batch_signature })
+            .collect();
         Freshness { path: paths.remove(1), attestations }
     }
 
-    pub fn certify(&self, head: Head) -> Certificate {
-        let votes = self.seals(Claim::Vote(Phase::Commit, head.ballot(View(0)))).collect();
-        Certificate(Arc::new(Quorum { phase: Phase::Commit, view: View(0), head, votes }))
+    pub fn certify(&self, header: Header) -> Certificate {
+        let votes = self.batch_signatures(Claim::Vote(Phase::Commit, header.vote_target(View(0)))).collect();
+        Certificate(Arc::new(QuorumCert { phase: Phase::Commit, view: View(0), header, votes }))
     }
 
-    fn seals(&self, claim: Claim) -> impl Iterator<Item = (ServerId, Seal)> {
+    fn batch_signatures(&self, claim: Claim) -> impl Iterator<Item = (ServerId, BatchSignature)> {
         let statement = self.rules.committee.statement(claim);
-        (0..3).map(move |n: u8| (ServerId(n.into()), Seal::alone(&key(n), &statement)))
+        (0..3).map(move |n: u8| (ServerId(n.into()), BatchSignature::alone(&key(n), &statement)))
     }
 }

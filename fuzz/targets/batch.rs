@@ -18,7 +18,7 @@ fn check(bytes: &[u8]) {
     for ring in [&CLUSTER.catalog, &CLUSTER.ring] {
         let (block, drafted) = ring.execute(&steps);
         let checked =
-            ring.rules.check(&ring.tip.head, &ring.tip.state, &block).expect("the leader was honest");
+            ring.rules.check(&ring.tip.header, &ring.tip.state, &block).expect("the leader was honest");
         assert_eq!(checked.outcomes, drafted.outcomes);
     }
 }

@@ -11,7 +11,7 @@ use keel_proof::{Blob, Certificate, Hash, Proof, Query, Verified, encode};
 
 static CERTIFICATE: LazyLock<Verified<Certificate>> = LazyLock::new(|| {
     let (ring, rules) = (&CLUSTER.ring, &CLUSTER.ring.rules);
-    rules.verifier.certificate(&rules.committee, ring.certify(ring.tip.head.clone())).expect("it is ours")
+    rules.verifier.certificate(&rules.committee, ring.certify(ring.tip.header.clone())).expect("it is ours")
 });
 
 /// Gives out a proof's nodes in turn as if their hashes were right, which a fuzzer could never arrange.
@@ -30,7 +30,7 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
 
 fn check(bytes: &[u8]) {
     let Some((query, proof)) = decode::<(Query, Proof)>(bytes) else { return };
-    let range = &CERTIFICATE.head.range;
+    let range = &CERTIFICATE.header.range;
     let (truth, true_proof) = CLUSTER.ring.tip.state.prove(range, &query).expect("every node is in memory");
     let expected = (query.within(range) && proof == true_proof).then_some(truth);
     assert_eq!(CERTIFICATE.lookup(&query, &proof).ok().map(Verified::into_inner), expected);

@@ -3,24 +3,24 @@
 
 use keel_fuzz::{CLUSTER, NONCE, decode, key, plant};
 use keel_proof::*;
-use keel_wire::depot::{Step, ToDepot, Uploader};
+use keel_wire::chunks::{Step, ToChunks, Uploader};
+use keel_wire::consensus::{FullBlock, ToConsensus, ToMember};
+use keel_wire::reads::{Tip, ToMirror, ToReads};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{Parcel, ToMember, ToRing};
-use keel_wire::tree::{Tip, ToHolder, ToTree};
 use keel_wire::{Message, Tag};
 
 fn seeds() -> impl Iterator<Item = Message> {
     let (ring, tag, answer) = (RingId(1), Tag(1), CLUSTER.ring.answer(&CLUSTER.queries[0]));
     let block = CLUSTER.ring.execute(&CLUSTER.steps).0.into();
     let propose =
-        ToMember::Propose { view: View(0), parcel: Parcel { block, contents: vec![vec![1].into()] } };
-    let tip = Tip { successions: vec![CLUSTER.handover()], certificate: answer.certificate.clone() };
-    let pass = Pass::new(&key(0), ClusterId::default(), &key(1).public());
-    let uploader = Uploader { tag, pass, ring, epoch: Epoch(0), project: ProjectId(1) };
+        ToMember::Propose { view: View(0), full_block: FullBlock { block, contents: vec![vec![1].into()] } };
+    let tip = Tip { epoch_changes: vec![CLUSTER.handover()], certificate: answer.certificate.clone() };
+    let delegation = Delegation::new(&key(0), ClusterId::default(), &key(1).public());
+    let uploader = Uploader { tag, delegation, ring, epoch: Epoch(0), project: ProjectId(1) };
     [
-        Message::Ring(ToRing::Member { ring, epoch: Epoch(0), message: propose }),
-        Message::Tree(ToTree::Holder { ring, message: ToHolder::Compared(tip) }),
-        Message::Depot(ToDepot::Upload(uploader, Step::Offer { hashes: vec![NONCE], source: None })),
+        Message::Consensus(ToConsensus::Member { ring, epoch: Epoch(0), message: propose }),
+        Message::Reads(ToReads::Mirror { ring, message: ToMirror::Compared(tip) }),
+        Message::Chunks(ToChunks::Upload(uploader, Step::Offer { hashes: vec![NONCE], source: None })),
         Message::Reply(tag, Reply::Answer { answer, freshness: Some(CLUSTER.ring.freshness()), slice: None }),
     ]
     .into_iter()

@@ -18,13 +18,13 @@ impl Operator<Remote> {
         bytes: Option<u64>,
     ) -> Result<(), Error> {
         let held = Vec::from_iter(ledgers.iter().map(|ledger| ledger.bytes()));
-        let ranges = ledgers.iter().map(|ledger| ledger.certificate.head.range.clone());
+        let ranges = ledgers.iter().map(|ledger| ledger.certificate.header.range.clone());
         let shares = ranges.zip(divide_quota(bytes.unwrap_or(0), &held)).collect();
         let (rings, expires) = (KeyRange::of(project.id), keel_net::now() + ORDER_LIFETIME);
-        for mandate in
-            self.mandates(authority, [Command::SetCap(SetCap { project, bytes, shares, expires })])?
+        for proven_order in
+            self.proven_orders(authority, [Command::SetCap(SetCap { project, bytes, shares, expires })])?
         {
-            self.user().submit_across(&rings, Op::SetCap(Box::new(mandate))).await?.saved()?;
+            self.user().submit_across(&rings, Op::SetCap(Box::new(proven_order))).await?.saved()?;
         }
         Ok(())
     }

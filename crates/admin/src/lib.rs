@@ -3,15 +3,14 @@
 //! Every job starts from a [`Survey`], makes a plan that a person can read, and only then acts. The servers
 //! remember how far it got, so a job that was interrupted is resumed by running it again.
 //!
-//! The jobs reach the cluster through a [`Line`], so the simulator runs the same code as `keel admin`.
+//! The jobs reach the cluster through a [`Transport`], so the simulator runs the same code as `keel admin`.
 
 pub mod status;
 pub mod words;
 
 pub mod balance;
 mod cap;
-mod exhibit;
-mod line;
+mod evidence_file;
 mod liveness;
 mod moves;
 mod operator;
@@ -22,11 +21,11 @@ mod remote;
 mod split;
 mod survey;
 mod takeover;
+mod transport;
 
 use keel_proof::RingId;
 
-pub use exhibit::Exhibit;
-pub use line::{Heard, Line, Question};
+pub use evidence_file::EvidenceFile;
 pub use liveness::{STOPPED_AFTER, Stoppage, Watched};
 pub use moves::{Progress, Stage};
 pub use operator::{Authority, Operator};
@@ -36,6 +35,7 @@ pub use recover::Recovery;
 pub use remote::Remote;
 pub use split::{Halves, Limits};
 pub use survey::{RingSurvey, Seat, Survey};
+pub use transport::{Heard, Question, Transport};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -1,7 +1,7 @@
 //! Whether a ring is saving. A liar can say that it votes, so the only proof is a new certificate.
 //!
 //! That is not enough in a ring with absent members. There a lying leader may be needed for the quorum, so that the others
-//! cannot replace it, and it can certify empty heads for ever. Such a ring must also decide a test request, or some
+//! cannot replace it, and it can certify empty headers for ever. Such a ring must also decide a test request, or some
 //! other request meanwhile: the test has only a stranger's share, and an overloaded ring must not be taken for stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +10,9 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use keel_proof::{Epoch, Op, Position, RingId, ServerId, Time};
 
-use crate::{Line, Operator, RingSurvey, Survey};
+use crate::{Operator, RingSurvey, Survey, Transport};
 
-/// An idle ring certifies a head every second, and replacing a leader takes a few seconds more.
+/// An idle ring certifies a header every second, and replacing a leader takes a few seconds more.
 pub const STOPPED_AFTER: Duration = Duration::from_secs(10);
 
 /// The least pause between two surveys. The pause grows with the wait, since a ring that is this late has most likely stopped.
@@ -28,12 +28,12 @@ pub struct Watched {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stoppage {
-    NoNewHead,
-    /// It certifies heads, but gave no outcome to a test request or to any other.
+    NoNewHeader,
+    /// It certifies headers, but gave no outcome to a test request or to any other.
     NoOutcome,
 }
 
-impl<L: Line> Operator<L> {
+impl<L: Transport> Operator<L> {
     /// Finds which of these rings have stopped saving since `first`, within about [`STOPPED_AFTER`]. Members in `lost`
     /// count as absent even if they answer.
     pub async fn watch(&self, first: &Survey, rings: &[RingId], lost: &[ServerId]) -> Watched {
@@ -41,13 +41,14 @@ impl<L: Line> Operator<L> {
         let committees = rings.iter().filter_map(|id| first.rings.get(id)).map(RingSurvey::committee);
         let tests = committees.filter(|it| it.servers().any(is_absent)).map(async |committee| {
             // An empty list of appointments changes nothing, and anyone may submit it.
-            let is_decided = self.line.is_decided(committee.range.start.clone(), Op::Appoint(Vec::new()));
+            let is_decided =
+                self.transport.is_decided(committee.range.start.clone(), Op::Appoint(Vec::new()));
             (!is_decided.await).then_some(committee.ring)
         });
-        let (mut watched, undecided) = join(self.await_new_heads(first, rings), join_all(tests)).await;
+        let (mut watched, undecided) = join(self.await_new_headers(first, rings), join_all(tests)).await;
         let undecided = Vec::from_iter(undecided.into_iter().flatten());
         if undecided.iter().any(|ring| !watched.stopped.contains_key(ring)) {
-            (watched.asked, watched.survey) = (self.line.now(), self.survey().await);
+            (watched.asked, watched.survey) = (self.transport.now(), self.survey().await);
         }
         for ring in undecided {
             let now = watched.survey.rings.get(&ring);
@@ -58,33 +59,33 @@ impl<L: Line> Operator<L> {
         watched
     }
 
-    /// A survey for planning handovers, which only a ring that certifies heads can make. It takes as long as the
-    /// slowest ring's next head, or [`STOPPED_AFTER`] if a ring has stopped.
+    /// A survey for planning handovers, which only a ring that certifies headers can make. It takes as long as the
+    /// slowest ring's next header, or [`STOPPED_AFTER`] if a ring has stopped.
     pub async fn survey_and_watch(&self) -> Survey {
         let first = self.survey().await;
         let rings = Vec::from_iter(first.rings.keys().copied());
-        let Watched { mut survey, stopped, .. } = self.await_new_heads(&first, &rings).await;
+        let Watched { mut survey, stopped, .. } = self.await_new_headers(&first, &rings).await;
         for (id, ring) in &mut survey.rings {
             ring.certifies = Some(!stopped.contains_key(id));
         }
         survey
     }
 
-    async fn await_new_heads(&self, first: &Survey, rings: &[RingId]) -> Watched {
-        let (mut stopped, began) = (BTreeSet::from_iter(rings.iter().copied()), self.line.now());
+    async fn await_new_headers(&self, first: &Survey, rings: &[RingId]) -> Watched {
+        let (mut stopped, began) = (BTreeSet::from_iter(rings.iter().copied()), self.transport.now());
         let until = began + STOPPED_AFTER;
         loop {
-            let (asked, survey) = (self.line.now(), self.survey().await);
+            let (asked, survey) = (self.transport.now(), self.survey().await);
             stopped.retain(|id| {
                 let (before, now) = (first.rings.get(id), survey.rings.get(id));
                 now.and_then(RingSurvey::newest_certified) <= before.and_then(RingSurvey::newest_prepared)
             });
             if stopped.is_empty() || asked >= until {
-                let stopped = stopped.into_iter().map(|ring| (ring, Stoppage::NoNewHead)).collect();
+                let stopped = stopped.into_iter().map(|ring| (ring, Stoppage::NoNewHeader)).collect();
                 return Watched { survey, asked, stopped };
             }
-            let now = self.line.now();
-            self.line.pause((now.since(began) / 2).min(until.since(now)).max(POLL)).await;
+            let now = self.transport.now();
+            self.transport.pause((now.since(began) / 2).min(until.since(now)).max(POLL)).await;
         }
     }
 }
@@ -92,12 +93,12 @@ impl<L: Line> Operator<L> {
 impl RingSurvey {
     fn newest_certified(&self) -> Option<(Epoch, Position)> {
         let certificates = self.seats.values().filter_map(|seat| seat.certificate.as_ref());
-        certificates.map(|certificate| (certificate.head.epoch, certificate.position())).max()
+        certificates.map(|certificate| (certificate.header.epoch, certificate.position())).max()
     }
 
-    /// A liar can hold back a certificate and show it later, but its honest signers had already prepared that head.
+    /// A liar can hold back a certificate and show it later, but its honest signers had already prepared that header.
     fn newest_prepared(&self) -> Option<(Epoch, Position)> {
         let kept = self.seats.values().filter_map(|seat| seat.kept.as_ref());
-        kept.map(|kept| (kept.head.epoch, kept.position())).max().max(self.newest_certified())
+        kept.map(|kept| (kept.header.epoch, kept.position())).max().max(self.newest_certified())
     }
 }

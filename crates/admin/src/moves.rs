@@ -1,6 +1,6 @@
 //! Seeing a change of members through, until every joiner votes and holds all its ring's content.
 //!
-//! The joiners do the work, and their sources set the pace. This only hands out the mandates, watches, and
+//! The joiners do the work, and their sources set the pace. This only hands out the proven orders, watches, and
 //! tells the catalog of each new epoch.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -8,17 +8,17 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use futures_util::future::join;
-use keel_proof::{Command, Epoch, Mandate, RingId, ServerId, Time};
+use keel_proof::{Command, Epoch, ProvenOrder, RingId, ServerId, Time};
 use keel_wire::admin::{Activity, Copying, Holdings, Instruction};
 
-use crate::{Authority, Error, Line, Move, Operator, RingSurvey, Survey};
+use crate::{Authority, Error, Move, Operator, RingSurvey, Survey, Transport};
 
 const POLL: Duration = Duration::from_millis(500);
 
 /// A member looks for what it lacks twice a minute.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(120);
 
-/// A joiner that refuses its mandate is asked again for this long, since it may only be busy or behind.
+/// A joiner that refuses its proven order is asked again for this long, since it may only be busy or behind.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A job gives up when no joiner has made progress for this long. The joiners go on without it.
@@ -37,7 +37,7 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Silent,
-    /// It has no mandate yet.
+    /// It has no proven order yet.
     Idle,
     Copying(Copying),
     CatchingUp,
@@ -61,7 +61,7 @@ pub(crate) struct Goal {
 
 /// How the joiners get their seats.
 pub(crate) enum Means {
-    Handover(Box<Mandate>),
+    Handover(Box<ProvenOrder>),
     /// The joiners are members already, from this epoch on.
     Recovery(Epoch),
 }
@@ -96,7 +96,7 @@ impl Survey {
             return if self.voting.contains_key(&server) { Stage::Idle } else { Stage::Silent };
         };
         let copy = holdings.and_then(|it| it.rings.iter().find(|held| held.ring == ring)?.copy);
-        match (seat.activity, seat.stocktaking) {
+        match (seat.activity, seat.inventory) {
             (Activity::Retired, _) => Stage::Idle,
             (Activity::Copying, _) => copy.map_or(Stage::CatchingUp, Stage::Copying),
             _ if seat.epoch < surveyed.committee().epoch => Stage::CatchingUp,
@@ -110,7 +110,7 @@ impl Survey {
     }
 }
 
-impl<L: Line> Operator<L> {
+impl<L: Transport> Operator<L> {
     /// Runs until every move is done or the joiners stall, and shows `progress` every joiner as it goes.
     pub async fn carry_out(
         &self,
@@ -118,16 +118,19 @@ impl<L: Line> Operator<L> {
         moves: &[Move],
         mut progress: impl FnMut(&[Progress]),
     ) -> Result<(), Error> {
-        let mandates = self.mandates(authority, moves.iter().map(|it| Command::Seat(it.seating.clone())))?;
-        let goal = |(Move { seating, bytes, .. }, mandate): (&Move, &Mandate)| Goal {
-            ring: seating.ring,
-            members: seating.to.iter().map(|sitter| sitter.server).collect(),
-            joiners: seating.joiners().map(|sitter| sitter.server).collect(),
+        let proven_orders = self.proven_orders(
+            authority,
+            moves.iter().map(|it| Command::ChangeMembers(it.member_change.clone())),
+        )?;
+        let goal = |(Move { member_change, bytes, .. }, proven_order): (&Move, &ProvenOrder)| Goal {
+            ring: member_change.ring,
+            members: member_change.to.iter().map(|next_member| next_member.server).collect(),
+            joiners: member_change.joiners().map(|next_member| next_member.server).collect(),
             bytes: *bytes,
-            means: Means::Handover(Box::new(mandate.clone())),
+            means: Means::Handover(Box::new(proven_order.clone())),
         };
         for step in 0..=moves.iter().map(|planned| planned.step).max().unwrap_or(0) {
-            let due = moves.iter().zip(&mandates).filter(|(planned, _)| planned.step == step);
+            let due = moves.iter().zip(&proven_orders).filter(|(planned, _)| planned.step == step);
             self.see_through(&Vec::from_iter(due.map(goal)), &mut progress).await?;
         }
         Ok(())
@@ -140,12 +143,12 @@ impl<L: Line> Operator<L> {
     ) -> Result<(), Error> {
         let joiners = Vec::from_iter(BTreeSet::from_iter(goals.iter().flat_map(|goal| goal.joiners.clone())));
         let (mut announced, mut refused_since, mut lacking_since) = (BTreeMap::new(), BTreeMap::new(), None);
-        let (mut milestones, mut progressed) = (HashSet::new(), self.line.now());
+        let (mut milestones, mut progressed) = (HashSet::new(), self.transport.now());
         loop {
             let (survey, holdings) = join(self.survey(), self.holdings(&joiners)).await;
             let (mut all, mut unreached) = (Vec::new(), None);
             for goal @ &Goal { ring, bytes, .. } in goals {
-                // An offshoot is known only from its members, and none may have answered.
+                // A child ring is known only from its members, and none may have answered.
                 let Some(surveyed) = survey.rings.get(&ring) else {
                     unreached = Some(ring);
                     continue;
@@ -177,11 +180,11 @@ impl<L: Line> Operator<L> {
                 return Ok(());
             }
             if all.iter().filter(|progress| milestones.insert(progress.milestone())).count() > 0 {
-                progressed = self.line.now();
-            } else if self.line.now().since(progressed) > STALL_PATIENCE {
+                progressed = self.transport.now();
+            } else if self.transport.now().since(progressed) > STALL_PATIENCE {
                 return Err(self.stalled(&all, unreached));
             }
-            self.line.pause(POLL).await;
+            self.transport.pause(POLL).await;
         }
     }
 
@@ -200,28 +203,33 @@ impl<L: Line> Operator<L> {
         }
     }
 
-    /// Hands the mandate to the joiners. Returns whether the ring saves with its new members.
+    /// Hands the proven order to the joiners. Returns whether the ring saves with its new members.
     async fn urge(&self, goal: &Goal, ring: &RingSurvey, progress: &[Progress]) -> Result<bool, Error> {
         if goal.is_superseded(ring) || ring.committee().servers().eq(goal.members.iter().copied()) {
             return Ok(ring.has_certified());
         }
         // We may only have heard from servers that are behind.
-        let Means::Handover(mandate) = &goal.means else { return Ok(false) };
-        let applies = mandate.seating().is_some_and(|it| it.applies_to(ring.committee(), self.line.now()));
+        let Means::Handover(proven_order) = &goal.means else { return Ok(false) };
+        let applies = proven_order
+            .member_change()
+            .is_some_and(|it| it.applies_to(ring.committee(), self.transport.now()));
         if !applies && ring.has_quorum() {
             return Err(Error::Overtaken(goal.ring));
         }
-        // A former member that missed its own removal does not look idle, and needs the successions as well.
+        // A former member that missed its own removal does not look idle, and needs the epoch changes as well.
         let awake = progress.iter().filter(|it| it.stage != Stage::Silent);
         let joiners = Vec::from_iter(awake.map(|it| it.server));
-        let (mandate, successions) = (Mandate::clone(mandate), ring.successions());
-        self.instruct(&joiners, &Instruction { ring: goal.ring, mandate, successions, prepared: None })
-            .await?;
+        let (proven_order, epoch_changes) = (ProvenOrder::clone(proven_order), ring.epoch_changes());
+        self.instruct(
+            &joiners,
+            &Instruction { ring: goal.ring, proven_order, epoch_changes, prepared: None },
+        )
+        .await?;
         Ok(false)
     }
 
     fn bear_with_refusal(&self, urged: Result<bool, Error>, since: &mut Option<Time>) -> Result<bool, Error> {
-        let (now, is_refused) = (self.line.now(), matches!(urged, Err(Error::Refused { .. })));
+        let (now, is_refused) = (self.transport.now(), matches!(urged, Err(Error::Refused { .. })));
         *since = since.or(Some(now)).filter(|_| is_refused);
         if since.is_some_and(|since| now.since(since) < REFUSAL_PATIENCE) { Ok(false) } else { urged }
     }
@@ -229,7 +237,8 @@ impl<L: Line> Operator<L> {
     fn are_whole(&self, all: &[Progress], lacking_since: &mut Option<Time>) -> Result<bool, Error> {
         for &Progress { ring, server, stage, .. } in all {
             if let Stage::Lacking(versions) = stage
-                && self.line.now().since(*lacking_since.get_or_insert(self.line.now())) > SEARCH_PATIENCE
+                && self.transport.now().since(*lacking_since.get_or_insert(self.transport.now()))
+                    > SEARCH_PATIENCE
             {
                 return Err(Error::Lacking { ring, server: self.directory.server_name(server), versions });
             }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_proof::{Command, Directory, Epoch, Mandate, Order, RingId, SecretKey, ServerId, Verifier};
+use keel_proof::{Command, Directory, Epoch, Order, ProvenOrder, RingId, SecretKey, ServerId, Verifier};
 use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
 
-use crate::{Error, Heard, Line, Question, RingSurvey};
+use crate::{Error, Heard, Question, RingSurvey, Transport};
 
-/// An idle ring certifies a head about once a second.
+/// An idle ring certifies a header about once a second.
 const EPOCH_BEGINS: Duration = Duration::from_secs(5);
 
 /// The administrators' signatures, however they are gathered.
@@ -34,35 +34,36 @@ impl Authority for Vec<SecretKey> {
 pub struct Operator<L> {
     pub(crate) directory: Arc<Directory>,
     pub(crate) verifier: Verifier,
-    pub(crate) line: L,
+    pub(crate) transport: L,
 }
 
-impl<L: Line> Operator<L> {
-    pub fn new(directory: Arc<Directory>, line: L) -> Self {
-        Self { directory, verifier: Verifier::default(), line }
+impl<L: Transport> Operator<L> {
+    pub fn new(directory: Arc<Directory>, transport: L) -> Self {
+        Self { directory, verifier: Verifier::default(), transport }
     }
 
     pub fn directory(&self) -> &Directory {
         &self.directory
     }
 
-    pub(crate) fn mandates(
+    pub(crate) fn proven_orders(
         &self,
         authority: &dyn Authority,
         commands: impl IntoIterator<Item = Command>,
-    ) -> Result<Vec<Mandate>, Error> {
+    ) -> Result<Vec<ProvenOrder>, Error> {
         let orders: Vec<_> = commands.into_iter().map(|it| Order::new(self.directory.cluster, it)).collect();
         let signed = if orders.is_empty() { orders } else { authority.sign(orders)? };
-        signed.into_iter().map(|order| self.mandate(order)).collect()
+        signed.into_iter().map(|order| self.proven_order(order)).collect()
     }
 
-    pub(crate) fn mandate(&self, order: Order) -> Result<Mandate, Error> {
+    pub(crate) fn proven_order(&self, order: Order) -> Result<ProvenOrder, Error> {
         let Directory { cluster, founding, rotations, .. } = &*self.directory;
-        let mandate = Mandate::new(founding.charter(), rotations.values().cloned().collect(), order);
+        let proven_order =
+            ProvenOrder::new(founding.founding_summary(), rotations.values().cloned().collect(), order);
         self.verifier
-            .mandate(*cluster, self.directory.appointment(), &mandate)
+            .proven_order(*cluster, self.directory.appointment(), &proven_order)
             .map_err(|why| Error::Signing(why.to_string()))?;
-        Ok(mandate)
+        Ok(proven_order)
     }
 
     /// The reports of those that obeyed. It is an error only if some refused and none obeyed.
@@ -72,7 +73,9 @@ impl<L: Line> Operator<L> {
         instruction: &Instruction,
     ) -> Result<BTreeMap<ServerId, Report>, Error> {
         let (mut reports, mut refusal) = (BTreeMap::new(), None);
-        for (server, heard) in self.ask_each(servers, &Question::Obey(Box::new(instruction.clone()))).await {
+        for (server, heard) in
+            self.ask_each(servers, &Question::AdminOrder(Box::new(instruction.clone()))).await
+        {
             match heard.reply {
                 Reply::Report(report) => _ = reports.insert(server, *report),
                 Reply::Declined(why) => {
@@ -87,33 +90,34 @@ impl<L: Line> Operator<L> {
     }
 
     pub(crate) async fn ask_each(&self, servers: &[ServerId], question: &Question) -> Vec<(ServerId, Heard)> {
-        let replies = self.line.ask(servers.iter().map(|server| (*server, question.clone())).collect()).await;
+        let replies =
+            self.transport.ask(servers.iter().map(|server| (*server, question.clone())).collect()).await;
         servers.iter().zip(replies).filter_map(|(server, heard)| Some((*server, heard?))).collect()
     }
 
     /// ⚠ Tells the catalog of a ring's newest epoch, so that clients stop believing its old members.
     pub async fn announce(&self, ring: &RingSurvey) -> Result<(), Error> {
-        for op in self.directory.unannounced(&ring.lineage) {
-            self.line.submit(op).await?;
+        for op in self.directory.unannounced(&ring.epoch_chain) {
+            self.transport.submit(op).await?;
         }
         Ok(())
     }
 
     /// Announces each ring once it has begun to work under the catalog's administrators, or after a short wait.
     pub async fn announce_appointment(&self) -> Result<(), Error> {
-        let patience = self.line.now() + EPOCH_BEGINS;
+        let patience = self.transport.now() + EPOCH_BEGINS;
         loop {
             let survey = self.survey().await;
             let appointment = survey.rings[&RingId::CATALOG].committee().appointment;
             let ready =
                 |ring: &&RingSurvey| ring.has_certified() && ring.committee().appointment == appointment;
-            if survey.rings.values().all(|ring| ready(&ring)) || self.line.now() > patience {
+            if survey.rings.values().all(|ring| ready(&ring)) || self.transport.now() > patience {
                 for ring in survey.rings.values().filter(ready) {
                     self.announce(ring).await?;
                 }
                 return Ok(());
             }
-            self.line.pause(EPOCH_BEGINS / 20).await;
+            self.transport.pause(EPOCH_BEGINS / 20).await;
         }
     }
 

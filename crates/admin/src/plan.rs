@@ -7,14 +7,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_proof::{Directory, RingId, Seating, Server, ServerId, SiteId, Sitter, Time};
+use keel_proof::{Directory, MemberChange, NextMember, RingId, Server, ServerId, SiteId, Time};
 use keel_wire::admin::Activity;
 
-use crate::{Error, Line, Operator, RingSurvey, Survey};
+use crate::{Error, Operator, RingSurvey, Survey, Transport};
 
-/// A mandate lasts one to two of these, since copying a large ring takes days. It ends on a multiple, so that
+/// A proven order lasts one to two of these, since copying a large ring takes days. It ends on a multiple, so that
 /// a job that is run again asks for the very orders that were signed the first time.
-const MANDATE_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+const PROVEN_ORDER_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// An empty ring weighs this many bytes, for the work of agreeing in it.
 const SEAT_WEIGHT: u64 = 1 << 30;
@@ -25,7 +25,7 @@ const EVEN_ENOUGH: u64 = 10;
 /// One handover.
 #[derive(Clone, Debug)]
 pub struct Move {
-    pub seating: Seating,
+    pub member_change: MemberChange,
     /// How many of its ring's moves come before it.
     pub step: usize,
     /// What each joiner has to copy, by the members' word.
@@ -40,10 +40,10 @@ pub(crate) struct Planner<'a> {
     barred: &'a [ServerId],
     /// These are given one only if nobody else can take it.
     spared: Vec<ServerId>,
-    rings: BTreeMap<RingId, Vec<Sitter>>,
+    rings: BTreeMap<RingId, Vec<NextMember>>,
 }
 
-impl<L: Line> Operator<L> {
+impl<L: Transport> Operator<L> {
     /// Moves every seat of these servers, which may be running or gone. A seat stays at its site if it can.
     /// A server that was drained comes last, as it may be about to be removed.
     pub fn plan_replacement(&self, survey: &Survey, leavers: &[ServerId]) -> Result<Vec<Move>, Error> {
@@ -59,7 +59,7 @@ impl<L: Line> Operator<L> {
                 planner.fill(ring, Some(leaver.site)).ok_or_else(none)?;
             }
         }
-        Ok(planner.into_moves(self.line.now()))
+        Ok(planner.into_moves(self.transport.now()))
     }
 
     /// Gives rings that a recovery shrank their full size again, brings each as near its home as it can be,
@@ -74,40 +74,40 @@ impl<L: Line> Operator<L> {
         for site in self.directory.sites.keys() {
             while planner.even_out(*site).is_some() {}
         }
-        planner.into_moves(self.line.now())
+        planner.into_moves(self.transport.now())
     }
 }
 
 impl<'a> Planner<'a> {
     pub fn new(directory: &'a Directory, survey: &'a Survey, barred: &'a [ServerId]) -> Self {
-        let rings = survey.rings.iter().map(|(id, ring)| (*id, sitters_of(ring))).collect();
+        let rings = survey.rings.iter().map(|(id, ring)| (*id, next_members_of(ring))).collect();
         Self { directory, survey, barred, spared: Vec::new(), rings }
     }
 
     /// The home first.
-    pub fn sitters(&self, ring: RingId) -> Vec<Sitter> {
+    pub fn next_members(&self, ring: RingId) -> Vec<NextMember> {
         self.in_order(ring, self.rings[&ring].clone())
     }
 
-    fn in_order(&self, ring: RingId, mut sitters: Vec<Sitter>) -> Vec<Sitter> {
-        sitters.sort_by_key(|sitter| self.distance(ring, sitter.site));
-        sitters
+    fn in_order(&self, ring: RingId, mut next_members: Vec<NextMember>) -> Vec<NextMember> {
+        next_members.sort_by_key(|next_member| self.distance(ring, next_member.site));
+        next_members
     }
 
     pub fn unseat(&mut self, ring: RingId, server: ServerId) {
-        self.rings.entry(ring).or_default().retain(|sitter| sitter.server != server);
+        self.rings.entry(ring).or_default().retain(|next_member| next_member.server != server);
     }
 
     /// Adds members until there are `size`, or as many as can be while they number 3f+1.
     pub fn grow(&mut self, ring: RingId, size: usize) {
         while self.rings[&ring].len() < size && self.fill(ring, None).is_some() {}
-        let sitters = self.rings.entry(ring).or_default();
-        sitters.truncate(sitters.len().saturating_sub(1) / 3 * 3 + 1);
+        let next_members = self.rings.entry(ring).or_default();
+        next_members.truncate(next_members.len().saturating_sub(1) / 3 * 3 + 1);
     }
 
     /// Seats the best server at a site where the ring has no member. One that is copying already comes first.
     fn fill(&mut self, ring: RingId, wanted: Option<SiteId>) -> Option<()> {
-        let taken = |site| self.rings[&ring].iter().any(|sitter| sitter.site == site);
+        let taken = |site| self.rings[&ring].iter().any(|next_member| next_member.site == site);
         let seats = &self.survey.rings[&ring].seats;
         let idle = |server: &Server| seats.get(&server.id).is_none_or(|it| it.activity == Activity::Retired);
         let joiner = self.available().filter(|server| !taken(server.site)).min_by_key(|server| {
@@ -124,12 +124,12 @@ impl<'a> Planner<'a> {
     }
 
     fn seat(&mut self, ring: RingId, &Server { id: server, site, identity, .. }: &Server) {
-        self.rings.entry(ring).or_default().push(Sitter { server, site, identity });
+        self.rings.entry(ring).or_default().push(NextMember { server, site, identity });
     }
 
     /// Trades the farthest member for one that is nearer, if there is one.
     fn come_nearer(&mut self, ring: RingId) -> Option<()> {
-        let farthest = self.sitters(ring).pop()?;
+        let farthest = self.next_members(ring).pop()?;
         self.fill(ring, None)?;
         let joiner = *self.rings[&ring].last()?;
         let nearer = self.distance(ring, joiner.site) < self.distance(ring, farthest.site);
@@ -160,8 +160,10 @@ impl<'a> Planner<'a> {
     }
 
     fn rings_of(&self, server: ServerId) -> impl Iterator<Item = RingId> {
-        let sits = move |sitters: &Vec<Sitter>| sitters.iter().any(|sitter| sitter.server == server);
-        self.rings.iter().filter(move |(_, sitters)| sits(sitters)).map(|(ring, _)| *ring)
+        let sits = move |next_members: &Vec<NextMember>| {
+            next_members.iter().any(|next_member| next_member.server == server)
+        };
+        self.rings.iter().filter(move |(_, next_members)| sits(next_members)).map(|(ring, _)| *ring)
     }
 
     fn load(&self, server: ServerId) -> u64 {
@@ -179,16 +181,17 @@ impl<'a> Planner<'a> {
     }
 
     fn into_moves(self, now: Time) -> Vec<Move> {
-        let period = MANDATE_PERIOD.as_micros() as u64;
+        let period = PROVEN_ORDER_PERIOD.as_micros() as u64;
         let expires = Time((now.0 / period + 2) * period);
         let mut moves = Vec::new();
         for &ring in self.rings.keys() {
             let surveyed = &self.survey.rings[&ring];
             let mut from: Vec<_> = surveyed.committee().servers().collect();
             for (step, to) in self.steps(ring).into_iter().enumerate() {
-                let from = std::mem::replace(&mut from, to.iter().map(|sitter| sitter.server).collect());
+                let from =
+                    std::mem::replace(&mut from, to.iter().map(|next_member| next_member.server).collect());
                 moves.push(Move {
-                    seating: Seating { ring, from, to, expires },
+                    member_change: MemberChange { ring, from, to, expires },
                     step,
                     bytes: surveyed.bytes(),
                 });
@@ -199,13 +202,14 @@ impl<'a> Planner<'a> {
 
     /// The members after each handover. A ring first grows, and then gives up one member at a time, those
     /// that do not answer first.
-    fn steps(&self, ring: RingId) -> Vec<Vec<Sitter>> {
-        let (mut now, wanted) = (sitters_of(&self.survey.rings[&ring]), &self.rings[&ring]);
-        let mut leavers: Vec<_> = now.iter().filter(|sitter| !wanted.contains(sitter)).copied().collect();
+    fn steps(&self, ring: RingId) -> Vec<Vec<NextMember>> {
+        let (mut now, wanted) = (next_members_of(&self.survey.rings[&ring]), &self.rings[&ring]);
+        let mut leavers: Vec<_> =
+            now.iter().filter(|next_member| !wanted.contains(next_member)).copied().collect();
         leavers.sort_by_key(|leaver| self.survey.voting.contains_key(&leaver.server));
         let growth = (now.len() < wanted.len()).then_some(None);
-        let step = |leaver: Option<Sitter>| {
-            now.retain(|sitter| Some(*sitter) != leaver);
+        let step = |leaver: Option<NextMember>| {
+            now.retain(|next_member| Some(*next_member) != leaver);
             let mut free: Vec<_> =
                 wanted.iter().filter(|it| now.iter().all(|other| other.site != it.site)).collect();
             free.sort_by_key(|joiner| leaver.is_none_or(|leaver| leaver.site != joiner.site));
@@ -216,6 +220,6 @@ impl<'a> Planner<'a> {
     }
 }
 
-fn sitters_of(ring: &RingSurvey) -> Vec<Sitter> {
-    ring.committee().members.iter().copied().map(Sitter::from).collect()
+fn next_members_of(ring: &RingSurvey) -> Vec<NextMember> {
+    ring.committee().members.iter().copied().map(NextMember::from).collect()
 }

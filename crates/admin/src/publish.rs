@@ -5,8 +5,8 @@ use futures_util::future::{join_all, try_join_all};
 use keel_client::{Client, MissedRings, Pick, Recency, User};
 use keel_proof::catalog::{Invitation, Record, invitation_key, membership_key};
 use keel_proof::group::Group;
-use keel_proof::{Command, Document, Order, RingId, Roster, SecretKey};
-use keel_proof::{SiteId, Succession, Time};
+use keel_proof::{Command, DirectoryFile, Document, Order, RingId, SecretKey};
+use keel_proof::{EpochChange, SiteId, Time};
 
 use crate::{Authority, Error, Operator, Remote};
 
@@ -16,9 +16,9 @@ const RECORDS_AN_ORDER: usize = 50;
 /// All that a new user needs. It enrols one key, once, so it should travel as a password would.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Invite {
-    pub roster: Roster,
+    pub directory_file: DirectoryFile,
     /// So that the new user never trusts a catalog whose members have been replaced already.
-    pub catalog: Vec<Succession>,
+    pub catalog: Vec<EpochChange>,
     pub site: SiteId,
     ticket: [u8; 32],
 }
@@ -30,8 +30,8 @@ impl Document for Invite {
 
 impl Invite {
     fn new(client: &Client, ticket: &SecretKey) -> Self {
-        let (roster, catalog) = (client.directory().roster(), client.catalog_successions());
-        Self { roster, catalog, site: client.site(), ticket: ticket.seed() }
+        let (directory_file, catalog) = (client.directory().directory_file(), client.catalog_epoch_changes());
+        Self { directory_file, catalog, site: client.site(), ticket: ticket.seed() }
     }
 
     /// An invitation that needs no administrator. Its user joins the manager's group.

@@ -1,12 +1,12 @@
 //! Bringing back a ring that has no quorum.
 //!
 //! 1. Fence the survivors (rules F1 and F2), so that nothing more can be saved in this epoch.
-//! 2. Take the highest prepared head that any of them has kept (rule F3). A saved update has 2f+1 signers, each of
-//!    which kept its head or a later one. So if one honest signer survives, nothing saved is lost.
-//! 3. Wait until the other survivors hold that head too, since the one that showed it may be a liar.
-//! 4. Only now sign that head, with the next members.
+//! 2. Take the highest prepared header that any of them has kept (rule F3). A saved update has 2f+1 signers, each of
+//!    which kept its header or a later one. So if one honest signer survives, nothing saved is lost.
+//! 3. Wait until the other survivors hold that header too, since the one that showed it may be a liar.
+//! 4. Only now sign that header, with the next members.
 //!
-//! A member that has lost its key may still hold the highest head, so it takes part in every step. But it may have
+//! A member that has lost its key may still hold the highest header, so it takes part in every step. But it may have
 //! forgotten a vote, so it is not counted as a signer that survives.
 //!
 //! Rule F4: an epoch must have one successor, or clients would part ways for good. So a recovery that was signed
@@ -17,17 +17,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use keel_execution::Rules;
 use keel_proof::map::MemoryNodes;
 use keel_proof::{
-    Command, Committee, Epoch, Hash, Head, Mandate, Member, PublicKey, Quorum, RingId, ServerId,
+    Command, Committee, Epoch, Hash, Header, Member, ProvenOrder, PublicKey, QuorumCert, RingId, ServerId,
 };
-use keel_proof::{Succession, Verified, View};
-use keel_rules::Rules;
+use keel_proof::{EpochChange, Verified, View};
 use keel_wire::admin::{Activity, Instruction};
 
 use crate::moves::{Goal, Means};
 use crate::plan::Planner;
-use crate::{Authority, Error, Line, Operator, Progress, RingSurvey, Survey, Watched};
+use crate::{Authority, Error, Operator, Progress, RingSurvey, Survey, Transport, Watched};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -61,22 +61,22 @@ impl Recovery {
         [&self.survivors[..], &self.keyless].concat()
     }
 
-    /// The highest head found so far. Fencing may find a higher one.
-    pub fn highest(&self) -> Option<Head> {
-        let kept = highest_kept(&self.found, &self.holders()).map(|kept| kept.head.clone());
-        kept.or_else(|| self.found.certificate().map(|it| it.head.clone()))
+    /// The highest header found so far. Fencing may find a higher one.
+    pub fn highest(&self) -> Option<Header> {
+        let kept = highest_kept(&self.found, &self.holders()).map(|kept| kept.header.clone());
+        kept.or_else(|| self.found.certificate().map(|it| it.header.clone()))
     }
 }
 
 /// In the newest epoch. A member that has lost its log but not its state has only a certificate to show.
-fn highest_kept(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<Quorum>>> {
+fn highest_kept(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<QuorumCert>>> {
     let seats = among.iter().filter_map(|server| ring.seats.get(server));
-    let heads =
+    let headers =
         seats.flat_map(|seat| [seat.kept.clone(), seat.certificate.as_ref().map(|it| it.as_quorum())]);
-    heads.flatten().filter(|it| it.head.epoch == ring.committee().epoch).max_by_key(|it| it.position())
+    headers.flatten().filter(|it| it.header.epoch == ring.committee().epoch).max_by_key(|it| it.position())
 }
 
-impl<L: Line> Operator<L> {
+impl<L: Transport> Operator<L> {
     /// Plans for every ring that has stopped saving, or that has no quorum without the servers in `lost`. It
     /// changes nothing.
     pub async fn plan_recovery(
@@ -120,8 +120,10 @@ impl<L: Line> Operator<L> {
             .for_each(|gone| planner.unseat(ring, gone));
         // With too few sites left, the ring goes on with a smaller f.
         planner.grow(ring, old.members.len());
-        let members =
-            planner.sitters(ring).into_iter().map(|it| it.voting_with(survey.voting[&it.server].of(ring)));
+        let members = planner
+            .next_members(ring)
+            .into_iter()
+            .map(|it| it.voting_with(survey.voting[&it.server].of(ring)));
         let next = Committee {
             members: members.collect(),
             appointment: self.directory.appointment().or(old.appointment),
@@ -136,34 +138,36 @@ impl<L: Line> Operator<L> {
     }
 
     /// Runs until the rings save again and their new members hold all their content. One ring's failure does
-    /// not hold up the others. Gives the head that each goes on from.
+    /// not hold up the others. Gives the header that each goes on from.
     pub async fn recover(
         &self,
         authority: &dyn Authority,
         plans: &[Recovery],
         progress: impl FnMut(&[Progress]),
-    ) -> Result<Vec<Result<Head, Error>>, Error> {
+    ) -> Result<Vec<Result<Header, Error>>, Error> {
         let fence =
             |plan: &Recovery| Command::Fence { ring: plan.next.ring, epoch: plan.found.committee().epoch };
-        let fences = self.mandates(authority, plans.iter().map(fence))?;
-        let heads =
-            join_all(plans.iter().zip(fences).map(|(plan, fence)| self.choose_head(plan, fence))).await;
+        let fences = self.proven_orders(authority, plans.iter().map(fence))?;
+        let headers =
+            join_all(plans.iter().zip(fences).map(|(plan, fence)| self.choose_header(plan, fence))).await;
 
-        let mut signed: Vec<_> = authority.recoveries().into_iter().flat_map(|it| self.mandate(it)).collect();
-        let chosen = plans.iter().zip(&heads).filter(|(plan, _)| successions_for(plan, &signed).is_empty());
+        let mut signed: Vec<_> =
+            authority.recoveries().into_iter().flat_map(|it| self.proven_order(it)).collect();
+        let chosen =
+            plans.iter().zip(&headers).filter(|(plan, _)| epoch_changes_for(plan, &signed).is_empty());
         let commands: Vec<_> =
             chosen.flat_map(|(plan, last)| last.iter().flat_map(|it| commands(plan, it))).collect();
-        signed.extend(self.mandates(authority, commands)?);
+        signed.extend(self.proven_orders(authority, commands)?);
 
-        let begin = async |(plan, head): (&Recovery, Result<Head, Error>)| {
-            head?;
-            self.begin_epoch(plan, successions_for(plan, &signed)).await
+        let begin = async |(plan, header): (&Recovery, Result<Header, Error>)| {
+            header?;
+            self.begin_epoch(plan, epoch_changes_for(plan, &signed)).await
         };
         let (mut results, mut goals) = (Vec::new(), Vec::new());
-        for begun in join_all(plans.iter().zip(heads).map(begin)).await {
-            results.push(begun.map(|(head, goal)| {
+        for begun in join_all(plans.iter().zip(headers).map(begin)).await {
+            results.push(begun.map(|(header, goal)| {
                 goals.push(goal);
-                head
+                header
             }));
         }
         if !goals.is_empty() {
@@ -173,10 +177,11 @@ impl<L: Line> Operator<L> {
     }
 
     /// Steps 1 to 3.
-    async fn choose_head(&self, plan: &Recovery, mandate: Mandate) -> Result<Head, Error> {
+    async fn choose_header(&self, plan: &Recovery, proven_order: ProvenOrder) -> Result<Header, Error> {
         let (Recovery { found, survivors, .. }, holders) = (plan, &plan.holders());
         let committee @ &Committee { ring, epoch, .. } = found.committee();
-        let mut instruction = Instruction { ring, mandate, successions: found.successions(), prepared: None };
+        let mut instruction =
+            Instruction { ring, proven_order, epoch_changes: found.epoch_changes(), prepared: None };
         let is_fenced =
             |now: &RingSurvey, server| now.is(server, Activity::Fenced) && now.committee().epoch == epoch;
         // 2f+1 survivors include an honest signer of every saved update, so a liar beyond those cannot hold this up.
@@ -189,7 +194,7 @@ impl<L: Line> Operator<L> {
 
         let Some(highest) = highest_kept(&fenced, holders) else { return Ok(self.start_of_epoch(found)) };
         // Rule F2. Someone may hold this handover's certificate, so no quorum of the next epoch may be left to vote.
-        if highest.head.handover.is_some() {
+        if highest.header.handover.is_some() {
             let everyone = [&holders[..], &plan.joiners].concat();
             self.insist(found, &everyone, &instruction, what, is_fenced, |done| done == everyone).await?;
         }
@@ -201,18 +206,23 @@ impl<L: Line> Operator<L> {
         let what = format!("to fetch the highest head from {sources} (name with --lost any that is faulty)");
         let needed = holders.len().min(committee.faults() + 1);
         self.insist(found, holders, &instruction, &what, holds, |done| done.len() >= needed).await?;
-        Ok(highest.head.clone())
+        Ok(highest.header.clone())
     }
 
-    async fn begin_epoch(&self, plan: &Recovery, mut mandates: Vec<Mandate>) -> Result<(Head, Goal), Error> {
+    async fn begin_epoch(
+        &self,
+        plan: &Recovery,
+        mut proven_orders: Vec<ProvenOrder>,
+    ) -> Result<(Header, Goal), Error> {
         let Recovery { found, survivors, .. } = plan;
-        let mandate = mandates.pop().expect("it has been signed");
-        let Command::Recover { last, next } = mandate.order.command.clone() else {
+        let proven_order = proven_orders.pop().expect("it has been signed");
+        let Command::Recover { last, next } = proven_order.order.command.clone() else {
             unreachable!("it is a recovery")
         };
-        let mut successions = found.successions();
-        successions.extend(mandates.into_iter().map(|skipped| Succession::Recovery(Box::new(skipped))));
-        let instruction = Instruction { ring: next.ring, mandate, successions, prepared: None };
+        let mut epoch_changes = found.epoch_changes();
+        epoch_changes
+            .extend(proven_orders.into_iter().map(|skipped| EpochChange::Recovery(Box::new(skipped))));
+        let instruction = Instruction { ring: next.ring, proven_order, epoch_changes, prepared: None };
 
         let members: Vec<_> = next.servers().collect();
         let mut told = members.clone();
@@ -237,36 +247,38 @@ impl<L: Line> Operator<L> {
         wanted: impl Fn(&RingSurvey, ServerId) -> bool,
         suffice: impl Fn(&[ServerId]) -> bool,
     ) -> Result<RingSurvey, Error> {
-        let (started, mut reports) = (self.line.now(), BTreeMap::new());
+        let (started, mut reports) = (self.transport.now(), BTreeMap::new());
         loop {
             reports.extend(self.instruct(servers, instruction).await?);
-            let now = self.weigh(found.lineage.clone(), &reports);
+            let now = self.weigh(found.epoch_chain.clone(), &reports);
             let (done, lagging): (Vec<_>, Vec<_>) = servers.iter().partition(|server| wanted(&now, **server));
             if suffice(&done) {
                 return Ok(now);
             }
-            if self.line.now().since(started) > PATIENCE {
+            if self.transport.now().since(started) > PATIENCE {
                 return Err(Error::Stuck {
                     ring: instruction.ring,
                     what: format!("{} {what}", self.directory.server_names(lagging)),
                 });
             }
-            self.line.pause(POLL).await;
+            self.transport.pause(POLL).await;
         }
     }
 
-    fn start_of_epoch(&self, ring: &RingSurvey) -> Head {
-        ring.lineage.since(Epoch(0)).last().map(|succession| succession.last_head().clone()).unwrap_or_else(
-            || {
-                let committee = Arc::clone(ring.lineage.committee());
+    fn start_of_epoch(&self, ring: &RingSurvey) -> Header {
+        ring.epoch_chain
+            .since(Epoch(0))
+            .last()
+            .map(|epoch_change| epoch_change.last_header().clone())
+            .unwrap_or_else(|| {
+                let committee = Arc::clone(ring.epoch_chain.committee());
                 let rules = Rules {
                     directory: Arc::clone(&self.directory),
                     committee,
                     verifier: self.verifier.clone(),
                 };
-                rules.genesis(Arc::new(MemoryNodes::default())).head
-            },
-        )
+                rules.genesis(Arc::new(MemoryNodes::default())).header
+            })
     }
 }
 
@@ -274,7 +286,7 @@ impl<L: Line> Operator<L> {
 ///
 /// If `last` is a handover, someone may hold its certificate, and so be in the next epoch already. That epoch
 /// then goes to members who do not exist, and a second order, which both sides can follow, ends it.
-fn commands(plan: &Recovery, last: &Head) -> Vec<Command> {
+fn commands(plan: &Recovery, last: &Header) -> Vec<Command> {
     let mut epochs = vec![Committee { recovered_from: Some(last.hash()), ..plan.next.clone() }];
     if last.handover.is_some() && last.epoch == plan.found.committee().epoch {
         epochs.push(Committee { epoch: plan.next.epoch.next(), ..epochs[0].clone() });
@@ -292,11 +304,11 @@ fn nobody(member: Member, nth: u32) -> Member {
     Member { server: ServerId(u32::MAX - nth), identity: key, voting: key, ..member }
 }
 
-/// Those of these mandates that continue the plan's ring from its fenced epoch, in order.
-fn successions_for(plan: &Recovery, signed: &[Mandate]) -> Vec<Mandate> {
+/// Those of these proven orders that continue the plan's ring from its fenced epoch, in order.
+fn epoch_changes_for(plan: &Recovery, signed: &[ProvenOrder]) -> Vec<ProvenOrder> {
     let beginning = |epoch: Epoch| {
-        signed.iter().find(|mandate| {
-            matches!(&mandate.order.command, Command::Recover { next, .. } if (next.ring, next.epoch) == (plan.next.ring, epoch))
+        signed.iter().find(|proven_order| {
+            matches!(&proven_order.order.command, Command::Recover { next, .. } if (next.ring, next.epoch) == (plan.next.ring, epoch))
         })
     };
     [plan.next.epoch, plan.next.epoch.next()].into_iter().map_while(beginning).cloned().collect()

@@ -12,7 +12,7 @@ use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message, Tag};
 use tokio::sync::oneshot;
 
-use crate::{Heard, Line, Operator, Question, STOPPED_AFTER};
+use crate::{Heard, Operator, Question, STOPPED_AFTER, Transport};
 
 /// Enough for a new connection and an answer from the farthest site.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -39,19 +39,19 @@ impl Operator<Remote> {
 
     /// Goes on with the directory that the user's client has now.
     pub(crate) fn take_directory_of_client(&mut self) {
-        let new = self.line.user.client().directory();
-        let links = self.line.links.get_mut().expect("no holder panics");
+        let new = self.transport.user.client().directory();
+        let links = self.transport.links.get_mut().expect("no holder panics");
         links.retain(|server, _| new.servers.get(server) == self.directory.servers.get(server));
         self.directory = new;
     }
 
     pub fn user(&self) -> &User {
-        &self.line.user
+        &self.transport.user
     }
 
     /// Why a server could not be reached, if its link said.
     pub fn trouble_with(&self, server: ServerId) -> Option<LinkError> {
-        self.line.calls.lock().expect("no holder panics").troubles.get(&server).cloned()
+        self.transport.calls.lock().expect("no holder panics").troubles.get(&server).cloned()
     }
 }
 
@@ -97,7 +97,7 @@ impl Remote {
     }
 }
 
-impl Line for Remote {
+impl Transport for Remote {
     fn now(&self) -> Time {
         keel_net::now()
     }

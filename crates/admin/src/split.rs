@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use keel_proof::{Command, Key, Mandate, RingId, Split};
+use keel_proof::{Command, Key, ProvenOrder, RingId, Split};
 use keel_wire::admin::Instruction;
 
-use crate::{Authority, Error, Line, Operator, RingSurvey, Survey};
+use crate::{Authority, Error, Operator, RingSurvey, Survey, Transport};
 
 const POLL: Duration = Duration::from_millis(500);
 /// A split takes one block. It is refused while a ring still sheds the other half of its last one.
@@ -30,7 +30,7 @@ pub struct Halves {
     pub at: Key,
 }
 
-impl<L: Line> Operator<L> {
+impl<L: Transport> Operator<L> {
     /// With no key, the ring is to split at the middle of its files.
     pub fn plan_split(&self, survey: &Survey, ring: RingId, at: Option<Key>) -> Result<Split, Error> {
         let refuse = |why| Err(Error::Unsplittable { ring, why });
@@ -40,23 +40,28 @@ impl<L: Line> Operator<L> {
             refuse("it is the catalog")
         } else if at.as_ref().is_some_and(|at| committee.halves(at, committee.first_view).is_none()) {
             refuse("one half would have no keys")
-        } else if survey.rings.contains_key(&ring.offshoot(&committee.range)) {
+        } else if survey.rings.contains_key(&ring.child_ring(&committee.range)) {
             refuse("the new ring's number is taken")
         } else if !surveyed.has_quorum() {
             Err(Error::NoQuorum(ring))
         } else {
-            Ok(Split { ring, range: committee.range.clone(), at, expires: self.line.now() + ORDER_LIFETIME })
+            Ok(Split {
+                ring,
+                range: committee.range.clone(),
+                at,
+                expires: self.transport.now() + ORDER_LIFETIME,
+            })
         }
     }
 
     /// A split of each ring that is over a limit, by the median of its members' word.
     pub async fn plan_growth(&self, limits: Limits) -> Result<Vec<Split>, Error> {
-        let (before, began) = (self.survey().await, self.line.now());
+        let (before, began) = (self.survey().await, self.transport.now());
         if limits.updates_a_second.is_some() {
-            self.line.pause(WATCH).await;
+            self.transport.pause(WATCH).await;
         }
         let (survey, millis) =
-            (self.survey_and_watch().await, self.line.now().since(began).as_millis() as u64);
+            (self.survey_and_watch().await, self.transport.now().since(began).as_millis() as u64);
         let is_over = |(id, ring): &(&RingId, &RingSurvey)| {
             let updates = before.rings.get(id).map_or(0, |before| ring.updates_since(before));
             let busy = limits
@@ -73,34 +78,38 @@ impl<L: Line> Operator<L> {
         authority: &dyn Authority,
         splits: &[Split],
     ) -> Result<Vec<Result<Halves, Error>>, Error> {
-        let mandates = self.mandates(authority, splits.iter().cloned().map(Command::Split))?;
+        let proven_orders = self.proven_orders(authority, splits.iter().cloned().map(Command::Split))?;
         let mut results = Vec::new();
-        for (split, mandate) in splits.iter().zip(mandates) {
-            results.push(self.see_split_through(split, mandate).await);
+        for (split, proven_order) in splits.iter().zip(proven_orders) {
+            results.push(self.see_split_through(split, proven_order).await);
         }
         Ok(results)
     }
 
-    /// Ends when both halves have certified a head, and the catalog knows them.
-    async fn see_split_through(&self, split: &Split, mandate: Mandate) -> Result<Halves, Error> {
-        let (lower, upper, began) = (split.ring, split.ring.offshoot(&split.range), self.line.now());
-        while self.line.now().since(began) < PATIENCE {
+    /// Ends when both halves have certified a header, and the catalog knows them.
+    async fn see_split_through(&self, split: &Split, proven_order: ProvenOrder) -> Result<Halves, Error> {
+        let (lower, upper, began) = (split.ring, split.ring.child_ring(&split.range), self.transport.now());
+        while self.transport.now().since(began) < PATIENCE {
             let survey = self.survey().await;
             match (survey.rings.get(&lower), survey.rings.get(&upper)) {
-                (Some(parent), Some(offshoot)) if parent.has_certified() && offshoot.has_certified() => {
+                (Some(parent), Some(child_ring)) if parent.has_certified() && child_ring.has_certified() => {
                     self.announce(parent).await?;
-                    return Ok(Halves { lower, upper, at: offshoot.committee().range.start.clone() });
+                    return Ok(Halves { lower, upper, at: child_ring.committee().range.start.clone() });
                 }
                 (Some(parent), None) => {
-                    let (members, successions) =
-                        (Vec::from_iter(parent.committee().servers()), parent.successions());
-                    let instruction =
-                        Instruction { ring: lower, mandate: mandate.clone(), successions, prepared: None };
+                    let (members, epoch_changes) =
+                        (Vec::from_iter(parent.committee().servers()), parent.epoch_changes());
+                    let instruction = Instruction {
+                        ring: lower,
+                        proven_order: proven_order.clone(),
+                        epoch_changes,
+                        prepared: None,
+                    };
                     self.instruct(&members, &instruction).await?;
                 }
                 _ => {}
             }
-            self.line.pause(POLL).await;
+            self.transport.pause(POLL).await;
         }
         let what =
             "it to split; it needs a quorum, two files, and to have shed the other half of its last split";

@@ -14,7 +14,7 @@ use crate::{balance, words};
 /// A disk that is fuller than this has no room to take over a lost server's seats.
 pub const FULL_PERCENT: u64 = 85;
 
-/// A ring certifies a head every second.
+/// A ring certifies a header every second.
 const STALE: Duration = Duration::from_secs(10);
 
 /// For how long a decision of the catalog's is shown after it was made.
@@ -52,7 +52,7 @@ pub struct Ring {
     pub faults: usize,
     pub epoch: u64,
     pub members: Vec<String>,
-    /// Whether it certified a new head while we watched, and decided any test request.
+    /// Whether it certified a new header while we watched, and decided any test request.
     pub saving: bool,
     /// These three are of the newest certificate that any member showed.
     pub height: Option<u64>,
@@ -145,7 +145,7 @@ impl Status {
                 Severity::Degraded,
                 "balancing has stopped, since the administrators have changed; run `keel admin balance set`",
             ),
-            Some(_) if policy.is_due_for_renewal(&operator.user().client().catalog_successions()) => (
+            Some(_) if policy.is_due_for_renewal(&operator.user().client().catalog_epoch_changes()) => (
                 Severity::Degraded,
                 "the catalog has changed so often that balancing will stop; run `keel admin balance set`",
             ),
@@ -216,7 +216,7 @@ impl Judge<'_> {
         }
         for held in held.iter().flat_map(|held| &held.rings) {
             let Some(ring) = self.survey.rings.get(&held.ring) else { continue };
-            let newest = ring.certificate().map_or(Time(0), |certificate| certificate.head.time);
+            let newest = ring.certificate().map_or(Time(0), |certificate| certificate.header.time);
             if held.served.is_some_and(|(_, stamp)| newest.since(stamp) > STALE) {
                 self.find(
                     Severity::Degraded,
@@ -243,10 +243,10 @@ impl Judge<'_> {
 
     fn ring(&mut self, ring: &RingSurvey, stoppage: Option<Stoppage>) -> Ring {
         let (directory, committee) = (self.operator.directory(), ring.committee());
-        let age = ring.certificate().map(|certificate| self.asked.since(certificate.head.time));
+        let age = ring.certificate().map(|certificate| self.asked.since(certificate.header.time));
         if let Some(stoppage) = stoppage {
             let text = match stoppage {
-                Stoppage::NoNewHead => {
+                Stoppage::NoNewHeader => {
                     format!("no head was certified in {STOPPED_AFTER:?}: nothing is being saved")
                 }
                 Stoppage::NoOutcome => format!(
@@ -261,10 +261,10 @@ impl Judge<'_> {
         self.history(ring);
         let current = |server: &ServerId| {
             let shown =
-                ring.seats.get(server).and_then(|seat| seat.certificate.as_ref()).map(|it| it.head.time);
+                ring.seats.get(server).and_then(|seat| seat.certificate.as_ref()).map(|it| it.header.time);
             shown
                 .zip(ring.certificate())
-                .is_some_and(|(shown, newest)| newest.head.time.since(shown) <= STALE)
+                .is_some_and(|(shown, newest)| newest.header.time.since(shown) <= STALE)
         };
         let sound =
             |server: &ServerId| ring.is(*server, Activity::Voting) && !ring.evidence.contains_key(server);
@@ -278,7 +278,7 @@ impl Judge<'_> {
             epoch: committee.epoch.0,
             members: committee.servers().map(|server| directory.server_name(server)).collect(),
             saving: stoppage.is_none(),
-            height: ring.certificate().map(|certificate| certificate.head.height.0),
+            height: ring.certificate().map(|certificate| certificate.header.height.0),
             age_s: age.map(|age| age.as_secs_f64()),
             leader: certificate.map(|it| directory.server_name(committee.leader(it.view).server)),
             proven_liars: ring.evidence.keys().map(|server| directory.server_name(*server)).collect(),
@@ -359,7 +359,7 @@ impl Judge<'_> {
                 "a recovery left it with fewer members than it should have; run `keel admin rebalance`";
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
-        let announced = surveyed.lineage.committee_at(self.operator.announced(ring));
+        let announced = surveyed.epoch_chain.committee_at(self.operator.announced(ring));
         let believed = if ring == RingId::CATALOG { Some(committee) } else { announced.map(|it| &**it) };
         if believed.is_some_and(|it| it.appointment != directory.appointment()) {
             let text = "retired administrators could still take it over; run `keel admin announce`";

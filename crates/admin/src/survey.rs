@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::{
-    Certificate, Committee, Epoch, Evidence, Lineage, Member, PublicKey, Quorum, RingId, ServerId, VotingKeys,
+    Certificate, Committee, Epoch, EpochChain, Evidence, Member, PublicKey, QuorumCert, RingId, ServerId,
+    VotingKeys,
 };
-use keel_proof::{Succession, Verified, Verifier, View};
-use keel_wire::admin::{Activity, Doubt, Holdings, Report, SeatReport, Stocktaking};
+use keel_proof::{EpochChange, Verified, Verifier, View};
+use keel_wire::admin::{Activity, Doubt, Holdings, Inventory, Report, SeatReport};
 use keel_wire::reply::Reply;
 
-use crate::{Line, Operator, Question};
+use crate::{Operator, Question, Transport};
 
 pub struct Survey {
     /// The primaries that answered, and the voting keys that each would bring to a new epoch.
@@ -24,11 +25,11 @@ pub struct Survey {
 #[derive(Clone)]
 pub struct RingSurvey {
     /// The longest that anyone could show.
-    pub lineage: Lineage,
+    pub epoch_chain: EpochChain,
     /// Of every server that reported on the ring, member or not.
     pub seats: BTreeMap<ServerId, Seat>,
     pub evidence: BTreeMap<ServerId, Verified<Evidence>>,
-    /// Whether the ring certified a new head while it was watched. `None` unless [`Operator::survey_and_watch`] made this.
+    /// Whether the ring certified a new header while it was watched. `None` unless [`Operator::survey_and_watch`] made this.
     pub(crate) certifies: Option<bool>,
 }
 
@@ -36,19 +37,19 @@ pub struct RingSurvey {
 pub struct Seat {
     pub certificate: Option<Verified<Certificate>>,
     /// Of the newest epoch.
-    pub kept: Option<Verified<Arc<Quorum>>>,
+    pub kept: Option<Verified<Arc<QuorumCert>>>,
     /// These are the server's own word.
     pub voting: PublicKey,
     pub epoch: Epoch,
     pub view: View,
     pub activity: Activity,
-    pub stocktaking: Option<Stocktaking>,
+    pub inventory: Option<Inventory>,
     pub updates: u64,
     pub unheard: Vec<ServerId>,
     pub full_link_mbit_s: Option<u32>,
 }
 
-impl<L: Line> Operator<L> {
+impl<L: Transport> Operator<L> {
     pub async fn survey(&self) -> Survey {
         let primaries: Vec<_> = self.directory.primaries().map(|server| server.id).collect();
         let heard = self.ask_each(&primaries, &Question::Seats).await.into_iter();
@@ -64,13 +65,13 @@ impl<L: Line> Operator<L> {
         // A server that offers keys which are not its own counts as silent.
         reports.retain(|server, _| voting.contains_key(server));
         let mut rings = BTreeMap::new();
-        // An announced offshoot is traced only if its parent's members do not show the way to it.
-        let founded = self.directory.rings.keys().filter_map(|id| self.directory.lineage(*id));
+        // An announced child ring is traced only if its parent's members do not show the way to it.
+        let founded = self.directory.rings.keys().filter_map(|id| self.directory.epoch_chain(*id));
         let mut unweighed = Vec::from_iter(founded);
         while let Some(known) = unweighed.pop().or_else(|| self.trace_another(&rings, &reports)) {
             let ring = self.weigh(known, &reports);
-            unweighed.extend(ring.lineage.offshoots(Epoch(0)));
-            rings.insert(ring.lineage.ring(), ring);
+            unweighed.extend(ring.epoch_chain.child_rings(Epoch(0)));
+            rings.insert(ring.epoch_chain.ring(), ring);
         }
         let doubts = reports.into_iter().map(|(server, report)| (server, report.doubts)).collect();
         Survey { voting, rings, doubts }
@@ -90,12 +91,12 @@ impl<L: Line> Operator<L> {
         &self,
         found: &BTreeMap<RingId, RingSurvey>,
         reports: &BTreeMap<ServerId, Report>,
-    ) -> Option<Lineage> {
+    ) -> Option<EpochChain> {
         let seats = reports.values().flat_map(|report| &report.seats);
         seats.filter(|seat| !found.contains_key(&seat.ring)).find_map(|seat| {
             let announced = &self.directory.announcements.get(&seat.ring)?.committee;
-            let lineage = self.directory.trace(&self.verifier, seat.ring, &seat.successions).ok()?;
-            (**lineage.committee_at(announced.epoch)? == *announced).then_some(lineage)
+            let epoch_chain = self.directory.trace(&self.verifier, seat.ring, &seat.epoch_changes).ok()?;
+            (**epoch_chain.committee_at(announced.epoch)? == *announced).then_some(epoch_chain)
         })
     }
 
@@ -111,7 +112,7 @@ impl<L: Line> Operator<L> {
     }
 
     /// Whatever does not verify is passed over, as if it had not been said.
-    pub(crate) fn weigh(&self, known: Lineage, reports: &BTreeMap<ServerId, Report>) -> RingSurvey {
+    pub(crate) fn weigh(&self, known: EpochChain, reports: &BTreeMap<ServerId, Report>) -> RingSurvey {
         let (ring, verifier) = (known.committee().ring, &self.verifier);
         let said = || {
             reports.iter().filter_map(|(server, report)| {
@@ -119,24 +120,24 @@ impl<L: Line> Operator<L> {
             })
         };
         let shown = said().map(|(_, seat)| {
-            let mut lineage = known.clone();
-            _ = lineage.extend(verifier, &seat.successions);
-            lineage
+            let mut epoch_chain = known.clone();
+            _ = epoch_chain.extend(verifier, &seat.epoch_changes);
+            epoch_chain
         });
         // Stolen keys could make a longer chain, but not one that the catalog bears out.
         let announced = self.directory.announcements.get(&ring).map(|it| &it.committee);
-        let borne_out = |lineage: &Lineage| {
-            announced.is_some_and(|it| lineage.committee_at(it.epoch).is_some_and(|at| **at == *it))
+        let borne_out = |epoch_chain: &EpochChain| {
+            announced.is_some_and(|it| epoch_chain.committee_at(it.epoch).is_some_and(|at| **at == *it))
         };
-        let best = shown.max_by_key(|lineage| (borne_out(lineage), lineage.committee().epoch));
-        let lineage = best.unwrap_or_else(|| known.clone());
+        let best = shown.max_by_key(|epoch_chain| (borne_out(epoch_chain), epoch_chain.committee().epoch));
+        let epoch_chain = best.unwrap_or_else(|| known.clone());
         let evidence = said()
             .flat_map(|(_, seat)| &seat.evidence)
-            .filter_map(|proof| verifier.evidence(&lineage, proof.clone()).ok());
+            .filter_map(|proof| verifier.evidence(&epoch_chain, proof.clone()).ok());
         RingSurvey {
             evidence: evidence.map(|proof| (proof.culprit, proof)).collect(),
-            seats: said().map(|(server, seat)| (server, Seat::new(verifier, &lineage, seat))).collect(),
-            lineage,
+            seats: said().map(|(server, seat)| (server, Seat::new(verifier, &epoch_chain, seat))).collect(),
+            epoch_chain,
             certifies: None,
         }
     }
@@ -156,7 +157,7 @@ impl Survey {
     fn is_drained(&self, server: ServerId) -> bool {
         let sat = |ring: &RingSurvey| {
             (0..ring.committee().epoch.0)
-                .filter_map(|epoch| ring.lineage.committee_at(Epoch(epoch)))
+                .filter_map(|epoch| ring.epoch_chain.committee_at(Epoch(epoch)))
                 .any(|committee| committee.member(server).is_ok())
         };
         self.seats_of(server) == 0 && self.rings.values().any(sat)
@@ -173,11 +174,11 @@ impl Survey {
 
 impl RingSurvey {
     pub fn committee(&self) -> &Committee {
-        self.lineage.committee()
+        self.epoch_chain.committee()
     }
 
-    pub(crate) fn successions(&self) -> Vec<Succession> {
-        self.lineage.since(Epoch(0)).to_vec()
+    pub(crate) fn epoch_changes(&self) -> Vec<EpochChange> {
+        self.epoch_chain.since(Epoch(0)).to_vec()
     }
 
     /// The highest that anyone showed.
@@ -185,18 +186,18 @@ impl RingSurvey {
         self.seats
             .values()
             .filter_map(|seat| seat.certificate.as_ref())
-            .max_by_key(|certificate| (certificate.head.epoch, certificate.head.height))
+            .max_by_key(|certificate| (certificate.header.epoch, certificate.header.height))
     }
 
     /// Whether the newest epoch is proven to have begun.
     pub fn has_certified(&self) -> bool {
-        self.certificate().is_some_and(|certificate| certificate.head.epoch == self.committee().epoch)
+        self.certificate().is_some_and(|certificate| certificate.header.epoch == self.committee().epoch)
     }
 
     /// The sizes of its versions together, by the median of its members' word. 0 if none has counted yet.
     pub fn bytes(&self) -> u64 {
-        let counted = self.committee().servers().filter_map(|server| self.seats.get(&server)?.stocktaking);
-        median(counted.map(|stocktaking| stocktaking.bytes))
+        let counted = self.committee().servers().filter_map(|server| self.seats.get(&server)?.inventory);
+        median(counted.map(|inventory| inventory.bytes))
     }
 
     /// How many updates it has taken since an earlier survey, by the median of its members' word.
@@ -257,18 +258,18 @@ fn median(figures: impl Iterator<Item = u64>) -> u64 {
 }
 
 impl Seat {
-    fn new(verifier: &Verifier, lineage: &Lineage, report: &SeatReport) -> Self {
+    fn new(verifier: &Verifier, epoch_chain: &EpochChain, report: &SeatReport) -> Self {
         let certificate = |certificate: Certificate| {
-            verifier.certificate(lineage.committee_at(certificate.head.epoch)?, certificate).ok()
+            verifier.certificate(epoch_chain.committee_at(certificate.header.epoch)?, certificate).ok()
         };
         Self {
             certificate: report.certificate.clone().and_then(certificate),
-            kept: report.kept.clone().and_then(|kept| verifier.quorum(lineage.committee(), kept).ok()),
+            kept: report.kept.clone().and_then(|kept| verifier.quorum(epoch_chain.committee(), kept).ok()),
             voting: report.voting,
-            epoch: Epoch(report.successions.len() as u64),
+            epoch: Epoch(report.epoch_changes.len() as u64),
             view: report.view,
             activity: report.activity,
-            stocktaking: report.stocktaking,
+            inventory: report.inventory,
             updates: report.updates,
             unheard: report.unheard.clone(),
             full_link_mbit_s: report.full_link_mbit_s,

@@ -24,8 +24,8 @@ impl Operator<Remote> {
         user.import(user.prove(project_key(&project.name), Recency::Fresh).await?, &rings).await?;
         let command =
             Command::SetOwner(SetOwner { project, owner, expires: keel_net::now() + ORDER_LIFETIME });
-        for mandate in self.mandates(authority, [command])? {
-            user.submit_across(&rings, Op::SetOwner(Box::new(mandate))).await?.saved()?;
+        for proven_order in self.proven_orders(authority, [command])? {
+            user.submit_across(&rings, Op::SetOwner(Box::new(proven_order))).await?.saved()?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use keel_client::Certified;
 use keel_proof::balance::{Change, Decision, Policy, Reason, Status};
-use keel_proof::{Ballot, Claim, Directory, Evidence, RingId, ServerId, Time};
+use keel_proof::{Claim, Directory, Evidence, RingId, ServerId, Time, VoteTarget};
 use keel_wire::admin::Space;
 
 use crate::{Progress, Stage};
@@ -88,10 +88,10 @@ pub fn policy(directory: &Directory, Policy { paused, limits, except, .. }: &Pol
 pub fn decision(directory: &Directory, Decision { change, reason, load, status, .. }: &Decision) -> String {
     let what = match change {
         Change::Split(_) => "split".into(),
-        Change::Seat(seating) => format!(
+        Change::Seat(member_change) => format!(
             "move from {} to {}",
-            directory.server_names(seating.leavers()),
-            directory.server_names(seating.joiners().map(|joiner| joiner.server))
+            directory.server_names(member_change.leavers()),
+            directory.server_names(member_change.joiners().map(|joiner| joiner.server))
         ),
     };
     let why = match reason {
@@ -118,13 +118,13 @@ pub fn used_percent(Space { free, total }: Space) -> u64 {
 
 /// The two statements that a member signed, and that no honest member signs both of.
 pub fn charge(directory: &Directory, Evidence { ring: id, epoch, culprit, claims }: &Evidence) -> String {
-    let ballot = |Ballot { position, head }| {
-        format!("{head:.8} at height {} in view {}", position.height, position.view)
+    let vote_target = |VoteTarget { position, header }| {
+        format!("{header:.8} at height {} in view {}", position.height, position.view)
     };
     let [one, other] = claims.each_ref().map(|(claim, _)| match *claim {
-        Claim::Vote(_, voted) => format!("a vote for {}", ballot(voted)),
+        Claim::Vote(_, voted) => format!("a vote for {}", vote_target(voted)),
         Claim::ViewChange { view, lock } => {
-            format!("a change to view {view} that names {}", lock.map_or("no head".into(), ballot))
+            format!("a change to view {view} that names {}", lock.map_or("no head".into(), vote_target))
         }
         other => format!("{other:?}"),
     });

@@ -9,8 +9,8 @@ use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part, Peer};
 use keel_proof::Hash;
 use keel_wire::Message;
 
-use crate::dice::Dice;
 use crate::insider::Insider;
+use crate::rng::SeededRng;
 use crate::scene::{OwnMessages, Scene, Tactic};
 use crate::{Adversary, Campaign, Tally, attacks};
 
@@ -21,7 +21,7 @@ pub(crate) struct Corrupted {
     waiting: Vec<(Campaign, Tally)>,
     running: Vec<(Campaign, Tally, Box<dyn Tactic>)>,
     insider: Insider,
-    dice: Dice,
+    rng: SeededRng,
     own: OwnMessages,
 }
 
@@ -65,7 +65,7 @@ impl Corrupted {
             waiting: Vec::new(),
             running: Vec::new(),
             insider: Insider::new(adversary, part, context.clone()),
-            dice: Dice::new(Hash::of("keel/adversary/seed", &(context.entropy, part as u8))),
+            rng: SeededRng::new(Hash::of("keel/adversary/seed", &(context.entropy, part as u8))),
             own: OwnMessages::default(),
         }
     }
@@ -146,9 +146,9 @@ impl Corrupted {
     }
 
     fn each_tactic(&mut self, now: Now, mut step: impl FnMut(&mut dyn Tactic, &mut Scene)) {
-        let Self { running, insider, dice, own, .. } = self;
+        let Self { running, insider, rng, own, .. } = self;
         for (campaign, tally, tactic) in running {
-            step(&mut **tactic, &mut Scene { now, insider, dice, campaign, tally, own });
+            step(&mut **tactic, &mut Scene { now, insider, rng, campaign, tally, own });
         }
     }
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use keel_machine::{Action, Context, Event, Input, Notice, Part, Snapshot, Write};
-use keel_proof::{Block, Claim, Committee, RingId, Seal, ServerId};
+use keel_proof::{BatchSignature, Block, Claim, Committee, RingId, ServerId};
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::consensus::{ToConsensus, ToMember};
 
 use crate::Adversary;
 
@@ -44,7 +44,7 @@ impl Insider {
     pub fn watch_action(&mut self, action: &Action) {
         match action {
             Action::Write(Write::Record(record)) => {
-                for key in keel_ring::keys_in(record) {
+                for key in keel_consensus::keys_in(record) {
                     self.adversary.keys().insert(key.public(), key);
                 }
             }
@@ -59,19 +59,23 @@ impl Insider {
     }
 
     fn watch_proposal(&mut self, message: &Message) {
-        if let Message::Ring(ToRing::Member { ring, message: ToMember::Propose { parcel, .. }, .. }) = message
+        if let Message::Consensus(ToConsensus::Member {
+            ring,
+            message: ToMember::Propose { full_block, .. },
+            ..
+        }) = message
         {
             let proposals = &mut self.rings.entry(*ring).or_default().proposals;
-            proposals.push_back(Arc::clone(&parcel.block));
+            proposals.push_back(Arc::clone(&full_block.block));
             proposals.drain(..proposals.len().saturating_sub(PROPOSALS_KEPT));
         }
     }
 
     fn keep(&mut self, snapshot: &Snapshot) {
-        let head = &snapshot.certificate.head;
+        let header = &snapshot.certificate.header;
         let ring = self.rings.entry(snapshot.ring()).or_default();
-        if ring.snapshot.as_ref().is_none_or(|kept| kept.certificate.head.height < head.height) {
-            ring.proposals.retain(|block| block.head.height > head.height);
+        if ring.snapshot.as_ref().is_none_or(|kept| kept.certificate.header.height < header.height) {
+            ring.proposals.retain(|block| block.header.height > header.height);
             ring.snapshot = Some(snapshot.clone());
         }
     }
@@ -89,7 +93,7 @@ impl Insider {
     }
 
     pub fn committee(&self, ring: RingId) -> Option<&Arc<Committee>> {
-        let newest = self.snapshot(ring).map(|snapshot| snapshot.lineage.committee());
+        let newest = self.snapshot(ring).map(|snapshot| snapshot.epoch_chain.committee());
         newest.or_else(|| self.context.directory.rings.get(&ring))
     }
 
@@ -99,7 +103,7 @@ impl Insider {
     }
 
     pub fn leads(&self, ring: RingId) -> bool {
-        self.part == Part::Ring && self.leader(ring) == Some(self.me())
+        self.part == Part::Consensus && self.leader(ring) == Some(self.me())
     }
 
     pub fn rings_led(&self) -> impl Iterator<Item = RingId> + '_ {
@@ -107,12 +111,12 @@ impl Insider {
     }
 
     /// Under the real voting key. A server that has none in this ring makes do with its identity key.
-    pub fn seal(&self, ring: RingId, claim: Claim) -> Option<Seal> {
+    pub fn batch_signature(&self, ring: RingId, claim: Claim) -> Option<BatchSignature> {
         let committee = self.committee(ring)?;
         let key = match committee.member(self.me()) {
             Ok(member) => self.adversary.keys().get(&member.voting)?.clone(),
             Err(_) => self.context.identity.clone(),
         };
-        Some(Seal::alone(&key, &committee.statement(claim)))
+        Some(BatchSignature::alone(&key, &committee.statement(claim)))
     }
 }

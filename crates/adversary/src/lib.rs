@@ -8,8 +8,8 @@
 
 mod attacks;
 mod corrupted;
-mod dice;
 mod insider;
+mod rng;
 mod scene;
 
 use std::collections::{BTreeMap, BTreeSet};

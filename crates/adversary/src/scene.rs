@@ -3,10 +3,10 @@
 use keel_machine::{Instant, Now, Peer};
 use keel_proof::{RingId, ServerId};
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::consensus::{ToConsensus, ToMember};
 
-use crate::dice::Dice;
 use crate::insider::Insider;
+use crate::rng::SeededRng;
 use crate::{Campaign, Tally};
 
 /// An attack, as a filter between the honest machine and the network. By default every message passes.
@@ -32,7 +32,7 @@ pub(crate) trait Tactic: Send {
 pub(crate) struct Scene<'a> {
     pub now: Now,
     pub insider: &'a Insider,
-    pub dice: &'a mut Dice,
+    pub rng: &'a mut SeededRng,
     pub campaign: &'a Campaign,
     pub tally: &'a Tally,
     pub own: &'a mut OwnMessages,
@@ -62,7 +62,7 @@ impl Scene<'_> {
 
     pub fn tell_member(&mut self, to: ServerId, ring: RingId, message: ToMember) {
         if let Some(epoch) = self.insider.committee(ring).map(|committee| committee.epoch) {
-            self.send(Peer::Server(to), Message::Ring(ToRing::Member { ring, epoch, message }));
+            self.send(Peer::Server(to), Message::Consensus(ToConsensus::Member { ring, epoch, message }));
         }
     }
 

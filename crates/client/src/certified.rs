@@ -7,7 +7,7 @@ use keel_proof::{Certificate, Invalid, Outcome, Proof, ServerId, Verified, Versi
 
 use crate::Error;
 
-/// A value that was proved against a head which 2f+1 members signed.
+/// A value that was proved against a header which 2f+1 members signed.
 #[derive(Clone, Debug)]
 pub struct Certified<T> {
     pub value: T,

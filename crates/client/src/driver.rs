@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
 
 use crate::Error;
-use crate::core::{Core, Done, Knowledge, Operation, Output, Session};
+use crate::core::{ClusterView, Core, Done, Operation, Output, Session};
 
 /// A client that uses more servers than this dials a link for large content only when it has some to move. Each such
 /// link would seldom be used, and together they would double the client's open files.
@@ -63,8 +63,8 @@ impl Driver {
         &self.endpoint
     }
 
-    pub fn knowledge<T>(&self, with: impl FnOnce(&mut Knowledge) -> T) -> T {
-        with(lock(&self.state).core.knowledge())
+    pub fn cluster_view<T>(&self, with: impl FnOnce(&mut ClusterView) -> T) -> T {
+        with(lock(&self.state).core.cluster_view())
     }
 
     pub async fn run(
@@ -87,7 +87,8 @@ impl Driver {
 
     /// Begins to dial the member that a save of this key would go to.
     pub fn dial_leader(self: &Arc<Self>, key: &Key) {
-        let leader = self.knowledge(|knowledge| knowledge.ring_of(key).map(|it| knowledge.ring(it).leader()));
+        let leader = self
+            .cluster_view(|cluster_view| cluster_view.ring_of(key).map(|it| cluster_view.ring(it).leader()));
         leader.ok().and_then(|leader| self.link(leader, Lane::Batches)).inspect(|link| link.warm());
     }
 
@@ -144,7 +145,7 @@ impl Driver {
         if let Some(link) = links.get(&(id, lane)) {
             return Some(Arc::clone(link));
         }
-        let directory = self.knowledge(|knowledge| Arc::clone(knowledge.directory()));
+        let directory = self.cluster_view(|cluster_view| Arc::clone(cluster_view.directory()));
         let (driver, _runtime) = (Arc::downgrade(self), self.runtime.enter());
         let link = self.endpoint.link(directory.servers.get(&id)?, lane, move |event| {
             if let Some(driver) = driver.upgrade() {

@@ -83,11 +83,11 @@ pub struct Witness {
     pub server: ServerId,
     /// The server's name and its site's.
     pub name: String,
-    pub trouble: Trouble,
+    pub server_error: ServerError,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Trouble {
+pub enum ServerError {
     #[error("timed out")]
     Silent,
     #[error("is unreachable")]
@@ -160,9 +160,10 @@ fn complaint(why: &Invalid) -> String {
 impl Account {
     /// The error of a read that ran out of time. One honest word makes it an outage, not a forgery.
     pub(crate) fn into_failed_read(self) -> Error {
-        let troubles = || self.witnesses.iter().map(|witness| &witness.trouble);
-        let lied = troubles().any(|trouble| matches!(trouble, Trouble::Lied(_)));
-        let explained = troubles().any(|trouble| matches!(trouble, Trouble::Declined(_) | Trouble::Stale(_)));
+        let server_errors = || self.witnesses.iter().map(|witness| &witness.server_error);
+        let lied = server_errors().any(|server_error| matches!(server_error, ServerError::Lied(_)));
+        let explained = server_errors()
+            .any(|server_error| matches!(server_error, ServerError::Declined(_) | ServerError::Stale(_)));
         if lied && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }
     }
 }
@@ -172,16 +173,16 @@ impl fmt::Display for Account {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut groups: Vec<(String, Vec<&str>)> = Vec::new();
         for witness in &self.witnesses {
-            let trouble = witness.trouble.to_string();
-            match groups.iter_mut().find(|(same, _)| *same == trouble) {
+            let server_error = witness.server_error.to_string();
+            match groups.iter_mut().find(|(same, _)| *same == server_error) {
                 Some((_, names)) => names.push(&witness.name),
-                None => groups.push((trouble, vec![&witness.name])),
+                None => groups.push((server_error, vec![&witness.name])),
             }
         }
         let signatures = self.signatures.map(|(found, needed)| format!("{found} of {needed} signatures"));
-        let groups = groups.iter().map(|(trouble, names)| match names.as_slice() {
-            [name] => format!("{name} {trouble}"),
-            names => format!("each of {} {trouble}", names.join(", ")),
+        let groups = groups.iter().map(|(server_error, names)| match names.as_slice() {
+            [name] => format!("{name} {server_error}"),
+            names => format!("each of {} {server_error}", names.join(", ")),
         });
         let parts: Vec<_> = signatures.into_iter().chain(groups).collect();
         if parts.is_empty() {

@@ -2,7 +2,7 @@
 //!
 //! A [`Client`] holds connections and what it has learnt about servers. Any number of [`User`]s share
 //! it, each with their own key and their own memory of what they have seen. Whatever a user is handed
-//! is [`Certified`]: it was proved against a head that 2f+1 members of the file's ring signed.
+//! is [`Certified`]: it was proved against a header that 2f+1 members of the file's ring signed.
 //!
 //! ```no_run
 //! use keel_client::{Pick, Profile, Recency, WHOLE};
@@ -31,21 +31,21 @@ mod certified;
 mod driver;
 mod error;
 mod etag;
+mod floor_store;
 mod handle;
-mod keeper;
 mod private;
 mod profile;
 mod text;
 mod ticket;
 
-pub use crate::core::{Prepared, Recency};
+pub use crate::core::{Recency, SignedUpdate};
 pub use certified::Certified;
-pub use error::{Account, Class, Error, Trouble, Witness};
+pub use error::{Account, Class, Error, ServerError, Witness};
 pub use etag::{ETAG_LABEL, Md5};
+pub use floor_store::FloorStore;
 pub use handle::{Access, Change, ChangesPage, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
 pub use handle::{KeyHolders, MissedRings, divide_quota};
-pub use keeper::Keeper;
 pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};
 pub use text::printable;

@@ -12,8 +12,10 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Committee, Directory, Document, Epoch, Founding, Hash, RingId, Roster, SecretKey, SiteId};
-use keel_proof::{Succession, Time, Unreadable, Verifier};
+use keel_proof::{
+    Committee, Directory, DirectoryFile, Document, Epoch, Founding, Hash, RingId, SecretKey, SiteId,
+};
+use keel_proof::{EpochChange, Time, Unreadable, Verifier};
 
 use crate::core::Floor;
 use crate::handle::Records;
@@ -42,7 +44,7 @@ pub struct Profile {
 struct Memory {
     floors: BTreeMap<RingId, Floor>,
     /// With the epoch that they lead to.
-    successions: BTreeMap<RingId, (Epoch, Vec<Succession>)>,
+    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: Records,
     confirmation_due: Time,
 }
@@ -76,7 +78,7 @@ impl Profile {
     /// As [`Self::create`], for a cluster that may have changed since its founding.
     pub fn join(
         folder: impl AsRef<Path>,
-        roster: &Roster,
+        directory_file: &DirectoryFile,
         key: &SecretKey,
         site: SiteId,
     ) -> Result<Self, Error> {
@@ -86,14 +88,15 @@ impl Profile {
             let _lock = lock(folder)?;
             let held = |name| fs::exists(folder.join(name))?.then(|| fs::read(folder.join(name))).transpose();
             let seed = seed_of(key);
-            let same_cluster =
-                |held: Vec<u8>| Roster::from_text(&held).is_ok_and(|it| it.founding == roster.founding);
+            let same_cluster = |held: Vec<u8>| {
+                DirectoryFile::from_text(&held).is_ok_and(|it| it.founding == directory_file.founding)
+            };
             if held(KEY)?.is_some_and(|held| held != seed) || !held(FOUNDING)?.is_none_or(same_cluster) {
                 return Err(io::Error::other("it holds a profile of another user or cluster"));
             }
             replace(folder, KEY, &seed)?;
             replace(folder, SITE, format!("{site}\n").as_bytes())?;
-            replace(folder, FOUNDING, roster.to_text().as_bytes())
+            replace(folder, FOUNDING, directory_file.to_text().as_bytes())
         };
         write().map_err(Error::io(format!("cannot write a profile in {}", folder.display())))?;
         Self::open(folder)
@@ -121,7 +124,7 @@ impl Profile {
             return Err(Error::io(format!("no profile in {}", folder.display()))(io::Error::other(advice)));
         }
         let directory =
-            document::<Roster>(&folder, FOUNDING)?.open().map_err(|_| damaged(&folder, FOUNDING))?;
+            document::<DirectoryFile>(&folder, FOUNDING)?.open().map_err(|_| damaged(&folder, FOUNDING))?;
         let key = read_key(&folder)?;
         let site = read(&folder, SITE, parse).map(SiteId)?;
         Ok(Self { folder, directory: Arc::new(directory), key, site })
@@ -154,12 +157,14 @@ impl Profile {
         let client = Client::new(Arc::clone(&self.directory), self.site, Verifier::default());
         client.learn(memory.records);
         client.put_off_confirmation(memory.confirmation_due);
-        // An offshoot becomes known by following its parent.
-        let (mut lineages, knows) =
-            (memory.successions, |ring| client.driver().knowledge(|it| it.knows(ring)));
-        while let Some((ring, (_, successions))) = lineages.extract_if(.., |ring, _| knows(*ring)).next() {
+        // A child ring becomes known by following its parent.
+        let (mut epoch_chains, knows) =
+            (memory.epoch_changes, |ring| client.driver().cluster_view(|it| it.knows(ring)));
+        while let Some((ring, (_, epoch_changes))) =
+            epoch_chains.extract_if(.., |ring, _| knows(*ring)).next()
+        {
             // The catalog may since have shown that they were forged with stolen keys.
-            _ = client.follow(ring, &successions);
+            _ = client.follow(ring, &epoch_changes);
         }
         let user = client.user(self.key.clone());
         raise(&user, memory.floors);
@@ -195,8 +200,8 @@ impl Profile {
             replace(&self.folder, MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
         }
         if memory.records != before.records {
-            let roster = user.client().directory().roster();
-            replace(&self.folder, FOUNDING, roster.to_text().as_bytes()).map_err(failed())?;
+            let directory_file = user.client().directory().directory_file();
+            replace(&self.folder, FOUNDING, directory_file.to_text().as_bytes()).map_err(failed())?;
         }
         Ok(())
     }
@@ -223,11 +228,11 @@ impl Memory {
         }
         self.records.merge(user.client().records());
         self.confirmation_due = user.client().confirmation_due();
-        user.client().driver().knowledge(|knowledge| {
-            for lineage in knowledge.lineages() {
-                let Committee { ring, epoch, .. } = **lineage.committee();
-                if epoch > self.successions.get(&ring).map_or(Epoch(0), |(known, _)| *known) {
-                    self.successions.insert(ring, (epoch, lineage.since(Epoch(0)).to_vec()));
+        user.client().driver().cluster_view(|cluster_view| {
+            for epoch_chain in cluster_view.epoch_chains() {
+                let Committee { ring, epoch, .. } = **epoch_chain.committee();
+                if epoch > self.epoch_changes.get(&ring).map_or(Epoch(0), |(known, _)| *known) {
+                    self.epoch_changes.insert(ring, (epoch, epoch_chain.since(Epoch(0)).to_vec()));
                 }
             }
         });

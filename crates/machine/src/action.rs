@@ -47,15 +47,15 @@ pub enum Write {
     Shred,
     /// Content to keep for good. The writer has checked its hash.
     Chunk(ChunkId, Blob),
-    /// A kept chunk may not be discarded until a head stamped later than the end of its leases.
+    /// A kept chunk may not be discarded until a header stamped later than the end of its leases.
     /// Once it is synced so is the chunk, whichever part wrote it.
     Lease(ChunkId, Lease),
     /// Makes a kept chunk count as one of this part's writes, since another part may have written it and not synced it.
     Adopt(ChunkId),
-    /// Spares chunks, kept or yet to be written, for a head of this ring with this time. It takes effect at
+    /// Spares chunks, kept or yet to be written, for a header of this ring with this time. It takes effect at
     /// once, and is not durable.
     Pin(RingId, Time, Pinned),
-    /// Some or all of the ring's pins for heads stamped before this time are released.
+    /// Some or all of the ring's pins for headers stamped before this time are released.
     Unpin(RingId, Time),
     /// Frees a kept chunk's space, unless it is pinned, or leased until this time or later.
     Discard(ChunkId, Time),

@@ -4,37 +4,47 @@ use std::sync::Arc;
 
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::state::State;
-use keel_proof::{Block, Certificate, Directory, Epoch, Invalid, Lineage, ProjectId, RingId, ServerId, Time};
-use keel_proof::{Head, Height, Succession, Verified, View};
+use keel_proof::{
+    Block, Certificate, Directory, Epoch, EpochChain, Invalid, ProjectId, RingId, ServerId, Time,
+};
+use keel_proof::{EpochChange, Header, Height, Verified, View};
 use keel_wire::Tag;
-use keel_wire::admin::{Doubt, Stocktaking};
+use keel_wire::admin::{Doubt, Inventory};
 
 use crate::admission::KnownUser;
 use crate::{Context, Link, Peer, RareEvent};
 
-/// A ring's state at a certified head: all that it takes to answer a query. Clones are cheap.
+/// A ring's state at a certified header: all that it takes to answer a query. Clones are cheap.
 #[derive(Clone)]
 pub struct Snapshot {
-    /// Reaches the certificate's epoch, or the next one if the head is a handover.
-    pub lineage: Lineage,
+    /// Reaches the certificate's epoch, or the next one if the header is a handover.
+    pub epoch_chain: EpochChain,
     pub certificate: Verified<Certificate>,
     pub state: State,
 }
 
 impl Snapshot {
-    /// An offshoot's first snapshot has a head of its parent.
+    /// A child ring's first snapshot has a header of its parent.
     pub fn ring(&self) -> RingId {
-        self.lineage.ring()
+        self.epoch_chain.ring()
     }
 
-    /// The first snapshot of the ring that split off at `head`, if one did. `state` is that head's.
-    pub fn of_offshoot(context: &Context, parent: &Lineage, head: &Head, state: &State) -> Option<Self> {
-        head.handover?;
-        let lineage = parent.offshoots(head.epoch).next()?;
-        let [Succession::Handover { certificate, .. }] = lineage.since(head.epoch) else { return None };
-        let certificate = Some(certificate.clone()).filter(|it| it.head == *head)?;
-        let certificate = context.verifier.certificate(parent.committee_at(head.epoch)?, certificate).ok()?;
-        Some(Self { state: state.branch(context.disk.nodes(lineage.ring())), lineage, certificate })
+    /// The first snapshot of the ring that split off at `header`, if one did. `state` is that header's.
+    pub fn of_child_ring(
+        context: &Context,
+        parent: &EpochChain,
+        header: &Header,
+        state: &State,
+    ) -> Option<Self> {
+        header.handover?;
+        let epoch_chain = parent.child_rings(header.epoch).next()?;
+        let [EpochChange::Handover { certificate, .. }] = epoch_chain.since(header.epoch) else {
+            return None;
+        };
+        let certificate = Some(certificate.clone()).filter(|it| it.header == *header)?;
+        let certificate =
+            context.verifier.certificate(parent.committee_at(header.epoch)?, certificate).ok()?;
+        Some(Self { state: state.branch(context.disk.nodes(epoch_chain.ring())), epoch_chain, certificate })
     }
 }
 
@@ -48,7 +58,7 @@ pub enum Event {
     /// Ring to tree: this member cannot catch up by blocks. Copy a recent state from the others, with
     /// all its content. If `damaged`, a node on our own disk does not vouch for those below it.
     /// It is repeated until it is answered.
-    Behind { lineage: Lineage, damaged: bool },
+    Behind { epoch_chain: EpochChain, damaged: bool },
     /// Tree to ring: this state is checkpointed, and all its content is synced.
     Copied(Snapshot),
     /// Depot to ring: every chunk is synced and leased. Sign a receipt, and send it to this peer.
@@ -59,14 +69,14 @@ pub enum Event {
     Directory(Arc<Directory>),
     /// Depot to ring: it has gone through all the ring's versions, and has added up the sizes of those that were saved
     /// up to this height. With `None`, it must do so again.
-    Counted(RingId, Option<(Stocktaking, Height)>),
+    Counted(RingId, Option<(Inventory, Height)>),
     /// Depot to ring, for its reports: all the members that it doubts now.
     Doubts(Vec<Doubt>),
     /// Depot to tree: a node of this ring's map is missing or damaged.
     Damaged(RingId),
-    /// Ring to tree and depot: the ring has certified a head without this server, which wants no seat in
+    /// Ring to tree and depot: the ring has certified a header without this server, which wants no seat in
     /// it. Its data is to be deleted.
-    Left(Lineage),
+    Left(EpochChain),
     /// To ring: the server is about to stop. Hand over every leadership, and then notice [`Notice::SteppedDown`].
     Stop,
 }

@@ -5,8 +5,8 @@
 //! machine does for itself: what is read is named by its hash, so it cannot change an answer. A
 //! [`Prefetcher`] keeps those reads from waiting for the device.
 //!
-//! Whoever asks servers that may be slow, as clients and secondaries do, keeps [`Hedges`] and each one's [`Standing`].
-//! [`Turns`] is the fair queue that servers and clients share, and [`Worst`] their memory of delays.
+//! Whoever asks servers that may be slow, as clients and secondaries do, keeps [`Hedges`] and each one's [`PeerHealth`].
+//! [`FairQueue`] is the fair queue that servers and clients share, and [`WindowedMax`] their memory of delays.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -16,15 +16,11 @@ mod backlog;
 mod clock;
 mod event;
 pub mod flow;
-mod hedges;
 mod job;
 mod lease;
 mod prefetch;
 mod rare_event;
-mod standing;
 mod tcp_feedback;
-mod turns;
-mod worst;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,20 +30,20 @@ use keel_proof::map::NodeSource;
 use keel_proof::{Blob, Directory, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Time, Verifier};
 use keel_wire::Message;
 
+pub use crate::flow::fair_queue::{FairQueue, GroupFairQueue};
+pub use crate::flow::hedges::{HedgeTimer, Hedges};
+pub use crate::flow::peer_health::PeerHealth;
+pub use crate::flow::windowed_max::WindowedMax;
 pub use action::{Action, Pinned, Ticket, Write};
 pub use backlog::{Backlog, Next};
 pub use clock::{Instant, Now};
 pub use event::{Event, Notice, Snapshot};
-pub use hedges::{HedgeTimer, Hedges};
 pub use job::{Job, JobOutput};
 pub use keel_wire::admin::Space;
 pub use lease::{Lease, Leases};
 pub use prefetch::{Lookup, PrefetchClass, Prefetcher};
 pub use rare_event::RareEvent;
-pub use standing::Standing;
 pub use tcp_feedback::TcpFeedback;
-pub use turns::{GroupTurns, Turns};
-pub use worst::Worst;
 
 pub trait Machine: Send {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>);
@@ -62,11 +58,11 @@ pub trait Machine: Send {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     /// Orders and certifies updates. Primaries only.
-    Ring,
+    Consensus,
     /// Holds certified state and serves it. On a primary, it is the root of the tree.
-    Tree,
+    Reads,
     /// Takes in large content, and keeps a member's content whole. Primaries only.
-    Depot,
+    Chunks,
 }
 
 #[derive(Clone)]
@@ -195,9 +191,9 @@ impl Part {
     /// Who handles a message. No part handles a reply.
     pub fn of(message: &Message) -> Option<Self> {
         match message {
-            Message::Ring(_) => Some(Self::Ring),
-            Message::Tree(_) => Some(Self::Tree),
-            Message::Depot(_) => Some(Self::Depot),
+            Message::Consensus(_) => Some(Self::Consensus),
+            Message::Reads(_) => Some(Self::Reads),
+            Message::Chunks(_) => Some(Self::Chunks),
             Message::Reply(..) => None,
         }
     }

@@ -17,9 +17,9 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::{Outbox, Pool};
 use crate::probe_rtt::BbrRestarts;
-use crate::strands::Traffic;
+use crate::stripes::Traffic;
 use crate::tcp_info::TcpSampler;
-use crate::{Endpoint, Frame, LinkError, Meter, Refusal, entropy, frame, haul, padding, socket, tls};
+use crate::{Endpoint, Frame, LinkError, Meter, Refusal, bulk_runtime, entropy, frame, padding, socket, tls};
 
 /// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
 const CONNECT: Duration = Duration::from_millis(1800);
@@ -52,7 +52,7 @@ pub enum LinkEvent {
 }
 
 /// One connection of a link. Dropping it closes it.
-pub(crate) struct Strand {
+pub(crate) struct Stripe {
     shared: Arc<Shared>,
     task: AbortHandle,
 }
@@ -87,7 +87,7 @@ struct Task {
     on_event: OnEvent,
 }
 
-impl Strand {
+impl Stripe {
     pub fn spawn(
         from: &Endpoint,
         to: &Server,
@@ -106,7 +106,7 @@ impl Strand {
             is_padded: carries_proposals && hello.dialer.site != to.site,
             tcp_feedback: carries_proposals.then(|| (to.id, from.tcp_feedback.clone())),
             lane: hello.lane,
-            is_further: hello.strand > 0,
+            is_further: hello.stripe > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
             traffic,
@@ -144,7 +144,7 @@ impl Strand {
     }
 }
 
-impl Drop for Strand {
+impl Drop for Stripe {
     fn drop(&mut self) {
         self.task.abort();
     }
@@ -190,8 +190,8 @@ impl Task {
             return self.converse(stream).await;
         }
         let task = Arc::clone(self);
-        haul::run(&haul::HAULERS, async move {
-            haul::adopt(stream.get_mut().0)?;
+        bulk_runtime::run(&bulk_runtime::HAULERS, async move {
+            bulk_runtime::adopt(stream.get_mut().0)?;
             task.converse(stream).await
         })
         .await

@@ -65,7 +65,7 @@ impl Endpoint {
     /// A link that is dialled when it is first used. Must be called within a tokio runtime.
     /// `on_event` runs on the link's task, and nothing more is read until it returns.
     pub fn link(&self, to: &Server, lane: Lane, on_event: impl FnMut(LinkEvent) + Send + 'static) -> Dialled {
-        let hello = Hello { version: VERSION, cluster: self.cluster, lane, strand: 0, dialer: self.dialer };
+        let hello = Hello { version: VERSION, cluster: self.cluster, lane, stripe: 0, dialer: self.dialer };
         Dialled::spawn(self, to, hello, on_event)
     }
 

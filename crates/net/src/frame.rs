@@ -132,10 +132,10 @@ pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T, LinkError> {
 #[cfg(test)]
 mod tests {
     use keel_proof::content::{ChunkId, Slice};
-    use keel_proof::{Blob, ClusterId, Epoch, Hash, Pass, ProjectId, PublicKey, RingId};
-    use keel_wire::depot::{Step, ToDepot, Transfer, Uploader};
+    use keel_proof::{Blob, ClusterId, Delegation, Epoch, Hash, ProjectId, PublicKey, RingId};
+    use keel_wire::chunks::{Step, ToChunks, Transfer, Uploader};
+    use keel_wire::reads::{Purpose, ToMirror, ToReads};
     use keel_wire::reply::Reply;
-    use keel_wire::tree::{Purpose, ToHolder, ToTree};
 
     use super::*;
 
@@ -143,14 +143,17 @@ mod tests {
     fn a_chunk_that_is_not_copied_makes_the_same_bytes() {
         let bytes = Blob::from((0..2 * COPIED_BYTES).map(|at| (at % 251) as u8).collect::<Vec<_>>());
         let (ring, chunk) = (RingId(0), ChunkId { project: ProjectId(1), hash: Hash([2; 32]) });
-        let pass = Pass::new(&crate::random_key(), ClusterId::default(), &PublicKey([4; 32]));
-        let uploader = Uploader { tag: Tag(3), pass, ring, epoch: Epoch(0), project: chunk.project };
-        let chunks = ToHolder::Chunks(Purpose::Stream, vec![(chunk, Some(bytes.clone())); 2]);
+        let delegation = Delegation::new(&crate::random_key(), ClusterId::default(), &PublicKey([4; 32]));
+        let uploader = Uploader { tag: Tag(3), delegation, ring, epoch: Epoch(0), project: chunk.project };
+        let chunks = ToMirror::Chunks(Purpose::Stream, vec![(chunk, Some(bytes.clone())); 2]);
         for message in [
             Message::Reply(Tag(3), Reply::Slice(Slice(bytes.clone()))),
-            Message::Depot(ToDepot::Member { ring, chunk, message: Transfer::Here(bytes.clone()) }),
-            Message::Depot(ToDepot::Upload(uploader, Step::Put { relays: Vec::new(), bytes: bytes.clone() })),
-            Message::Tree(ToTree::Holder { ring, message: chunks }),
+            Message::Chunks(ToChunks::Member { ring, chunk, message: Transfer::Here(bytes.clone()) }),
+            Message::Chunks(ToChunks::Upload(
+                uploader,
+                Step::Put { relays: Vec::new(), bytes: bytes.clone() },
+            )),
+            Message::Reads(ToReads::Mirror { ring, message: chunks }),
         ] {
             let frame = Frame::new(&message).unwrap();
             assert_eq!(frame.tail.as_ptr(), bytes.as_ptr());

@@ -17,7 +17,7 @@ pub(crate) struct Hello {
     pub cluster: ClusterId,
     pub lane: Lane,
     /// Which of the link's connections this is.
-    pub strand: u8,
+    pub stripe: u8,
     pub dialer: Dialer,
 }
 
@@ -75,7 +75,7 @@ mod tests {
         use keel_proof::{Hash, encode};
         let (cluster, dialer) =
             (ClusterId(Hash([2; 32])), Dialer { site: SiteId(4), server: Some(ServerId(5)) });
-        let hello = Hello { version: 1, cluster, lane: Lane::Bulk, strand: 3, dialer };
+        let hello = Hello { version: 1, cluster, lane: Lane::Bulk, stripe: 3, dialer };
         assert_eq!(encode(&hello), [&[1, 0][..], &[2; 32], &[2, 3, 4, 0, 1, 5, 0, 0, 0]].concat());
         assert_eq!(encode(&Welcome::Ok(())), [1]);
         use Refusal::*;

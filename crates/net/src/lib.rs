@@ -9,12 +9,12 @@
 //! An [`Endpoint`] dials; that is all a client needs. A server's [`Network`] also accepts.
 
 mod accept;
+mod bulk_runtime;
 mod clock;
 mod dial;
 mod endpoint;
 mod error;
 mod frame;
-mod haul;
 mod hello;
 mod network;
 mod outbox;
@@ -24,7 +24,7 @@ pub mod probe;
 mod probe_rtt;
 mod read_ahead;
 mod socket;
-mod strands;
+mod stripes;
 mod tcp_info;
 #[cfg(test)]
 mod tests;
@@ -32,15 +32,15 @@ mod tls;
 mod wan;
 
 pub use accept::Inbox;
+pub use bulk_runtime::{BULK_THREAD, HANDSHAKE_THREAD};
 pub use clock::{now, rest, sleep_until};
 pub use dial::LinkEvent;
 pub use endpoint::{Endpoint, Meter, entropy, random_key};
 pub use error::LinkError;
 pub use frame::Frame;
-pub use haul::{BULK_THREAD, HANDSHAKE_THREAD};
 pub use hello::{Dialer, Refusal};
 pub use network::{Buffers, Network};
 pub use per_key::PerKey;
 pub use socket::{congestion_control, listen};
-pub use strands::Dialled;
+pub use stripes::Dialled;
 pub use wan::{Direction, Queueing, Wan};

@@ -13,7 +13,7 @@ use crate::read_ahead::ReadAhead;
 /// A connection starts with a window of this size rather than growing one over many round trips.
 const BUFFER_BYTES: usize = 4 * 1024 * 1024;
 
-/// The kernel doubles it. Eight strands then carry a gigabyte a second over a round trip of a millisecond.
+/// The kernel doubles it. Eight stripes then carry a gigabyte a second over a round trip of a millisecond.
 const NEARBY_BUFFER_BYTES: usize = 64 * 1024;
 
 /// A peer that takes in nothing for this long is dialled afresh. Left alone, TCP would back off for
@@ -84,7 +84,7 @@ pub(crate) fn prepare(stream: TcpStream) -> io::Result<Stream> {
     Ok(ReadAhead::new(stream))
 }
 
-/// For content on its way to another machine of the same site. Left alone, a link's strands put megabytes into
+/// For content on its way to another machine of the same site. Left alone, a link's stripes put megabytes into
 /// the queue in front of that machine, and its votes wait behind them. A path this short needs no such window.
 pub(crate) fn keep_queue_short(stream: &Stream) -> io::Result<()> {
     SockRef::from(&stream.socket).set_send_buffer_size(NEARBY_BUFFER_BYTES)

@@ -94,7 +94,7 @@ impl Ring {
         };
         let ring = RingPlan { ring: RingId(1), appointment: None, members: (0..4).map(member).collect() }
             .committee(ClusterId::default());
-        let head = Head {
+        let header = Header {
             cluster: ring.cluster,
             ring: ring.ring,
             range: ring.range.clone(),
@@ -107,9 +107,9 @@ impl Ring {
             handover: None,
             updates: 0,
         };
-        let statement = ring.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
-        let votes = (0..3).map(|n| (member(n).server, Seal::alone(&key(n), &statement))).collect();
-        let quorum = Quorum { phase: Phase::Commit, view: View(0), head, votes };
+        let statement = ring.statement(Claim::Vote(Phase::Commit, header.vote_target(View(0))));
+        let votes = (0..3).map(|n| (member(n).server, BatchSignature::alone(&key(n), &statement))).collect();
+        let quorum = QuorumCert { phase: Phase::Commit, view: View(0), header, votes };
         Verifier::default().certificate(&ring, Certificate(Arc::new(quorum)))
     }
 }
@@ -139,7 +139,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let certificate = ring.certify()?;
     let queries: Vec<_> = (0..ROUNDS).map(|n| Query::Latest(file(n * 7919 % files))).collect();
     let start = Instant::now();
-    let proofs = queries.iter().map(|query| Ok(ring.state.prove(&certificate.head.range, query)?.1));
+    let proofs = queries.iter().map(|query| Ok(ring.state.prove(&certificate.header.range, query)?.1));
     let proofs: Vec<_> = proofs.collect::<Result<_, MissingNode>>()?;
     println!("prove:  {:4.1} us", micros_each(start));
     let start = Instant::now();

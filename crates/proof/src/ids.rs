@@ -68,7 +68,7 @@ counter!(
     View
 );
 counter!(
-    /// A head's place in its ring's chain. Heights carry on across epochs.
+    /// A header's place in its ring's chain. Heights carry on across epochs.
     Height
 );
 counter!(
@@ -79,15 +79,15 @@ counter!(
 impl RingId {
     pub const CATALOG: Self = Self(0);
     /// Every founded ring is below this.
-    pub const FIRST_OFFSHOOT: Self = Self(1 << 32);
+    pub const FIRST_CHILD_RING: Self = Self(1 << 32);
 
     /// The founded ring that this one is, or descends from.
     pub fn founded(self) -> Self {
-        Self(self.0 % Self::FIRST_OFFSHOOT.0)
+        Self(self.0 % Self::FIRST_CHILD_RING.0)
     }
 
     /// The ring that splits off while this one has this range. A range only shrinks, so each is new.
-    pub fn offshoot(self, range: &KeyRange) -> Self {
+    pub fn child_ring(self, range: &KeyRange) -> Self {
         let [a, b, c, d, ..] = Hash::of("keel/offshoot/1", &(self, range)).0;
         Self(u64::from(u32::from_be_bytes([a, b, c, d]).max(1)) << 32 | self.founded().0)
     }

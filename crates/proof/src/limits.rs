@@ -32,13 +32,13 @@ pub const PAGE_ITEMS: u32 = 1000;
 /// A page ends once its proof is this large, however few items it has.
 pub const PAGE_PROOF_BYTES: usize = 1024 * 1024;
 
-/// A request may expire at most this far past the head that takes it, which bounds the outcomes kept.
+/// A request may expire at most this far past the header that takes it, which bounds the outcomes kept.
 pub const REQUEST_LIFETIME: Duration = Duration::from_secs(120);
 
 /// How long past its expiry a request's outcome can still be asked for.
 pub const OUTCOME_RETENTION: Duration = Duration::from_secs(300);
 
-/// A member votes only for a head stamped within this much of its own clock.
+/// A member votes only for a header stamped within this much of its own clock.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
 
 /// How many epochs ahead a member of the catalog names its keys.

@@ -8,8 +8,8 @@ use std::{ops::Deref, sync::Arc};
 
 use quick_cache::sync::Cache;
 
-use crate::keys::ParsedKey;
-use crate::together::{Signed, all_signed};
+use crate::crypto::batch_verify::{Signed, all_signed};
+use crate::crypto::keys::ParsedKey;
 use crate::{Epoch, Hash, PublicKey, RingId, SecretKey, ServerId, Signature, Work};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use keel_depot::Periods;
+use keel_chunks::Periods;
 use keel_proof::Role;
 use serde::{Deserialize, Serialize};
 

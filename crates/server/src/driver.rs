@@ -112,7 +112,7 @@ impl Driver {
 /// only this often, and nobody has to wake it.
 fn least_cycle(part: Part) -> Duration {
     match part {
-        Part::Ring => Duration::from_micros(400),
-        Part::Tree | Part::Depot => Duration::from_millis(1),
+        Part::Consensus => Duration::from_micros(400),
+        Part::Reads | Part::Chunks => Duration::from_millis(1),
     }
 }

@@ -12,7 +12,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use keel_proof::{Directory, Document, Founding, Hash, Roster, SecretKey, VotingKeys};
+use keel_proof::{Directory, DirectoryFile, Document, Founding, Hash, SecretKey, VotingKeys};
 
 use crate::{Config, Error};
 
@@ -45,7 +45,7 @@ impl Folder {
         }
         fs::create_dir_all(&self.0).map_err(|error| Error::File { path: self.0.clone(), error })?;
         if let Some(voting) = voting {
-            keel_store::found(&self.data(), keel_ring::first_record(voting))?;
+            keel_store::found(&self.data(), keel_consensus::first_record(voting))?;
         }
         self.write(IDENTITY, format!("{}\n", Hash(identity.seed())).as_bytes())
     }
@@ -65,8 +65,8 @@ impl Folder {
     }
 
     /// So that after a start, even on an empty disk, the server knows of those that were added since.
-    pub fn keep(&self, roster: &Roster) -> Result<(), Error> {
-        self.write(FOUNDING, roster.to_text().as_bytes())
+    pub fn keep(&self, directory_file: &DirectoryFile) -> Result<(), Error> {
+        self.write(FOUNDING, directory_file.to_text().as_bytes())
     }
 
     pub fn config(&self) -> Result<Config, Error> {
@@ -81,9 +81,9 @@ impl Folder {
 
     /// The cluster as this server last knew it.
     pub fn directory(&self) -> Result<Directory, Error> {
-        let roster = Roster::from_text(&self.read(FOUNDING)?)
+        let directory_file = DirectoryFile::from_text(&self.read(FOUNDING)?)
             .map_err(|why| self.malformed(FOUNDING, format!("{why}; copy it from another server")))?;
-        roster.open().map_err(|why| self.malformed(FOUNDING, why))
+        directory_file.open().map_err(|why| self.malformed(FOUNDING, why))
     }
 
     fn read(&self, name: &'static str) -> Result<Vec<u8>, Error> {

@@ -15,8 +15,8 @@ use keel_machine::{Action, Link, Notice, Part, Peer};
 use keel_net::{Inbox, PerKey};
 use keel_proof::limits::BATCH_ENTRIES;
 use keel_proof::{Entry, Invalid, Verifier};
-use keel_wire::ring::{ToMember, ToRing};
-use keel_wire::tree::ToTree;
+use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reads::ToReads;
 use keel_wire::{Lane, Message};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::coop::consume_budget;
@@ -55,7 +55,7 @@ impl Inbox for Intake {
         let Some(payer) = self.admit(from, account, &message, bytes).await else { return };
         let part = part_of(&message);
         let Some(mailbox) = self.world.mailboxes.get(part) else { return };
-        if let (Peer::Client(link), Message::Ring(ToRing::Submit { .. })) = (from, &message)
+        if let (Peer::Client(link), Message::Consensus(ToConsensus::Submit { .. })) = (from, &message)
             && !payer.is_limited
         {
             return self.gather(link, mailbox.make_room(payer, message, bytes).await);
@@ -87,11 +87,11 @@ impl Inbox for Intake {
         let Some(letters) = self.unchecked.lock().remove(&link) else { return };
         // Only a bad signature fails the check, and all of these came on the same connection.
         if let Err(why) =
-            self.verifier.foresee(letters.iter().flat_map(|letter| letter.message.users_entries()))
+            self.verifier.preverify(letters.iter().flat_map(|letter| letter.message.users_entries()))
         {
-            self.blame(Part::Ring, Peer::Client(link), why);
+            self.blame(Part::Consensus, Peer::Client(link), why);
         }
-        if let Some(mailbox) = self.world.mailboxes.get(Part::Ring) {
+        if let Some(mailbox) = self.world.mailboxes.get(Part::Consensus) {
             mailbox.post_all(letters);
         }
     }
@@ -187,7 +187,7 @@ impl Intake {
     async fn check_signatures(&self, payer: Payer, entries: &[Entry]) -> Result<(), Invalid> {
         for entries in entries.chunks(TOGETHER).take(BATCH_ENTRIES / TOGETHER) {
             let began = Instant::now();
-            let checked = self.verifier.foresee(entries);
+            let checked = self.verifier.preverify(entries);
             self.world.charge(payer, began.elapsed());
             for _ in 0..STEPS_PER_CHECK * entries.len() {
                 consume_budget().await;
@@ -204,14 +204,15 @@ impl Intake {
 
 /// No part handles a reply, and admission refuses it.
 fn part_of(message: &Message) -> Part {
-    Part::of(message).unwrap_or(Part::Tree)
+    Part::of(message).unwrap_or(Part::Reads)
 }
 
 /// These are many, small, and quick to handle.
 fn is_vote_or_attestation(message: &Message) -> bool {
     matches!(
         message,
-        Message::Ring(ToRing::Member { message: ToMember::Vote(_), .. } | ToRing::Attest { .. })
-            | Message::Tree(ToTree::Attested { .. })
+        Message::Consensus(
+            ToConsensus::Member { message: ToMember::Vote(_), .. } | ToConsensus::Attest { .. }
+        ) | Message::Reads(ToReads::Attested { .. })
     )
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keel_machine::admission::Account;
-use keel_machine::{Backlog, GroupTurns, Input, Link, Next, Part, Peer};
+use keel_machine::{Backlog, GroupFairQueue, Input, Link, Next, Part, Peer};
 use keel_net::PerKey;
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -90,7 +90,7 @@ type LineKey = (Account, Lane);
 struct Lines {
     lines: BTreeMap<LineKey, Line>,
     /// Each line once, but for the one that is being handled. A turn costs what the line's last message took.
-    turns: GroupTurns<LineKey, LineKey, ()>,
+    turns: GroupFairQueue<LineKey, LineKey, ()>,
     messages: usize,
 }
 
@@ -386,9 +386,9 @@ mod tests {
     use keel_machine::admission::KnownUser;
     use keel_proof::content::ChunkId;
     use keel_proof::{Blob, Hash, ProjectId, PublicKey, RingId, ServerId};
-    use keel_wire::depot::{ToDepot, Transfer};
-    use keel_wire::ring::ToRing;
-    use keel_wire::tree::ToTree;
+    use keel_wire::chunks::{ToChunks, Transfer};
+    use keel_wire::consensus::ToConsensus;
+    use keel_wire::reads::ToReads;
 
     use super::*;
 
@@ -410,8 +410,11 @@ mod tests {
 
     /// Whether the connection may be read again at once.
     fn post(mailbox: &Mailbox, from: Payer) -> bool {
-        let posting =
-            pin!(mailbox.post(from, Message::Ring(ToRing::Pulse(Vec::new(), Default::default())), 0));
+        let posting = pin!(mailbox.post(
+            from,
+            Message::Consensus(ToConsensus::Heartbeat(Vec::new(), Default::default())),
+            0
+        ));
         posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
     }
 
@@ -446,7 +449,7 @@ mod tests {
     #[test]
     fn a_bundle_is_handed_over_in_order_and_pays_for_all_its_messages() {
         let (mailbox, bundler, member) = (Mailbox::new(0), server(1), server(2));
-        let attest = |n| Message::Ring(ToRing::Attest { ring: RingId(n), nonce: Hash::default() });
+        let attest = |n| Message::Consensus(ToConsensus::Attest { ring: RingId(n), nonce: Hash::default() });
         for first in (0..500).step_by(10) {
             let posting = pin!(mailbox.post_bundle(bundler, (first..first + 10).map(attest).collect(), 0));
             assert!(posting.poll(&mut Context::from_waker(Waker::noop())).is_ready());
@@ -483,12 +486,12 @@ mod tests {
 
     #[test]
     fn a_flood_delays_only_its_sender() {
-        let mailboxes = Mailboxes::new(&[Part::Ring], 0);
-        let mailbox = mailboxes.get(Part::Ring).unwrap();
+        let mailboxes = Mailboxes::new(&[Part::Consensus], 0);
+        let mailbox = mailboxes.get(Part::Consensus).unwrap();
         let (flooder, modest, member) = (user(1, 1), user(2, 2), server(3));
         while post(mailbox, flooder) {}
         assert!(post(mailbox, modest) && post(mailbox, member));
-        mailboxes.tell(Part::Ring, Input::Synced(Ticket(1)));
+        mailboxes.tell(Part::Consensus, Input::Synced(Ticket(1)));
 
         let run = take(mailbox);
         assert_eq!(run.len(), 2 + CLIENT_RUN.messages);
@@ -502,7 +505,7 @@ mod tests {
         let mailbox = Mailbox::new(0);
         let post = |message, wire_bytes| {
             let chunk = ChunkId { project: ProjectId(0), hash: Hash::default() };
-            let message = Message::Depot(ToDepot::Member { ring: RingId(0), chunk, message });
+            let message = Message::Chunks(ToChunks::Member { ring: RingId(0), chunk, message });
             let posting = pin!(mailbox.post(server(0), message, wire_bytes));
             posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
         };
@@ -517,7 +520,7 @@ mod tests {
         let mailbox = Mailbox::new(0);
         // All zeros: a read with no patience.
         let read = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
-        let posting = pin!(mailbox.post(user(1, 1), Message::Tree(ToTree::Read(read)), 0));
+        let posting = pin!(mailbox.post(user(1, 1), Message::Reads(ToReads::Read(read)), 0));
         assert!(posting.poll(&mut Context::from_waker(Waker::noop())).is_ready());
         mailbox.post_gone(link(1));
         std::thread::sleep(Duration::from_millis(1));

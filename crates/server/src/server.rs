@@ -78,7 +78,7 @@ impl Server {
             Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
         // Each record passed its checksum, so a record that does not decode is another version's, and not damage. If
         // it counted as damage, the servers of a cluster that were upgraded together would all drop their logs.
-        if me.role == Role::Primary && !keel_ring::can_read_log(&recovered.records) {
+        if me.role == Role::Primary && !keel_consensus::can_read_log(&recovered.records) {
             return Err(Error::UnreadableLog(folder.data()));
         }
         let store = Arc::new(store);
@@ -151,11 +151,11 @@ impl Server {
         let mut terminated = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
         self.runtime.spawn(async move {
             terminated.recv().await;
-            world.mailboxes.tell(Part::Tree, Input::Event(Event::Stop));
-            if world.mailboxes.get(Part::Ring).is_none() {
+            world.mailboxes.tell(Part::Reads, Input::Event(Event::Stop));
+            if world.mailboxes.get(Part::Consensus).is_none() {
                 sleep(FAREWELL).await;
             } else {
-                world.mailboxes.tell(Part::Ring, Input::Event(Event::Stop));
+                world.mailboxes.tell(Part::Consensus, Input::Event(Event::Stop));
                 if timeout(STEP_DOWN, world.stepped_down.notified()).await.is_err() {
                     tracing::warn!("could not hand over every ring; `keel status` says why");
                 }
@@ -188,8 +188,8 @@ fn listen(address: &str) -> Result<TcpListener, Error> {
 
 fn parts(role: Role) -> &'static [Part] {
     match role {
-        Role::Primary => &[Part::Ring, Part::Tree, Part::Depot],
-        Role::Secondary => &[Part::Tree],
+        Role::Primary => &[Part::Consensus, Part::Reads, Part::Chunks],
+        Role::Secondary => &[Part::Reads],
     }
 }
 
@@ -201,13 +201,13 @@ fn machine(
     now: Now,
 ) -> Box<dyn Machine> {
     match part {
-        Part::Ring => Box::new(keel_ring::Primary::new(context, recovered, now)),
-        Part::Tree => {
+        Part::Consensus => Box::new(keel_consensus::Consensus::new(context, recovered, now)),
+        Part::Reads => {
             let memory = config.memory(context.directory.servers[&context.me].role);
-            let holder = keel_tree::Holder::new(context, recovered, now);
+            let holder = keel_reads::ReadServer::new(context, recovered, now);
             Box::new(holder.keeping(memory.blocks).storing_after(memory.unstored_updates))
         }
-        Part::Depot => Box::new(keel_depot::Depot::new(context, now, config.periods())),
+        Part::Chunks => Box::new(keel_chunks::ChunkServer::new(context, now, config.periods())),
     }
 }
 

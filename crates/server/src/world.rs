@@ -8,7 +8,7 @@ use keel_machine::{Action, Event, Input, Notice, Part, Peer, RareEvent};
 use keel_net::{Frame, Network};
 use keel_proof::{RingId, ServerId};
 use keel_store::Store;
-use keel_wire::ring::ToRing;
+use keel_wire::consensus::ToConsensus;
 use keel_wire::{Lane, Message};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
@@ -50,8 +50,8 @@ impl World {
             Action::Send(to, message) => self.send([to], &message),
             Action::Broadcast(to, message) => self.send(to.into_iter().map(Peer::Server), &message),
             Action::Tell(to, event) => {
-                if let (Part::Ring, Event::Directory(directory)) = (to, &event) {
-                    if let Err(error) = self.folder.keep(&directory.roster()) {
+                if let (Part::Consensus, Event::Directory(directory)) = (to, &event) {
+                    if let Err(error) = self.folder.keep(&directory.directory_file()) {
                         tracing::error!("{error}; after a restart, this server may not know its peers");
                     }
                     self.network.set_directory(Arc::clone(directory));
@@ -98,7 +98,7 @@ impl World {
                 None => _ = self.metrics.oversized_messages.inc(),
             }
             // A fellow member may need a batch from us at any moment, with no time for a handshake.
-            if let (Peer::Server(member), Message::Ring(ToRing::Pulse(..))) = (to, message) {
+            if let (Peer::Server(member), Message::Consensus(ToConsensus::Heartbeat(..))) = (to, message) {
                 self.network.warm(member, Lane::Batches);
                 self.network.warm(member, Lane::Bulk);
             }

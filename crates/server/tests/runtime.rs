@@ -99,7 +99,7 @@ fn a_server_signs_in_turn_syncs_keeps_time_and_stops_on_a_panic() {
         move || Probe { key: key.clone(), started: None, awaited: 3, dies: None, report: report.clone() };
     let hooks = Hooks {
         wrap: Some(Box::new(
-            move |part, _, _, real| if part == Part::Ring { Box::new(probe()) } else { real },
+            move |part, _, _, real| if part == Part::Consensus { Box::new(probe()) } else { real },
         )),
         ..Hooks::default()
     };

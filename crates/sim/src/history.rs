@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keel_client::core::{Prepared, Recency};
+use keel_client::core::{Recency, SignedUpdate};
 use keel_client::{Certified, Error};
 use keel_proof::{Blob, Condition, Found, Key, Op, Outcome, ProjectId, VersionNumber};
 
@@ -50,7 +50,7 @@ pub struct Call {
     pub user: usize,
     pub ask: Ask,
     /// For the first call of an update.
-    pub signed: Option<Prepared>,
+    pub signed: Option<SignedUpdate>,
     pub began: Moment,
     pub ended: Option<(Moment, Result<Told, Error>)>,
 }
@@ -108,7 +108,13 @@ impl History {
         self.configurations.iter().map(|id| self.call(*id))
     }
 
-    pub(crate) fn begin(&mut self, at: Duration, user: usize, ask: Ask, signed: Option<Prepared>) -> CallId {
+    pub(crate) fn begin(
+        &mut self,
+        at: Duration,
+        user: usize,
+        ask: Ask,
+        signed: Option<SignedUpdate>,
+    ) -> CallId {
         let began = self.moment(at);
         let id = CallId(self.calls.len());
         self.configurations.extend(matches!(ask, Ask::Administer(_, Op::Configure(_))).then_some(id));

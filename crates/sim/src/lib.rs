@@ -21,8 +21,8 @@
 
 mod batch;
 mod check;
-mod dice;
 mod history;
+mod rng;
 mod shape;
 mod storm;
 pub mod trial;
@@ -30,8 +30,8 @@ mod world;
 
 pub use batch::{Summary, batch};
 pub use check::{Verdict, Violation};
-pub use dice::Dice;
 pub use history::{Ask, Call, CallId, History, Moment, Told};
+pub use rng::SeededRng;
 pub use shape::{DAWN, Shape, key};
 pub use storm::{Faults, Report, storm};
 pub use world::{

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use keel_depot::Periods;
+use keel_chunks::Periods;
 use keel_proof::{
     Administrators, Founding, Hash, Member, RingId, RingPlan, Role, SecretKey, Server, VotingKeys,
 };
 use keel_proof::{ServerId, Site, SiteId, Time};
 
-use crate::{Capacity, Dice, Processors};
+use crate::{Capacity, Processors, SeededRng};
 
 /// The wall clock when a run begins.
 pub const DAWN: Time = Time(1_800_000_000_000_000);
@@ -61,7 +61,7 @@ impl Shape {
             round_trips_ms: None,
             links: None,
             processors: None,
-            offload_weight: keel_ring::OFFLOAD_WEIGHT,
+            offload_weight: keel_consensus::OFFLOAD_WEIGHT,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             cold_disks: None,
@@ -103,11 +103,11 @@ impl Shape {
         (0..=self.projects as u64).map(RingId).collect()
     }
 
-    pub(crate) fn found(&self, dice: &mut Dice) -> Founding {
+    pub(crate) fn found(&self, rng: &mut SeededRng) -> Founding {
         let sites = self.all_sites() as u16;
         let mut round_trip = |a: u16, b: u16| match &self.round_trips_ms {
             Some(table) => table[usize::from(a)][usize::from(b)],
-            None => dice.within(30..151) as u16,
+            None => rng.within(30..151) as u16,
         };
         let site = |id: u16| Site {
             id: SiteId(id),

@@ -131,7 +131,7 @@ fn every_kind_of_message_is_forged_from_every_role_and_does_no_harm() {
     let mut sim = Sim::new(0, shape, Detail::Nothing);
     sim.forge_as(&guises);
     for round in 0..1000 {
-        let save = Ask::Save(sim.file("notes"), sim.dice.bytes(100).into(), Condition::Always);
+        let save = Ask::Save(sim.file("notes"), sim.rng.bytes(100).into(), Condition::Always);
         assert!(matches!(sim.call(round % 4, save).outcome(), Some(Outcome::Saved(_))));
         assert!(sim.call(round % 4, Ask::read(sim.file("notes"), Recency::Fresh)).told().is_some());
         if guises.iter().all(|guise| sim.kinds_unforged(*guise) == 0) {

@@ -8,7 +8,7 @@ use keel_proof::catalog::{Fact, Record, User};
 use keel_proof::{Answer, Command, Condition, Op, Order, Outcome, Refusal, RingId, VersionNumber};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::consensus::{ToConsensus, ToMember};
 
 const RING: RingId = RingId(1);
 
@@ -28,13 +28,14 @@ fn revoke(censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
     let read = sim.call(operator, Ask::read(record.key(), Recency::Fresh));
     let Some(Told::Found(found, _)) = read.told().cloned() else { panic!("{read:?}") };
     let answer =
-        Answer { successions: Vec::new(), certificate: found.certificate.into_inner(), proof: found.proof };
+        Answer { epoch_changes: Vec::new(), certificate: found.certificate.into_inner(), proof: found.proof };
     let import = Op::Import(Box::new(Fact { path: record.key().path, answer }));
 
     // The leader ignores imports, from whomever they come, and is honest in all else.
     sim.lose(move |_, to, message| {
-        let (Message::Ring(ToRing::Submit { update, .. })
-        | Message::Ring(ToRing::Member { message: ToMember::Forward { update, .. }, .. })) = message
+        let (Message::Consensus(ToConsensus::Submit { update, .. })
+        | Message::Consensus(ToConsensus::Member { message: ToMember::Forward { update, .. }, .. })) =
+            message
         else {
             return false;
         };

@@ -11,12 +11,12 @@ use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::content::{Chunk, Content, split};
 use keel_proof::{
-    Blob, Condition, Epoch, Hash, Key, Metadata, Op, Outcome, Pass, Receipt, RingId, ServerId, Setting,
+    Blob, Condition, Delegation, Epoch, Hash, Key, Metadata, Op, Outcome, Receipt, RingId, ServerId, Setting,
     SiteId, encode,
 };
 use keel_sim::{Ask, CallId, Damage, Detail, Node, Shape, Sim, Told, key};
-use keel_wire::depot::{Step, ToDepot, Transfer, Uploader};
-use keel_wire::ring::ToRing;
+use keel_wire::chunks::{Step, ToChunks, Transfer, Uploader};
+use keel_wire::consensus::ToConsensus;
 use keel_wire::{Message, Tag};
 
 const ONE_CHUNK: usize = 900_000;
@@ -75,9 +75,9 @@ fn holders(sim: &Sim, bytes: &Blob) -> Vec<ServerId> {
 
 fn carried(message: &Message) -> Option<&Blob> {
     match message {
-        Message::Depot(
-            ToDepot::Upload(_, Step::Put { bytes, .. })
-            | ToDepot::Member { message: Transfer::Push { bytes, .. } | Transfer::Here(bytes), .. },
+        Message::Chunks(
+            ToChunks::Upload(_, Step::Put { bytes, .. })
+            | ToChunks::Member { message: Transfer::Push { bytes, .. } | Transfer::Here(bytes), .. },
         ) => Some(bytes),
         _ => None,
     }
@@ -88,7 +88,7 @@ fn hold_back_updates(sim: &mut Sim) -> Rc<RefCell<Vec<Receipt>>> {
     let receipts = Rc::<RefCell<Vec<Receipt>>>::default();
     let seen = Rc::clone(&receipts);
     sim.lose(move |from, _, message| match (from, message) {
-        (Node::User(_), Message::Ring(ToRing::Submit { update, .. })) => {
+        (Node::User(_), Message::Consensus(ToConsensus::Submit { update, .. })) => {
             seen.replace(update.entry.receipts.clone());
             true
         }
@@ -244,7 +244,7 @@ fn an_expired_file_goes_with_its_receipts_while_an_unsaved_upload_stays() {
 #[test]
 fn a_member_fills_in_what_it_missed_even_if_it_restarts_first() {
     let (mut sim, bytes, left_out) = (cluster(Shape::tolerating(1)), noise(0, MANY_CHUNKS), ServerId(3));
-    sim.lose(move |_, to, message| to == Node::Server(left_out) && matches!(message, Message::Depot(_)));
+    sim.lose(move |_, to, message| to == Node::Server(left_out) && matches!(message, Message::Chunks(_)));
     save(&mut sim, &bytes);
     sim.run_for(secs(25));
     assert_eq!(holders(&sim, &bytes).len(), 3);
@@ -351,11 +351,12 @@ fn upload_a_repetitive_file(sim: &mut Sim) -> Content {
     }
     let root = Chunk::new(encode(&parts).into());
     let content = Content { size: 192 * 192 * 32, root: root.hash, depth: 2 };
-    let pass =
-        Pass::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
-    let uploader = Uploader { tag: Tag(0), pass, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
+    let delegation =
+        Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
+    let uploader =
+        Uploader { tag: Tag(0), delegation, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
     for Chunk { bytes, .. } in chunks.into_iter().chain([root]) {
-        let put = Message::Depot(ToDepot::Upload(uploader, Step::Put { bytes, relays: Vec::new() }));
+        let put = Message::Chunks(ToChunks::Upload(uploader, Step::Put { bytes, relays: Vec::new() }));
         sim.shape.primaries().into_iter().for_each(|member| sim.pester(USER, member, put.clone()));
     }
     sim.run_for(secs(2));
@@ -373,7 +374,7 @@ fn a_repetitive_file_under_many_names_delays_neither_the_fill_nor_the_census() {
         saved(&mut sim, call);
     }
     sim.lose(move |from, to, message| {
-        let is_upload = matches!(from, Node::User(_)) && matches!(message, Message::Depot(_));
+        let is_upload = matches!(from, Node::User(_)) && matches!(message, Message::Chunks(_));
         is_upload && to == Node::Server(left_out)
     });
     save(&mut sim, &noise(1000, MANY_CHUNKS));
@@ -462,6 +463,6 @@ fn a_rings_size_includes_what_was_saved_during_its_census() {
     let job = sim.operate(async |operator| operator.survey().await);
     let survey = sim.finish(&job, secs(20)).unwrap();
     let ring = survey.rings.values().max_by_key(|ring| ring.bytes()).unwrap();
-    let sizes = Vec::from_iter(ring.seats.values().map(|seat| seat.stocktaking.unwrap().bytes));
+    let sizes = Vec::from_iter(ring.seats.values().map(|seat| seat.inventory.unwrap().bytes));
     assert_eq!(sizes, [(FILES * FILE_BYTES) as u64; 4]);
 }

@@ -51,7 +51,7 @@ fn no_disk_keeps_a_key_of_the_catalogs_last_epoch() {
 
     let job = sim.operate(async |operator| {
         let moves = operator.plan_replacement(&operator.survey().await, &[ServerId(0)])?;
-        let of_catalog = Vec::from_iter(moves.into_iter().filter(|it| it.seating.ring == CATALOG));
+        let of_catalog = Vec::from_iter(moves.into_iter().filter(|it| it.member_change.ring == CATALOG));
         operator.carry_out(&vec![key("administrator", 0)], &of_catalog, |_| {}).await
     });
     sim.finish(&job, Duration::from_secs(90)).expect("the job ends").unwrap();
@@ -94,9 +94,10 @@ fn rotation(sim: &Sim, generation: u64, from: u32, to: u32) -> Order {
     Order::new(sim.directory.cluster, command).signed_by(&old).signed_by(&new)
 }
 
-fn successions(sim: &mut Sim, ring: RingId) -> Vec<Succession> {
-    let job = sim
-        .operate(async move |operator| operator.survey().await.rings[&ring].lineage.since(Epoch(0)).to_vec());
+fn epoch_changes(sim: &mut Sim, ring: RingId) -> Vec<EpochChange> {
+    let job = sim.operate(async move |operator| {
+        operator.survey().await.rings[&ring].epoch_chain.since(Epoch(0)).to_vec()
+    });
     sim.finish(&job, Duration::from_secs(5)).unwrap()
 }
 
@@ -105,7 +106,7 @@ fn rotate(sim: &mut Sim, rotations: &[Order]) {
     assert_eq!(submit(sim, CATALOG, Op::Order(Box::new(rotations.last().unwrap().clone()))), DONE);
     assert_eq!(submit(sim, CATALOG, Op::Appoint(rotations.to_vec())), DONE);
     sim.run_for(Duration::from_secs(1));
-    let epochs = successions(sim, CATALOG);
+    let epochs = epoch_changes(sim, CATALOG);
     assert_eq!(submit(sim, RING, Op::FollowCatalog(epochs)), DONE);
     assert_eq!(submit(sim, RING, Op::Appoint(rotations.to_vec())), DONE);
     let job = sim.operate(async |operator| operator.announce_appointment().await);
@@ -116,13 +117,13 @@ fn rotate(sim: &mut Sim, rotations: &[Order]) {
 fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {
     let told = sim.call(0, Ask::List(sim.projects[0], Recency::Fresh)).told().cloned();
     let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
-    let last = found.certificate.head.clone();
+    let last = found.certificate.header.clone();
     let next = Committee { recovered_from: Some(last.hash()), ..sim.committee(RING).successor(View(0)) };
     let command = Command::Recover { last: Box::new(last), next: Box::new(next) };
     let order = Order::new(sim.directory.cluster, command).signed_by(&key("administrator", signer));
-    let mandate = Mandate::new(sim.directory.founding.charter(), rotations.to_vec(), order);
-    let successions = vec![Succession::Recovery(Box::new(mandate))];
-    submit(sim, CATALOG, Op::Announce { ring: RING, successions }) == DONE
+    let proven_order = ProvenOrder::new(sim.directory.founding.founding_summary(), rotations.to_vec(), order);
+    let epoch_changes = vec![EpochChange::Recovery(Box::new(proven_order))];
+    submit(sim, CATALOG, Op::Announce { ring: RING, epoch_changes }) == DONE
 }
 
 #[test]

@@ -7,7 +7,7 @@ use keel_client::core::Recency;
 use keel_proof::{Condition, Hash, Outcome, ServerId, VersionNumber};
 use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
-use keel_wire::ring::ToRing;
+use keel_wire::consensus::ToConsensus;
 
 fn save(sim: &Sim, bytes: impl Into<Vec<u8>>) -> Ask {
     Ask::Save(sim.file("a"), bytes.into().into(), Condition::Always)
@@ -75,7 +75,7 @@ fn an_abandoned_upload_is_collected_after_its_lease_and_a_saved_one_never() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
     let (saved, abandoned) = (vec![1; 100_000], vec![2; 100_000]);
     assert!(sim.call(0, save(&sim, &saved[..])).outcome().is_some());
-    sim.lose(|_, _, message| matches!(message, Message::Ring(ToRing::Submit { .. })));
+    sim.lose(|_, _, message| matches!(message, Message::Consensus(ToConsensus::Submit { .. })));
     assert!(sim.call(0, save(&sim, &abandoned[..])).outcome().is_none());
     sim.reconnect();
 

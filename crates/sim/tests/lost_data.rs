@@ -5,13 +5,13 @@ use std::num::NonZero;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keel_depot::Periods;
+use keel_chunks::Periods;
 use keel_machine::RareEvent;
 use keel_proof::{Condition, Hash, Op, Outcome, RingId, ServerId, Setting};
 use keel_sim::{Ask, Damage, Detail, Node, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::admin::Doubt;
-use keel_wire::depot::{Response, ToDepot};
+use keel_wire::chunks::{Response, ToChunks};
 
 const HOLDER: ServerId = ServerId(2);
 const FAILED: RareEvent = RareEvent::MemberFailedChallenge;
@@ -92,7 +92,7 @@ fn a_member_that_ignores_challenges_is_reported() {
     let mut sim = cluster(challenging);
     save_files(&mut sim, [4096]);
     sim.lose(|from, _, message| {
-        from == Node::Server(HOLDER) && matches!(message, Message::Depot(ToDepot::Response(..)))
+        from == Node::Server(HOLDER) && matches!(message, Message::Chunks(ToChunks::Response(..)))
     });
     sim.run_for(secs(30));
     assert_eq!(doubted(&mut sim, |doubt| doubt.evasive), [(HOLDER, 3)]);
@@ -124,9 +124,9 @@ fn a_challenger_that_is_behind_blames_nobody_for_what_has_expired() {
     let lacks = Rc::new(Cell::new(0));
     let seen = Rc::clone(&lacks);
     sim.lose(move |_, to, message| {
-        let lack = matches!(message, Message::Depot(ToDepot::Response(_, Response::Lack(_))));
+        let lack = matches!(message, Message::Chunks(ToChunks::Response(_, Response::Lack(_))));
         seen.set(seen.get() + usize::from(lack));
-        to == Node::Server(HOLDER) && !matches!(message, Message::Depot(ToDepot::Response(..)))
+        to == Node::Server(HOLDER) && !matches!(message, Message::Chunks(ToChunks::Response(..)))
     });
     save(&mut sim, "file", 1, 4096);
     assert!(sim.run_until(secs(120), |_| lacks.get() >= 5));

@@ -6,10 +6,10 @@ use std::time::Duration;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::{Blob, Condition, Found, Hash, Move, Op, Outcome, Phase, ServerId, Setting, VersionNumber};
-use keel_sim::{Ask, CallId, Detail, Dice, Node, Shape, Sim, Told};
+use keel_sim::{Ask, CallId, Detail, Node, SeededRng, Shape, Sim, Told};
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing};
-use keel_wire::tree::{Purpose, ToHolder, ToTree};
+use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reads::{Purpose, ToMirror, ToReads};
 
 const NO_HISTORY: Setting = Setting::KeepVersions(Some(0));
 
@@ -83,9 +83,11 @@ fn with_a_block_that_hangs() -> (Sim, CallId) {
     sim.run_for(Duration::from_millis(200));
     assert_eq!(holders(&sim, b"again"), 4);
     sim.lose(|_, _, message| match message {
-        Message::Ring(ToRing::Member { message: ToMember::Vote(vote), .. }) => vote.phase == Phase::Commit,
+        Message::Consensus(ToConsensus::Member { message: ToMember::Vote(vote), .. }) => {
+            vote.phase == Phase::Commit
+        }
         // The view stays, so that the block is not proposed, and its content written, a second time.
-        Message::Ring(ToRing::Member { message: ToMember::Complain(_), .. }) => true,
+        Message::Consensus(ToConsensus::Member { message: ToMember::Complain(_), .. }) => true,
         _ => false,
     });
     let call = begin_save(&mut sim, "c", b"again");
@@ -156,13 +158,13 @@ fn what_a_slow_copy_has_fetched_is_spared_by_a_census_of_the_old_state() {
     let (mut sim, away) = (cluster(1, Duration::from_millis(50), NO_HISTORY), ServerId(3));
     sim.run_for(secs(3));
     sim.isolate(&[Node::Server(away)]);
-    let contents: Vec<_> = (0..100).map(|_| sim.dice.bytes(60_000)).collect();
+    let contents: Vec<_> = (0..100).map(|_| sim.rng.bytes(60_000)).collect();
     contents.iter().enumerate().for_each(|(nth, bytes)| save(&mut sim, &format!("{nth:02}"), bytes));
     sim.run_for(secs(20));
     sim.reconnect();
     let last = Hash::of_bytes(&contents[99]);
     sim.lose(move |_, _, message| match message {
-        Message::Tree(ToTree::Holder { message: ToHolder::Chunks(_, chunks), .. }) => {
+        Message::Reads(ToReads::Mirror { message: ToMirror::Chunks(_, chunks), .. }) => {
             chunks.iter().any(|(chunk, _)| chunk.hash == last)
         }
         _ => false,
@@ -176,26 +178,26 @@ fn what_a_slow_copy_has_fetched_is_spared_by_a_census_of_the_old_state() {
 
 /// A few contents go round a few files, while one member at a time is away.
 fn churn(seed: u64) -> u64 {
-    let mut dice = Dice::new(seed);
-    let limit = dice.pick(&[NO_HISTORY, Setting::KeepSeconds(Some(3))]);
-    let mut sim = cluster(seed, Duration::from_millis(dice.pick(&[50, 3_000, 15_000])), limit);
-    let pool: Vec<Blob> = (0..8).map(|_| dice.bytes(100).into()).collect();
+    let mut rng = SeededRng::new(seed);
+    let limit = rng.pick(&[NO_HISTORY, Setting::KeepSeconds(Some(3))]);
+    let mut sim = cluster(seed, Duration::from_millis(rng.pick(&[50, 3_000, 15_000])), limit);
+    let pool: Vec<Blob> = (0..8).map(|_| rng.bytes(100).into()).collect();
     let mut latest = BTreeMap::new();
     for _ in 0..10 {
-        let (server, away) = (ServerId(dice.below(4) as u32), dice.below(6));
+        let (server, away) = (ServerId(rng.below(4) as u32), rng.below(6));
         match away {
             0 => sim.cut_power(server),
             1 => sim.kill(server),
             2 => sim.isolate(&[Node::Server(server)]),
             _ => {}
         }
-        for _ in 0..dice.pick(&[1, 3, 70]) {
-            let (path, bytes) = (dice.pick(&["a", "b", "c"]), &pool[dice.below(pool.len())]);
+        for _ in 0..rng.pick(&[1, 3, 70]) {
+            let (path, bytes) = (rng.pick(&["a", "b", "c"]), &pool[rng.below(pool.len())]);
             save(&mut sim, path, bytes);
             latest.insert(path, &bytes[..]);
         }
         let needed = Vec::from_iter(latest.values().copied());
-        keeps_for(&mut sim, dice.millis(0..25_000), 3, &needed);
+        keeps_for(&mut sim, rng.millis(0..25_000), 3, &needed);
         sim.reconnect();
         sim.start(server);
         keeps_for(&mut sim, secs(5), 3, &needed);
@@ -223,7 +225,7 @@ fn a_copy_ends_though_a_version_expires_meanwhile_and_one_member_is_silent() {
 
     // A real copy takes hours to reach its last chunk. This one takes a minute.
     sim.lose(|_, _, message| {
-        matches!(message, Message::Tree(ToTree::Holder { message: ToHolder::Chunks(Purpose::Copy, _), .. }))
+        matches!(message, Message::Reads(ToReads::Mirror { message: ToMirror::Chunks(Purpose::Copy, _), .. }))
     });
     sim.start(copier);
     sim.run_for(secs(5));

@@ -13,8 +13,8 @@ use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteI
 use keel_proof::{Hash, Op, Setting, encode};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
+use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{ToMember, ToRing};
 
 const RING: RingId = RingId(1);
 const JOB: Duration = Duration::from_secs(90);
@@ -34,7 +34,7 @@ fn cluster(faults: usize, spares: impl IntoIterator<Item = u16>) -> Sim {
 }
 
 fn begin_save(sim: &mut Sim, user: usize, path: &str, size: usize) -> CallId {
-    let bytes = sim.dice.bytes(size).into();
+    let bytes = sim.rng.bytes(size).into();
     sim.ask(user, Ask::Save(sim.file(path), bytes, Condition::Always))
 }
 
@@ -62,7 +62,7 @@ fn read(
         return None;
     };
     let Found::Version(Some(version)) = &found.value else { panic!("{path} is absent") };
-    Some((version.number, found.certificate.head.ring, found.server))
+    Some((version.number, found.certificate.header.ring, found.server))
 }
 
 fn begin_split(sim: &mut Sim, ring: RingId, at: Option<&str>) -> Job<Result<Halves, JobError>> {
@@ -73,7 +73,7 @@ fn begin_split(sim: &mut Sim, ring: RingId, at: Option<&str>) -> Job<Result<Halv
     })
 }
 
-/// Gives the offshoot.
+/// Gives the child ring.
 #[track_caller]
 fn split(sim: &mut Sim, ring: RingId, at: &str) -> RingId {
     let job = begin_split(sim, ring, Some(at));
@@ -85,7 +85,7 @@ fn move_away(sim: &mut Sim, ring: RingId) {
     let leavers = Vec::from_iter(sim.shape.spares.iter().map(|site| ServerId(site.0.into())));
     let job = sim.operate(async move |operator| {
         let mut moves = operator.plan_replacement(&operator.survey().await, &leavers)?;
-        moves.retain(|it| it.seating.ring == ring);
+        moves.retain(|it| it.member_change.ring == ring);
         operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
     });
     sim.finish(&job, JOB).expect("the job ends").unwrap();
@@ -115,7 +115,7 @@ fn audit(sim: &mut Sim, user: usize) {
 }
 
 fn is_of(ring: RingId, message: &Message) -> bool {
-    matches!(message, Message::Ring(ToRing::Member { ring: of, .. }) if *of == ring)
+    matches!(message, Message::Consensus(ToConsensus::Member { ring: of, .. }) if *of == ring)
 }
 
 #[test]
@@ -152,12 +152,12 @@ fn the_saves_that_wait_at_a_split_share_a_proof_of_it() {
     let (counted, seen) = (Rc::clone(&proofs), Rc::clone(&is_proposed));
     sim.lose(move |_, _, message| {
         match message {
-            Message::Reply(_, Reply::Declined(Declined::NotHere(successions))) => {
-                counted.set(counted.get() + successions.len())
+            Message::Reply(_, Reply::Declined(Declined::NotHere(epoch_changes))) => {
+                counted.set(counted.get() + epoch_changes.len())
             }
-            Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
-                seen.set(seen.get() || parcel.block.head.handover.is_some())
-            }
+            Message::Consensus(ToConsensus::Member {
+                message: ToMember::Propose { full_block, .. }, ..
+            }) => seen.set(seen.get() || full_block.block.header.handover.is_some()),
             _ => {}
         }
         false
@@ -204,11 +204,11 @@ fn servers_that_replay_the_undivided_ring_fool_no_reader() {
     let mut sim = cluster(1, []);
     sim.attack(&[0, 4, 5].map(ServerId), Attack::ReplayOld);
     sim.run_for(secs(2));
-    let offshoot = split(&mut sim, RING, "m");
+    let child_ring = split(&mut sim, RING, "m");
     let number = save(&mut sim, 0, "t", 100);
     for (user, recency) in [(0, Recency::NEVER_BACKWARD), (3, Recency::Fresh)] {
         let (found, ring, _) = read(&mut sim, user, "t", recency).unwrap();
-        assert_eq!((found, ring), (number, offshoot));
+        assert_eq!((found, ring), (number, child_ring));
     }
     audit(&mut sim, 2);
 }
@@ -217,8 +217,8 @@ fn servers_that_replay_the_undivided_ring_fool_no_reader() {
 fn secondaries_go_on_with_both_halves_without_a_copy() {
     let mut sim = cluster(1, []);
     let copies = sim.rare[&RareEvent::CopiedState];
-    let offshoot = split(&mut sim, RING, "m");
-    for (path, ring) in [("a", RING), ("t", offshoot)] {
+    let child_ring = split(&mut sim, RING, "m");
+    for (path, ring) in [("a", RING), ("t", child_ring)] {
         let number = save(&mut sim, 0, path, 100);
         let (found, from, server) = read(&mut sim, 0, path, Recency::NEVER_BACKWARD).unwrap();
         assert_eq!((found, from, sim.shape.primaries().contains(&server)), (number, ring, false));
@@ -243,11 +243,11 @@ fn a_power_cut_everywhere_at_any_moment_of_a_split_loses_nothing() {
 }
 
 #[test]
-fn a_member_that_slept_through_a_split_is_needed_for_the_offshoots_first_head() {
+fn a_member_that_slept_through_a_split_is_needed_for_the_child_rings_first_header() {
     let mut sim = cluster(1, []);
-    let offshoot = RING.offshoot(sim.range(RING));
+    let child_ring = RING.child_ring(sim.range(RING));
     sim.wipe(ServerId(3));
-    sim.lose(move |from, _, message| from == Node::Server(ServerId(2)) && is_of(offshoot, message));
+    sim.lose(move |from, _, message| from == Node::Server(ServerId(2)) && is_of(child_ring, message));
     begin_split(&mut sim, RING, Some("m"));
     assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
     // By now the parent has shed the upper half, and nobody keeps the blocks that led to the split.
@@ -262,10 +262,10 @@ fn a_member_that_slept_through_a_split_is_needed_for_the_offshoots_first_head() 
 #[test]
 fn a_half_moves_to_other_servers_and_splits_again_there() {
     let mut sim = cluster(1, 0..4);
-    let offshoot = split(&mut sim, RING, "f");
-    move_away(&mut sim, offshoot);
-    assert!(sim.members(offshoot).iter().all(|server| !sim.members(RING).contains(server)));
-    let youngest = split(&mut sim, offshoot, "t");
+    let child_ring = split(&mut sim, RING, "f");
+    move_away(&mut sim, child_ring);
+    assert!(sim.members(child_ring).iter().all(|server| !sim.members(RING).contains(server)));
+    let youngest = split(&mut sim, child_ring, "t");
     FILES.iter().zip(SIZES).for_each(|(path, size)| _ = save(&mut sim, 2, path, size));
 
     let (wiped, at) = (sim.shape.spare(2), sim.now());
@@ -291,8 +291,8 @@ fn a_survey_knows_how_much_history_each_primary_reports() {
     let seen = Rc::clone(&reported);
     sim.lose(move |from, _, message| {
         if let (Node::Server(server), Message::Reply(_, Reply::Report(report))) = (from, message) {
-            let successions = report.seats.iter().flat_map(|seat| &seat.successions);
-            seen.borrow_mut().insert(server, successions.map(|it| encode(it).len()).sum::<usize>());
+            let epoch_changes = report.seats.iter().flat_map(|seat| &seat.epoch_changes);
+            seen.borrow_mut().insert(server, epoch_changes.map(|it| encode(it).len()).sum::<usize>());
         }
         false
     });
@@ -301,10 +301,10 @@ fn a_survey_knows_how_much_history_each_primary_reports() {
 }
 
 #[test]
-fn an_offshoot_that_never_had_a_quorum_is_recovered_from_its_parents_head() {
+fn a_child_ring_that_never_had_a_quorum_is_recovered_from_its_parents_header() {
     let mut sim = cluster(1, [2, 3]);
-    let offshoot = RING.offshoot(sim.range(RING));
-    sim.lose(move |_, _, message| is_of(offshoot, message));
+    let child_ring = RING.child_ring(sim.range(RING));
+    sim.lose(move |_, _, message| is_of(child_ring, message));
     begin_split(&mut sim, RING, Some("m"));
     assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
     sim.run_for(secs(3));
@@ -316,8 +316,8 @@ fn an_offshoot_that_never_had_a_quorum_is_recovered_from_its_parents_head() {
         let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
         operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?.into_iter().collect()
     });
-    let heads: Result<Vec<_>, JobError> = sim.finish(&job, JOB).expect("the job ends");
-    assert_eq!(heads.unwrap().len(), 3);
+    let headers: Result<Vec<_>, JobError> = sim.finish(&job, JOB).expect("the job ends");
+    assert_eq!(headers.unwrap().len(), 3);
     FILES.iter().for_each(|path| _ = save(&mut sim, 1, path, 100));
     audit(&mut sim, 0);
 }
@@ -346,7 +346,10 @@ fn a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on()
     begin_split(&mut sim, RING, Some("m"));
     assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
     let lower = |message: &Message| {
-        matches!(message, Message::Ring(ToRing::Member { ring: RING, message: ToMember::Propose { .. }, .. }))
+        matches!(
+            message,
+            Message::Consensus(ToConsensus::Member { ring: RING, message: ToMember::Propose { .. }, .. })
+        )
     };
     sim.lose(move |_, _, message| lower(message));
     save(&mut sim, 0, "t", 100);
@@ -357,7 +360,7 @@ fn a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on()
     assert_eq!(sim.check(), Ok(()));
 }
 
-/// Of a project that keeps no history and has split at "m". Gives the offshoot.
+/// Of a project that keeps no history and has split at "m". Gives the child ring.
 fn split_with(sim: &mut Sim, files: &[(&str, &str)]) -> RingId {
     let settings = vec![Setting::KeepVersions(Some(0))];
     sim.call(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
@@ -397,11 +400,11 @@ fn a_chunk_goes_once_neither_half_needs_it() {
 #[test]
 fn a_server_that_leaves_one_half_frees_what_only_that_half_needed() {
     let mut sim = cluster(1, [2]);
-    let offshoot = split_with(&mut sim, &[("a", "both"), ("t", "both"), ("f", "lower"), ("m", "upper")]);
+    let child_ring = split_with(&mut sim, &[("a", "both"), ("t", "both"), ("f", "lower"), ("m", "upper")]);
     move_away(&mut sim, RING);
     keeps_for(&mut sim, secs(60), 2, &["both", "upper"]);
     assert!(!holds(&sim, 2, "lower"));
-    move_away(&mut sim, offshoot);
+    move_away(&mut sim, child_ring);
     assert!(sim.run_until(JOB, |sim| !holds(sim, 2, "both") && !holds(sim, 2, "upper")));
 }
 
@@ -409,10 +412,10 @@ fn a_server_that_leaves_one_half_frees_what_only_that_half_needed() {
 fn a_half_that_is_slow_to_come_back_after_a_restart_keeps_its_content() {
     for slow_is_lower in [true, false] {
         let mut sim = cluster(1, []);
-        let offshoot = split_with(&mut sim, &[("a", "lower"), ("t", "upper")]);
+        let child_ring = split_with(&mut sim, &[("a", "lower"), ("t", "upper")]);
         sim.run_for(secs(30));
         sim.kill(ServerId(2));
-        let slow = if slow_is_lower { RING } else { offshoot };
+        let slow = if slow_is_lower { RING } else { child_ring };
         sim.lose(move |_, to, message| to == Node::Server(ServerId(2)) && is_of(slow, message));
         sim.start(ServerId(2));
         keeps_for(&mut sim, secs(60), 2, &["lower", "upper"]);
@@ -420,7 +423,7 @@ fn a_half_that_is_slow_to_come_back_after_a_restart_keeps_its_content() {
 }
 
 #[test]
-fn a_member_that_has_not_seen_the_parent_split_keeps_what_the_offshoot_saves() {
+fn a_member_that_has_not_seen_the_parent_split_keeps_what_the_child_ring_saves() {
     let mut sim = cluster(1, []);
     sim.lose(|_, to, message| to == Node::Server(ServerId(2)) && is_of(RING, message));
     split_with(&mut sim, &[]);

@@ -11,7 +11,7 @@ use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Condition, Epoch, Op, RingId, ServerId};
 use keel_sim::trial::{CacheTrial, Congestion, Harm, Trial, Victims, congestion_rows, rows};
 use keel_sim::{Ask, Capacity, DAWN, Detail, Processors, Shape, Sim, key};
-use keel_wire::ring::{Asker, Intent, ToRing};
+use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::{Message, Tag};
 
 const RING: RingId = RingId(1);
@@ -136,13 +136,13 @@ fn finite_links_and_processors_each_delay_a_burst_and_replay_exactly() {
 /// Requests of user 0 that its client knows nothing of, and so never retries.
 fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
     let session = Session::new(key("user", 0), sim.directory.cluster, &key("link", 0).public());
-    let asker = Asker { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0) };
+    let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0) };
     for nonce in nonces {
         let op = Op::Delete { condition: Condition::Always };
         let delete = session.prepare(DAWN + sim.now(), nonce, sim.file("a"), op, Blob::default()).unwrap();
         for member in to {
-            let submit = ToRing::Submit { asker, update: delete.update(), intent: Intent::Order };
-            sim.pester(0, *member, Message::Ring(submit));
+            let submit = ToConsensus::Submit { reply_to, update: delete.update(), intent: Intent::Order };
+            sim.pester(0, *member, Message::Consensus(submit));
         }
     }
 }

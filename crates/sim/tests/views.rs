@@ -6,14 +6,16 @@ use keel_machine::RareEvent;
 use keel_proof::{Condition, Phase, RingId, ServerId};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Weather};
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::consensus::{ToConsensus, ToMember};
 
 const RING: RingId = RingId(1);
 
 /// Loses those of the ring's messages for which this says so, given the receiver.
 fn lose(sim: &mut Sim, filter: impl Fn(ServerId, &ToMember) -> bool + 'static) {
     sim.lose(move |_, to, message| match (to, message) {
-        (Node::Server(to), Message::Ring(ToRing::Member { ring: RING, message, .. })) => filter(to, message),
+        (Node::Server(to), Message::Consensus(ToConsensus::Member { ring: RING, message, .. })) => {
+            filter(to, message)
+        }
         _ => false,
     });
 }
@@ -93,11 +95,11 @@ fn even_the_longest_timeout_lets_saves_resume_within_five_seconds() {
     assert!(timed_save(&mut sim) < Duration::from_secs(5));
 }
 
-/// Its pulses go on, so it is timed with the whole stretch.
+/// Its heartbeats go on, so it is timed with the whole stretch.
 fn mute_the_leader(sim: &mut Sim) {
     let leader = Node::Server(sim.leader(RING));
     sim.lose(move |from, _, message| {
-        from == leader && matches!(message, Message::Ring(ToRing::Member { .. }))
+        from == leader && matches!(message, Message::Consensus(ToConsensus::Member { .. }))
     });
 }
 
@@ -118,8 +120,13 @@ fn a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow() {
         sim.lose(move |from, to, message| match (from, message) {
             (
                 Node::Server(leader),
-                Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }),
-            ) => to != Node::Server(ServerId((leader.0 + 1) % 4)) && parcel.block.head.height.0 % one_in == 0,
+                Message::Consensus(ToConsensus::Member {
+                    message: ToMember::Propose { full_block, .. }, ..
+                }),
+            ) => {
+                to != Node::Server(ServerId((leader.0 + 1) % 4))
+                    && full_block.block.header.height.0 % one_in == 0
+            }
             _ => false,
         });
         for _ in 0..60 {
@@ -137,7 +144,7 @@ fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
     let mut sim = Sim::new(0, Shape { projects: 6, ..Shape::tolerating(2) }, Detail::Faults);
     sim.run_for(Duration::from_secs(3));
     sim.lose(|from, _, message| match message {
-        Message::Ring(ToRing::Member {
+        Message::Consensus(ToConsensus::Member {
             ring,
             message: ToMember::Propose { .. } | ToMember::Complain(_),
             ..
@@ -156,20 +163,23 @@ fn a_leader_cannot_keep_its_stretch_by_making_every_block_slow() {
     let mut sim = stretched();
     let (mut leader, mut fetches) = (None, [0; 4]);
     sim.lose(move |from, to, message| match (from, message) {
-        (Node::Server(from), Message::Ring(ToRing::Member { ring: RING, message, .. })) => match message {
-            ToMember::Propose { parcel, .. } => {
-                leader = Some(from);
-                to != Node::Server(ServerId((from.0 + 1) % 4)) && parcel.block.head.height.0 % 2 == 0
+        (Node::Server(from), Message::Consensus(ToConsensus::Member { ring: RING, message, .. })) => {
+            match message {
+                ToMember::Propose { full_block, .. } => {
+                    leader = Some(from);
+                    to != Node::Server(ServerId((from.0 + 1) % 4))
+                        && full_block.block.header.height.0 % 2 == 0
+                }
+                ToMember::Fetch { .. } => {
+                    fetches[from.0 as usize] += 1;
+                    fetches[from.0 as usize] % 2 == 1
+                }
+                ToMember::Complain(_) => leader == Some(from),
+                _ => false,
             }
-            ToMember::Fetch { .. } => {
-                fetches[from.0 as usize] += 1;
-                fetches[from.0 as usize] % 2 == 1
-            }
-            ToMember::Complain(_) => leader == Some(from),
-            _ => false,
-        },
+        }
         // Or the ring would change its view only to go home.
-        (Node::Server(ServerId(1)), Message::Ring(ToRing::Pulse(..))) => true,
+        (Node::Server(ServerId(1)), Message::Consensus(ToConsensus::Heartbeat(..))) => true,
         _ => false,
     });
     timed_save(&mut sim);
@@ -188,7 +198,7 @@ fn a_home_member_that_trails_is_not_asked_to_lead() {
     lose(&mut sim, move |to, message| {
         to == home && matches!(message, ToMember::Propose { .. } | ToMember::Fetched { .. })
     });
-    sim.lose(move |_, to, message| to == Node::Server(home) && matches!(message, Message::Tree(_)));
+    sim.lose(move |_, to, message| to == Node::Server(home) && matches!(message, Message::Reads(_)));
     sim.resume(home);
     // Each of the four members counts the change of leader that the pause caused.
     let deposed_again = |sim: &Sim| sim.rare[&RareEvent::DeposedLeader] > 4;

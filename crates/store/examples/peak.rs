@@ -48,17 +48,17 @@ fn primary(upload_mb_s: u64) -> Vec<Duration> {
         state = saved(&state, saves.clone().map(|save| save * 48_271 % FILES));
         saves
             .map(|save| chunk(save, 7000))
-            .for_each(|(id, bytes)| store.write(Part::Ring, Write::Chunk(id, bytes)));
-        store.write(Part::Ring, Write::Record(chunk(tick, 5000).1));
+            .for_each(|(id, bytes)| store.write(Part::Consensus, Write::Chunk(id, bytes)));
+        store.write(Part::Consensus, Write::Record(chunk(tick, 5000).1));
         asked.push(Instant::now());
-        store.sync(Part::Ring, Ticket(tick));
+        store.sync(Part::Consensus, Ticket(tick));
         if tick * upload_mb_s % 500 < upload_mb_s {
             let (id, bytes) = chunk(tick, 1_000_000);
-            store.write(Part::Depot, Write::Chunk(id, bytes));
+            store.write(Part::Chunks, Write::Chunk(id, bytes));
         }
         if tick % CHECKPOINT_TICKS == 0 {
-            [Write::Forget, Write::Mark].into_iter().for_each(|write| store.write(Part::Ring, write));
-            store.checkpoint(Part::Ring, Ticket(tick), vec![server.certify(tick, &state)]);
+            [Write::Forget, Write::Mark].into_iter().for_each(|write| store.write(Part::Consensus, write));
+            store.checkpoint(Part::Consensus, Ticket(tick), vec![server.certify(tick, &state)]);
         }
     }
     drop((store, state));

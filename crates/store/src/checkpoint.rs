@@ -12,24 +12,24 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Snapshot;
 use keel_proof::map::NodeSource;
 use keel_proof::state::State;
-use keel_proof::{Certificate, Directory, Epoch, Head};
-use keel_proof::{RingId, Succession, Verifier};
+use keel_proof::{Certificate, Directory, Epoch, Header};
+use keel_proof::{EpochChange, RingId, Verifier};
 
 use crate::index::{Index, Table};
-use crate::loans::Loans;
+use crate::inherited_nodes::InheritedNodes;
 use crate::nodes::{Collection, Collector, Nodes};
 
 /// What a disk keeps of a [`Snapshot`] besides its nodes. It is a claim like any other until verified.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
-    successions: Vec<Succession>,
+    epoch_changes: Vec<EpochChange>,
     certificate: Certificate,
 }
 
 impl Checkpoint {
     pub fn of(snapshot: &Snapshot) -> Self {
-        let successions = snapshot.lineage.since(Epoch(0)).to_vec();
-        Self { successions, certificate: snapshot.certificate.clone().into_inner() }
+        let epoch_changes = snapshot.epoch_chain.since(Epoch(0)).to_vec();
+        Self { epoch_changes, certificate: snapshot.certificate.clone().into_inner() }
     }
 
     /// The snapshots of those checkpoints that verify and have their root node.
@@ -62,11 +62,11 @@ impl Checkpoint {
         verifier: &Verifier,
         nodes: Arc<dyn NodeSource>,
     ) -> Option<Snapshot> {
-        let lineage = directory.trace(verifier, ring, &self.successions).ok()?;
-        let committee = lineage.committee_at(self.certificate.head.epoch)?;
+        let epoch_chain = directory.trace(verifier, ring, &self.epoch_changes).ok()?;
+        let committee = epoch_chain.committee_at(self.certificate.header.epoch)?;
         let certificate = verifier.certificate(committee, self.certificate).ok()?;
-        nodes.node(&certificate.head.root).ok()?;
-        Some(Snapshot { lineage, state: State::stored(certificate.head.root, nodes), certificate })
+        nodes.node(&certificate.header.root).ok()?;
+        Some(Snapshot { epoch_chain, state: State::stored(certificate.header.root, nodes), certificate })
     }
 }
 
@@ -74,13 +74,13 @@ pub struct Checkpointer {
     index: Index,
     nodes: Arc<Nodes>,
     collections: SyncSender<Vec<Collection>>,
-    latest: BTreeMap<RingId, Head>,
+    latest: BTreeMap<RingId, Header>,
     /// The rings that were just checkpointed, and the size of their new nodes.
     written: BTreeMap<RingId, usize>,
     collectors: BTreeMap<RingId, Collector>,
     /// The rings that this server has left, while any of their nodes remain.
     abandoned: BTreeSet<RingId>,
-    loans: Loans,
+    inherited_nodes: InheritedNodes,
 }
 
 impl Checkpointer {
@@ -91,12 +91,15 @@ impl Checkpointer {
         directory: &Directory,
         verifier: &Verifier,
     ) -> (Self, Vec<Snapshot>) {
-        let loans = Loans::open(index.clone(), Arc::clone(&nodes));
+        let inherited_nodes = InheritedNodes::open(index.clone(), Arc::clone(&nodes));
         let stored = index.all(Table::Checkpoints).collect();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| nodes.source(ring));
-        let latest = snapshots.iter().map(|it| (it.ring(), it.certificate.head.clone())).collect();
+        let latest = snapshots.iter().map(|it| (it.ring(), it.certificate.header.clone())).collect();
         let (written, collectors, abandoned) = Default::default();
-        (Self { index, nodes, collections, latest, written, collectors, abandoned, loans }, snapshots)
+        (
+            Self { index, nodes, collections, latest, written, collectors, abandoned, inherited_nodes },
+            snapshots,
+        )
     }
 
     /// Stores the snapshots durably. A crash keeps all of them or none.
@@ -104,16 +107,17 @@ impl Checkpointer {
         let index = self.index.clone();
         let mut batch = index.batch();
         for snapshot in snapshots {
-            let (ring, head) = (snapshot.ring(), &snapshot.certificate.head);
+            let (ring, header) = (snapshot.ring(), &snapshot.certificate.header);
             let previous = self.latest.get(&ring).map(|previous| (previous.epoch, previous.height));
-            if previous > Some((head.epoch, head.height)) {
+            if previous > Some((header.epoch, header.height)) {
                 continue;
             }
             if previous.is_none() {
-                self.loans.begin(&snapshot.lineage, &mut batch);
+                self.inherited_nodes.begin(&snapshot.epoch_chain, &mut batch);
             }
             self.abandoned.remove(&ring);
-            let goes_back = previous.is_some_and(|(epoch, height)| snapshot.lineage.has_lost(epoch, height));
+            let goes_back =
+                previous.is_some_and(|(epoch, height)| snapshot.epoch_chain.has_lost(epoch, height));
             if goes_back {
                 // ⚠ The collector went by a state that is lost, and what that state lacked is coming back.
                 self.cancel_collector(ring);
@@ -122,7 +126,7 @@ impl Checkpointer {
             let written = self.nodes.flush(ring, &snapshot.state.map().unflushed())?;
             self.written.extend((!goes_back).then_some((ring, written)));
             batch.insert(Table::Checkpoints, &ring, &Checkpoint::of(snapshot));
-            self.latest.insert(ring, head.clone());
+            self.latest.insert(ring, header.clone());
         }
         batch.commit()?;
         self.index.sync()
@@ -136,7 +140,7 @@ impl Checkpointer {
         self.cancel_collector(ring);
         let mut batch = self.index.batch();
         batch.remove(Table::Checkpoints, &ring);
-        self.loans.end(ring, &mut batch);
+        self.inherited_nodes.end(ring, &mut batch);
         self.latest.remove(&ring);
         self.abandoned.insert(ring);
         batch.commit().and_then(|()| self.index.sync()).and_then(|()| self.collect())
@@ -144,15 +148,15 @@ impl Checkpointer {
 
     /// Deletes the nodes of abandoned rings, and queues a step of the collector for each ring that was checkpointed.
     pub fn collect(&mut self) -> io::Result<()> {
-        self.loans.repay(|ring| self.latest.get(&ring).map(|head| head.root))?;
-        for ring in self.abandoned.extract_if(.., |ring| !self.loans.bind(*ring)) {
+        self.inherited_nodes.repay(|ring| self.latest.get(&ring).map(|header| header.root))?;
+        for ring in self.abandoned.extract_if(.., |ring| !self.inherited_nodes.bind(*ring)) {
             self.nodes.delete_if_left(ring)?;
         }
         let mut collections = Vec::new();
         for (ring, written) in std::mem::take(&mut self.written) {
-            if let Some(head) = self.latest.get(&ring).filter(|_| !self.loans.bind(ring)) {
+            if let Some(header) = self.latest.get(&ring).filter(|_| !self.inherited_nodes.bind(ring)) {
                 let collector = self.collectors.entry(ring).or_default().clone();
-                collections.push(Collection { collector, ring, root: head.root, written });
+                collections.push(Collection { collector, ring, root: header.root, written });
             }
         }
         // If the collecting thread has stopped, it has reported why.
@@ -177,6 +181,6 @@ mod tests {
         let certificate =
             Certificate::deserialize_reader(&mut io::Read::chain(&[1][..], io::repeat(0))).unwrap();
         let pinned = [&[0, 0, 0, 0, 1][..], &[0; 221]].concat();
-        assert_eq!(keel_proof::encode(&Checkpoint { successions: Vec::new(), certificate }), pinned);
+        assert_eq!(keel_proof::encode(&Checkpoint { epoch_changes: Vec::new(), certificate }), pinned);
     }
 }

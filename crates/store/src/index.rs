@@ -33,8 +33,8 @@ pub enum Table {
     Leases,
     /// How much has been discarded from each pack.
     Losses,
-    /// The ancestors whose nodes each new offshoot still reads.
-    Loans,
+    /// The ancestors whose nodes each new child ring still reads.
+    InheritedNodes,
     /// One note, of how far the scrub has come.
     Scrub,
 }
@@ -193,14 +193,14 @@ mod tests {
     #[test]
     fn the_byte_of_every_table() {
         use Table::*;
-        for table in [Chunks, Packs, Checkpoints, Leases, Losses, Loans, Scrub] {
+        for table in [Chunks, Packs, Checkpoints, Leases, Losses, InheritedNodes, Scrub] {
             let pinned = match table {
                 Chunks => 0,
                 Packs => 1,
                 Checkpoints => 2,
                 Leases => 3,
                 Losses => 4,
-                Loans => 5,
+                InheritedNodes => 5,
                 Scrub => 6,
             };
             assert_eq!((encode(&table), table as u8), (vec![pinned], pinned));

@@ -23,9 +23,9 @@ mod device;
 mod error;
 mod format;
 mod index;
-mod lane;
-mod loans;
+mod inherited_nodes;
 mod nodes;
+mod pack_writer;
 mod page_cache;
 mod queue;
 mod readers;
@@ -46,15 +46,15 @@ pub use chunks::Pins;
 pub use config::Config;
 pub use device::space_under;
 pub use error::Error;
-pub use lane::Job;
+pub use pack_writer::Job;
 
 use background::Chore;
 use checkpoint::Checkpointer;
 use chunks::Compactor;
 use device::Device;
-use lane::Lane;
 use log::{Contents, Folder, Log};
 use nodes::Collection;
+use pack_writer::PackWriter;
 use queue::Queue;
 use readers::{BULK_THREADS, Readers, SMALL_THREADS};
 use shared::Shared;
@@ -179,7 +179,7 @@ impl Store {
             }
             Write::Pin(ring, time, pinned) => {
                 // A copy begins so, and counts on the nodes that it finds.
-                if part == Part::Tree {
+                if part == Part::Reads {
                     self.shared.nodes.keep(*ring);
                 }
                 return kept.with_pins(|pins| pins.pin(*ring, *time, pinned));
@@ -192,7 +192,7 @@ impl Store {
             }
             Write::Record(_) | Write::Mark | Write::Forget | Write::Shred | Write::Scrubbed(_) => {}
         }
-        let weight = lane::weight(&write);
+        let weight = pack_writer::weight(&write);
         queue.push(Job::Write(write), weight, false);
     }
 
@@ -207,7 +207,7 @@ impl Store {
 
     pub fn prefetch(&self, part: Part, ticket: Ticket, class: PrefetchClass, lookups: Vec<Lookup>) {
         let readers = match class {
-            PrefetchClass::Small if part == Part::Ring => &self.ring_readers,
+            PrefetchClass::Small if part == Part::Consensus => &self.ring_readers,
             PrefetchClass::Small => &self.other_readers,
             PrefetchClass::Bulk => &self.bulk_readers,
         };
@@ -218,7 +218,7 @@ impl Store {
     /// For the depot's changes to the index, which are made at once so that it reads its own writes.
     fn or_fail<T: Default>(&self, result: io::Result<T>) -> T {
         result.unwrap_or_else(|error| {
-            self.queue(Part::Depot).close();
+            self.queue(Part::Chunks).close();
             (self.shared.report)(Completion::Failed(Error::at(&self.shared.folder, error)));
             T::default()
         })
@@ -235,18 +235,18 @@ impl Store {
         unflushed: Vec<(ChunkId, Blob)>,
     ) -> io::Result<()> {
         let (sender, chores) = mpsc::sync_channel(background::CHORES);
-        let tree = self.start_lane(Part::Tree, &sender)?;
-        self.queues.push((Part::Tree, tree));
+        let tree = self.start_lane(Part::Reads, &sender)?;
+        self.queues.push((Part::Reads, tree));
         if let Some(log) = log {
             let (depot, ring) =
-                (self.start_lane(Part::Depot, &sender)?, self.start_lane(Part::Ring, &sender)?);
+                (self.start_lane(Part::Chunks, &sender)?, self.start_lane(Part::Consensus, &sender)?);
             for (id, bytes) in unflushed {
                 self.shared.kept.queue(id, bytes.clone());
                 ring.push(Job::Write(Write::Chunk(id, bytes)), 0, true);
             }
             let (wal_writer, queue) =
                 (WalThread::new(Arc::clone(&self.shared), log, Arc::clone(&ring)), Arc::new(Queue::new()));
-            self.queues.extend([(Part::Depot, depot), (Part::Ring, Arc::clone(&queue))]);
+            self.queues.extend([(Part::Chunks, depot), (Part::Consensus, Arc::clone(&queue))]);
             self.spawn("store-log".into(), move |_| {
                 let result = wal_writer.run(&queue);
                 [queue, ring].iter().for_each(|queue| queue.close());
@@ -266,10 +266,10 @@ impl Store {
     }
 
     fn start_lane(&mut self, part: Part, chores: &mpsc::SyncSender<Chore>) -> io::Result<Arc<Queue<Job>>> {
-        let (lane, queue) =
-            (Lane::new(part, Arc::clone(&self.shared), chores.clone()), Arc::new(Queue::new()));
+        let (pack_writer, queue) =
+            (PackWriter::new(part, Arc::clone(&self.shared), chores.clone()), Arc::new(Queue::new()));
         let jobs = Arc::clone(&queue);
-        self.spawn(format!("store-{part:?}"), move |_| lane.run(&jobs).inspect_err(|_| jobs.close()))?;
+        self.spawn(format!("store-{part:?}"), move |_| pack_writer.run(&jobs).inspect_err(|_| jobs.close()))?;
         Ok(queue)
     }
 

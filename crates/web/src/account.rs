@@ -6,7 +6,7 @@ use axum::extract::{FromRequestParts, Path, Query, Request, State};
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
-use keel_client::{Certified, Error, Keeper, Pick, Recency, User};
+use keel_client::{Certified, Error, FloorStore, Pick, Recency, User};
 use keel_proof::catalog::Project;
 use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Key, Right, Version, VersionNumber};
@@ -19,7 +19,7 @@ use crate::monitor::Monitor;
 
 pub struct Account {
     pub user: User,
-    pub keeper: Arc<Keeper>,
+    pub floor_store: Arc<FloorStore>,
     pub recency: Recency,
     pub credentials: Credentials,
     /// The name under which the user is enrolled, once the catalog has told it.
@@ -62,9 +62,9 @@ pub async fn never_backward(
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    account.keeper.recall()?;
+    account.floor_store.recall()?;
     let response = next.run(request).await;
-    account.keeper.remember().await?;
+    account.floor_store.remember().await?;
     Ok(response)
 }
 

@@ -132,8 +132,8 @@ pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Res
 /// The file that `keel certificate export` writes.
 pub async fn certificate(target: Target) -> Result<Response> {
     let (version, _) = target.version().await?;
-    let voucher = target.user().voucher(&target.project.name, &target.key, version.number).await?;
-    Ok(attachment(&pages::certificate_name(target.path(), version.number), OPAQUE, voucher.to_text()))
+    let save_proof = target.user().save_proof(&target.project.name, &target.key, version.number).await?;
+    Ok(attachment(&pages::certificate_name(target.path(), version.number), OPAQUE, save_proof.to_text()))
 }
 
 /// The file that `keel admin evidence export` writes.
@@ -143,10 +143,12 @@ pub async fn evidence(
 ) -> Result<Response> {
     let Accused { ring, server } = accused;
     let report = account.monitor.report().await;
-    let exhibit = report.snapshot.iter().flat_map(|snapshot| &snapshot.exhibits).find(|exhibit| {
-        exhibit.evidence.ring.to_string() == ring && exhibit.evidence.culprit.to_string() == server
-    });
-    let exhibit =
-        exhibit.ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "no member has shown such evidence"))?;
-    Ok(attachment(&format!("ring-{ring}-server-{server}.keel"), OPAQUE, exhibit.to_text()))
+    let evidence_file =
+        report.snapshot.iter().flat_map(|snapshot| &snapshot.evidence_files).find(|evidence_file| {
+            evidence_file.evidence.ring.to_string() == ring
+                && evidence_file.evidence.culprit.to_string() == server
+        });
+    let evidence_file = evidence_file
+        .ok_or_else(|| Failure::new(StatusCode::NOT_FOUND, "no member has shown such evidence"))?;
+    Ok(attachment(&format!("ring-{ring}-server-{server}.keel"), OPAQUE, evidence_file.to_text()))
 }

@@ -11,7 +11,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::{MethodRouter, get, post};
 use hyper_util::service::TowerToHyperService;
-use keel_client::{Error, Keeper, Profile, Recency};
+use keel_client::{Error, FloorStore, Profile, Recency};
 use keel_http::{Listener, Tls};
 use tokio::task::JoinSet;
 
@@ -67,11 +67,11 @@ impl Site {
             }
             let user = client.user(theirs.key().clone());
             let user = options.patience.map_or(user.clone(), |patience| user.with_patience(patience));
-            let keeper = Keeper::new(theirs.clone(), user.clone())?;
+            let floor_store = FloorStore::new(theirs.clone(), user.clone())?;
             let (name, monitor) = (OnceLock::new(), Arc::clone(&monitor));
             accounts.push(Arc::new(Account {
                 user,
-                keeper,
+                floor_store,
                 recency: options.recency,
                 credentials,
                 name,

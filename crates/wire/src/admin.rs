@@ -4,19 +4,19 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
-    Certificate, Epoch, Evidence, Height, Mandate, OfferedKey, PublicKey, Quorum, RingId, ServerId,
-    Succession, Time, View, VotingKeys,
+    Certificate, Epoch, EpochChange, Evidence, Height, OfferedKey, ProvenOrder, PublicKey, QuorumCert,
+    RingId, ServerId, Time, View, VotingKeys,
 };
 
 /// An order of the administrators for one ring, with what the server may need to learn before it can obey.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Instruction {
     pub ring: RingId,
-    pub mandate: Mandate,
+    pub proven_order: ProvenOrder,
     /// The ring's changes of epoch since its founding.
-    pub successions: Vec<Succession>,
-    /// In a recovery: the prepared head that the operator has chosen, which the server is to fetch.
-    pub prepared: Option<Arc<Quorum>>,
+    pub epoch_changes: Vec<EpochChange>,
+    /// In a recovery: the prepared header that the operator has chosen, which the server is to fetch.
+    pub prepared: Option<Arc<QuorumCert>>,
 }
 
 /// A primary's answer to an operator.
@@ -38,7 +38,7 @@ pub struct Doubt {
     pub evasive: bool,
 }
 
-/// A server's report on one ring. The successions, quorums and evidence can be verified, and the rest is the server's
+/// A server's report on one ring. The epoch changes, quorums and evidence can be verified, and the rest is the server's
 /// own word.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeatReport {
@@ -46,19 +46,19 @@ pub struct SeatReport {
     /// The key that the server signs with in the newest epoch, or else the key that the server offers.
     pub voting: PublicKey,
     /// The ring's changes of epoch since its founding.
-    pub successions: Vec<Succession>,
-    /// The certificate of the server's final head.
+    pub epoch_changes: Vec<EpochChange>,
+    /// The certificate of the server's final header.
     pub certificate: Option<Certificate>,
-    /// The highest prepared head of this epoch whose whole chain the server holds. A recovery chooses among these.
-    pub kept: Option<Arc<Quorum>>,
+    /// The highest prepared header of this epoch whose whole chain the server holds. A recovery chooses among these.
+    pub kept: Option<Arc<QuorumCert>>,
     pub evidence: Vec<Evidence>,
     pub view: View,
     pub activity: Activity,
     /// `None` while the server is still comparing its chunks with the ring's versions.
-    pub stocktaking: Option<Stocktaking>,
+    pub inventory: Option<Inventory>,
     /// How many requests the server has seen certified since it started.
     pub updates: u64,
-    /// The other members from which the server has had no pulse lately.
+    /// The other members from which the server has had no heartbeat lately.
     pub unheard: Vec<ServerId>,
     /// If it leads the ring and its link has lately been full: the Mbit/s that the link had for its proposals.
     pub full_link_mbit_s: Option<u32>,
@@ -66,7 +66,7 @@ pub struct SeatReport {
 
 /// What a member found when it last compared its chunks with a ring's versions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Stocktaking {
+pub struct Inventory {
     /// The comparison covered every version that was saved before this epoch.
     pub epoch: Epoch,
     /// The sizes of all versions together, with those saved since.
@@ -95,7 +95,7 @@ pub struct Space {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldRing {
     pub ring: RingId,
-    /// The height and time of the head that the server answers reads from, if there is such a head.
+    /// The height and time of the header that the server answers reads from, if there is such a header.
     pub served: Option<(Height, Time)>,
     pub copy: Option<Copying>,
 }

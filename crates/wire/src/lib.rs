@@ -3,11 +3,11 @@
 //! No type here is recursive, so decoding takes memory in proportion to the frame.
 
 pub mod admin;
-pub mod depot;
+pub mod chunks;
+pub mod consensus;
 pub mod outcomes;
+pub mod reads;
 pub mod reply;
-pub mod ring;
-pub mod tree;
 
 use std::time::Duration;
 
@@ -15,10 +15,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::{CHUNK_BYTES, Slice};
 use keel_proof::{Blob, Entry};
 
-use depot::{Step, ToDepot, Transfer};
+use chunks::{Step, ToChunks, Transfer};
+use consensus::{ToConsensus, ToMember};
+use reads::{ToMirror, ToReads};
 use reply::Reply;
-use ring::{ToMember, ToRing};
-use tree::{ToHolder, ToTree};
 
 /// Changes with any change to these types. Links between different versions are refused.
 pub const VERSION: u16 = 1;
@@ -31,9 +31,9 @@ pub const FRAME_BYTES: usize = 8 * 1024 * 1024;
 /// Sorted by who handles it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    Ring(ToRing),
-    Tree(ToTree),
-    Depot(ToDepot),
+    Consensus(ToConsensus),
+    Reads(ToReads),
+    Chunks(ToChunks),
     Reply(Tag, Reply),
 }
 
@@ -53,9 +53,9 @@ pub enum Lane {
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Ring(message) => message.lane(),
-            Self::Tree(message) => message.lane(),
-            Self::Depot(message) => message.lane(),
+            Self::Consensus(message) => message.lane(),
+            Self::Reads(message) => message.lane(),
+            Self::Chunks(message) => message.lane(),
             Self::Reply(..) => Lane::Batches,
         }
     }
@@ -64,12 +64,12 @@ impl Message {
     /// Content that is served to readers and caches does not count.
     pub fn save_content_bytes(&self) -> usize {
         match self {
-            Self::Ring(message) => message.save_content_bytes(),
-            Self::Depot(
-                ToDepot::Upload(_, Step::Put { bytes, .. })
-                | ToDepot::Member { message: Transfer::Push { bytes, .. } | Transfer::Here(bytes), .. },
+            Self::Consensus(message) => message.save_content_bytes(),
+            Self::Chunks(
+                ToChunks::Upload(_, Step::Put { bytes, .. })
+                | ToChunks::Member { message: Transfer::Push { bytes, .. } | Transfer::Here(bytes), .. },
             ) => bytes.len(),
-            Self::Depot(_) | Self::Tree(_) | Self::Reply(..) => 0,
+            Self::Chunks(_) | Self::Reads(_) | Self::Reply(..) => 0,
         }
     }
 
@@ -77,9 +77,9 @@ impl Message {
     pub fn trailing_chunk(&self) -> Option<&Blob> {
         match self {
             Self::Reply(_, Reply::Slice(Slice(bytes)))
-            | Self::Depot(ToDepot::Upload(_, Step::Put { bytes, .. }))
-            | Self::Depot(ToDepot::Member { message: Transfer::Here(bytes), .. }) => Some(bytes),
-            Self::Tree(ToTree::Holder { message: ToHolder::Chunks(_, chunks), .. }) => {
+            | Self::Chunks(ToChunks::Upload(_, Step::Put { bytes, .. }))
+            | Self::Chunks(ToChunks::Member { message: Transfer::Here(bytes), .. }) => Some(bytes),
+            Self::Reads(ToReads::Mirror { message: ToMirror::Chunks(_, chunks), .. }) => {
                 chunks.last()?.1.as_ref()
             }
             _ => None,
@@ -89,26 +89,26 @@ impl Message {
     /// The updates whose signatures a server checks on the network's threads, ahead of the part that needs them.
     pub fn users_entries(&self) -> &[Entry] {
         match self {
-            Self::Ring(
-                ToRing::Submit { update, .. }
-                | ToRing::Member { message: ToMember::Forward { update, .. }, .. },
+            Self::Consensus(
+                ToConsensus::Submit { update, .. }
+                | ToConsensus::Member { message: ToMember::Forward { update, .. }, .. },
             ) => std::slice::from_ref(&update.entry),
-            Self::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
-                &parcel.block.batch.entries
-            }
+            Self::Consensus(ToConsensus::Member {
+                message: ToMember::Propose { full_block, .. }, ..
+            }) => &full_block.block.batch.entries,
             _ => &[],
         }
     }
 
     /// How long the message may wait for its turn, if its sender loses interest after a while.
     pub fn patience(&self) -> Option<Duration> {
-        let Self::Tree(ToTree::Read(read)) = self else { return None };
+        let Self::Reads(ToReads::Read(read)) = self else { return None };
         Some(Duration::from_millis(read.patience_ms.into()))
     }
 
     /// For a read of a chunk: its tag, and the most content that the reply can hold.
     pub fn chunk_asked_for(&self) -> Option<(Tag, usize)> {
-        let Self::Tree(ToTree::ReadChunk { tag, span, .. }) = self else { return None };
+        let Self::Reads(ToReads::ReadChunk { tag, span, .. }) = self else { return None };
         Some((*tag, span.end.saturating_sub(span.start).min(CHUNK_BYTES) as usize))
     }
 }

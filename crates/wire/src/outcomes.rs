@@ -58,7 +58,7 @@ impl Outcomes {
         self.proofs.iter().take(MOST_ANSWERS).map(move |(tag, places)| {
             let node = |place: &u8| nodes.get(usize::from(*place))?.clone();
             let proof = Proof(places.iter().take(MOST_NODES_IN_A_PROOF).filter_map(node).collect());
-            (*tag, Answer { successions: Vec::new(), certificate: self.certificate.clone(), proof })
+            (*tag, Answer { epoch_changes: Vec::new(), certificate: self.certificate.clone(), proof })
         })
     }
 }

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Slice;
 use keel_proof::{
-    Answer, Certificate, Epoch, Freshness, Hash, Head, Proof, Receipt, RingId, Seal, Succession, Time, View,
+    Answer, BatchSignature, Certificate, Epoch, EpochChange, Freshness, Hash, Header, Proof, Receipt, RingId,
+    Time, View,
 };
 
 use crate::outcomes::Outcomes;
@@ -16,11 +17,11 @@ pub enum Reply {
         freshness: Option<Freshness>,
         slice: Option<Slice>,
     },
-    /// The sender's commit vote for the head that holds an awaited outcome, and the proof of that outcome.
+    /// The sender's commit vote for the header that holds an awaited outcome, and the proof of that outcome.
     Vote {
         view: View,
-        head: Box<Head>,
-        seal: Seal,
+        header: Box<Header>,
+        batch_signature: BatchSignature,
         proof: Proof,
     },
     /// The reader may not read this project: the answer is to the query for their right.
@@ -30,7 +31,7 @@ pub enum Reply {
     },
     Slice(Slice),
     /// Which of an upload's chunks the sender holds, and which it does not. It may not have synced them.
-    Stock {
+    HeldChunks {
         held: Vec<Hash>,
         lacking: Vec<Hash>,
     },
@@ -57,13 +58,13 @@ pub enum Reply {
 pub enum Declined {
     #[error("is busy")]
     Busy,
-    /// With the time of the newest head that it holds.
+    /// With the time of the newest header that it holds.
     #[error("is behind the ring")]
     Behind(Option<Time>),
     #[error("cannot reach a quorum of the ring")]
     NoQuorum,
     #[error("does not serve this ring")]
-    NotHere(Vec<Succession>),
+    NotHere(Vec<EpochChange>),
     #[error("could not get the content")]
     NoContent,
     #[error("is out of disk space")]

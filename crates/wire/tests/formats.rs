@@ -2,9 +2,9 @@
 //! to the last: raise `VERSION` along with the bytes.
 
 use keel_proof::*;
+use keel_wire::consensus::{ReplyTo, ToConsensus, ToMember, Vote};
+use keel_wire::reads::{Held, Read, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Asker, ToMember, ToRing, Vote};
-use keel_wire::tree::{Held, Read, Span, ToTree};
 use keel_wire::{Message, Tag, VERSION};
 
 /// `fields` are in hex, and `07*32` stands for a byte 32 times.
@@ -21,18 +21,19 @@ fn assert_bytes(message: Message, fields: &str) {
 
 #[test]
 fn awaiting_an_outcome() {
-    let asker = Asker { tag: Tag(1), ring: RingId(2), epoch: Epoch(3) };
+    let reply_to = ReplyTo { tag: Tag(1), ring: RingId(2), epoch: Epoch(3) };
     let request = RequestKey { expires: Time(4), id: RequestId(Hash([5; 32])) };
-    let message = Message::Ring(ToRing::Await { asker, request, early: true });
+    let message = Message::Consensus(ToConsensus::Await { reply_to, request, early: true });
     assert_bytes(message, "00 01  01 00*7 02 00*7 03 00*7  04 00*7 05*32  01");
 }
 
 #[test]
 fn a_vote() {
-    let ballot = Ballot { position: Position { view: View(3), height: Height(4) }, head: Hash([5; 32]) };
-    let seal = Seal { path: MerklePath::default(), signature: Signature([6; 64]) };
-    let message = ToMember::Vote(Vote { phase: Phase::Commit, ballot, seal });
-    let message = Message::Ring(ToRing::Member { ring: RingId(1), epoch: Epoch(2), message });
+    let vote_target =
+        VoteTarget { position: Position { view: View(3), height: Height(4) }, header: Hash([5; 32]) };
+    let batch_signature = BatchSignature { path: MerklePath::default(), signature: Signature([6; 64]) };
+    let message = ToMember::Vote(Vote { phase: Phase::Commit, vote_target, batch_signature });
+    let message = Message::Consensus(ToConsensus::Member { ring: RingId(1), epoch: Epoch(2), message });
     assert_bytes(message, "00 03  01 00*7 02 00*7  01 01  03 00*7 04 00*7 05*32  00*4 06*64");
 }
 
@@ -40,7 +41,7 @@ fn a_vote() {
 fn a_fresh_read() {
     let read = Read {
         tag: Tag(1),
-        pass: Pass { user: PublicKey([2; 32]), signature: Signature([3; 64]) },
+        delegation: Delegation { user: PublicKey([2; 32]), signature: Signature([3; 64]) },
         ring: RingId(4),
         epoch: Epoch(5),
         floor: Height(6),
@@ -49,10 +50,10 @@ fn a_fresh_read() {
         query: Query::Latest(Key::new(ProjectId(9), "a")),
         span: Some(Span { start: 10, end: 11 }),
         patience_ms: 12,
-        held: Held { head: Some((Epoch(13), Height(14))), nodes: vec![map::NodeId::of(&Hash([15; 32]))] },
+        held: Held { header: Some((Epoch(13), Height(14))), nodes: vec![map::NodeId::of(&Hash([15; 32]))] },
     };
     assert_bytes(
-        Message::Tree(ToTree::Read(Box::new(read))),
+        Message::Reads(ToReads::Read(Box::new(read))),
         "01 00  01 00*7 02*32 03*64  04 00*7 05 00*7 06 00*7 07 00*7  01 08*32  00 09 00*15 01 00*3 61
          01 0a 00*7 0b 00*7  0c 00  01 0d 00*7 0e 00*7  01 00*3 0f*16",
     );

@@ -10,11 +10,11 @@ use futures_util::future::{join, join_all, join4};
 use keel_client::{Pick, Recency, User};
 use keel_proof::balance::{Change, Decision, DecisionProof, Policy, Status};
 use keel_proof::catalog::{Record, decision_key, in_runs, policy_order_key};
-use keel_proof::{Epoch, Mandate, Op, Order, RingId};
+use keel_proof::{Epoch, Op, Order, ProvenOrder, RingId};
 use keel_wire::admin::Instruction;
 
 use super::{Observer, decisions};
-use crate::{Error, Line, Operator, Remote, RingSurvey, Survey};
+use crate::{Error, Operator, Remote, RingSurvey, Survey, Transport};
 
 /// How many rings are shown the catalog's epochs in one round, and how long the round waits for each request.
 const SHOWN_AT_ONCE: usize = 64;
@@ -50,11 +50,11 @@ impl Balancer {
         let Some(policy) = operator.directory.policy_in_force().filter(|_| is_member) else { return Ok(()) };
 
         let (asked, primaries) =
-            (operator.line.now(), Vec::from_iter(operator.directory.primaries().map(|it| it.id)));
+            (operator.transport.now(), Vec::from_iter(operator.directory.primaries().map(|it| it.id)));
         let (survey, holdings) = join(operator.survey(), operator.holdings(&primaries)).await;
         let observation = self.observer.observe(&operator.directory, (asked, &survey), &holdings);
         let (reported, announced, carried, shown) = join4(
-            operator.line.submit(Op::Observe(Box::new(observation))),
+            operator.transport.submit(Op::Observe(Box::new(observation))),
             self.announce(&survey),
             self.carry_out(policy, &survey),
             self.show_catalog(catalog.epoch, &survey),
@@ -68,7 +68,7 @@ impl Balancer {
     /// ended. Returns the rings that have now been shown `epoch`.
     async fn show_catalog(&self, epoch: Epoch, survey: &Survey) -> Vec<RingId> {
         let user = &self.operator.user().with_patience(SHOW_PATIENCE);
-        let runs = &in_runs(user.client().catalog_successions());
+        let runs = &in_runs(user.client().catalog_epoch_changes());
         let is_due = |(id, ring): &(&RingId, &RingSurvey)| {
             let shown = self.shown.get(id).copied().unwrap_or(Epoch(0));
             **id != RingId::CATALOG && shown < epoch && ring.has_quorum()
@@ -87,10 +87,11 @@ impl Balancer {
     /// A decision ends when the catalog is told of the epoch that it led to.
     async fn announce(&self, survey: &Survey) -> Result<(), Error> {
         let begun = survey.rings.values().filter(|ring| ring.has_certified());
-        // The catalog must not send clients to an offshoot that has yet to certify a head.
+        // The catalog must not send clients to a child ring that has yet to certify a header.
         let ready = begun.filter(|ring| {
-            let mut offshoots = ring.lineage.offshoots(self.operator.announced(ring.committee().ring));
-            offshoots.all(|it| survey.rings.get(&it.ring()).is_some_and(|it| it.has_certified()))
+            let mut child_rings =
+                ring.epoch_chain.child_rings(self.operator.announced(ring.committee().ring));
+            child_rings.all(|it| survey.rings.get(&it.ring()).is_some_and(|it| it.has_certified()))
         });
         join_all(ready.map(|ring| self.operator.announce(ring))).await.into_iter().collect()
     }
@@ -107,23 +108,24 @@ impl Balancer {
         survey: &Survey,
         Decision { change, .. }: Decision,
     ) -> Result<(), Error> {
-        let (ring, now) = (change.ring(), self.operator.line.now());
+        let (ring, now) = (change.ring(), self.operator.transport.now());
         let Some(surveyed) = survey.rings.get(&ring) else { return Ok(()) };
         let committee = surveyed.committee();
         let servers: Vec<_> = match &change {
             Change::Split(split) if split.applies_to(committee, now) => committee.servers().collect(),
-            Change::Seat(seating) if seating.applies_to(committee, now) => {
-                seating.joiners().map(|joiner| joiner.server).collect()
+            Change::Seat(member_change) if member_change.applies_to(committee, now) => {
+                member_change.joiners().map(|joiner| joiner.server).collect()
             }
             _ => return Ok(()),
         };
-        let mandate = self.mandate(policy, change).await?;
-        let instruction = Instruction { ring, mandate, successions: surveyed.successions(), prepared: None };
+        let proven_order = self.proven_order(policy, change).await?;
+        let instruction =
+            Instruction { ring, proven_order, epoch_changes: surveyed.epoch_changes(), prepared: None };
         self.operator.instruct(&servers, &instruction).await.map(drop)
     }
 
     /// The administrators' order for the policy, with the catalog's proof that it decided on this change.
-    async fn mandate(&self, policy: &Policy, change: Change) -> Result<Mandate, Error> {
+    async fn proven_order(&self, policy: &Policy, change: Change) -> Result<ProvenOrder, Error> {
         let user = self.operator.user();
         let found = user.stat(&policy_order_key(), Pick::Latest, Recency::NEVER_BACKWARD).await?.value;
         let order = match found.and_then(|version| Record::from_metadata(&version.metadata)) {
@@ -132,9 +134,9 @@ impl Balancer {
         };
         let order = order.ok_or_else(|| Error::Signing("the catalog has no signed policy".into()))?;
         let mut answer = user.prove(decision_key(change.ring()), Recency::NEVER_BACKWARD).await?.answer;
-        let epochs = policy.catalog.epoch..answer.certificate.head.epoch;
-        answer.successions.retain(|it| it.ends().is_ok_and(|epoch| epochs.contains(&epoch)));
+        let epochs = policy.catalog.epoch..answer.certificate.header.epoch;
+        answer.epoch_changes.retain(|it| it.ends().is_ok_and(|epoch| epochs.contains(&epoch)));
         let decision = Some(Box::new(DecisionProof::new(change.into_command(), answer)));
-        Ok(Mandate { decision, ..self.operator.mandate(order)? })
+        Ok(ProvenOrder { decision, ..self.operator.proven_order(order)? })
     }
 }

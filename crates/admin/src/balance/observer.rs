@@ -19,7 +19,7 @@ struct Count {
     /// A count from before a split covers the other half too.
     range: KeyRange,
     updates: u64,
-    /// By our own clock, since a leader may stamp its heads some seconds early or late.
+    /// By our own clock, since a leader may stamp its headers some seconds early or late.
     asked: Time,
 }
 
@@ -67,16 +67,16 @@ impl Survey {
         self.histories().into_iter().filter(|(_, bytes)| *bytes > FRAME_BYTES / 2).map(|(id, _)| id).collect()
     }
 
-    /// For each primary, the bytes of the successions that it reports: those of every ring that it has sat in, up to
+    /// For each primary, the bytes of the epoch changes that it reports: those of every ring that it has sat in, up to
     /// the one that ended its last epoch there.
     pub fn histories(&self) -> BTreeMap<ServerId, usize> {
         let mut all = BTreeMap::new();
-        for RingSurvey { lineage, .. } in self.rings.values() {
+        for RingSurvey { epoch_chain, .. } in self.rings.values() {
             let (mut bytes, mut reported) = (0, BTreeMap::new());
-            for committee in (0..).map(Epoch).map_while(|epoch| lineage.committee_at(epoch)) {
-                bytes += lineage.since(committee.epoch).first().map_or(0, |it| encode(it).len());
-                // An offshoot's lineage begins with epochs of its parent.
-                if committee.ring == lineage.ring() {
+            for committee in (0..).map(Epoch).map_while(|epoch| epoch_chain.committee_at(epoch)) {
+                bytes += epoch_chain.since(committee.epoch).first().map_or(0, |it| encode(it).len());
+                // A child ring's epoch chain begins with epochs of its parent.
+                if committee.ring == epoch_chain.ring() {
                     reported.extend(committee.servers().map(|server| (server, bytes)));
                 }
             }
@@ -85,7 +85,7 @@ impl Survey {
         all
     }
 
-    /// Strangers share one budget at a server, so a flood could keep a live server from answering a survey. The pulses
+    /// Strangers share one budget at a server, so a flood could keep a live server from answering a survey. The heartbeats
     /// between members go ahead of all clients, so the other members of some ring must have missed those too.
     fn is_silent(&self, server: ServerId) -> bool {
         let is_missed = |ring: &RingSurvey| {
@@ -102,11 +102,12 @@ impl RingSurvey {
     /// certificate, or early with an older one, to bend the rate.
     fn certified_updates(&self) -> Option<u64> {
         let committee = self.committee();
-        let heads = committee
+        let headers = committee
             .servers()
-            .filter_map(|member| Some(&self.seats.get(&member)?.certificate.as_ref()?.head));
-        let mut counts =
-            Vec::from_iter(heads.filter(|head| head.range == committee.range).map(|head| head.updates));
+            .filter_map(|member| Some(&self.seats.get(&member)?.certificate.as_ref()?.header));
+        let mut counts = Vec::from_iter(
+            headers.filter(|header| header.range == committee.range).map(|header| header.updates),
+        );
         counts.sort_unstable_by_key(|count| Reverse(*count));
         (counts.len() >= committee.quorum()).then(|| counts[committee.faults()])
     }
@@ -115,12 +116,12 @@ impl RingSurvey {
     fn bytes_if_whole(&self) -> Option<u64> {
         let committee = self.committee();
         let is_alike = |epoch: &Epoch| {
-            let earlier = self.lineage.committee_at(*epoch);
+            let earlier = self.epoch_chain.committee_at(*epoch);
             earlier.is_some_and(|it| it.range == committee.range && it.servers().eq(committee.servers()))
         };
         let unchanged_since = (0..=committee.epoch.0).rev().map(Epoch).take_while(is_alike).last()?;
         let voters = committee.servers().filter(|member| self.is(*member, Activity::Voting));
-        let counts = voters.filter_map(|member| self.seats[&member].stocktaking);
+        let counts = voters.filter_map(|member| self.seats[&member].inventory);
         let whole = counts.filter(|count| count.lacking == 0 && count.epoch >= unchanged_since);
         let mut sizes = Vec::from_iter(whole.map(|count| count.bytes));
         sizes.sort_unstable();

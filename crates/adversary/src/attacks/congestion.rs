@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_machine::{Instant, Link, Peer};
 use keel_proof::{Batch, Blob, Block, Condition, Entry, Op, Request, RingId, View};
-use keel_wire::ring::{Asker, Intent, Parcel, ToMember, ToRing, Update};
+use keel_wire::consensus::{FullBlock, Intent, ReplyTo, ToConsensus, ToMember, Update};
 use keel_wire::{Message, Tag};
 
 use super::slow_leader::SlowLeader;
@@ -43,7 +43,7 @@ impl Tactic for Congestion {
         if matches!(to, Peer::Client(link) if link.number == OWN_LINK) {
             return None;
         }
-        if let Message::Ring(ToRing::Pulse(rings, _)) = &mut message {
+        if let Message::Consensus(ToConsensus::Heartbeat(rings, _)) = &mut message {
             for progress in rings.iter_mut().filter(|progress| scene.insider.leads(progress.ring)) {
                 (progress.busy, progress.link_is_full) = (true, true);
             }
@@ -97,20 +97,22 @@ impl Congestion {
         };
         let from = Peer::Client(Link { number: OWN_LINK, key: request.author });
         let entry = Entry { signed: request.sign(&context.identity), receipts: Vec::new() };
-        let (asker, update) =
-            (Asker { tag: Tag(0), ring, epoch: committee.epoch }, Update { entry, content: Blob::default() });
-        let submit = ToRing::Submit { asker, update, intent: Intent::Order };
-        scene.own.for_machine.push((from, Message::Ring(submit)));
+        let (reply_to, update) = (
+            ReplyTo { tag: Tag(0), ring, epoch: committee.epoch },
+            Update { entry, content: Blob::default() },
+        );
+        let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order };
+        scene.own.for_machine.push((from, Message::Consensus(submit)));
         Some(())
     }
 
     /// The junk looks like a block that nobody asked for. Without an accomplice, an honest member gets it.
     fn send_junk(&self, scene: &mut Scene, ring: RingId) -> Option<()> {
-        let (junk, head) = (self.junk.clone()?, scene.insider.snapshot(ring)?.certificate.head.clone());
+        let (junk, header) = (self.junk.clone()?, scene.insider.snapshot(ring)?.certificate.header.clone());
         let to = scene.accomplices(ring).into_iter().chain(scene.victims(ring)).next()?;
-        let (hash, batch) = (head.hash(), Batch { view: View(0), entries: Vec::new() });
-        let parcels = vec![Parcel { block: Arc::new(Block { head, batch }), contents: vec![junk] }];
-        scene.tell_member(to, ring, ToMember::Fetched { head: hash, parcels });
+        let (hash, batch) = (header.hash(), Batch { view: View(0), entries: Vec::new() });
+        let full_blocks = vec![FullBlock { block: Arc::new(Block { header, batch }), contents: vec![junk] }];
+        scene.tell_member(to, ring, ToMember::Fetched { header: hash, full_blocks });
         Some(())
     }
 }

@@ -9,8 +9,8 @@ use keel_machine::{Instant, Part, Peer};
 use keel_proof::balance::{Load, Measurement, Observation};
 use keel_proof::{Blob, Entry, Epoch, Op, Request, RingId};
 use keel_wire::Message;
+use keel_wire::consensus::{ToMember, Update};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{ToMember, Update};
 
 use crate::scene::{Scene, Tactic};
 
@@ -29,11 +29,11 @@ impl Tactic for FalseLoad {
             for seat in &mut report.seats {
                 seat.updates = u64::MAX;
                 seat.unheard = scene.victims(seat.ring);
-                seat.stocktaking.iter_mut().for_each(|stocktaking| stocktaking.bytes = u64::MAX);
+                seat.inventory.iter_mut().for_each(|inventory| inventory.bytes = u64::MAX);
             }
             scene.acted();
         }
-        if scene.insider.part == Part::Ring && self.next_report <= scene.now.instant {
+        if scene.insider.part == Part::Consensus && self.next_report <= scene.now.instant {
             self.next_report = scene.now.instant + SPACING;
             report_to_catalog(scene);
         }

@@ -15,7 +15,7 @@ mod withhold;
 use keel_machine::Part;
 use keel_proof::RingId;
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing, Update};
+use keel_wire::consensus::{ToConsensus, ToMember, Update};
 
 use crate::Attack;
 use crate::scene::{Scene, Tactic};
@@ -27,8 +27,8 @@ pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
         Attack::Starve => Box::new(withhold::Starve),
         Attack::FalseBusy => Box::new(withhold::FalseBusy),
         Attack::FalseLoad => Box::<false_load::FalseLoad>::default(),
-        Attack::SlowFeed { delay } => Box::new(withhold::Slow::new(Part::Tree, delay)),
-        Attack::SlowRelay { delay } => Box::new(withhold::Slow::new(Part::Depot, delay)),
+        Attack::SlowFeed { delay } => Box::new(withhold::Slow::new(Part::Reads, delay)),
+        Attack::SlowRelay { delay } => Box::new(withhold::Slow::new(Part::Chunks, delay)),
         Attack::SlowLeader { delay } => Box::new(slow_leader::SlowLeader::new(delay)),
         Attack::RashLeader => Box::new(slow_leader::SlowLeader::rash()),
         Attack::ImitateCongestion => Box::new(congestion::Congestion::imitated()),
@@ -43,7 +43,7 @@ pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
 
 fn between_members(message: &Message) -> Option<(RingId, &ToMember)> {
     match message {
-        Message::Ring(ToRing::Member { ring, message, .. }) => Some((*ring, message)),
+        Message::Consensus(ToConsensus::Member { ring, message, .. }) => Some((*ring, message)),
         _ => None,
     }
 }
@@ -51,10 +51,10 @@ fn between_members(message: &Message) -> Option<(RingId, &ToMember)> {
 /// The update that a client submits, or that a member forwards.
 fn update_in(message: &Message) -> Option<(RingId, &Update)> {
     match message {
-        Message::Ring(ToRing::Submit { asker, update, .. }) => Some((asker.ring, update)),
-        Message::Ring(ToRing::Member { ring, message: ToMember::Forward { update, .. }, .. }) => {
-            Some((*ring, update))
-        }
+        Message::Consensus(ToConsensus::Submit { reply_to, update, .. }) => Some((reply_to.ring, update)),
+        Message::Consensus(ToConsensus::Member {
+            ring, message: ToMember::Forward { update, .. }, ..
+        }) => Some((*ring, update)),
         _ => None,
     }
 }

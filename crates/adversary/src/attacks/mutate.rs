@@ -4,7 +4,7 @@ use keel_machine::Peer;
 use keel_proof::{Blob, encode};
 use keel_wire::Message;
 
-use crate::dice::Dice;
+use crate::rng::SeededRng;
 use crate::scene::{Scene, Tactic};
 
 /// Half of the changes aim at this many leading bytes, which hold the numbers that code acts on. The rest of a message is
@@ -15,20 +15,20 @@ pub(super) struct Mutate;
 
 impl Tactic for Mutate {
     fn outgoing(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
-        let mutant = scene.dice.one_in(4).then(|| mutated(scene.dice, &message)).flatten();
+        let mutant = scene.rng.one_in(4).then(|| mutated(scene.rng, &message)).flatten();
         mutant.inspect(|_| scene.acted()).or(Some(message))
     }
 }
 
-fn mutated(dice: &mut Dice, message: &Message) -> Option<Message> {
+fn mutated(rng: &mut SeededRng, message: &Message) -> Option<Message> {
     let mut bytes = encode(message);
-    let reach = if dice.one_in(2) { bytes.len().min(HEADER_BYTES) } else { bytes.len() };
-    if dice.one_in(4) {
+    let reach = if rng.one_in(2) { bytes.len().min(HEADER_BYTES) } else { bytes.len() };
+    if rng.one_in(4) {
         // A field that holds its largest value may cause an overflow.
-        bytes.iter_mut().skip(dice.below(reach)).take(8).for_each(|byte| *byte = u8::MAX);
+        bytes.iter_mut().skip(rng.below(reach)).take(8).for_each(|byte| *byte = u8::MAX);
     } else {
         let mut start = Blob::from(bytes[..reach].to_vec());
-        dice.spoil(&mut start);
+        rng.spoil(&mut start);
         bytes[..reach].copy_from_slice(&start);
     }
     borsh::from_slice(&bytes).ok()

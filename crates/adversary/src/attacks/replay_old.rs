@@ -10,9 +10,9 @@ use std::time::Duration;
 use keel_machine::{Instant, Peer, Snapshot};
 use keel_proof::content::{ChunkId, Slice};
 use keel_proof::{Answer, Found, Hash, Query, RingId};
+use keel_wire::consensus::{ToConsensus, ToMember, Update};
+use keel_wire::reads::{Read, ToReads};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{ToMember, ToRing, Update};
-use keel_wire::tree::{Read, ToTree};
 use keel_wire::{Message, Tag};
 
 use super::between_members;
@@ -49,25 +49,29 @@ impl Default for ReplayOld {
 impl Tactic for ReplayOld {
     fn incoming(&mut self, scene: &mut Scene, from: Peer, mut message: Message) -> Option<Message> {
         // Only a whole answer can be replayed to another reader.
-        if let Message::Tree(ToTree::Read(read)) = &mut message {
+        if let Message::Reads(ToReads::Read(read)) = &mut message {
             read.held = Default::default();
         }
-        if let Message::Tree(ToTree::Read(read)) = &message
+        if let Message::Reads(ToReads::Read(read)) = &message
             && let Some(reply) = self.old_reply(scene, from, read)
         {
             scene.send(from, Message::Reply(read.tag, reply));
             return scene.swallow();
         }
-        if let Some((ring, ToMember::Propose { parcel, .. })) = between_members(&message)
+        if let Some((ring, ToMember::Propose { full_block, .. })) = between_members(&message)
             && let (Some(entry), Some(content)) =
-                (parcel.block.batch.entries.first(), parcel.contents.first())
+                (full_block.block.batch.entries.first(), full_block.contents.first())
         {
             let again = ToMember::Forward {
                 update: Update { entry: entry.clone(), content: content.clone() },
                 guaranteed: true,
             };
-            let epoch = parcel.block.head.epoch;
-            self.updates.hold(scene, from, Message::Ring(ToRing::Member { ring, epoch, message: again }));
+            let epoch = full_block.block.header.epoch;
+            self.updates.hold(
+                scene,
+                from,
+                Message::Consensus(ToConsensus::Member { ring, epoch, message: again }),
+            );
         }
         Some(message)
     }
@@ -84,10 +88,10 @@ impl Tactic for ReplayOld {
             earlier.push(message.clone());
             return Some(message);
         }
-        let old = scene.dice.pick(earlier)?.clone();
+        let old = scene.rng.pick(earlier)?.clone();
         scene.send(to, old);
         scene.acted();
-        scene.dice.one_in(2).then_some(message)
+        scene.rng.one_in(2).then_some(message)
     }
 
     fn release(&mut self, scene: &mut Scene, everything: bool) {
@@ -105,7 +109,7 @@ impl ReplayOld {
         let young = |(at, _): &&(Instant, Reply)| scene.now.instant.since(*at) < SUBTLY_OLD;
         let remembered = self.answers.get(&question).filter(young).map(|(_, reply)| reply.clone());
         let reply =
-            remembered.or_else(|| scene.dice.one_in(2).then(|| self.answer_as_at_first(scene, read))?);
+            remembered.or_else(|| scene.rng.one_in(2).then(|| self.answer_as_at_first(scene, read))?);
         if reply.is_none() {
             self.asked.keep((from, read.tag), question);
         }
@@ -115,7 +119,7 @@ impl ReplayOld {
     fn answer_as_at_first(&mut self, scene: &Scene, read: &Read) -> Option<Reply> {
         let newest = scene.insider.snapshot(read.ring)?;
         let old = self.first_states.entry(read.ring).or_insert_with(|| newest.clone());
-        let (found, proof) = old.state.prove(&old.certificate.head.range, &read.query).ok()?;
+        let (found, proof) = old.state.prove(&old.certificate.header.range, &read.query).ok()?;
         let slice = match (&read.query, found, read.span) {
             (Query::Latest(key) | Query::Version(key, _), Found::Version(Some(version)), Some(span)) => {
                 let id = version.content.map(|content| ChunkId { project: key.project, hash: content.root });
@@ -124,8 +128,8 @@ impl ReplayOld {
             }
             _ => None,
         };
-        let successions = old.lineage.since(read.epoch).to_vec();
-        let answer = Answer { successions, certificate: old.certificate.clone().into_inner(), proof };
+        let epoch_changes = old.epoch_chain.since(read.epoch).to_vec();
+        let answer = Answer { epoch_changes, certificate: old.certificate.clone().into_inner(), proof };
         Some(Reply::Answer { answer, freshness: None, slice })
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use keel_machine::{Instant, Peer};
 use keel_proof::{RequestId, RingId};
 use keel_wire::Message;
-use keel_wire::ring::{Intent, ToMember, ToRing};
+use keel_wire::consensus::{Intent, ToConsensus, ToMember};
 
 use super::held::Held;
 use super::{between_members, shield_accomplice, update_in};
@@ -53,8 +53,8 @@ struct Throttle {
 
 impl Tactic for SlowLeader {
     fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
-        if let Message::Ring(ToRing::Submit { asker, intent: Intent::Witness(_), .. }) = &message
-            && scene.led_by_accomplice(asker.ring)
+        if let Message::Consensus(ToConsensus::Submit { reply_to, intent: Intent::Witness(_), .. }) = &message
+            && scene.led_by_accomplice(reply_to.ring)
         {
             return scene.swallow();
         }
@@ -67,7 +67,7 @@ impl Tactic for SlowLeader {
         {
             throttle.retreat(scene);
         }
-        if let Some((ring, ToMember::Holding(requests))) = between_members(&message)
+        if let Some((ring, ToMember::Have(requests))) = between_members(&message)
             && scene.insider.leads(ring)
         {
             for request in requests {
@@ -140,7 +140,7 @@ impl SlowLeader {
     ) -> Option<Message> {
         let fresh = Seen { came: scene.now.instant, sat_on: None, forwarded_by: Vec::new() };
         let seen = self.requests.entry(id).or_insert(fresh);
-        if !matches!(message, Message::Ring(ToRing::Submit { .. })) {
+        if !matches!(message, Message::Consensus(ToConsensus::Submit { .. })) {
             let again = seen.forwarded_by.contains(&from);
             self.rings.entry(ring).and_modify(|throttle| throttle.warned |= again && !self.rash);
             seen.forwarded_by.extend((!again).then_some(from));

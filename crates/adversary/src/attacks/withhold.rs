@@ -5,9 +5,9 @@ use std::time::Duration;
 use keel_machine::{Instant, Part, Peer};
 use keel_proof::PublicKey;
 use keel_wire::Message;
+use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{ToMember, ToRing};
-use keel_wire::tree::ToTree;
 
 use super::held::Held;
 use super::{between_members, shield_accomplice, update_in};
@@ -31,7 +31,7 @@ pub(super) struct Censor {
 impl Tactic for Censor {
     fn incoming(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
         let user = match &message {
-            Message::Tree(ToTree::Read(read)) => Some(read.pass.user),
+            Message::Reads(ToReads::Read(read)) => Some(read.delegation.user),
             other => update_in(other).map(|(_, update)| update.entry.signed.request.author),
         };
         let tenth = user.map(|PublicKey([a, b, ..])| u16::from_le_bytes([a, b]) % 10);
@@ -67,9 +67,11 @@ pub(super) struct FalseBusy;
 impl Tactic for FalseBusy {
     fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
         let tag = match &message {
-            Message::Ring(ToRing::Submit { asker, .. } | ToRing::Offer { asker, .. }) => asker.tag,
-            Message::Tree(ToTree::Read(read)) => read.tag,
-            Message::Ring(ToRing::Member { message: ToMember::Forward { .. }, .. }) => {
+            Message::Consensus(
+                ToConsensus::Submit { reply_to, .. } | ToConsensus::Offer { reply_to, .. },
+            ) => reply_to.tag,
+            Message::Reads(ToReads::Read(read)) => read.tag,
+            Message::Consensus(ToConsensus::Member { message: ToMember::Forward { .. }, .. }) => {
                 return scene.swallow();
             }
             _ => return Some(message),

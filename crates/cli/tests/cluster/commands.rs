@@ -9,7 +9,7 @@ use keel_net::{Endpoint, Inbox, Network, random_key};
 use keel_proof::{Answer, Certificate, Hash, Key};
 use keel_server::Folder;
 use keel_wire::reply::Reply;
-use keel_wire::{Message, tree::ToTree};
+use keel_wire::{Message, reads::ToReads};
 
 use crate::harness::{Cluster, RING, fails, keel, succeeds};
 
@@ -76,7 +76,7 @@ struct Forger(Arc<Network>, Answer);
 
 impl Inbox for Forger {
     async fn deliver(&self, from: Peer, message: Message, _: usize) {
-        if let Message::Tree(ToTree::Read(read)) = message {
+        if let Message::Reads(ToReads::Read(read)) = message {
             let reply = Reply::Answer { answer: self.1.clone(), freshness: None, slice: None };
             self.0.send(from, &Message::Reply(read.tag, reply));
         }
@@ -93,8 +93,8 @@ fn a_forged_answer_fails_verification() {
     let key = Key::new(runtime.block_on(user.client().project("demo")).unwrap().id, "hello.txt");
     let genuine = runtime.block_on(user.stat(&key, Pick::Latest, Recency::Fresh)).unwrap();
     let mut quorum = genuine.certificate.into_inner().0;
-    Arc::make_mut(&mut quorum).head.root = Hash::default();
-    let forged = Answer { successions: Vec::new(), certificate: Certificate(quorum), proof: genuine.proof };
+    Arc::make_mut(&mut quorum).header.root = Hash::default();
+    let forged = Answer { epoch_changes: Vec::new(), certificate: Certificate(quorum), proof: genuine.proof };
 
     cluster.kill_all();
     let directory = Arc::new(profile.directory().clone());

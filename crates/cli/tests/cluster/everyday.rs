@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use keel_proof::{Document, Hash, Voucher};
+use keel_proof::{Document, Hash, SaveProof};
 use serde_json::Value;
 
 use crate::harness::{Cluster, RING, eventually, keel, succeeds};
@@ -183,12 +183,12 @@ fn a_certificate_is_checked_with_every_server_dead_and_no_change_to_it_passes() 
     shell.fails("certificate check proof --local other", 7, "not shown to be of other");
     shell.fails(&format!("certificate check proof --cluster {}", Hash::default()), 7, "another cluster");
 
-    let sound = Voucher::from_text(&shell.read("proof").unwrap()).unwrap();
-    let forgeries: [fn(&mut Voucher); 4] = [
+    let sound = SaveProof::from_text(&shell.read("proof").unwrap()).unwrap();
+    let forgeries: [fn(&mut SaveProof); 4] = [
         |it| it.path = "hello.txt.not".into(),
         |it| it.number = it.number.next(),
         |it| it.answer.certificate = it.project.answer.certificate.clone(),
-        |it| std::sync::Arc::make_mut(&mut it.answer.certificate.0).head.time.0 += 1,
+        |it| std::sync::Arc::make_mut(&mut it.answer.certificate.0).header.time.0 += 1,
     ];
     for forge in forgeries {
         let mut forged = sound.clone();

@@ -61,7 +61,7 @@ fn users_and_administrators_come_and_go() {
     fails(&mut cluster.keel("una", &["cat", FILE]), 6, "may not read");
     fails(&mut cluster.keel("una", &["cp", "cluster.toml", FILE]), 6, "lack the right");
 
-    // A mandate now carries the rotation.
+    // A proven order now carries the rotation.
     cluster.prepare("a-2", &[]);
     succeeds(&mut cluster.admin(&["add", "cluster.toml", "--key", "di/user.key"]));
     cluster.install("a-2");
@@ -149,7 +149,7 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
     );
 
     cluster.stop("b-1", Signal::KILL);
-    // The last head is only a moment old, and the very first status must not take that for saving.
+    // The last header is only a moment old, and the very first status must not take that for saving.
     let status = cluster.keel("ann", &["status", "--json"]).output().unwrap();
     let status: Value = serde_json::from_slice(&status.stdout).unwrap();
     cluster.await_status(5, "NOT SAVING");
@@ -167,19 +167,19 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
 fn files_of_another_format_are_refused_by_name() {
     let cluster = Installation::prepared();
     succeeds(&mut cluster.admin(&["init", "cluster.toml"]));
-    let roster = fs::read_to_string(cluster.path("keel-servers/a-1/founding.keel")).unwrap();
+    let directory_file = fs::read_to_string(cluster.path("keel-servers/a-1/founding.keel")).unwrap();
     fs::write(cluster.path("a-1/server.toml"), "").unwrap();
     for (text, reason) in [
         (
-            roster.replace("keel cluster 1", "keel cluster 2"),
+            directory_file.replace("keel cluster 1", "keel cluster 2"),
             "in format 2, and this version of Keel reads format 1",
         ),
-        (roster[..roster.len() - 9].to_owned(), "damaged or cut short"),
+        (directory_file[..directory_file.len() - 9].to_owned(), "damaged or cut short"),
     ] {
         fs::write(cluster.path("a-1/founding.keel"), text).unwrap();
         fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, reason);
     }
-    fs::write(cluster.path("a-1/founding.keel"), roster).unwrap();
+    fs::write(cluster.path("a-1/founding.keel"), directory_file).unwrap();
     fs::rename(cluster.path("a-1/data/format-4"), cluster.path("a-1/data/format-99")).unwrap();
     fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, "its data is in format 99");
 }

@@ -20,12 +20,12 @@ const PEOPLE: [&str; 2] = ["ada", "bo"];
 /// Some are the folders of others, so files and folders replace each other.
 const NAMES: [&str; 7] = ["a", "b", "a/c", "a/d", "a/c/e", "b/f", "g"];
 
-struct Dice {
+struct SeededRng {
     seed: u64,
     throws: u64,
 }
 
-impl Dice {
+impl SeededRng {
     fn below(&mut self, limit: usize) -> usize {
         self.throws += 1;
         usize::from(Hash::of("dice", &(self.seed, self.throws)).0[0]) % limit
@@ -45,8 +45,8 @@ fn texts(path: &Path) -> BTreeSet<String> {
 }
 
 /// Makes one random edit, and keeps `wanted` to the texts that nobody has meant to lose.
-fn edit(top: &Path, dice: &mut Dice, wanted: &mut BTreeSet<String>) {
-    let (name, text) = (NAMES[dice.below(NAMES.len())], format!("text{:04}", dice.throws));
+fn edit(top: &Path, rng: &mut SeededRng, wanted: &mut BTreeSet<String>) {
+    let (name, text) = (NAMES[rng.below(NAMES.len())], format!("text{:04}", rng.throws));
     let path = top.join(name);
     let files_on_the_way = Path::new(name).ancestors().map(|it| top.join(it)).filter(|it| !it.is_dir());
     for old in files_on_the_way.chain([path.clone()]).collect::<Vec<_>>() {
@@ -54,7 +54,7 @@ fn edit(top: &Path, dice: &mut Dice, wanted: &mut BTreeSet<String>) {
         _ = fs::remove_file(&old).or_else(|_| fs::remove_dir_all(&old));
     }
     fs::create_dir_all(path.parent().unwrap()).unwrap();
-    match dice.below(6) {
+    match rng.below(6) {
         0 => return,
         1 => return fs::create_dir(path).unwrap(),
         2 => symlink(&text, path).unwrap(),
@@ -75,16 +75,16 @@ fn set_times(shell: &Shell, folder: &str, round: u64, is_download: bool) {
 }
 
 fn run(shell: &Shell, seed: u64) {
-    let (mut dice, mut wanted) = (Dice { seed, throws: 0 }, BTreeSet::new());
+    let (mut rng, mut wanted) = (SeededRng { seed, throws: 0 }, BTreeSet::new());
     let (shared, folders) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
     let [first, second] = &folders;
     shell.script(&format!("mkdir {first}; keel sync {first} {shared}; keel sync {shared} {second}"));
     for round in 0..ROUNDS {
         let lines = folders.each_ref().map(|folder| {
-            (0..dice.below(3)).for_each(|_| edit(&shell.path(folder), &mut dice, &mut wanted));
-            let is_download = dice.below(2) == 0;
+            (0..rng.below(3)).for_each(|_| edit(&shell.path(folder), &mut rng, &mut wanted));
+            let is_download = rng.below(2) == 0;
             set_times(shell, folder, round, is_download);
-            let sync = ["sync", "sync --delete"][dice.below(2)];
+            let sync = ["sync", "sync --delete"][rng.below(2)];
             if is_download {
                 format!("{sync} {shared} {folder}")
             } else {

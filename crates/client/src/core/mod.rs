@@ -1,26 +1,18 @@
 //! All of a client's decisions, with no IO and no clock: operations and replies in, messages and
 //! results out. [`crate::Client`] runs it over the network, and the simulator runs it over none.
 //!
-//! Each operation is an errand with one timer. The errands share what the client has learnt.
+//! Each operation is a task with one timer. The tasks share what the client has learnt.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
+mod cluster_view;
 mod content;
-mod errand;
-mod gate;
-mod introduction;
-mod knowledge;
 mod lateness;
-mod overtaken;
-mod proof_cache;
 mod read;
 mod reroute;
-mod route;
-mod search;
+mod save;
 mod session;
-mod spread;
-mod tally;
-mod update;
+mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,28 +22,28 @@ use keel_machine::{Instant, Now};
 use keel_proof::content::{Chunk, Content, Need};
 use keel_proof::{Blob, Directory, Found, Hash, Key, Outcome, Query, RequestKey, ServerId, SiteId, Verifier};
 use keel_proof::{Receipt, RingId};
+use keel_wire::reads::Span;
 use keel_wire::reply::Reply;
-use keel_wire::tree::Span;
 use keel_wire::{Message, Tag};
 
 use crate::{Certified, Error};
-use content::{Claim, Fetch, Save, Stock};
+pub use cluster_view::ClusterView;
+use content::{Fetch, GetReceipts, PutChunk, Save};
 pub use content::{Window, Windows};
-use errand::{Errand, Step, Turn};
-use gate::AtTheGate;
-pub use introduction::INTRODUCTION;
-use introduction::Introductions;
-pub use knowledge::Knowledge;
-use read::Read;
-pub use session::{Floor, Prepared, Session};
-use update::Update;
+use read::query::Read;
+pub use save::introduction::INTRODUCTION;
+use save::introduction::Introductions;
+use save::update::Update;
+use save::window::QueuedUpdate;
+pub use session::{Floor, Session, SignedUpdate};
+use task::{Ctx, Step, Task};
 
 /// An operation that takes this long may be asking members that have all been replaced.
 const DOUBT_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub enum Operation {
-    Update(Prepared),
+    Update(SignedUpdate),
     /// `span` asks for those bytes of the version found too, if its content is a single chunk.
     Read {
         query: Query,
@@ -64,12 +56,12 @@ pub enum Operation {
         request: RequestKey,
     },
     /// Puts one chunk of this file's next content on a quorum of its ring.
-    Stock {
+    PutChunk {
         key: Key,
         chunk: Chunk,
     },
     /// Gets receipts for content whose chunks are with the ring. An update does this itself if it must.
-    Claim {
+    GetReceipts {
         key: Key,
         content: Content,
     },
@@ -86,7 +78,7 @@ pub enum Operation {
 pub enum Recency {
     /// It reflects every update that was saved before the read began.
     Fresh,
-    /// Its head was stamped at most this long before the read began.
+    /// Its header was stamped at most this long before the read began.
     Within(Duration),
 }
 
@@ -117,15 +109,15 @@ pub enum Output {
     Send(ServerId, Message),
     Finished(Tag, Result<Done, Error>),
     /// A ring has a member that the directory lacks, or is so late that it may have moved. Read the
-    /// catalog's layout, and [`Knowledge::amend`].
+    /// catalog's layout, and [`ClusterView::amend`].
     LayoutOutdated,
 }
 
 pub struct Core {
-    knowledge: Knowledge,
+    cluster_view: ClusterView,
     pending: BTreeMap<Tag, Pending>,
     timers: BTreeSet<(Instant, Tag)>,
-    /// For each operation that has begun again in another ring: the tag of its present errand.
+    /// For each operation that has begun again in another ring: the tag of its present task.
     rerouted: BTreeMap<Tag, Tag>,
     last_tag: Tag,
     next_doubt: Instant,
@@ -135,7 +127,7 @@ pub struct Core {
 struct Pending {
     call: Call,
     ring: RingId,
-    errand: Box<dyn Errand>,
+    task: Box<dyn Task>,
     timer: Instant,
     /// Whether it is a small update that has passed its ring's gate.
     admitted: bool,
@@ -162,7 +154,7 @@ impl Core {
     /// `entropy` must be secret, and different at every start: the nonces of fresh reads come from it.
     pub fn new(directory: Arc<Directory>, site: SiteId, verifier: Verifier, entropy: Hash) -> Self {
         Self {
-            knowledge: Knowledge::new(directory, site, verifier, entropy),
+            cluster_view: ClusterView::new(directory, site, verifier, entropy),
             pending: BTreeMap::new(),
             timers: BTreeSet::new(),
             rerouted: BTreeMap::new(),
@@ -172,8 +164,8 @@ impl Core {
         }
     }
 
-    pub fn knowledge(&mut self) -> &mut Knowledge {
-        &mut self.knowledge
+    pub fn cluster_view(&mut self) -> &mut ClusterView {
+        &mut self.cluster_view
     }
 
     /// Begins an operation, which is `Finished` under the tag returned within `patience`.
@@ -194,14 +186,13 @@ impl Core {
     }
 
     fn begin(&mut self, now: Now, tag: Tag, call: Call, out: &mut Vec<Output>) {
-        let turn = &mut Turn { now, tag, knowledge: &mut self.knowledge, out };
-        let ring = call.operation.ring(turn.knowledge);
-        match ring.and_then(|ring| Ok((ring, Self::errand(turn, &call.session, call.operation.clone())?))) {
-            Ok((ring, errand)) => {
+        let ctx = &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out };
+        let ring = call.operation.ring(ctx.cluster_view);
+        match ring.and_then(|ring| Ok((ring, Self::task(ctx, &call.session, call.operation.clone())?))) {
+            Ok((ring, task)) => {
                 self.timers.insert((call.deadline, tag));
-                self.pending
-                    .insert(tag, Pending { timer: call.deadline, call, ring, errand, admitted: false });
-                self.run(now, tag, out, |errand, turn| errand.advance(turn));
+                self.pending.insert(tag, Pending { timer: call.deadline, call, ring, task, admitted: false });
+                self.run(now, tag, out, |task, ctx| task.advance(ctx));
             }
             Err(error) => out.push(Output::Finished(call.tag, Err(error))),
         }
@@ -211,64 +202,70 @@ impl Core {
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
         self.reroute(now, out);
         self.tell_of_new_leaders(now, out);
-        while let Some(&ring) = self.knowledge.stirred.last() {
-            let Some(tag) = self.knowledge.ring(ring).gate.admit() else {
-                self.knowledge.stirred.pop();
+        while let Some(&ring) = self.cluster_view.stirred.last() {
+            let Some(tag) = self.cluster_view.ring(ring).update_window.admit() else {
+                self.cluster_view.stirred.pop();
                 continue;
             };
             let Some(Pending {
                 call: Call { session, operation: Operation::Update(prepared), .. },
-                errand,
+                task,
                 admitted,
                 ..
             }) = self.pending.get_mut(&tag).filter(|pending| !pending.call.is_nearly_over(now.instant))
             else {
-                self.knowledge.ring(ring).gate.left();
+                self.cluster_view.ring(ring).update_window.left();
                 continue;
             };
-            let turn = &mut Turn { now, tag, knowledge: &mut self.knowledge, out };
-            (*errand, *admitted) =
-                (Box::new(Update::new(turn, session.clone(), prepared.clone(), ring)), true);
-            self.run(now, tag, out, |errand, turn| errand.advance(turn));
+            let ctx = &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out };
+            (*task, *admitted) = (Box::new(Update::new(ctx, session.clone(), prepared.clone(), ring)), true);
+            self.run(now, tag, out, |task, ctx| task.advance(ctx));
         }
     }
 
     fn tell_of_new_leaders(&mut self, now: Now, out: &mut Vec<Output>) {
-        while let Some(ring) = self.knowledge.new_leaders.pop() {
+        while let Some(ring) = self.cluster_view.new_leaders.pop() {
             let of_ring = self.pending.iter().filter(|(_, pending)| pending.ring == ring);
             for tag in Vec::from_iter(of_ring.map(|(tag, _)| *tag)) {
-                self.run(now, tag, out, |errand, turn| {
-                    errand.on_new_leader(turn);
+                self.run(now, tag, out, |task, ctx| {
+                    task.on_new_leader(ctx);
                     None
                 });
             }
-            self.knowledge.stirred.push(ring);
+            self.cluster_view.stirred.push(ring);
         }
     }
 
-    fn errand(turn: &mut Turn, session: &Session, operation: Operation) -> Result<Box<dyn Errand>, Error> {
+    fn task(ctx: &mut Ctx, session: &Session, operation: Operation) -> Result<Box<dyn Task>, Error> {
         let session = session.clone();
         Ok(match operation {
             Operation::Update(prepared) => match prepared.request().large_content() {
-                Some(content) => Box::new(Save::new(turn, session, prepared, content)?),
+                Some(content) => Box::new(Save::new(ctx, session, prepared, content)?),
                 None => {
-                    let ring = turn.knowledge.ring_of(&prepared.request().key)?;
-                    turn.knowledge.ring(ring).gate.queue(prepared.request().author, turn.tag);
-                    turn.knowledge.stirred.push(ring);
-                    Box::new(AtTheGate(prepared))
+                    let ring = ctx.cluster_view.ring_of(&prepared.request().key)?;
+                    ctx.cluster_view.ring(ring).update_window.queue(prepared.request().author, ctx.tag);
+                    ctx.cluster_view.stirred.push(ring);
+                    Box::new(QueuedUpdate(prepared))
                 }
             },
-            Operation::Stock { key, chunk } => Box::new(Stock::new(turn, session, &key, chunk)?),
-            Operation::Claim { key, content } => Box::new(Claim::new(turn, session, &key, content, None)?),
+            Operation::PutChunk { key, chunk } => Box::new(PutChunk::new(ctx, session, &key, chunk)?),
+            Operation::GetReceipts { key, content } => {
+                Box::new(GetReceipts::new(ctx, session, &key, content, None)?)
+            }
             Operation::Fetch { key, need, queued } => {
-                Box::new(Fetch::search(turn, session, &key, need, queued)?)
+                Box::new(Fetch::hedged_request(ctx, session, &key, need, queued)?)
             }
             Operation::Read { query, span, recency } => {
-                Box::new(Read::search(turn, session, reroute::key_of(&query)?, query, span, recency)?)
+                Box::new(Read::hedged_request(ctx, session, reroute::key_of(&query)?, query, span, recency)?)
             }
-            Operation::Recall { key, request } => {
-                Box::new(Read::search(turn, session, key, Query::Outcome(request), None, Recency::Fresh)?)
-            }
+            Operation::Recall { key, request } => Box::new(Read::hedged_request(
+                ctx,
+                session,
+                key,
+                Query::Outcome(request),
+                None,
+                Recency::Fresh,
+            )?),
         })
     }
 
@@ -282,8 +279,8 @@ impl Core {
         self.timers.remove(&(timer, tag));
         self.rerouted.remove(&call.tag);
         if admitted {
-            self.knowledge.ring(ring).gate.left();
-            self.knowledge.stirred.push(ring);
+            self.cluster_view.ring(ring).update_window.left();
+            self.cluster_view.stirred.push(ring);
         }
         Some(call)
     }
@@ -296,16 +293,16 @@ impl Core {
             return;
         }
         if let Reply::Crowded(ring) = reply {
-            return self.knowledge.on_crowded(now.instant, ring, from);
+            return self.cluster_view.on_crowded(now.instant, ring, from);
         }
-        self.knowledge.servers.hedges.heard(from);
+        self.cluster_view.servers.hedges.heard(from);
         if tag == INTRODUCTION {
             return self.introductions.hear(now.instant, from, &reply);
         }
         if !matches!(reply, Reply::Declined(_)) {
-            self.knowledge.overtaken.answered(from, tag);
+            self.cluster_view.overtaken.answered(from, tag);
         }
-        self.run(now, tag, out, |errand, turn| errand.hear(turn, from, reply));
+        self.run(now, tag, out, |task, ctx| task.hear(ctx, from, reply));
         self.admit(now, out);
     }
 
@@ -314,14 +311,14 @@ impl Core {
         if !up {
             self.introductions.forget(server);
         }
-        if !self.knowledge.set_link(server, up) {
+        if !self.cluster_view.set_link(server, up) {
             return;
         }
         if up {
-            self.knowledge.servers.hedges.heard(server);
+            self.cluster_view.servers.hedges.heard(server);
         } else {
             for tag in self.pending.keys().copied().collect::<Vec<_>>() {
-                self.run(now, tag, out, |errand, turn| errand.lost(turn, server));
+                self.run(now, tag, out, |task, ctx| task.lost(ctx, server));
             }
         }
     }
@@ -337,9 +334,9 @@ impl Core {
                 out.push(Output::LayoutOutdated);
             }
             if self.pending[&tag].call.deadline <= now.instant {
-                self.run(now, tag, out, |errand, turn| Some(Err(errand.give_up(turn))));
+                self.run(now, tag, out, |task, ctx| Some(Err(task.give_up(ctx))));
             } else {
-                self.run(now, tag, out, |errand, turn| errand.advance(turn));
+                self.run(now, tag, out, |task, ctx| task.advance(ctx));
             }
         }
         self.admit(now, out);
@@ -347,7 +344,7 @@ impl Core {
 
     /// When to poll next.
     pub fn deadline(&self) -> Option<Instant> {
-        let admission = self.knowledge.stirred.first().map(|_| Instant::default());
+        let admission = self.cluster_view.stirred.first().map(|_| Instant::default());
         admission.or(self.timers.first().map(|(at, _)| *at))
     }
 
@@ -356,11 +353,12 @@ impl Core {
         now: Now,
         tag: Tag,
         out: &mut Vec<Output>,
-        step: impl FnOnce(&mut dyn Errand, &mut Turn) -> Step,
+        step: impl FnOnce(&mut dyn Task, &mut Ctx) -> Step,
     ) {
         let Some(pending) = self.pending.get_mut(&tag) else { return };
         let first = out.len();
-        let result = step(&mut *pending.errand, &mut Turn { now, tag, knowledge: &mut self.knowledge, out });
+        let result =
+            step(&mut *pending.task, &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out });
         let introduce = |output| self.introductions.before(now.instant, &pending.call, output);
         let introductions = Vec::from_iter(out[first..].iter().filter_map(introduce));
         out.splice(first..first, introductions);
@@ -368,7 +366,7 @@ impl Core {
             out.extend(self.end(tag).map(|call| Output::Finished(call.tag, result)));
         } else {
             self.timers.remove(&(pending.timer, tag));
-            pending.timer = pending.errand.wake().min(pending.call.deadline);
+            pending.timer = pending.task.wake().min(pending.call.deadline);
             self.timers.insert((pending.timer, tag));
         }
     }

@@ -1,24 +1,24 @@
-//! An errand runs in one ring. When a split takes its key to another, the operation begins again there.
+//! A task runs in one ring. When a split takes its key to another, the operation begins again there.
 //!
-//! An update is the same signed request, and the offshoot carries on its parent's outcomes, so it applies once.
-//! ⚠ A fresh read gets a new nonce, and asks the offshoot's members. The new errand has a tag of its own, since
+//! An update is the same signed request, and the child ring carries on its parent's outcomes, so it applies once.
+//! ⚠ A fresh read gets a new nonce, and asks the child ring's members. The new task has a tag of its own, since
 //! a late reply from the old ring would pass for a lie.
 
 use keel_machine::Now;
 use keel_proof::{Invalid, Key, Query, RingId};
 
-use super::{Core, Knowledge, Operation, Output, Pending};
+use super::{ClusterView, Core, Operation, Output, Pending};
 use crate::Error;
 
 impl Operation {
-    pub(super) fn ring(&self, knowledge: &Knowledge) -> Result<RingId, Error> {
+    pub(super) fn ring(&self, cluster_view: &ClusterView) -> Result<RingId, Error> {
         match self {
-            Self::Update(prepared) => knowledge.ring_of(&prepared.request().key),
-            Self::Read { query, .. } => knowledge.ring_of(&key_of(query)?),
+            Self::Update(prepared) => cluster_view.ring_of(&prepared.request().key),
+            Self::Read { query, .. } => cluster_view.ring_of(&key_of(query)?),
             Self::Recall { key, .. }
-            | Self::Stock { key, .. }
-            | Self::Claim { key, .. }
-            | Self::Fetch { key, .. } => knowledge.ring_of(key),
+            | Self::PutChunk { key, .. }
+            | Self::GetReceipts { key, .. }
+            | Self::Fetch { key, .. } => cluster_view.ring_of(key),
         }
     }
 }
@@ -29,10 +29,11 @@ pub(super) fn key_of(query: &Query) -> Result<Key, Error> {
 
 impl Core {
     pub(super) fn reroute(&mut self, now: Now, out: &mut Vec<Output>) {
-        if !std::mem::take(&mut self.knowledge.redrawn) {
+        if !std::mem::take(&mut self.cluster_view.redrawn) {
             return;
         }
-        let moved = |it: &Pending| it.call.operation.ring(&self.knowledge).is_ok_and(|ring| ring != it.ring);
+        let moved =
+            |it: &Pending| it.call.operation.ring(&self.cluster_view).is_ok_and(|ring| ring != it.ring);
         let tags = Vec::from_iter(self.pending.iter().filter(|(_, it)| moved(it)).map(|(tag, _)| *tag));
         for call in Vec::from_iter(tags.into_iter().filter_map(|tag| self.end(tag))) {
             self.last_tag.0 += 1;

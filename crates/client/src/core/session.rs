@@ -7,9 +7,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Content;
 use keel_proof::limits::REQUEST_LIFETIME;
-use keel_proof::{Blob, ClusterId, Entry, Epoch, Head, Height, Invalid, Key, Op, Pass, PublicKey, Receipt};
+use keel_proof::{
+    Blob, ClusterId, Delegation, Entry, Epoch, Header, Height, Invalid, Key, Op, PublicKey, Receipt,
+};
 use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
-use keel_wire::ring::Update;
+use keel_wire::consensus::Update;
 use parking_lot::Mutex;
 
 use crate::private::envelope;
@@ -25,11 +27,11 @@ pub struct Session(Arc<Shared>);
 struct Shared {
     key: SecretKey,
     cluster: ClusterId,
-    pass: Pass,
+    delegation: Delegation,
     floors: Mutex<BTreeMap<RingId, Floor>>,
 }
 
-/// The newest head of one ring that a user has seen. No read of theirs accepts an older one.
+/// The newest header of one ring that a user has seen. No read of theirs accepts an older one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Floor {
     pub epoch: Epoch,
@@ -38,7 +40,7 @@ pub struct Floor {
 
 /// A signed update. However often it is submitted, it applies at most once.
 #[derive(Clone, Debug)]
-pub struct Prepared {
+pub struct SignedUpdate {
     key: RequestKey,
     shared: Arc<Signed>,
 }
@@ -53,25 +55,32 @@ struct Signed {
 
 impl Session {
     pub fn new(key: SecretKey, cluster: ClusterId, link_key: &PublicKey) -> Self {
-        let pass = Pass::new(&key, cluster, link_key);
-        Self(Arc::new(Shared { key, cluster, pass, floors: Mutex::default() }))
+        let delegation = Delegation::new(&key, cluster, link_key);
+        Self(Arc::new(Shared { key, cluster, delegation, floors: Mutex::default() }))
     }
 
     pub fn user(&self) -> PublicKey {
-        self.0.pass.user
+        self.0.delegation.user
     }
 
     pub(crate) fn secret(&self) -> &SecretKey {
         &self.0.key
     }
 
-    pub fn pass(&self) -> Pass {
-        self.0.pass
+    pub fn delegation(&self) -> Delegation {
+        self.0.delegation
     }
 
     /// Signs an update. `nonce` must differ between requests. `bytes` are the content of a save of one
     /// chunk, or empty if the ring has large content already.
-    pub fn prepare(&self, time: Time, nonce: u64, key: Key, op: Op, bytes: Blob) -> Result<Prepared, Error> {
+    pub fn prepare(
+        &self,
+        time: Time,
+        nonce: u64,
+        key: Key,
+        op: Op,
+        bytes: Blob,
+    ) -> Result<SignedUpdate, Error> {
         let (cluster, author) = (self.0.cluster, self.user());
         let request = Request { cluster, author, expires: time + LIFETIME, nonce, key, op };
         request.check_shape().map_err(Error::Invalid)?;
@@ -83,16 +92,16 @@ impl Session {
             return Err(Error::Invalid(Invalid::Content));
         }
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
-        Ok(Prepared { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::default() }) })
+        Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::default() }) })
     }
 
     /// The same update as a new request, for one that was refused. It is the same request however often it is made.
-    pub(crate) fn successor(&self, refused: &Prepared) -> Prepared {
+    pub(crate) fn successor(&self, refused: &SignedUpdate) -> SignedUpdate {
         let nonce = u64::from_le_bytes(std::array::from_fn(|index| refused.key.id.0.0[index]));
         let request = Request { nonce, ..refused.request().clone() };
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (bytes, receipts) = (refused.shared.bytes.clone(), refused.shared.receipts.lock().clone());
-        Prepared { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::new(receipts) }) }
+        SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::new(receipts) }) }
     }
 
     pub fn floor(&self, ring: RingId) -> Floor {
@@ -104,16 +113,16 @@ impl Session {
     }
 
     /// Whether the user has seen a ring that split off and that `unknown` holds for.
-    pub(crate) fn saw_offshoot(&self, unknown: impl Fn(RingId) -> bool) -> bool {
-        self.0.floors.lock().range(RingId::FIRST_OFFSHOOT..).any(|(ring, _)| unknown(*ring))
+    pub(crate) fn saw_child_ring(&self, unknown: impl Fn(RingId) -> bool) -> bool {
+        self.0.floors.lock().range(RingId::FIRST_CHILD_RING..).any(|(ring, _)| unknown(*ring))
     }
 
     pub fn raise(&self, ring: RingId, floor: Floor) {
         self.0.floors.lock().entry(ring).or_default().raise(floor);
     }
 
-    pub(crate) fn saw(&self, head: &Head) {
-        self.raise(head.ring, Floor { epoch: head.epoch, height: head.height });
+    pub(crate) fn saw(&self, header: &Header) {
+        self.raise(header.ring, Floor { epoch: header.epoch, height: header.height });
     }
 }
 
@@ -128,7 +137,7 @@ impl Floor {
     }
 }
 
-impl Prepared {
+impl SignedUpdate {
     /// The request's id, and the expiry under which the ring keeps its outcome.
     pub fn request_key(&self) -> RequestKey {
         self.key

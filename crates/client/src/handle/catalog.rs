@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
+use keel_proof::{EpochChange, SiteId, Version, VersionNumber};
 use keel_proof::{KeyRange, Op, Right};
-use keel_proof::{SiteId, Succession, Version, VersionNumber};
 
 use super::{Client, Pick, User};
 use crate::driver::lock;
@@ -65,13 +65,15 @@ impl Records {
 
 impl Client {
     /// How the catalog's members came to be who they are, as far as this client knows.
-    pub fn catalog_successions(&self) -> Vec<Succession> {
-        self.driver().knowledge(|knowledge| knowledge.ring(RingId::CATALOG).lineage.since(Epoch(0)).to_vec())
+    pub fn catalog_epoch_changes(&self) -> Vec<EpochChange> {
+        self.driver().cluster_view(|cluster_view| {
+            cluster_view.ring(RingId::CATALOG).epoch_chain.since(Epoch(0)).to_vec()
+        })
     }
 
     /// Takes in changes of a ring's members that were learnt some other way.
-    pub fn follow(&self, ring: RingId, successions: &[Succession]) -> Result<(), Invalid> {
-        self.driver().knowledge(|knowledge| knowledge.follow(ring, successions))
+    pub fn follow(&self, ring: RingId, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
+        self.driver().cluster_view(|cluster_view| cluster_view.follow(ring, epoch_changes))
     }
 
     /// Any copy of the catalog can show that a project exists. Only a fresh one can show that it does not.
@@ -170,7 +172,7 @@ impl Client {
             records.all().for_each(|record| new.amend(record.clone()));
             let moved = old.servers.values().filter(|server| new.servers.get(&server.id) != Some(server));
             let moved: Vec<_> = moved.map(|server| server.id).collect();
-            self.driver().knowledge(|knowledge| knowledge.amend(Arc::new(new)));
+            self.driver().cluster_view(|cluster_view| cluster_view.amend(Arc::new(new)));
             moved.into_iter().for_each(|server| self.driver().hang_up(server));
         }
     }
@@ -290,7 +292,7 @@ impl User {
     pub async fn appoint(&self, into: &KeyRange) -> Result<(), Error> {
         self.client.refresh_layout().await?;
         let is_catalog = into.meets(ProjectId::CATALOG);
-        let epochs = if is_catalog { Vec::new() } else { self.client.catalog_successions() };
+        let epochs = if is_catalog { Vec::new() } else { self.client.catalog_epoch_changes() };
         let appoint = Op::Appoint(self.client.directory().rotations.values().cloned().collect());
         for op in catalog::in_runs(epochs).into_iter().map(Op::FollowCatalog).chain([appoint]) {
             self.submit_across(into, op).await?.saved()?;
@@ -301,8 +303,9 @@ impl User {
     /// Tells the catalog of every epoch of this ring that this client knows.
     pub(super) async fn announce(&self, ring: RingId) -> Result<(), Error> {
         self.client.refresh_layout().await?;
-        let lineage = self.client.driver().knowledge(|knowledge| knowledge.ring(ring).lineage.clone());
-        for op in self.client.directory().unannounced(&lineage) {
+        let epoch_chain =
+            self.client.driver().cluster_view(|cluster_view| cluster_view.ring(ring).epoch_chain.clone());
+        for op in self.client.directory().unannounced(&epoch_chain) {
             self.submit_once(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved()?;
         }
         Ok(())
@@ -323,8 +326,9 @@ impl User {
     }
 
     pub(super) fn fact(&self, key: Key, found: Certified<Option<Version>>) -> Fact {
-        let successions = self.client.catalog_successions();
-        let answer = Answer { successions, certificate: found.certificate.into_inner(), proof: found.proof };
+        let epoch_changes = self.client.catalog_epoch_changes();
+        let answer =
+            Answer { epoch_changes, certificate: found.certificate.into_inner(), proof: found.proof };
         Fact { path: key.path, answer }
     }
 }

@@ -1,7 +1,7 @@
 //! ⚠ The keys of a ring's past members may be stolen, and then an old epoch could pass as current. So before
 //! it uses any ring, a client reads from the catalog which epochs have ended, and does so again every hour.
 //!
-//! If the catalog cannot show a recent head, the client goes on with what it has and tries again in a minute.
+//! If the catalog cannot show a recent header, the client goes on with what it has and tries again in a minute.
 //! Otherwise a catalog without a quorum would stop every project.
 
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -12,10 +12,10 @@ mod people;
 mod private;
 mod reads;
 mod removal;
+mod save_proof;
 mod settings;
 mod updates;
 mod upkeep;
-mod voucher;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -108,30 +108,30 @@ impl Client {
     pub async fn warm(&self, projects: &[ProjectId]) {
         self.0.kept_warm.store(true, Ordering::Relaxed);
         let known = Vec::from_iter(lock(&self.0.records).projects().map(|project| project.id));
-        let servers = self.driver().knowledge(|knowledge| {
-            projects.iter().chain(&known).for_each(|project| knowledge.expect_use_of(*project));
-            knowledge.likely_servers()
+        let servers = self.driver().cluster_view(|cluster_view| {
+            projects.iter().chain(&known).for_each(|project| cluster_view.expect_use_of(*project));
+            cluster_view.likely_servers()
         });
         let _ = tokio::time::timeout(LONGEST_WARMING, self.driver().warm(&servers)).await;
         self.confirm_epochs_early().await;
     }
 
     pub fn directory(&self) -> Arc<Directory> {
-        self.driver().knowledge(|knowledge| Arc::clone(knowledge.directory()))
+        self.driver().cluster_view(|cluster_view| Arc::clone(cluster_view.directory()))
     }
 
     /// The newest committee known of a ring that has answered this client.
     pub fn committee(&self, ring: RingId) -> Arc<Committee> {
-        self.driver().knowledge(|knowledge| Arc::clone(knowledge.ring(ring).lineage.committee()))
+        self.driver().cluster_view(|cluster_view| Arc::clone(cluster_view.ring(ring).epoch_chain.committee()))
     }
 
     pub fn site(&self) -> SiteId {
-        self.driver().knowledge(|knowledge| knowledge.site())
+        self.driver().cluster_view(|cluster_view| cluster_view.site())
     }
 
     /// How many lies each server has been caught in.
     pub fn lies(&self) -> BTreeMap<ServerId, u64> {
-        self.driver().knowledge(|knowledge| knowledge.lies())
+        self.driver().cluster_view(|cluster_view| cluster_view.lies())
     }
 
     /// Its meter counts the bytes sent and received.
@@ -180,7 +180,7 @@ impl User {
     }
 
     fn verifier(&self) -> Verifier {
-        self.client.driver().knowledge(|knowledge| knowledge.verifier().clone())
+        self.client.driver().cluster_view(|cluster_view| cluster_view.verifier().clone())
     }
 
     /// Runs an operation of the core on this key's ring, looking the ring up first if it is new to us.
@@ -190,9 +190,9 @@ impl User {
             self.check_name(key.project)?;
             self.client.confirm_epochs().await;
         }
-        let ring = driver.knowledge(|knowledge| {
-            knowledge.expect_use_of(key.project);
-            knowledge.ring_of(key)
+        let ring = driver.cluster_view(|cluster_view| {
+            cluster_view.expect_use_of(key.project);
+            cluster_view.ring_of(key)
         });
         if ring.is_err() {
             self.client.refresh_layout().await?;

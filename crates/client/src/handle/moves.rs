@@ -15,7 +15,7 @@ const MOVE_BYTES: usize = ENTRY_BYTES - 2 * PATH_BYTES;
 impl Client {
     /// The ring that holds this key, as far as this client knows. It knows once the key has been read fresh.
     pub fn ring_of(&self, key: &Key) -> Result<RingId, Error> {
-        self.driver().knowledge(|knowledge| knowledge.ring_of(key))
+        self.driver().cluster_view(|cluster_view| cluster_view.ring_of(key))
     }
 }
 

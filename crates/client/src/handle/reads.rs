@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Found, Key, Listed, ProjectId, PublicKey, Query, Right, Version, VersionNumber};
-use keel_wire::tree::Span;
+use keel_wire::reads::Span;
 
 use super::User;
 use super::private::stored_span;

@@ -119,8 +119,8 @@ impl User {
                 FreezeProof { project: key.project, ledger: ledger.evidence(), right: right.evidence() };
             match self.submit_once(&self.prepare(record.clone(), op(Box::new(proof)))?).await?.saved() {
                 Err(Error::Refused(Refusal::Outdated)) => {
-                    self.announce(ledger.certificate.head.ring).await?;
-                    self.announce(right.certificate.head.ring).await?;
+                    self.announce(ledger.certificate.header.ring).await?;
+                    self.announce(right.certificate.header.ring).await?;
                 }
                 outcome => return outcome.map(|_| Some(ledger)),
             }

@@ -109,7 +109,7 @@ impl User {
             let (decided, held) = (parts[0].settings, Vec::from_iter(parts.iter().map(|part| part.bytes())));
             let quota = decided.quota.unwrap_or(0);
             for (part, allowance) in parts.iter().zip(divide_quota(quota, &held)) {
-                let key = part.certificate.head.range.start.clone().max(Key::new(project, ""));
+                let key = part.certificate.header.range.start.clone().max(Key::new(project, ""));
                 let settings = Settings { reserved: quota - allowance, ..decided };
                 let op = Op::CopySettings { revision: part.revision, settings };
                 let copied = self.submit(&self.prepare(key, op)?).await?;

@@ -1,7 +1,7 @@
 //! Changing files and projects.
 //!
 //! `Ok` is a certified outcome, which may be a conflict or a refusal. [`Error::Unknown`] means that the
-//! update may yet apply: submit the same [`Prepared`] again, or recall it.
+//! update may yet apply: submit the same [`SignedUpdate`] again, or recall it.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use keel_proof::{Blob, Condition, Invalid, Key, Metadata, Op, Order, Outcome, Pr
 use super::User;
 use super::reads::READ_PATIENCE;
 use crate::core::{Done, Operation};
-use crate::{Certified, Error, Prepared, Ticket};
+use crate::{Certified, Error, SignedUpdate, Ticket};
 
 pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -39,7 +39,7 @@ impl User {
     }
 
     /// Signs an update that carries no content, and sends nothing.
-    pub fn prepare(&self, key: Key, op: Op) -> Result<Prepared, Error> {
+    pub fn prepare(&self, key: Key, op: Op) -> Result<SignedUpdate, Error> {
         self.sign(key, op, Blob::default())
     }
 
@@ -47,7 +47,7 @@ impl User {
     ///
     /// If the project is frozen for a removal, that is cancelled, and the refused request's successor takes its
     /// place. A request has only one successor, so the update still applies at most once.
-    pub async fn submit(&self, prepared: &Prepared) -> Result<Certified<Outcome>, Error> {
+    pub async fn submit(&self, prepared: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
         let (mut prepared, mut can_thaw) = (prepared.clone(), true);
         for _ in 0..SUCCESSORS {
             let outcome = self.submit_once(&prepared).await?;
@@ -61,7 +61,7 @@ impl User {
         self.submit_once(&prepared).await
     }
 
-    pub(super) async fn submit_once(&self, prepared: &Prepared) -> Result<Certified<Outcome>, Error> {
+    pub(super) async fn submit_once(&self, prepared: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
         let key = &prepared.request().key;
         match self.run(key, Operation::Update(prepared.clone()), UPDATE_PATIENCE).await {
             Ok(done) => Ok(outcome(done)),
@@ -80,7 +80,7 @@ impl User {
         self.run(key, Operation::Recall { key: key.clone(), request }, READ_PATIENCE).await.map(outcome)
     }
 
-    pub(super) fn sign(&self, key: Key, op: Op, bytes: Blob) -> Result<Prepared, Error> {
+    pub(super) fn sign(&self, key: Key, op: Op, bytes: Blob) -> Result<SignedUpdate, Error> {
         let nonce = self.client.0.next_nonce.fetch_add(1, Ordering::Relaxed);
         self.session.prepare(keel_net::now(), nonce, key, op, bytes)
     }

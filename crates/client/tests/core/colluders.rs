@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_client::Profile;
+use keel_execution::{Executed, Rules};
 use keel_machine::{Link, Peer};
 use keel_net::{Endpoint, Inbox, Network};
 use keel_proof::catalog::{Record, User};
@@ -12,11 +13,10 @@ use keel_proof::content::Slice;
 use keel_proof::map::MemoryNodes;
 use keel_proof::state::{Changes, State};
 use keel_proof::*;
-use keel_rules::{Executed, Rules};
 use keel_wire::Message;
+use keel_wire::consensus::ToConsensus;
+use keel_wire::reads::{Read, ToReads};
 use keel_wire::reply::Reply;
-use keel_wire::ring::ToRing;
-use keel_wire::tree::{Read, ToTree};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -116,7 +116,7 @@ impl Colluders {
 
     pub fn keyring(&self, project: ProjectId) -> Vec<Blob> {
         let tip = &self.world.lock().rings[&project.born_in()].1;
-        match tip.state.prove(&tip.head.range, &Query::Keyring { project, from: 0 }).unwrap().0 {
+        match tip.state.prove(&tip.header.range, &Query::Keyring { project, from: 0 }).unwrap().0 {
             Found::Keyring { entries, .. } => entries,
             found => panic!("{found:?}"),
         }
@@ -139,13 +139,13 @@ impl Colluders {
 impl World {
     fn set_state(&mut self, ring: RingId, state: State) {
         let tip = &mut self.rings.get_mut(&ring).unwrap().1;
-        (tip.head.root, tip.state) = (state.root(), state);
+        (tip.header.root, tip.state) = (state.root(), state);
     }
 
     /// Certifies one more block.
     fn advance(&mut self, ring: RingId, entry: Option<Entry>) -> Moment {
         let (rules, tip) = self.rings.get_mut(&ring).unwrap();
-        let mut draft = rules.draft(&tip.head, &tip.state, View(0), keel_net::now());
+        let mut draft = rules.draft(&tip.header, &tip.state, View(0), keel_net::now());
         // A witness is sent the same request, which has its outcome by then.
         _ = entry.map(|entry| draft.push(entry));
         *tip = draft.finish().unwrap().1;
@@ -155,14 +155,14 @@ impl World {
     fn answer(&mut self, message: Message) -> Option<Message> {
         self.received.extend(encode(&message));
         let (tag, reply) = match message {
-            Message::Ring(ToRing::Submit { asker, update, .. }) => {
+            Message::Consensus(ToConsensus::Submit { reply_to, update, .. }) => {
                 let query = Query::Outcome(update.entry.signed.request.request_key());
                 self.chunks.insert(Hash::of_bytes(&update.content), update.content);
-                let answer = self.advance(asker.ring, Some(update.entry)).answer(&query);
-                (asker.tag, Reply::Answer { answer, freshness: None, slice: None })
+                let answer = self.advance(reply_to.ring, Some(update.entry)).answer(&query);
+                (reply_to.tag, Reply::Answer { answer, freshness: None, slice: None })
             }
-            Message::Tree(ToTree::Read(read)) => (read.tag, self.read(&read)),
-            Message::Tree(ToTree::ReadChunk { tag, chunk, span, .. }) => {
+            Message::Reads(ToReads::Read(read)) => (read.tag, self.read(&read)),
+            Message::Reads(ToReads::ReadChunk { tag, chunk, span, .. }) => {
                 (tag, Reply::Slice(Slice::cut(self.chunks.get(&chunk.hash)?, span.start..span.end)))
             }
             _ => return None,

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use keel_client::{
-    Error, Fingerprint, Keeper, Paging, Pick, PrivacyError, Profile, Recency, Role, User, WHOLE,
+    Error, Fingerprint, FloorStore, Paging, Pick, PrivacyError, Profile, Recency, Role, User, WHOLE,
 };
 use keel_proof::call::{Action, Call};
 use keel_proof::catalog::{Project, Record, project_key};
@@ -219,7 +219,7 @@ async fn a_former_owner_and_the_servers_cannot_bring_back_an_old_key() {
     scene.invite(&attacker, Right::Own).await;
     // A gateway on the founder's profile, which has seen only the old key.
     let gateway = scene.founder_later();
-    let keeper = Keeper::new(profile.clone(), gateway.clone()).unwrap();
+    let floor_store = FloorStore::new(profile.clone(), gateway.clone()).unwrap();
     let before = servers.snapshot();
     share(founder, *project, &attacker, None).await;
     let genuine = share(founder, *project, &colleague, Some(Right::Write)).await;
@@ -229,7 +229,7 @@ async fn a_former_owner_and_the_servers_cannot_bring_back_an_old_key() {
 
     servers.roll_back(&before);
     assert_fails(save(&scene.founder_later(), file).await, PrivacyError::KeyringRolledBack);
-    keeper.recall().unwrap();
+    floor_store.recall().unwrap();
     assert_fails(save(&gateway, file).await, PrivacyError::KeyringRolledBack);
 
     // She signs another branch, which is longer and lets the newcomer in.

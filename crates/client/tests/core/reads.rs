@@ -6,8 +6,8 @@ use keel_client::core::{Done, Operation};
 use keel_client::{Class, Error, Recency};
 use keel_proof::content::Slice;
 use keel_proof::*;
+use keel_wire::reads::{Read, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::tree::{Read, Span, ToTree};
 use keel_wire::{Message, Tag};
 
 use crate::ring::{HOME, Moment, Ring, START, owner, secret};
@@ -33,7 +33,7 @@ pub fn honest(moment: &Moment, read: &Read, bytes: &[u8]) -> Reply {
 }
 
 fn denial(moment: &Moment, ring: &Ring, read: &Read) -> Reply {
-    let answer = moment.answer(&Query::Right(ring.project, read.pass.user));
+    let answer = moment.answer(&Query::Right(ring.project, read.delegation.user));
     Reply::Denied { answer, freshness: read.nonce.map(|nonce| moment.freshness(nonce)) }
 }
 
@@ -51,7 +51,7 @@ impl Stage {
     /// The one read that was sent since the last call.
     pub fn asked(&mut self) -> (ServerId, Read) {
         match self.sent().as_slice() {
-            [(server, Message::Tree(ToTree::Read(read)))] => (*server, (**read).clone()),
+            [(server, Message::Reads(ToReads::Read(read)))] => (*server, (**read).clone()),
             other => panic!("expected one read, not {other:?}"),
         }
     }
@@ -82,7 +82,7 @@ impl Stage {
 #[test]
 fn a_read_goes_to_the_sites_follower_and_tells_its_age() {
     let (ring, _, two, mut stage) = two_versions();
-    stage.pass(Duration::from_secs(2));
+    stage.delegation(Duration::from_secs(2));
     let (server, read) = stage.read(&ring, PLAIN);
     assert_eq!([server], ring.directory.placement(HOME).followers(read.ring));
     stage.reply(server, honest(&two, &read, b"two"));
@@ -99,9 +99,9 @@ fn every_forgery_is_caught_and_its_sender_shunned() {
         |answer, _, _| answer.proof = Proof::default(),
         |answer, _, old| answer.proof = old.proof,
         |answer, _, _| drop(Arc::make_mut(&mut answer.certificate.0).votes.pop()),
-        |answer, _, _| Arc::make_mut(&mut answer.certificate.0).head.epoch = Epoch(7),
+        |answer, _, _| Arc::make_mut(&mut answer.certificate.0).header.epoch = Epoch(7),
         |answer, _, old| {
-            Arc::make_mut(&mut answer.certificate.0).head.root = old.certificate.head.root;
+            Arc::make_mut(&mut answer.certificate.0).header.root = old.certificate.header.root;
             answer.proof = old.proof;
         },
     ];
@@ -131,7 +131,7 @@ fn a_second_read_needs_nothing_that_the_first_brought_and_still_has_whole_eviden
     let (ring, _, two, mut stage) = two_versions();
     stage.read_from(&two, &ring, b"two");
     let (server, read) = stage.read(&ring, PLAIN);
-    assert_eq!(read.held.head, Some((Epoch(0), two.certificate.head.height)));
+    assert_eq!(read.held.header, Some((Epoch(0), two.certificate.header.height)));
     assert_eq!(two.proof_without(&read.query, &read.held.nodes), Proof::default());
     stage.reply(server, abridged(&two, &read, false, b"two"));
     let Some(Ok(Done::Read(reading))) = stage.result() else { panic!("no answer") };
@@ -151,11 +151,11 @@ fn cached_nodes_cannot_stand_in_for_newer_ones() {
 }
 
 #[test]
-fn a_cached_head_does_not_answer_a_fresh_read_or_one_that_it_is_too_old_for() {
+fn a_cached_header_does_not_answer_a_fresh_read_or_one_that_it_is_too_old_for() {
     for recency in [Recency::Fresh, PLAIN] {
         let (ring, _, two, mut stage) = two_versions();
         stage.read_from(&two, &ring, b"two");
-        stage.pass(Duration::from_secs(6));
+        stage.delegation(Duration::from_secs(6));
         let (server, read) = stage.read(&ring, recency);
         stage.catches(server, abridged(&two, &read, recency == Recency::Fresh, b"two"));
     }
@@ -166,20 +166,20 @@ fn a_read_never_goes_backward() {
     let (ring, one, two, mut stage) = two_versions();
     stage.read_from(&two, &ring, b"two");
     let (server, read) = stage.read(&ring, PLAIN);
-    assert_eq!(read.floor, two.certificate.head.height);
+    assert_eq!(read.floor, two.certificate.header.height);
     stage.catches(server, honest(&one, &read, b"one"));
 }
 
 #[test]
-fn a_head_older_than_the_reader_allows_is_refused() {
+fn a_header_older_than_the_reader_allows_is_refused() {
     let (ring, _, two, mut stage) = two_versions();
-    stage.pass(Duration::from_secs(6));
+    stage.delegation(Duration::from_secs(6));
     let (server, read) = stage.read(&ring, PLAIN);
     stage.catches(server, honest(&two, &read, b"two"));
 }
 
 #[test]
-fn a_fresh_read_needs_attestations_of_its_own_nonce_that_its_head_reaches() {
+fn a_fresh_read_needs_attestations_of_its_own_nonce_that_its_header_reaches() {
     let (ring, one, two, mut stage) = two_versions();
     let earlier_nonce = stage.read(&ring, Recency::Fresh).1.nonce.unwrap();
     let (mut server, read) = stage.read(&ring, Recency::Fresh);
@@ -239,9 +239,9 @@ fn a_silent_server_is_hedged_then_avoided_then_probed() {
         assert!(hedged < 10, "it is never avoided");
     }
     assert_ne!(stage.read_from(&two, &ring, b"two"), silent);
-    stage.pass(Duration::from_secs(1));
+    stage.delegation(Duration::from_secs(1));
     stage.start(latest(&ring, PLAIN));
-    let [(probed, Message::Tree(ToTree::Read(read))), _] = &stage.sent()[..] else {
+    let [(probed, Message::Reads(ToReads::Read(read))), _] = &stage.sent()[..] else {
         panic!("the probe of a mute server must not keep its reader waiting")
     };
     assert_eq!(*probed, silent);
@@ -259,7 +259,7 @@ fn a_late_server_keeps_its_place_while_the_others_are_late_too() {
         assert_eq!(stage.read(&ring, PLAIN).0, first);
         stage.wait();
         let (next, read) = stage.asked();
-        stage.pass(Duration::from_millis(500));
+        stage.delegation(Duration::from_millis(500));
         stage.reply(next, honest(&two, &read, b"two"));
         assert_eq!(stage.bytes(), b"two");
         stage.reply(first, honest(&two, &read, b"two"));
@@ -279,10 +279,10 @@ fn hedges_within(millis: u64, answered: usize, talking: bool) -> usize {
         if talking {
             stage.reply(first, Reply::Declined(Declined::NoContent));
         }
-        stage.pass(Duration::from_millis(10));
+        stage.delegation(Duration::from_millis(10));
     }
     let tag =
-        |(_, message)| if let Message::Tree(ToTree::Read(read)) = message { Some(read.tag) } else { None };
+        |(_, message)| if let Message::Reads(ToReads::Read(read)) = message { Some(read.tag) } else { None };
     stage.sent().into_iter().filter_map(tag).collect::<BTreeSet<_>>().len()
 }
 
@@ -312,7 +312,7 @@ fn a_new_clients_only_read_leaves_a_server_within_200_ms_whatever_else_it_says()
     stage.tag = Tag(0);
     for _ in 0..19 {
         stage.reply(first, Reply::Declined(Declined::NoContent));
-        stage.pass(Duration::from_millis(10));
+        stage.delegation(Duration::from_millis(10));
     }
     assert_ne!(stage.asked().0, first);
 }
@@ -323,7 +323,7 @@ fn requests_of_a_failed_read(stage: &mut Stage, ring: &Ring, refuses: impl Fn(us
     stage.start(latest(ring, PLAIN));
     while stage.result().is_none() {
         let reads =
-            stage.sent().into_iter().filter(|(_, sent)| matches!(sent, Message::Tree(ToTree::Read(_))));
+            stage.sent().into_iter().filter(|(_, sent)| matches!(sent, Message::Reads(ToReads::Read(_))));
         let asked = Vec::from_iter(reads.map(|(server, _)| server));
         if asked.is_empty() {
             stage.wait();
@@ -358,7 +358,9 @@ fn once_all_servers_are_slow_later_reads_wait_longer_until_one_is_answered_promp
 
     for wait_ms in [2000, 150] {
         stage.start(latest(&ring, Recency::NEVER_BACKWARD));
-        let Some((server, Message::Tree(ToTree::Read(read)))) = stage.sent().pop() else { panic!("no read") };
+        let Some((server, Message::Reads(ToReads::Read(read)))) = stage.sent().pop() else {
+            panic!("no read")
+        };
         let wait = stage.core.deadline().unwrap().since(stage.now.instant);
         assert!((wait_ms..wait_ms + 200).contains(&wait.as_millis()), "{wait:?}");
         stage.reply(server, honest(&two, &read, b"two"));
@@ -386,7 +388,7 @@ fn the_member_stands_in_for_a_lost_follower_only_until_a_spare_can() {
     let member = stage.read_from(&two, &ring, b"two");
     assert_eq!(ring.directory.servers[&member].role, Role::Primary);
 
-    stage.pass(Duration::from_secs(2));
+    stage.delegation(Duration::from_secs(2));
     for _ in 0..10 {
         assert_eq!(stage.read(&ring, PLAIN).0, spare);
         stage.reply(spare, Reply::Declined(Declined::Behind(None)));
@@ -473,7 +475,7 @@ fn users_spread_over_the_sites_secondaries_while_one_says_that_it_is_crowded() {
     assert_eq!(asked_by_many(&mut stage).len(), 2);
     let [once, again] = [(); 2].map(|()| stage.read_from(&two, &ring, b"two"));
     assert_eq!(once, again, "a user keeps to one secondary");
-    stage.pass(Duration::from_secs(30));
+    stage.delegation(Duration::from_secs(30));
     assert_eq!(asked_by_many(&mut stage), [(first, id)]);
 }
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use keel_execution::{Executed, Rules};
 use keel_proof::map::MemoryNodes;
 use keel_proof::state::{Note, State};
 use keel_proof::*;
-use keel_rules::{Executed, Rules};
 
 pub const START: Time = Time(1_800_000_000_000_000);
 pub const HOME: SiteId = SiteId(0);
@@ -15,18 +15,18 @@ pub const FAR: SiteId = SiteId(5);
 
 pub struct Ring {
     pub directory: Arc<Directory>,
-    pub lineage: Lineage,
+    pub epoch_chain: EpochChain,
     pub project: ProjectId,
     pub view: View,
     last: Executed,
 }
 
-/// A certified head, and the state under it.
+/// A certified header, and the state under it.
 #[derive(Clone)]
 pub struct Moment {
     pub certificate: Certificate,
     pub committee: Arc<Committee>,
-    successions: Vec<Succession>,
+    epoch_changes: Vec<EpochChange>,
     state: State,
 }
 
@@ -72,25 +72,28 @@ pub fn founding_at(mut address_of: impl FnMut(ServerId) -> String) -> Founding {
     layout.found().unwrap()
 }
 
-pub fn seal(committee: &Committee, server: ServerId, claim: Claim) -> Seal {
+pub fn batch_signature(committee: &Committee, server: ServerId, claim: Claim) -> BatchSignature {
     let member = committee.member(server).unwrap();
     let keys = ["voting", "new voting"].map(|purpose| secret(purpose, server.0));
-    Seal::alone(keys.iter().find(|key| key.public() == member.voting).unwrap(), &committee.statement(claim))
+    BatchSignature::alone(
+        keys.iter().find(|key| key.public() == member.voting).unwrap(),
+        &committee.statement(claim),
+    )
 }
 
 impl Ring {
     pub fn new() -> Self {
         let directory = Arc::new(Directory::new(founding()).unwrap());
         let id = directory.rings_for(HOME, 1)[0];
-        let lineage = directory.lineage(id).unwrap();
+        let epoch_chain = directory.epoch_chain(id).unwrap();
         let project = ProjectId::new(id, "project", &owner().public(), 0);
-        let mut last = rules(&directory, &lineage).genesis(Arc::new(MemoryNodes::default()));
+        let mut last = rules(&directory, &epoch_chain).genesis(Arc::new(MemoryNodes::default()));
         let mut state = last.state.change();
         state.set_grant(project, &owner().public(), Some(Right::Own)).unwrap();
         state.set_note(Note::Owners(project), &1u64).unwrap();
         last.state = state.finish().unwrap();
-        last.head.root = last.state.root();
-        Self { directory, lineage, project, view: View(0), last }
+        last.header.root = last.state.root();
+        Self { directory, epoch_chain, project, view: View(0), last }
     }
 
     pub fn key(&self, path: &str) -> Key {
@@ -101,29 +104,33 @@ impl Ring {
     pub fn fork(&self) -> Self {
         Self {
             directory: self.directory.clone(),
-            lineage: self.lineage.clone(),
+            epoch_chain: self.epoch_chain.clone(),
             last: self.last.clone(),
             ..*self
         }
     }
 
     pub fn certify(&mut self, time: Time, entry: Option<Entry>) -> Moment {
-        let committee = Arc::clone(self.lineage.committee());
-        let mut draft =
-            rules(&self.directory, &self.lineage).draft(&self.last.head, &self.last.state, self.view, time);
+        let committee = Arc::clone(self.epoch_chain.committee());
+        let mut draft = rules(&self.directory, &self.epoch_chain).draft(
+            &self.last.header,
+            &self.last.state,
+            self.view,
+            time,
+        );
         if let Some(entry) = entry {
             draft.push(entry).unwrap();
         }
         self.last = draft.finish().unwrap().1;
         let moment = Moment::of(&committee, self.view, &self.last);
         if let Some(handover) = self.last.handover(&moment.certificate) {
-            self.lineage.extend(&Verifier::default(), &[handover]).unwrap();
+            self.epoch_chain.extend(&Verifier::default(), &[handover]).unwrap();
         }
-        Moment { successions: self.lineage.since(Epoch(0)).to_vec(), ..moment }
+        Moment { epoch_changes: self.epoch_chain.since(Epoch(0)).to_vec(), ..moment }
     }
 
     pub fn apply(&mut self, author: &SecretKey, path: &str, op: Op) -> Moment {
-        let (cluster, nonce) = (self.directory.cluster, self.last.head.height.0);
+        let (cluster, nonce) = (self.directory.cluster, self.last.header.height.0);
         let expires = START + limits::REQUEST_LIFETIME;
         let request = Request { cluster, author: author.public(), expires, nonce, key: self.key(path), op };
         self.certify(START, Some(Entry { signed: request.sign(author), receipts: Vec::new() }))
@@ -133,32 +140,35 @@ impl Ring {
         self.apply(&owner(), path, save_op(bytes))
     }
 
-    /// The administrators end the epoch at this ring's last head.
+    /// The administrators end the epoch at this ring's last header.
     pub fn recover(&mut self) {
-        let (old, last) = (self.lineage.committee(), Box::new(self.last.head.clone()));
+        let (old, last) = (self.epoch_chain.committee(), Box::new(self.last.header.clone()));
         let next =
             Committee { epoch: old.epoch.next(), recovered_from: Some(last.hash()), ..(**old).clone() };
         let order = Order::new(old.cluster, Command::Recover { last, next: Box::new(next) });
-        let (charter, order) = (self.directory.founding.charter(), order.signed_by(&secret("admin", 0)));
-        let recovery = Succession::Recovery(Box::new(Mandate::new(charter, Vec::new(), order)));
-        self.lineage.extend(&Verifier::default(), &[recovery]).unwrap();
+        let (founding_summary, order) =
+            (self.directory.founding.founding_summary(), order.signed_by(&secret("admin", 0)));
+        let recovery = EpochChange::Recovery(Box::new(ProvenOrder::new(founding_summary, Vec::new(), order)));
+        self.epoch_chain.extend(&Verifier::default(), &[recovery]).unwrap();
     }
 
     /// Gives the ring that splits off, and begins with this path.
     pub fn split(&mut self, at: &str) -> Self {
-        let Committee { cluster, ring, epoch, range, .. } = (**self.lineage.committee()).clone();
+        let Committee { cluster, ring, epoch, range, .. } = (**self.epoch_chain.committee()).clone();
         let split = Command::Split(Split { ring, range, at: Some(self.key(at)), expires: START });
-        let (charter, order) =
-            (self.directory.founding.charter(), Order::new(cluster, split).signed_by(&secret("admin", 0)));
+        let (founding_summary, order) = (
+            self.directory.founding.founding_summary(),
+            Order::new(cluster, split).signed_by(&secret("admin", 0)),
+        );
         self.apply(
             &secret("identity", 10),
             "",
-            Op::Split(Box::new(Mandate::new(charter, Vec::new(), order))),
+            Op::Split(Box::new(ProvenOrder::new(founding_summary, Vec::new(), order))),
         );
-        Self { lineage: self.lineage.offshoots(epoch).next().unwrap(), ..self.fork() }
+        Self { epoch_chain: self.epoch_chain.child_rings(epoch).next().unwrap(), ..self.fork() }
     }
 
-    /// Ends the epoch, and certifies the first head of the next.
+    /// Ends the epoch, and certifies the first header of the next.
     pub fn hand_over(&mut self) -> Moment {
         let voting = keel_proof::OfferedKey::new(&secret("new voting", 10), secret("identity", 10).public());
         let op = Op::Rekey { epoch: Epoch(0), voting };
@@ -172,41 +182,44 @@ pub fn save_op(bytes: &[u8]) -> Op {
     Op::Save { condition: Condition::Always, content, metadata: Metadata::new() }
 }
 
-fn rules(directory: &Arc<Directory>, lineage: &Lineage) -> Rules {
+fn rules(directory: &Arc<Directory>, epoch_chain: &EpochChain) -> Rules {
     Rules {
         directory: directory.clone(),
-        committee: lineage.committee().clone(),
+        committee: epoch_chain.committee().clone(),
         verifier: Verifier::default(),
     }
 }
 
 impl Moment {
-    /// The first three members certify this head.
-    pub fn of(committee: &Arc<Committee>, view: View, Executed { head, state, .. }: &Executed) -> Self {
-        let claim = Claim::Vote(Phase::Commit, head.ballot(view));
-        let votes: BTreeMap<_, _> =
-            committee.servers().take(3).map(|server| (server, seal(committee, server, claim))).collect();
-        let (head, votes) = (head.clone(), votes.into_iter().collect());
-        let certificate = Certificate(Arc::new(Quorum { phase: Phase::Commit, view, head, votes }));
-        Self { certificate, committee: committee.clone(), successions: Vec::new(), state: state.clone() }
+    /// The first three members certify this header.
+    pub fn of(committee: &Arc<Committee>, view: View, Executed { header, state, .. }: &Executed) -> Self {
+        let claim = Claim::Vote(Phase::Commit, header.vote_target(view));
+        let votes: BTreeMap<_, _> = committee
+            .servers()
+            .take(3)
+            .map(|server| (server, batch_signature(committee, server, claim)))
+            .collect();
+        let (header, votes) = (header.clone(), votes.into_iter().collect());
+        let certificate = Certificate(Arc::new(QuorumCert { phase: Phase::Commit, view, header, votes }));
+        Self { certificate, committee: committee.clone(), epoch_changes: Vec::new(), state: state.clone() }
     }
 
     pub fn answer(&self, query: &Query) -> Answer {
         let (_, proof) = self.state.prove(&self.committee.range, query).unwrap();
-        Answer { successions: self.successions.clone(), certificate: self.certificate.clone(), proof }
+        Answer { epoch_changes: self.epoch_changes.clone(), certificate: self.certificate.clone(), proof }
     }
 
     pub fn proof_without(&self, query: &Query, held: &[map::NodeId]) -> Proof {
         self.state.prove_without(&self.committee.range, query, held).unwrap().1
     }
 
-    /// 2f+1 members' word that they stand at this head.
+    /// 2f+1 members' word that they stand at this header.
     pub fn freshness(&self, nonce: Hash) -> Freshness {
         let (nonce, mut paths) = merkle_paths(&[nonce]);
         let position = self.certificate.position();
-        let attest = |(server, _): &(ServerId, Seal)| {
-            let seal = seal(&self.committee, *server, Claim::Fresh { nonce, position });
-            Attestation { server: *server, position, seal }
+        let attest = |(server, _): &(ServerId, BatchSignature)| {
+            let batch_signature = batch_signature(&self.committee, *server, Claim::Fresh { nonce, position });
+            Attestation { server: *server, position, batch_signature }
         };
         Freshness { path: paths.remove(0), attestations: self.certificate.votes.iter().map(attest).collect() }
     }

@@ -1,4 +1,4 @@
-//! Reads of the file "a", which goes to the offshoot when the ring splits there.
+//! Reads of the file "a", which goes to the child ring when the ring splits there.
 
 use std::sync::Arc;
 
@@ -7,29 +7,29 @@ use keel_client::{Error, Recency};
 use keel_proof::catalog::{Announcement, Record};
 use keel_proof::*;
 use keel_wire::Message;
+use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::tree::ToTree;
 
 use crate::reads::{PLAIN, honest};
 use crate::ring::{HOME, Ring, START, owner};
 use crate::stage::Stage;
 
-fn successions(ring: &Ring) -> Vec<Succession> {
-    ring.lineage.since(Epoch(0)).to_vec()
+fn epoch_changes(ring: &Ring) -> Vec<EpochChange> {
+    ring.epoch_chain.since(Epoch(0)).to_vec()
 }
 
 #[test]
-fn a_fresh_read_that_meets_a_split_asks_again_in_the_offshoot() {
+fn a_fresh_read_that_meets_a_split_asks_again_in_the_child_ring() {
     let mut ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     let old = ring.save("a", b"one");
-    let mut offshoot = ring.split("a");
-    let new = offshoot.save("a", b"two");
+    let mut child_ring = ring.split("a");
+    let new = child_ring.save("a", b"two");
 
     let (server, first) = stage.read(&ring, Recency::Fresh);
-    stage.reply(server, Reply::Declined(Declined::NotHere(successions(&ring))));
-    let Some((server, Message::Tree(ToTree::Read(again)))) = stage.sent().pop() else { panic!("no read") };
-    assert_eq!(again.ring, offshoot.lineage.ring());
+    stage.reply(server, Reply::Declined(Declined::NotHere(epoch_changes(&ring))));
+    let Some((server, Message::Reads(ToReads::Read(again)))) = stage.sent().pop() else { panic!("no read") };
+    assert_eq!(again.ring, child_ring.epoch_chain.ring());
     assert_ne!(again.nonce, first.nonce);
 
     // The old ring's late answer is neither believed nor held against it.
@@ -41,32 +41,32 @@ fn a_fresh_read_that_meets_a_split_asks_again_in_the_offshoot() {
 }
 
 #[test]
-fn a_floor_in_an_unknown_offshoot_makes_the_read_fresh() {
+fn a_floor_in_an_unknown_child_ring_makes_the_read_fresh() {
     let mut ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     assert_eq!(stage.read(&ring, PLAIN).1.nonce, None);
-    let offshoot = ring.split("a").lineage.ring();
-    stage.session.raise(offshoot, Floor { epoch: Epoch(1), height: Height(9) });
+    let child_ring = ring.split("a").epoch_chain.ring();
+    stage.session.raise(child_ring, Floor { epoch: Epoch(1), height: Height(9) });
     assert_ne!(stage.read(&ring, PLAIN).1.nonce, None);
 }
 
 #[test]
 fn the_catalog_undoes_a_split_that_was_made_with_stolen_keys() {
     let mut ring = Ring::new();
-    let (mut stage, mut thief, id) = (Stage::new(&ring, HOME, owner()), ring.fork(), ring.lineage.ring());
-    let forged = thief.split("a").lineage.ring();
-    stage.core.knowledge().follow(id, &successions(&thief)).unwrap();
-    assert_eq!(stage.core.knowledge().ring_of(&ring.key("a")).unwrap(), forged);
+    let (mut stage, mut thief, id) = (Stage::new(&ring, HOME, owner()), ring.fork(), ring.epoch_chain.ring());
+    let forged = thief.split("a").epoch_chain.ring();
+    stage.core.cluster_view().follow(id, &epoch_changes(&thief)).unwrap();
+    assert_eq!(stage.core.cluster_view().ring_of(&ring.key("a")).unwrap(), forged);
 
     ring.hand_over();
-    let (mut directory, committee) = ((*ring.directory).clone(), (**ring.lineage.committee()).clone());
+    let (mut directory, committee) = ((*ring.directory).clone(), (**ring.epoch_chain.committee()).clone());
     directory.amend(Record::Announcement(Announcement { committee, cuts: Vec::new() }));
-    stage.core.knowledge().amend(Arc::new(directory));
-    assert_eq!(stage.core.knowledge().ring_of(&ring.key("a")).unwrap(), id);
+    stage.core.cluster_view().amend(Arc::new(directory));
+    assert_eq!(stage.core.cluster_view().ring_of(&ring.key("a")).unwrap(), id);
 }
 
 #[test]
-fn a_user_is_told_in_the_offshoot_of_what_its_parent_lost() {
+fn a_user_is_told_in_the_child_ring_of_what_its_parent_lost() {
     let mut ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     ring.save("a", b"one");
@@ -76,7 +76,7 @@ fn a_user_is_told_in_the_offshoot_of_what_its_parent_lost() {
 
     ring.recover();
     let kept = ring.split("a").certify(START, None);
-    stage.core.knowledge().follow(ring.lineage.ring(), &successions(&ring)).unwrap();
+    stage.core.cluster_view().follow(ring.epoch_chain.ring(), &epoch_changes(&ring)).unwrap();
     let (server, read) = stage.read(&ring, PLAIN);
     stage.reply(server, honest(&kept, &read, b"one"));
     assert!(matches!(stage.result(), Some(Err(Error::Rewound { .. }))));

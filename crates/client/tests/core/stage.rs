@@ -6,8 +6,8 @@ use keel_client::Error;
 use keel_client::core::{Core, Done, INTRODUCTION, Operation, Output, Session};
 use keel_machine::{Instant, Now};
 use keel_proof::{Hash, SecretKey, ServerId, SiteId, Verifier};
+use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
-use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
 
 use crate::ring::{Ring, START, secret};
@@ -23,7 +23,7 @@ pub struct Stage {
 }
 
 pub fn is_introduction(message: &Message) -> bool {
-    matches!(message, Message::Tree(ToTree::Read(read)) if read.tag == INTRODUCTION)
+    matches!(message, Message::Reads(ToReads::Read(read)) if read.tag == INTRODUCTION)
 }
 
 impl Stage {
@@ -61,7 +61,7 @@ impl Stage {
         self.core.link(self.now, server, up, &mut self.out);
     }
 
-    pub fn pass(&mut self, time: Duration) {
+    pub fn delegation(&mut self, time: Duration) {
         self.now = Now { instant: self.now.instant + time, time: self.now.time + time };
         self.core.poll(self.now, &mut self.out);
     }
@@ -69,7 +69,7 @@ impl Stage {
     /// Lets time pass until the next timer, and tells how long that was.
     pub fn wait(&mut self) -> Duration {
         let time = self.core.deadline().expect("something is pending").since(self.now.instant);
-        self.pass(time);
+        self.delegation(time);
         time
     }
 
@@ -104,6 +104,6 @@ impl Stage {
     }
 
     pub fn liars(&mut self) -> Vec<ServerId> {
-        self.core.knowledge().lies().into_keys().collect()
+        self.core.cluster_view().lies().into_keys().collect()
     }
 }

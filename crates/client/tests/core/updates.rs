@@ -1,13 +1,13 @@
 use std::time::Duration;
 
 use keel_client::core::{Done, Operation};
-use keel_client::{Error, Prepared};
+use keel_client::{Error, SignedUpdate};
 use keel_proof::*;
 use keel_wire::Message;
+use keel_wire::consensus::{Intent, ToConsensus};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Intent, ToRing};
 
-use crate::ring::{FAR, HOME, Moment, Ring, owner, save_op, seal};
+use crate::ring::{FAR, HOME, Moment, Ring, batch_signature, owner, save_op};
 use crate::stage::{PATIENCE, Stage, is_introduction};
 
 const MEMBERS: [u32; 4] = [0, 10, 20, 30];
@@ -32,7 +32,7 @@ fn witnessed(leader: u32, witness: u32) -> Sent {
 }
 
 impl Stage {
-    fn save(&mut self, ring: &Ring) -> Prepared {
+    fn save(&mut self, ring: &Ring) -> SignedUpdate {
         let (op, bytes) = (save_op(b"one"), b"one".to_vec().into());
         let prepared = self.session.prepare(self.now.time, 0, ring.key("a"), op, bytes).unwrap();
         self.start(Operation::Update(prepared.clone()));
@@ -40,17 +40,21 @@ impl Stage {
     }
 
     /// Every message must be about this one request: a retry never signs anew.
-    fn told(&mut self, prepared: &Prepared) -> Sent {
+    fn told(&mut self, prepared: &SignedUpdate) -> Sent {
         let mut sent = Sent::default();
         for (server, message) in self.sent() {
             let (list, key) = match message {
-                Message::Ring(ToRing::Offer { request, .. }) => (&mut sent.offers, request),
-                Message::Ring(ToRing::Submit { update, intent, .. }) => {
+                Message::Consensus(ToConsensus::Offer { request, .. }) => (&mut sent.offers, request),
+                Message::Consensus(ToConsensus::Submit { update, intent, .. }) => {
                     let list = if intent == Intent::Order { &mut sent.submits } else { &mut sent.witnesses };
                     (list, update.entry.signed.request.request_key())
                 }
-                Message::Ring(ToRing::Await { request, early: false, .. }) => (&mut sent.awaits, request),
-                Message::Ring(ToRing::Await { request, early: true, .. }) => (&mut sent.early, request),
+                Message::Consensus(ToConsensus::Await { request, early: false, .. }) => {
+                    (&mut sent.awaits, request)
+                }
+                Message::Consensus(ToConsensus::Await { request, early: true, .. }) => {
+                    (&mut sent.early, request)
+                }
                 other => panic!("{other:?}"),
             };
             assert_eq!(key, prepared.request_key());
@@ -72,12 +76,12 @@ impl Stage {
     }
 }
 
-fn order(ring: &mut Ring, stage: &Stage, prepared: &Prepared) -> Moment {
+fn order(ring: &mut Ring, stage: &Stage, prepared: &SignedUpdate) -> Moment {
     let signed = prepared.request().clone().sign(&owner());
     ring.certify(stage.now.time, Some(Entry { signed, receipts: Vec::new() }))
 }
 
-fn answer(moment: &Moment, prepared: &Prepared) -> Reply {
+fn answer(moment: &Moment, prepared: &SignedUpdate) -> Reply {
     Reply::Answer {
         answer: moment.answer(&Query::Outcome(prepared.request_key())),
         freshness: None,
@@ -85,10 +89,16 @@ fn answer(moment: &Moment, prepared: &Prepared) -> Reply {
     }
 }
 
-fn vote(moment: &Moment, prepared: &Prepared, server: u32, phase: Phase, view: View) -> Reply {
-    let head = Box::new(moment.certificate.head.clone());
-    let seal = seal(&moment.committee, ServerId(server), Claim::Vote(phase, head.ballot(view)));
-    Reply::Vote { view, head, seal, proof: moment.answer(&Query::Outcome(prepared.request_key())).proof }
+fn vote(moment: &Moment, prepared: &SignedUpdate, server: u32, phase: Phase, view: View) -> Reply {
+    let header = Box::new(moment.certificate.header.clone());
+    let batch_signature =
+        batch_signature(&moment.committee, ServerId(server), Claim::Vote(phase, header.vote_target(view)));
+    Reply::Vote {
+        view,
+        header,
+        batch_signature,
+        proof: moment.answer(&Query::Outcome(prepared.request_key())).proof,
+    }
 }
 
 const SAVED: Option<Outcome> = Some(Outcome::Saved(VersionNumber(1)));
@@ -111,7 +121,7 @@ fn a_certificate_ends_a_save_raises_the_floor_and_names_the_leader() {
     let moment = order(&mut ring, &stage, &prepared);
     stage.reply(LEADER, answer(&moment, &prepared));
     assert_eq!(stage.outcome(), SAVED);
-    assert_eq!(stage.session.floor(moment.committee.ring).height, moment.certificate.head.height);
+    assert_eq!(stage.session.floor(moment.committee.ring).height, moment.certificate.header.height);
     assert_eq!(stage.first_sends(&ring), Sent { awaits: vec![0], ..witnessed(20, 0) });
 }
 
@@ -122,9 +132,9 @@ fn only_commit_votes_of_one_view_from_distinct_members_make_a_certificate() {
     let prepared = stage.save(&ring);
     let moment = order(&mut ring, &stage, &prepared);
     let good = |server| vote(&moment, &prepared, server, Phase::Commit, View(0));
-    let Reply::Vote { view, head, seal, .. } = good(0) else { unreachable!() };
+    let Reply::Vote { view, header, batch_signature, .. } = good(0) else { unreachable!() };
     for (from, reply) in [
-        (0, Reply::Vote { view, head, seal, proof: Proof::default() }),
+        (0, Reply::Vote { view, header, batch_signature, proof: Proof::default() }),
         (10, good(10)),
         (10, good(10)),
         (20, good(10)),
@@ -145,7 +155,8 @@ fn a_late_save_goes_to_one_more_member_each_time_and_by_its_id_to_those_that_hav
     let mut stage = Stage::new(&ring, HOME, owner());
     let prepared = stage.save(&ring);
     stage.sent();
-    let (network, waited) = (ring.directory.save_time(ring.lineage.committee(), HOME, HOME, 3), stage.wait());
+    let (network, waited) =
+        (ring.directory.save_time(ring.epoch_chain.committee(), HOME, HOME, 3), stage.wait());
     assert!(network < waited && waited <= network + Duration::from_millis(350), "{waited:?}");
     assert_eq!(stage.told(&prepared), Sent { offers: vec![0, 10], ..Sent::default() });
     stage.wait();
@@ -181,10 +192,10 @@ fn an_update_that_has_spent_its_time_at_the_gate_is_not_sent() {
         while !stage.sent().is_empty() {
             stage.start_another(Operation::Update(prepared.clone()));
         }
-        stage.pass(waited);
+        stage.delegation(waited);
         stage.sent();
         stage.core.cancel(first);
-        stage.pass(Duration::ZERO);
+        stage.delegation(Duration::ZERO);
         assert_eq!(!stage.sent().is_empty(), is_sent);
     }
 }
@@ -197,11 +208,11 @@ fn slow_answers_earn_slack_only_up_to_a_cap() {
     let at_first = stage.wait();
     for _ in 0..100 {
         let prepared = stage.save(&ring);
-        stage.pass(Duration::from_secs(5));
+        stage.delegation(Duration::from_secs(5));
         let moment = order(&mut ring, &stage, &prepared);
         stage.reply(LEADER, answer(&moment, &prepared));
     }
-    stage.pass(Duration::from_secs(11));
+    stage.delegation(Duration::from_secs(11));
     stage.save(&ring);
     assert!((at_first * 2..at_first + Duration::from_millis(300)).contains(&stage.wait()));
 }
@@ -258,7 +269,7 @@ fn it_takes_f_plus_one_members_word_that_the_leader_is_busy_to_stop_a_save_from_
             for (member, word) in &replies {
                 stage.reply(*member, Reply::Declined(word.clone()));
             }
-            stage.pass(Duration::from_millis(100));
+            stage.delegation(Duration::from_millis(100));
             given_to.extend(stage.told(&prepared).submits);
         }
         assert_eq!(given_to.len(), further_members, "{replies:?}: {given_to:?}");
@@ -273,7 +284,7 @@ fn a_leader_that_is_busy_is_sent_no_content_unasked_for_a_while() {
     [0, 10].into_iter().for_each(|member| stage.reply(ServerId(member), Reply::Declined(Declined::Busy)));
     assert_eq!(stage.first_sends(&ring), Sent { offers: vec![0], witnesses: vec![10], ..Sent::default() });
     stage.core.cancel(stage.tag);
-    stage.pass(Duration::from_secs(6));
+    stage.delegation(Duration::from_secs(6));
     assert_eq!(stage.first_sends(&ring), witnessed(0, 10));
 }
 
@@ -329,7 +340,7 @@ fn a_save_follows_a_handover_and_then_distrusts_the_old_keys() {
     ring.hand_over();
     let prepared = stage.save(&ring);
     stage.sent();
-    stage.reply(LEADER, Reply::Declined(Declined::NotHere(ring.lineage.since(Epoch(0)).to_vec())));
+    stage.reply(LEADER, Reply::Declined(Declined::NotHere(ring.epoch_chain.since(Epoch(0)).to_vec())));
     assert_eq!(stage.told(&prepared), witnessed(0, 10));
 
     let forged = order(&mut thieves, &stage, &prepared);
@@ -374,7 +385,7 @@ fn an_introduction_is_soon_repeated_since_its_user_may_have_had_no_right_yet() {
     let mut stage = Stage::new(&ring, HOME, owner());
     let answer = ring.save("a", b"").answer(&Query::Right(ring.project, owner().public()));
     let introduced = [0, 1, 1, 2, 2].map(|seconds| {
-        stage.pass(Duration::from_secs(seconds));
+        stage.delegation(Duration::from_secs(seconds));
         stage.save(&ring);
         let introduced = stage.sent_in_all().iter().any(|(to, sent)| *to == LEADER && is_introduction(sent));
         if introduced {

@@ -15,7 +15,7 @@ fn offering() -> Stage {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
     let chunk = Chunk { hash: Hash::of_bytes(BYTES), bytes: BYTES.to_vec().into() };
-    stage.start(Operation::Stock { key: ring.key("a"), chunk });
+    stage.start(Operation::PutChunk { key: ring.key("a"), chunk });
     stage
 }
 
@@ -23,7 +23,7 @@ impl Stage {
     /// The member that was last offered the chunk first. It answers that it holds it, or that it is behind.
     fn entry_answers(&mut self, held: bool) {
         let entry = self.sent()[0].0;
-        let stock = Reply::Stock { held: vec![Hash::of_bytes(BYTES)], lacking: Vec::new() };
+        let stock = Reply::HeldChunks { held: vec![Hash::of_bytes(BYTES)], lacking: Vec::new() };
         self.reply(entry, if held { stock } else { Reply::Declined(Declined::Behind(None)) });
     }
 

@@ -61,7 +61,7 @@ pub fn command(args: &Args) -> Result<()> {
 
 impl Tolerance {
     pub fn new(clock_slack_ms: f64, max_stale_s: Option<f64>) -> Self {
-        // A dishonest leader can stamp a head this far ahead, and still get votes.
+        // A dishonest leader can stamp a header this far ahead, and still get votes.
         let lag_s = max_stale_s.map(|stale| stale + CLOCK_TOLERANCE.as_secs_f64());
         Self { slack_us: (clock_slack_ms * 1e3) as i64, lag_us: lag_s.map(|lag| (lag * 1e6) as i64) }
     }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keel_client::{Error, File, Paging, Pick, Prepared, Recency, User, WHOLE};
+use keel_client::{Error, File, Paging, Pick, Recency, SignedUpdate, User, WHOLE};
 use keel_proof::{Condition, Hash, Key, Listed, VersionNumber};
 
 use super::content::Recipe;
@@ -118,7 +118,7 @@ impl Line<'_> {
         self.submit(self.actor.user.prepare(self.key.clone(), delete), lost_reply).await;
     }
 
-    async fn submit(&mut self, prepared: Result<Prepared, Error>, lost_reply: bool) {
+    async fn submit(&mut self, prepared: Result<SignedUpdate, Error>, lost_reply: bool) {
         let Some(prepared) = self.or_note(prepared) else { return };
         self.record.request = Some(format!("{:.32}", prepared.request_key().id).into());
         self.actor.pen.begun(&self.record);

@@ -51,11 +51,11 @@ impl Recipe {
             return false;
         }
         let first = start.div_ceil(WORD);
-        let (head, rest) = bytes.split_at(bytes.len().min((first * WORD - start) as usize));
+        let (header, rest) = bytes.split_at(bytes.len().min((first * WORD - start) as usize));
         let (words, tail) = rest.as_chunks();
         let after = first + words.len() as u64;
         (first..after).zip(words).all(|(index, word)| *word == self.word(index))
-            && self.word(start / WORD)[(start % WORD) as usize..].starts_with(head)
+            && self.word(start / WORD)[(start % WORD) as usize..].starts_with(header)
             && self.word(after).starts_with(tail)
     }
 

@@ -74,7 +74,7 @@ async fn recover(plan: &Plan, site: usize) -> Vec<String> {
     // What is still copying by then shows as a ring without a quorum, or as a failed audit.
     let outcomes = timeout(COPY_PATIENCE, operator.recover(&administrators, &plans, |_| {})).await;
     for outcome in outcomes.unwrap_or(Ok(Vec::new())).unwrap_or_else(|error| vec![Err(error)]) {
-        outcome.map_or_else(|error| failures.push(error), |head| recovered.push(head.ring.to_string()));
+        outcome.map_or_else(|error| failures.push(error), |header| recovered.push(header.ring.to_string()));
     }
     let mut remarks: Vec<_> = failures.iter().map(|error| format!("a recovery failed: {error}")).collect();
     let (names, recovered) = (names.join(", "), recovered.join(", "));

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_proof::{Directory, Invalid, Lineage, RingId, Role, ServerId};
+use keel_proof::{Directory, EpochChain, Invalid, RingId, Role, ServerId};
 use keel_wire::Message;
 
 use self::accounts::Accounts;
@@ -39,7 +39,7 @@ const CHEAP_BYTES: usize = 8 * 1024;
 
 pub struct Admission {
     directory: Arc<Directory>,
-    lineages: BTreeMap<RingId, Lineage>,
+    epoch_chains: BTreeMap<RingId, EpochChain>,
     /// Until when each server's answers on each topic are taken.
     expected: BTreeMap<(ServerId, Topic), Instant>,
     accounts: Accounts,
@@ -57,7 +57,7 @@ impl Admission {
     pub fn new(directory: Arc<Directory>) -> Self {
         Self {
             directory,
-            lineages: BTreeMap::new(),
+            epoch_chains: BTreeMap::new(),
             expected: BTreeMap::new(),
             accounts: Accounts::default(),
         }
@@ -145,10 +145,10 @@ impl Admission {
             Action::Broadcast(to, message) => self.expect_answers(now, to, message),
             Action::Tell(_, Event::Directory(directory)) => self.directory = Arc::clone(directory),
             Action::Tell(_, Event::Certified { snapshot, .. }) => {
-                self.lineages.insert(snapshot.ring(), snapshot.lineage.clone());
+                self.epoch_chains.insert(snapshot.ring(), snapshot.epoch_chain.clone());
             }
-            Action::Tell(_, Event::Behind { lineage, .. }) => {
-                self.lineages.insert(lineage.ring(), lineage.clone());
+            Action::Tell(_, Event::Behind { epoch_chain, .. }) => {
+                self.epoch_chains.insert(epoch_chain.ring(), epoch_chain.clone());
             }
             Action::Notice(Notice::Recognised { link, user }) => self.accounts.recognise(*link, *user),
             Action::Notice(Notice::Misbehaved { peer, .. }) => self.accounts.note_offence(now, *peer),
@@ -176,7 +176,8 @@ impl Admission {
                 Ok(())
             }
             (Sender::Member(ring, epoch), Role::Primary) => {
-                let committee = self.lineages.get(&ring).and_then(|lineage| lineage.committee_at(epoch));
+                let committee =
+                    self.epoch_chains.get(&ring).and_then(|epoch_chain| epoch_chain.committee_at(epoch));
                 let is_outsider = committee.is_some_and(|it| it.member(server).is_err());
                 if is_outsider { Err(Refusal::Unexpected) } else { Ok(()) }
             }

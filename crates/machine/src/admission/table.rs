@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use keel_proof::content::CHUNK_BYTES;
 use keel_proof::{Epoch, Op, Query, RingId};
-use keel_wire::depot::{Step, ToDepot, Transfer};
-use keel_wire::ring::{ToMember, ToRing};
-use keel_wire::tree::{ToHolder, ToTree};
+use keel_wire::chunks::{Step, ToChunks, Transfer};
+use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::{FRAME_BYTES, Message};
 
 use self::Sender::*;
 use self::Topic::*;
 
-/// Holds the largest request, list of hashes or set of votes, and a pulse for 6,000 rings.
+/// Holds the largest request, list of hashes or set of votes, and a heartbeat for 6,000 rings.
 const SMALL: usize = 256 * 1024;
 /// Holds one chunk.
 const CHUNK: usize = CHUNK_BYTES as usize + SMALL;
@@ -20,7 +20,7 @@ const CHUNK: usize = CHUNK_BYTES as usize + SMALL;
 const LARGE: usize = FRAME_BYTES;
 
 /// A place in the signer's next batch.
-const A_SEAL: Duration = Duration::from_micros(20);
+const A_BATCH_SIGNATURE: Duration = Duration::from_micros(20);
 /// A certificate and a chain of epochs, on the link back.
 const A_CERTIFICATE: Duration = Duration::from_micros(40);
 
@@ -71,16 +71,16 @@ pub(super) enum Topic {
     Nodes,
     Pin,
     Possession,
-    Standing,
+    SyncInfo,
     Takeover,
 }
 
 impl Row {
     pub fn of(message: &Message) -> Self {
         match message {
-            Message::Ring(message) => to_ring(message),
-            Message::Tree(message) => to_tree(message),
-            Message::Depot(message) => to_depot(message),
+            Message::Consensus(message) => to_ring(message),
+            Message::Reads(message) => to_tree(message),
+            Message::Chunks(message) => to_chunks(message),
             Message::Reply(..) => from(Nobody, LARGE),
         }
     }
@@ -106,19 +106,21 @@ fn from(sender: Sender, most_bytes: usize) -> Row {
     Row { sender, most_bytes, asks: None, answers: None, deferred_work: Duration::ZERO, is_rationed: false }
 }
 
-fn to_ring(message: &ToRing) -> Row {
+fn to_ring(message: &ToConsensus) -> Row {
     match message {
         // A request that is merely too large is let in, so that its author is told why it is invalid.
-        ToRing::Submit { update, .. } => match update.entry.signed.request.op {
+        ToConsensus::Submit { update, .. } => match update.entry.signed.request.op {
             Op::Save { .. } | Op::Delete { .. } => from(Client, CHUNK).causes(A_SAVE),
             Op::Call(_) | Op::Move(_) => from(Client, CHUNK).causes(AN_OPERATION),
             _ => from(Client, CHUNK).causes(AN_OPERATION).rationed(),
         },
-        ToRing::Offer { .. } | ToRing::Await { .. } | ToRing::Survey(_) => from(Client, SMALL),
-        ToRing::Obey(..) => from(Client, LARGE).causes(A_PAGE),
-        ToRing::Attest { .. } => from(Server, SMALL).asks(Attestation).causes(A_SEAL),
-        ToRing::Pulse(..) => from(Primary, SMALL),
-        ToRing::Member { ring, epoch, message } => to_member(Member(*ring, *epoch), message),
+        ToConsensus::Offer { .. } | ToConsensus::Await { .. } | ToConsensus::GetStatus(_) => {
+            from(Client, SMALL)
+        }
+        ToConsensus::AdminOrder(..) => from(Client, LARGE).causes(A_PAGE),
+        ToConsensus::Attest { .. } => from(Server, SMALL).asks(Attestation).causes(A_BATCH_SIGNATURE),
+        ToConsensus::Heartbeat(..) => from(Primary, SMALL),
+        ToConsensus::Member { ring, epoch, message } => to_member(Member(*ring, *epoch), message),
     }
 }
 
@@ -129,56 +131,56 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
         | ToMember::Complain(_)
         | ToMember::ViewChange { .. }
         | ToMember::NewView(_)
-        | ToMember::Hearsay(_)
-        | ToMember::Holding(_)
+        | ToMember::RelayedVotes(_)
+        | ToMember::Have(_)
         | ToMember::Wanted(_)
         | ToMember::Evidence(_) => from(member, SMALL),
         ToMember::Forward { .. } => from(Primary, SMALL),
         ToMember::Fetch { .. } | ToMember::FetchRange { .. } => from(Primary, SMALL).asks(Blocks),
         ToMember::Fetched { .. } | ToMember::Range { .. } => from(Primary, LARGE).answers(Blocks),
-        ToMember::Inquire { .. } => from(Primary, SMALL).asks(Standing).causes(A_CERTIFICATE),
-        ToMember::Standing(_) => from(Primary, LARGE).answers(Standing),
+        ToMember::GetSyncInfo { .. } => from(Primary, SMALL).asks(SyncInfo).causes(A_CERTIFICATE),
+        ToMember::SyncInfo(_) => from(Primary, LARGE).answers(SyncInfo),
     }
 }
 
-fn to_tree(message: &ToTree) -> Row {
+fn to_tree(message: &ToReads) -> Row {
     match message {
-        ToTree::Read(read)
+        ToReads::Read(read)
             if matches!(read.query, Query::List { .. } | Query::History { .. } | Query::Keyring { .. }) =>
         {
             from(Client, SMALL).causes(A_PAGE)
         }
-        ToTree::Read(_) | ToTree::ReadChunk { .. } | ToTree::Survey(_) => from(Client, SMALL),
-        ToTree::Attested { ring, epoch, .. } => from(Member(*ring, *epoch), SMALL).answers(Attestation),
+        ToReads::Read(_) | ToReads::ReadChunk { .. } | ToReads::GetStatus(_) => from(Client, SMALL),
+        ToReads::Attested { ring, epoch, .. } => from(Member(*ring, *epoch), SMALL).answers(Attestation),
         // A primary follows no ring but the catalog.
-        ToTree::Holder { ring: RingId::CATALOG, message } => to_holder(Server, message),
-        ToTree::Holder { message, .. } => to_holder(Secondary, message),
+        ToReads::Mirror { ring: RingId::CATALOG, message } => to_mirror(Server, message),
+        ToReads::Mirror { message, .. } => to_mirror(Secondary, message),
     }
 }
 
-fn to_holder(follower: Sender, message: &ToHolder) -> Row {
+fn to_mirror(follower: Sender, message: &ToMirror) -> Row {
     match message {
-        ToHolder::Follow { .. } => from(follower, SMALL).asks(Feed),
-        ToHolder::Hurry(_) => from(follower, SMALL),
-        ToHolder::Push(_) => from(Server, LARGE).answers(Feed),
-        ToHolder::Farewell => from(Server, SMALL).answers(Feed),
-        ToHolder::Compare(_) => from(follower, SMALL).asks(Comparison).causes(A_CERTIFICATE),
-        ToHolder::Compared(_) => from(Server, LARGE).answers(Comparison),
-        ToHolder::Pin(_) => from(Server, SMALL).asks(Pin).causes(A_CERTIFICATE),
-        ToHolder::Pinned(_) => from(Server, LARGE).answers(Pin),
-        ToHolder::FetchNodes { .. } => from(Server, SMALL).asks(Nodes),
-        ToHolder::Nodes { .. } => from(Server, LARGE).answers(Nodes),
-        ToHolder::FetchChunks(..) => from(Server, SMALL).asks(Chunks),
-        ToHolder::Chunks(..) => from(Server, LARGE).answers(Chunks),
+        ToMirror::Follow { .. } => from(follower, SMALL).asks(Feed),
+        ToMirror::Hurry(_) => from(follower, SMALL),
+        ToMirror::Push(_) => from(Server, LARGE).answers(Feed),
+        ToMirror::Farewell => from(Server, SMALL).answers(Feed),
+        ToMirror::Compare(_) => from(follower, SMALL).asks(Comparison).causes(A_CERTIFICATE),
+        ToMirror::Compared(_) => from(Server, LARGE).answers(Comparison),
+        ToMirror::Pin(_) => from(Server, SMALL).asks(Pin).causes(A_CERTIFICATE),
+        ToMirror::Pinned(_) => from(Server, LARGE).answers(Pin),
+        ToMirror::FetchNodes { .. } => from(Server, SMALL).asks(Nodes),
+        ToMirror::Nodes { .. } => from(Server, LARGE).answers(Nodes),
+        ToMirror::FetchChunks(..) => from(Server, SMALL).asks(Chunks),
+        ToMirror::Chunks(..) => from(Server, LARGE).answers(Chunks),
     }
 }
 
 /// These name no epoch, so the depot itself checks who shares a project with it.
-fn to_depot(message: &ToDepot) -> Row {
+fn to_chunks(message: &ToChunks) -> Row {
     match message {
-        ToDepot::Upload(_, Step::Offer { .. } | Step::Claim { .. }) => from(Client, SMALL),
-        ToDepot::Upload(_, Step::Put { .. }) => from(Client, CHUNK),
-        ToDepot::Member { message, .. } => match message {
+        ToChunks::Upload(_, Step::Offer { .. } | Step::GetReceipt { .. }) => from(Client, SMALL),
+        ToChunks::Upload(_, Step::Put { .. }) => from(Client, CHUNK),
+        ToChunks::Member { message, .. } => match message {
             Transfer::Push { .. } => from(Primary, CHUNK),
             Transfer::Want { .. } => from(Primary, SMALL).asks(KeptChunk),
             Transfer::Here(_) => from(Primary, CHUNK).answers(KeptChunk),
@@ -186,7 +188,7 @@ fn to_depot(message: &ToDepot) -> Row {
             Transfer::Take => from(Primary, SMALL).asks(Takeover),
             Transfer::Taken => from(Primary, SMALL).answers(Takeover),
         },
-        ToDepot::Challenge(..) => from(Primary, SMALL).asks(Possession),
-        ToDepot::Response(..) => from(Primary, SMALL).answers(Possession),
+        ToChunks::Challenge(..) => from(Primary, SMALL).asks(Possession),
+        ToChunks::Response(..) => from(Primary, SMALL).answers(Possession),
     }
 }

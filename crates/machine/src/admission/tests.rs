@@ -3,9 +3,9 @@ use keel_proof::{
 };
 use keel_proof::{ClusterId, Condition, Entry, Height, Key, Op, ProjectId, Request, VotingKeys};
 use keel_wire::Tag;
+use keel_wire::consensus::{Echo, Intent, ReplyTo, SyncInfo, ToConsensus, ToMember, Update};
+use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{Asker, Echo, Intent, Standing, ToMember, ToRing, Update};
-use keel_wire::tree::{ToHolder, ToTree};
 
 use super::*;
 use crate::Part;
@@ -13,7 +13,7 @@ use crate::Part;
 const PRIMARY: Peer = Peer::Server(ServerId(0));
 const SECONDARY: Peer = Peer::Server(ServerId(5));
 const START: Instant = Instant(Duration::from_secs(100));
-const SURVEY: Message = Message::Ring(ToRing::Survey(Tag(0)));
+const SURVEY: Message = Message::Consensus(ToConsensus::GetStatus(Tag(0)));
 
 /// Five primaries, so that every ring of four leaves one out, and a secondary.
 fn admission() -> Admission {
@@ -44,17 +44,17 @@ fn link(number: u64) -> Link {
 }
 
 fn to_member(epoch: u64, message: ToMember) -> Message {
-    Message::Ring(ToRing::Member { ring: RingId::CATALOG, epoch: Epoch(epoch), message })
+    Message::Consensus(ToConsensus::Member { ring: RingId::CATALOG, epoch: Epoch(epoch), message })
 }
 
 fn standing() -> Message {
-    let (nonce, successions, certificate, lock, your_votes, your_view_change) = Default::default();
-    let standing = Standing { nonce, successions, certificate, lock, your_votes, your_view_change };
-    to_member(0, ToMember::Standing(Box::new(standing)))
+    let (nonce, epoch_changes, certificate, lock, your_votes, your_view_change) = Default::default();
+    let standing = SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change };
+    to_member(0, ToMember::SyncInfo(Box::new(standing)))
 }
 
-fn pulse() -> Message {
-    Message::Ring(ToRing::Pulse(Vec::new(), Echo::default()))
+fn heartbeat() -> Message {
+    Message::Consensus(ToConsensus::Heartbeat(Vec::new(), Echo::default()))
 }
 
 fn submit(op: Op) -> Message {
@@ -62,9 +62,9 @@ fn submit(op: Op) -> Message {
     let cluster = ClusterId::default();
     let request = Request { cluster, author: author.public(), expires: Time(0), nonce: 0, key, op };
     let entry = Entry { signed: request.sign(&author), receipts: Vec::new() };
-    let asker = Asker { tag: Tag(0), ring: RingId::CATALOG, epoch: Epoch(0) };
-    Message::Ring(ToRing::Submit {
-        asker,
+    let reply_to = ReplyTo { tag: Tag(0), ring: RingId::CATALOG, epoch: Epoch(0) };
+    Message::Consensus(ToConsensus::Submit {
+        reply_to,
         update: Update { entry, content: Default::default() },
         intent: Intent::Order,
     })
@@ -100,12 +100,12 @@ impl Admission {
 
 #[test]
 fn what_a_role_never_sends_is_an_offence() {
-    let follow = ToHolder::Follow { held: Some(Height(0)), mend: false, idle: false };
-    let follow = |ring| Message::Tree(ToTree::Holder { ring, message: follow.clone() });
+    let follow = ToMirror::Follow { held: Some(Height(0)), mend: false, idle: false };
+    let follow = |ring| Message::Reads(ToReads::Mirror { ring, message: follow.clone() });
     let client = Peer::Client(link(0));
     for (message, allowed) in [
         (SURVEY, &[client][..]),
-        (pulse(), &[PRIMARY]),
+        (heartbeat(), &[PRIMARY]),
         (standing(), &[PRIMARY]),
         (to_member(0, ToMember::Complain(View(1))), &[PRIMARY]),
         (follow(RingId(1)), &[SECONDARY]),
@@ -121,7 +121,7 @@ fn what_a_role_never_sends_is_an_offence() {
 
 #[test]
 fn a_message_too_large_for_its_kind_is_an_offence() {
-    let refused = admission().admit(START, (PRIMARY, Account::Server(ServerId(0))), &pulse(), 1 << 20);
+    let refused = admission().admit(START, (PRIMARY, Account::Server(ServerId(0))), &heartbeat(), 1 << 20);
     assert!(matches!(refused, Err(Refusal::Offence(_))));
 }
 
@@ -129,8 +129,10 @@ fn a_message_too_large_for_its_kind_is_an_offence() {
 fn an_answer_is_taken_only_from_a_server_that_was_lately_asked() {
     let mut admission = admission();
     assert_eq!(admission.judge(START, PRIMARY, &standing()), Err(Refusal::Unexpected));
-    admission
-        .observe(START, &Action::Send(PRIMARY, to_member(0, ToMember::Inquire { nonce: Hash::default() })));
+    admission.observe(
+        START,
+        &Action::Send(PRIMARY, to_member(0, ToMember::GetSyncInfo { nonce: Hash::default() })),
+    );
     assert_eq!(admission.judge(START, PRIMARY, &standing()), Ok(()));
     assert_eq!(admission.judge(START, Peer::Server(ServerId(1)), &standing()), Err(Refusal::Unexpected));
     assert_eq!(admission.judge(START + ANSWER_TIME, PRIMARY, &standing()), Err(Refusal::Unexpected));
@@ -139,9 +141,9 @@ fn an_answer_is_taken_only_from_a_server_that_was_lately_asked() {
 #[test]
 fn a_primary_outside_a_ring_is_not_heard_there_but_may_be_an_epoch_ahead() {
     let mut admission = admission();
-    let lineage = admission.directory.lineage(RingId::CATALOG).unwrap();
-    let outsider = (0..5).map(ServerId).find(|id| lineage.committee().member(*id).is_err()).unwrap();
-    admission.observe(START, &Action::Tell(Part::Tree, Event::Behind { lineage, damaged: false }));
+    let epoch_chain = admission.directory.epoch_chain(RingId::CATALOG).unwrap();
+    let outsider = (0..5).map(ServerId).find(|id| epoch_chain.committee().member(*id).is_err()).unwrap();
+    admission.observe(START, &Action::Tell(Part::Reads, Event::Behind { epoch_chain, damaged: false }));
     let mut complain = |epoch| {
         admission.judge(START, Peer::Server(outsider), &to_member(epoch, ToMember::Complain(View(1))))
     };
@@ -153,14 +155,14 @@ fn a_server_that_is_no_longer_listed_is_not_heard() {
     let mut admission = admission();
     let mut directory = (*admission.directory).clone();
     directory.servers.remove(&ServerId(0));
-    admission.observe(START, &Action::Tell(Part::Ring, Event::Directory(Arc::new(directory))));
-    assert_eq!(admission.judge(START, PRIMARY, &pulse()), Err(Refusal::Unexpected));
+    admission.observe(START, &Action::Tell(Part::Consensus, Event::Directory(Arc::new(directory))));
+    assert_eq!(admission.judge(START, PRIMARY, &heartbeat()), Err(Refusal::Unexpected));
 }
 
 #[test]
 fn a_peer_that_is_caught_is_throttled_and_later_forgiven() {
     let client = Peer::Client(link(0));
-    for (peer, message) in [(PRIMARY, pulse()), (client, SURVEY)] {
+    for (peer, message) in [(PRIMARY, heartbeat()), (client, SURVEY)] {
         let mut admission = admission();
         admission.observe(START, &recognised(link(0), link(1).key));
         admission.judge(START, peer, &message).unwrap();
@@ -215,7 +217,7 @@ fn strangers_pay_for_what_every_member_must_execute_even_on_new_connections() {
 #[test]
 fn a_server_cannot_fill_the_signer_with_requests_to_attest() {
     let (mut admission, mut taken) = (admission(), 0);
-    let attest = Message::Ring(ToRing::Attest { ring: RingId::CATALOG, nonce: Hash::default() });
+    let attest = Message::Consensus(ToConsensus::Attest { ring: RingId::CATALOG, nonce: Hash::default() });
     while admission.opens(Account::Server(ServerId(5))) <= START && taken < 100_000 {
         admission.judge(START, SECONDARY, &attest).unwrap();
         taken += 1;

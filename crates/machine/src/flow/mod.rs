@@ -7,3 +7,7 @@ mod window;
 pub use ban_list::{Ban, BanList, LIAR_BAN};
 pub use rate_limit::RateLimit;
 pub use window::{Feedback, Window};
+pub(crate) mod fair_queue;
+pub(crate) mod hedges;
+pub(crate) mod peer_health;
+pub(crate) mod windowed_max;

@@ -38,9 +38,11 @@ use crate::dial::{HANDSHAKE, IDLE, unused_for};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::Outbox;
 use crate::probe_rtt::BbrRestarts;
-use crate::strands::STRANDS;
+use crate::stripes::STRIPES;
 use crate::wan::Path;
-use crate::{Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, frame, haul, padding, socket, tls};
+use crate::{
+    Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, bulk_runtime, frame, padding, socket, tls,
+};
 
 /// After this many new connections, the handshakes' thread first does the work that it has.
 pub(crate) const ACCEPTS_IN_A_ROW: u64 = 32;
@@ -86,7 +88,7 @@ type Connection = TlsStream<socket::Stream>;
 /// Dropping it ends the connection that it was made for.
 type Lease = oneshot::Sender<Infallible>;
 
-/// The connections that other servers have dialled, by lane and strand.
+/// The connections that other servers have dialled, by lane and stripe.
 pub(crate) type Servers = Mutex<HashMap<(ServerId, Lane, u8), Lease>>;
 
 pub(crate) struct Acceptor<I> {
@@ -138,7 +140,7 @@ impl<I: Inbox> Acceptor<I> {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         for number in 0_u64.. {
             if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
-                _ = haul::run(&haul::GREETER, async { Ok(()) }).await;
+                _ = bulk_runtime::run(&bulk_runtime::GREETER, async { Ok(()) }).await;
             }
             match listener.accept().await {
                 Ok((stream, address)) => {
@@ -187,13 +189,13 @@ impl<I: Inbox> Acceptor<I> {
         };
         connection.get_mut().0.bbr_restarts = BbrRestarts::for_lane(hello.lane);
         let link = Link { number, key };
-        if hello.strand == 0 {
-            haul::adopt(connection.get_mut().0)?;
+        if hello.stripe == 0 {
+            bulk_runtime::adopt(connection.get_mut().0)?;
             return self.admit(connection, link, hello).await;
         }
         let acceptor = Arc::clone(self);
-        haul::run(&haul::HAULERS, async move {
-            haul::adopt(connection.get_mut().0)?;
+        bulk_runtime::run(&bulk_runtime::HAULERS, async move {
+            bulk_runtime::adopt(connection.get_mut().0)?;
             acceptor.admit(connection, link, hello).await
         })
         .await
@@ -212,7 +214,7 @@ impl<I: Inbox> Acceptor<I> {
         match hello.dialer.server {
             Some(server) => {
                 let (lease, replaced) = oneshot::channel();
-                self.servers.lock().insert((server, hello.lane, hello.strand % STRANDS), lease);
+                self.servers.lock().insert((server, hello.lane, hello.stripe % STRIPES), lease);
                 // It may have been removed since its greeting was checked.
                 if !self.directory.read().servers.contains_key(&server) {
                     return Err(refuse(connection, Refusal::Stranger(server)).await);
@@ -229,7 +231,7 @@ impl<I: Inbox> Acceptor<I> {
                 let Some(outbox) = self.clients.admit(link, path.clone(), lease) else {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
-                let (from, is_further) = (Peer::Client(link), hello.strand > 0);
+                let (from, is_further) = (Peer::Client(link), hello.stripe > 0);
                 let turns = || {
                     let account = self.inbox.account(from);
                     outbox.charge_to(account);
@@ -256,7 +258,7 @@ impl<I: Inbox> Acceptor<I> {
     /// Gives the dialer's key and its first frame.
     async fn handshake(&self, stream: TcpStream) -> Result<(Connection, PublicKey, Vec<u8>), LinkError> {
         let (tls, stream) = (self.tls.clone(), stream.into_std()?);
-        haul::run(&haul::GREETER, async move {
+        bulk_runtime::run(&bulk_runtime::GREETER, async move {
             let mut connection = tls.accept(socket::prepare(TcpStream::from_std(stream)?)?).await?;
             let key = tls::peer_key(connection.get_ref().1).ok_or(LinkError::Garbage)?;
             let greeting = frame::read(&mut connection, GREETING_BYTES).await?;

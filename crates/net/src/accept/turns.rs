@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 
-use crate::{PerKey, haul};
+use crate::{PerKey, bulk_runtime};
 
 /// After a step this long, every other task that is ready goes before the account's next step.
 const LONG_STEP: Duration = Duration::from_micros(100);
@@ -29,7 +29,7 @@ const GROUP_TURNS: usize = 4;
 /// All clients together have as many turns as this many accounts.
 const CLIENT_TURNS: usize = 2 * GROUP_TURNS;
 
-/// By account, by group and for all clients, and apart for the threads that carry the further strands.
+/// By account, by group and for all clients, and apart for the threads that carry the further stripes.
 #[derive(Default)]
 pub(super) struct Turns {
     accounts: PerKey<(Account, bool), Semaphore>,
@@ -47,7 +47,7 @@ type Shares = (Arc<Semaphore>, Arc<Group>, Arc<Group>);
 
 impl Turns {
     pub fn of(&self, account: Account, is_further: bool) -> Shares {
-        let threads = if is_further { haul::MOST_THREADS } else { 1 };
+        let threads = if is_further { bulk_runtime::MOST_THREADS } else { 1 };
         let group = |of, turns: usize| {
             let new = || Group { turns: Semaphore::new(turns * threads), used: Mutex::default() };
             self.groups.get((of, is_further), new)

@@ -191,8 +191,8 @@ fn lengths(&[a, b, c, d]: &[u8; LENGTHS_BYTES]) -> (usize, usize) {
 }
 
 pub(super) fn key_and_value(entry: &[u8]) -> (&[u8], &[u8]) {
-    let (head, rest) = entry.split_first_chunk().expect("an entry starts with its lengths");
-    rest.split_at(lengths(head).0)
+    let (header, rest) = entry.split_first_chunk().expect("an entry starts with its lengths");
+    rest.split_at(lengths(header).0)
 }
 
 /// Gives where the entry is.

@@ -27,7 +27,7 @@ struct Surplus {
 }
 
 impl State {
-    /// The same state for an offshoot, whose nodes go to `nodes`.
+    /// The same state for a child ring, whose nodes go to `nodes`.
     pub fn branch(&self, nodes: Arc<dyn NodeSource>) -> Self {
         Self(self.0.branch(nodes))
     }
@@ -136,7 +136,7 @@ impl Changes {
 
     /// A key with about this share of the project's files below it, out of 65,536.
     ///
-    /// ⚠ Every head names its ring's range, so anyone can learn a boundary. This is the shortest prefix that tells apart
+    /// ⚠ Every header names its ring's range, so anyone can learn a boundary. This is the shortest prefix that tells apart
     /// two files on either side, so it gives away only one character more than all the files between them share.
     fn boundary_near(&self, project: ProjectId, share: u16) -> Result<Key, MissingNode> {
         let mut reader = self.before().0.reader();

@@ -16,13 +16,13 @@ use std::sync::Arc;
 
 use crate::catalog::{LAYOUT, Record};
 use crate::map::{Link, Map, MissingNode, Node, NodeId, NodeSource, Reader, Replay, Trail};
-use crate::{Found, Hash, Head, Invalid, Key, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query};
+use crate::{Found, Hash, Header, Invalid, Key, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query};
 use crate::{Listed, RequestKey, Right, RingId, Version};
 
 pub use changes::Changes;
 pub use contents::{Bookmark, contents_of};
 pub use schema::Note;
-pub use spot_checks::Specimen;
+pub use spot_checks::SampleVersion;
 pub use upkeep::{Reached, Sweep};
 
 /// One immutable version of the state. Clones are cheap, and may be read from any thread.
@@ -113,18 +113,18 @@ impl State {
 /// Runs the lookup that [`State::prove_without`] ran, over the proof's nodes and the held ones alone. Also gives the
 /// nodes that it visited.
 pub(crate) fn verify(
-    head: &Head,
+    header: &Header,
     query: &Query,
     proof: &Proof,
     held: &[Arc<Node>],
 ) -> Result<(Found, Vec<Arc<Node>>), Invalid> {
-    if !query.within(&head.range) {
+    if !query.within(&header.range) {
         return Err(Invalid::Range);
     }
     // A scan could visit held nodes any number of times, in a graph that liars had certified.
     let held = if query.is_of_one_version() { held } else { &[] };
-    let mut reader = Reader::new(Link::stored(head.root), Replay::new(proof, held));
-    let found = lookup::answer(&mut reader, &head.range, query).ok();
+    let mut reader = Reader::new(Link::stored(header.root), Replay::new(proof, held));
+    let found = lookup::answer(&mut reader, &header.range, query).ok();
     let replay = reader.into_inner();
     Ok((found.filter(|_| replay.is_spent()).ok_or(Invalid::Proof)?, replay.visited))
 }

@@ -74,7 +74,7 @@ pub enum Note {
     Observation(ServerId),
     /// In the catalog: what the balancer remembers between observations.
     Balancer,
-    /// The time of the catalog's head that proved the last decision that the ring obeyed.
+    /// The time of the catalog's header that proved the last decision that the ring obeyed.
     LastDecision,
     /// In the catalog: the last version of a group's record that the administrators published.
     GroupOrder(PublicKey),

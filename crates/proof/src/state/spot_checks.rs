@@ -8,7 +8,7 @@ use crate::{KeyRange, ProjectId, Time, Version};
 
 /// A kept version that has content.
 #[derive(Clone, Debug)]
-pub struct Specimen {
+pub struct SampleVersion {
     pub project: ProjectId,
     pub content: Content,
     pub saved: Time,
@@ -36,11 +36,11 @@ impl State {
     }
 
     /// Some project's version, as `choose` decides among so many at each node. `None` if it leads to no content.
-    pub fn specimen(
+    pub fn sample_version(
         &self,
         range: &KeyRange,
         mut choose: impl FnMut(usize) -> usize,
-    ) -> Result<Option<Specimen>, MissingNode> {
+    ) -> Result<Option<SampleVersion>, MissingNode> {
         let mut reader = self.0.reader();
         let Some(section) = reader.pick_section(&mut choose)? else { return Ok(None) };
         let Some(project) = versions_of(&section) else { return Ok(None) };
@@ -48,20 +48,20 @@ impl State {
         let Some(item) = versions.pick(&mut reader, choose)? else { return Ok(None) };
         let Version { content, time: saved, .. } = item.decode()?;
         let place = Bookmark { section, key: item.key().to_vec() };
-        let specimen = content.map(|content| Specimen { project, content, saved, place });
-        Ok(specimen.filter(|specimen| specimen.is_within(range)))
+        let sample_version = content.map(|content| SampleVersion { project, content, saved, place });
+        Ok(sample_version.filter(|sample_version| sample_version.is_within(range)))
     }
 
     /// For a specimen of an earlier state. False too for a file's latest version that has since been replaced.
-    pub fn still_keeps(&self, range: &KeyRange, specimen: &Specimen) -> Result<bool, MissingNode> {
-        let Specimen { content, saved, place, .. } = specimen;
+    pub fn still_keeps(&self, range: &KeyRange, sample_version: &SampleVersion) -> Result<bool, MissingNode> {
+        let SampleVersion { content, saved, place, .. } = sample_version;
         let version = self.0.reader().get::<Version>(&place.section, &place.key)?;
         let same = version.is_some_and(|it| it.content == Some(*content) && it.time == *saved);
-        Ok(same && specimen.is_within(range))
+        Ok(same && sample_version.is_within(range))
     }
 }
 
-impl Specimen {
+impl SampleVersion {
     /// After a split, a map keeps the other half's versions for a while.
     fn is_within(&self, range: &KeyRange) -> bool {
         let Bookmark { section, key } = &self.place;

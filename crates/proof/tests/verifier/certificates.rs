@@ -2,14 +2,14 @@ use std::sync::Arc;
 
 use keel_proof::*;
 
-use crate::fixture::{committee, head, key, quorum, vote};
+use crate::fixture::{committee, header, key, quorum, vote};
 
-fn check(committee: &Committee, quorum: Quorum) -> Result<(), Invalid> {
+fn check(committee: &Committee, quorum: QuorumCert) -> Result<(), Invalid> {
     Verifier::default().certificate(committee, Certificate(Arc::new(quorum))).map(drop)
 }
 
-fn commits(committee: &Committee, signers: &[u32]) -> Quorum {
-    quorum(committee, Phase::Commit, head(committee), signers)
+fn commits(committee: &Committee, signers: &[u32]) -> QuorumCert {
+    quorum(committee, Phase::Commit, header(committee), signers)
 }
 
 #[test]
@@ -41,17 +41,17 @@ fn a_stranger_does_not_count_even_under_a_members_name() {
 #[test]
 fn prepare_votes_certify_nothing() {
     let ring = committee(1);
-    let prepared = quorum(&ring, Phase::Prepare, head(&ring), &[0, 1, 2]);
+    let prepared = quorum(&ring, Phase::Prepare, header(&ring), &[0, 1, 2]);
     assert!(Verifier::default().quorum(&ring, Arc::new(prepared.clone())).is_ok());
     assert_eq!(check(&ring, prepared.clone()), Err(Invalid::NotCommitted));
-    assert_eq!(check(&ring, Quorum { phase: Phase::Commit, ..prepared }), Err(Invalid::Signature));
+    assert_eq!(check(&ring, QuorumCert { phase: Phase::Commit, ..prepared }), Err(Invalid::Signature));
 }
 
 #[test]
 fn votes_of_two_views_do_not_add_up() {
     let ring = committee(1);
     let mut quorum = commits(&ring, &[0, 1]);
-    quorum.votes.push(vote(&ring, Phase::Commit, quorum.head.ballot(View(3)), 2));
+    quorum.votes.push(vote(&ring, Phase::Commit, quorum.header.vote_target(View(3)), 2));
     assert_eq!(check(&ring, quorum), Err(Invalid::Signature));
 }
 
@@ -73,7 +73,7 @@ fn the_same_keys_certify_nothing_for_another_cluster_ring_epoch_or_range() {
     for (other, why) in others {
         let foreign = commits(&other, &[0, 1, 2]);
         assert_eq!(check(&ring, foreign.clone()), Err(why));
-        assert_eq!(check(&ring, Quorum { head: head(&ring), ..foreign }), Err(Invalid::Signature));
+        assert_eq!(check(&ring, QuorumCert { header: header(&ring), ..foreign }), Err(Invalid::Signature));
     }
 }
 

@@ -21,8 +21,8 @@ pub fn committee(faults: u32) -> Committee {
         .committee(ClusterId(Hash([7; 32])))
 }
 
-pub fn head(committee: &Committee) -> Head {
-    Head {
+pub fn header(committee: &Committee) -> Header {
+    Header {
         cluster: committee.cluster,
         ring: committee.ring,
         range: committee.range.clone(),
@@ -37,23 +37,32 @@ pub fn head(committee: &Committee) -> Head {
     }
 }
 
-pub fn vote(committee: &Committee, phase: Phase, ballot: Ballot, server: u32) -> (ServerId, Seal) {
-    (ServerId(server), Seal::alone(&key(server), &committee.statement(Claim::Vote(phase, ballot))))
+pub fn vote(
+    committee: &Committee,
+    phase: Phase,
+    vote_target: VoteTarget,
+    server: u32,
+) -> (ServerId, BatchSignature) {
+    (
+        ServerId(server),
+        BatchSignature::alone(&key(server), &committee.statement(Claim::Vote(phase, vote_target))),
+    )
 }
 
 /// In view 2.
-pub fn quorum(committee: &Committee, phase: Phase, head: Head, signers: &[u32]) -> Quorum {
-    let votes = signers.iter().map(|server| vote(committee, phase, head.ballot(View(2)), *server)).collect();
-    Quorum { phase, view: View(2), head, votes }
+pub fn quorum(committee: &Committee, phase: Phase, header: Header, signers: &[u32]) -> QuorumCert {
+    let votes =
+        signers.iter().map(|server| vote(committee, phase, header.vote_target(View(2)), *server)).collect();
+    QuorumCert { phase, view: View(2), header, votes }
 }
 
 /// By the first three members of a ring of four.
-pub fn certificate(committee: &Committee, head: Head) -> Certificate {
-    Certificate(Arc::new(quorum(committee, Phase::Commit, head, &[0, 1, 2])))
+pub fn certificate(committee: &Committee, header: Header) -> Certificate {
+    Certificate(Arc::new(quorum(committee, Phase::Commit, header, &[0, 1, 2])))
 }
 
-pub fn verified(committee: &Committee, head: Head) -> Verified<Certificate> {
-    Verifier::default().certificate(committee, certificate(committee, head)).unwrap()
+pub fn verified(committee: &Committee, header: Header) -> Verified<Certificate> {
+    Verifier::default().certificate(committee, certificate(committee, header)).unwrap()
 }
 
 pub fn version(number: u64, live: bool) -> Version {

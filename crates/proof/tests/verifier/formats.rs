@@ -8,7 +8,7 @@ use keel_proof::map::MemoryNodes;
 use keel_proof::state::State;
 use keel_proof::*;
 
-use crate::fixture::{committee, head, key, version};
+use crate::fixture::{committee, header, key, version};
 
 /// `fields` are in hex, and `07*32` stands for a byte 32 times.
 #[track_caller]
@@ -21,14 +21,14 @@ fn assert_bytes(bytes: &[u8], fields: &str) {
 }
 
 #[test]
-fn head_bytes() {
-    let head = head(&committee(1));
+fn header_bytes() {
+    let header = header(&committee(1));
     assert_bytes(
-        &encode(&head),
+        &encode(&header),
         "07*32 01 00*7  00*12 01000000 00*4  00*12 02000000 00*4  00*8 05 00*7 01*32 e803 00*6 02*32 03*32 00
          00*8",
     );
-    assert_bytes(&head.hash().0, "2c1c5ecd13e27c3d1491ccaccf2ecf53434003e37eff1b7e4f7eb05758df4c17");
+    assert_bytes(&header.hash().0, "2c1c5ecd13e27c3d1491ccaccf2ecf53434003e37eff1b7e4f7eb05758df4c17");
 }
 
 #[test]
@@ -59,8 +59,9 @@ fn request_bytes() {
 
 #[test]
 fn statement_bytes() {
-    let ballot = Ballot { position: Position { view: View(2), height: Height(5) }, head: Hash([9; 32]) };
-    let statement = committee(1).statement(Claim::Vote(Phase::Commit, ballot));
+    let vote_target =
+        VoteTarget { position: Position { view: View(2), height: Height(5) }, header: Hash([9; 32]) };
+    let statement = committee(1).statement(Claim::Vote(Phase::Commit, vote_target));
     assert_bytes(&encode(&statement), "07*32 01 00*7 00*8  00 01  02 00*7 05 00*7 09*32");
     assert_bytes(&statement.digest().0, "1feab0846442534ee373ee5d7ba301ed441da92c7e784bb3f413d464e27bb08c");
     assert_bytes(

@@ -8,7 +8,7 @@ use keel_proof::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::fixture::{committee, head, verified, version};
+use crate::fixture::{committee, header, verified, version};
 
 const PROJECT: ProjectId = ProjectId(1 << 96 | 5);
 const OTHER: ProjectId = ProjectId(1 << 96 | 6);
@@ -48,11 +48,11 @@ impl Ring {
     }
 
     fn prove(&self, query: &Query) -> Proof {
-        self.state.prove(&self.certificate.head.range, query).unwrap().1
+        self.state.prove(&self.certificate.header.range, query).unwrap().1
     }
 
     fn ask(&self, query: Query) -> Found {
-        let (found, proof) = self.state.prove(&self.certificate.head.range, &query).unwrap();
+        let (found, proof) = self.state.prove(&self.certificate.header.range, &query).unwrap();
         assert_eq!(*self.certificate.lookup(&query, &proof).unwrap(), found);
         found
     }
@@ -87,7 +87,7 @@ impl Ring {
 
 fn certify(state: &State, range: KeyRange) -> Verified<Certificate> {
     let ring = Committee { range, ..committee(1) };
-    verified(&ring, Head { root: state.root(), ..head(&ring) })
+    verified(&ring, Header { root: state.root(), ..header(&ring) })
 }
 
 fn file(path: &str) -> Key {

@@ -13,7 +13,7 @@ use keel_proof::map::MemoryNodes;
 use keel_proof::state::State;
 use keel_proof::*;
 
-use crate::fixture::{committee, head, key, version};
+use crate::fixture::{committee, header, key, version};
 
 const PATH: &str = "notes.txt";
 
@@ -65,17 +65,17 @@ fn project() -> Project {
 }
 
 /// Three members vote in view 2. Each signs the vote at another place in a tree of three statements.
-fn quorum(committee: &Committee, phase: Phase, head: Head) -> Certificate {
-    let statement = committee.statement(Claim::Vote(phase, head.ballot(View(2))));
+fn quorum(committee: &Committee, phase: Phase, header: Header) -> Certificate {
+    let statement = committee.statement(Claim::Vote(phase, header.vote_target(View(2))));
     let vote = |(place, member): (usize, &Member)| {
         let mut leaves = [1, 2, 3].map(|byte| Hash([byte; 32]));
         leaves[place] = statement.digest();
         let (root, mut paths) = merkle_paths(&leaves);
         let voting = (0..10).map(key).find(|key| key.public() == member.voting).unwrap();
-        (member.server, Seal { path: paths.remove(place), signature: voting.sign(&root) })
+        (member.server, BatchSignature { path: paths.remove(place), signature: voting.sign(&root) })
     };
     let votes = committee.members.iter().take(3).enumerate().map(vote).collect();
-    Certificate(Arc::new(Quorum { phase, view: View(2), head, votes }))
+    Certificate(Arc::new(QuorumCert { phase, view: View(2), header, votes }))
 }
 
 /// A certified answer from a state that has these versions, oldest first.
@@ -86,8 +86,8 @@ fn answer(committee: &Committee, versions: Vec<(Key, Version)>, query: Query) ->
         changes.add_version(&key, previous.as_ref(), &version).unwrap();
     }
     let state = changes.finish().unwrap();
-    let certificate = quorum(committee, Phase::Commit, Head { root: state.root(), ..head(committee) });
-    Answer { successions: Vec::new(), certificate, proof: state.prove(&committee.range, &query).unwrap().1 }
+    let certificate = quorum(committee, Phase::Commit, Header { root: state.root(), ..header(committee) });
+    Answer { epoch_changes: Vec::new(), certificate, proof: state.prove(&committee.range, &query).unwrap().1 }
 }
 
 fn fact(record: Record) -> Fact {
@@ -97,34 +97,34 @@ fn fact(record: Record) -> Fact {
 }
 
 /// The project has enough other files for its section to need a branch.
-fn voucher(committee: &Committee, successions: Vec<Succession>, number: u64) -> Voucher {
+fn save_proof(committee: &Committee, epoch_changes: Vec<EpochChange>, number: u64) -> SaveProof {
     let (file, number) = (Key::new(project().id, PATH), VersionNumber(number));
     let others = (0..17).map(|n| (Key::new(file.project, format!("data/{n}")), version(1, false)));
     let drafts = [(1, "first draft"), (2, "second draft")].map(|(number, text)| {
         (file.clone(), Version { content: Some(Content::of_chunk(text.as_bytes())), ..version(number, true) })
     });
     let answer = answer(committee, others.chain(drafts).collect(), Query::Version(file, number));
-    let (project, answer) = (fact(Record::Project(project())), Answer { successions, ..answer });
-    Voucher { founding: founding(), project, ring: None, path: PATH.into(), number, answer }
+    let (project, answer) = (fact(Record::Project(project())), Answer { epoch_changes, ..answer });
+    SaveProof { founding: founding(), project, ring: None, path: PATH.into(), number, answer }
 }
 
-fn plain() -> Voucher {
-    voucher(&founders(1), Vec::new(), 2)
+fn plain() -> SaveProof {
+    save_proof(&founders(1), Vec::new(), 2)
 }
 
-fn changed(change: impl FnOnce(&mut Voucher)) -> Voucher {
-    let mut voucher = plain();
-    change(&mut voucher);
-    voucher
+fn changed(change: impl FnOnce(&mut SaveProof)) -> SaveProof {
+    let mut save_proof = plain();
+    change(&mut save_proof);
+    save_proof
 }
 
-fn with_votes(change: impl FnOnce(&mut Quorum)) -> Voucher {
-    changed(|voucher| change(Arc::make_mut(&mut voucher.answer.certificate.0)))
+fn with_votes(change: impl FnOnce(&mut QuorumCert)) -> SaveProof {
+    changed(|save_proof| change(Arc::make_mut(&mut save_proof.answer.certificate.0)))
 }
 
-fn handover(from: &Committee, successors: &[Committee], split: Option<Box<Mandate>>) -> Succession {
-    let last = Head { handover: Some(Head::digest_of_successors(successors)), ..head(from) };
-    Succession::Handover {
+fn handover(from: &Committee, successors: &[Committee], split: Option<Box<ProvenOrder>>) -> EpochChange {
+    let last = Header { handover: Some(Header::digest_of_successors(successors)), ..header(from) };
+    EpochChange::Handover {
         certificate: quorum(from, Phase::Commit, last),
         successors: successors.into(),
         split,
@@ -135,8 +135,8 @@ fn order(command: Command, signer: u32) -> Order {
     Order::new(founding().cluster(), command).signed_by(&key(signer))
 }
 
-fn mandate(rotations: Vec<Order>, order: Order) -> Box<Mandate> {
-    Box::new(Mandate::new(founding().charter(), rotations, order))
+fn proven_order(rotations: Vec<Order>, order: Order) -> Box<ProvenOrder> {
+    Box::new(ProvenOrder::new(founding().founding_summary(), rotations, order))
 }
 
 /// The ring's second epoch, in which a member has a new key.
@@ -147,14 +147,15 @@ fn rekeyed() -> Committee {
 }
 
 /// The ring learns of a new administrator, and is then recovered. `signer` signs the recovery.
-fn recovered(signer: u32) -> Voucher {
+fn recovered(signer: u32) -> SaveProof {
     let record = (VersionNumber(1), Record::Administrators(administrators(SUCCESSOR)));
     let rotation = order(Command::Publish(vec![record]), FOUNDER).signed_by(&key(SUCCESSOR));
     let informed = Committee { appointment: Some(rotation.digest()), ..rekeyed() };
-    let next = Committee { recovered_from: Some(head(&informed).hash()), ..informed.successor(View(0)) };
-    let command = Command::Recover { last: head(&informed).into(), next: next.clone().into() };
-    let recovery = mandate(Vec::from_iter((signer == SUCCESSOR).then_some(rotation)), order(command, signer));
-    voucher(&next, vec![handover(&founders(1), &[informed], None), Succession::Recovery(recovery)], 2)
+    let next = Committee { recovered_from: Some(header(&informed).hash()), ..informed.successor(View(0)) };
+    let command = Command::Recover { last: header(&informed).into(), next: next.clone().into() };
+    let recovery =
+        proven_order(Vec::from_iter((signer == SUCCESSOR).then_some(rotation)), order(command, signer));
+    save_proof(&next, vec![handover(&founders(1), &[informed], None), EpochChange::Recovery(recovery)], 2)
 }
 
 fn split() -> Split {
@@ -162,33 +163,33 @@ fn split() -> Split {
 }
 
 /// The file is in the ring that splits off, which is half 1.
-fn after_split(mandate: Option<Box<Mandate>>, half: usize) -> Voucher {
+fn after_split(proven_order: Option<Box<ProvenOrder>>, half: usize) -> SaveProof {
     let halves = founders(1).halves(&Key::new(project().id, "m"), View(2)).unwrap();
-    voucher(&halves[half], vec![handover(&founders(1), &halves, mandate)], 2)
+    save_proof(&halves[half], vec![handover(&founders(1), &halves, proven_order)], 2)
 }
 
-fn ordered_split(signer: u32) -> Option<Box<Mandate>> {
-    Some(mandate(Vec::new(), order(Command::Split(split()), signer)))
+fn ordered_split(signer: u32) -> Option<Box<ProvenOrder>> {
+    Some(proven_order(Vec::new(), order(Command::Split(split()), signer)))
 }
 
-fn decided_split(status: Status) -> Option<Box<Mandate>> {
+fn decided_split(status: Status) -> Option<Box<ProvenOrder>> {
     let policy = Policy { catalog: founders(0), paused: false, limits: Limits::default(), except: [].into() };
     let (change, reason, load) = (Change::Split(split()), Reason::TooBusy, Load::default());
     let decision = fact(Record::Decision(Decision { change, reason, load, time: Time(1000), status }));
-    let mut mandate = mandate(
+    let mut proven_order = proven_order(
         Vec::new(),
         order(Command::Publish(vec![(VersionNumber(0), Record::Policy(policy))]), FOUNDER),
     );
-    mandate.decision = Some(DecisionProof::new(Command::Split(split()), decision.answer).into());
-    Some(mandate)
+    proven_order.decision = Some(DecisionProof::new(Command::Split(split()), decision.answer).into());
+    Some(proven_order)
 }
 
-fn valid() -> Vec<(&'static str, Voucher)> {
+fn valid() -> Vec<(&'static str, SaveProof)> {
     let announcement = fact(Record::Announcement(Announcement { committee: rekeyed(), cuts: Vec::new() }));
     vec![
         ("plain", plain()),
-        ("old-version", voucher(&founders(1), Vec::new(), 1)),
-        ("announced", Voucher { ring: Some(announcement), ..voucher(&rekeyed(), Vec::new(), 2) }),
+        ("old-version", save_proof(&founders(1), Vec::new(), 1)),
+        ("announced", SaveProof { ring: Some(announcement), ..save_proof(&rekeyed(), Vec::new(), 2) }),
         ("recovered", recovered(SUCCESSOR)),
         ("ordered-split", after_split(ordered_split(FOUNDER), 1)),
         ("decided-split", after_split(decided_split(Status::Open), 1)),
@@ -196,23 +197,23 @@ fn valid() -> Vec<(&'static str, Voucher)> {
 }
 
 /// With the reason that the Python verifier must give.
-fn invalid() -> Vec<(&'static str, &'static str, Voucher)> {
-    let prepares = quorum(&founders(1), Phase::Prepare, plain().answer.certificate.head.clone());
+fn invalid() -> Vec<(&'static str, &'static str, SaveProof)> {
+    let prepares = quorum(&founders(1), Phase::Prepare, plain().answer.certificate.header.clone());
     let mut misnamed = handover(&founders(1), &[founders(1).successor(View(2))], None);
-    if let Succession::Handover { successors, .. } = &mut misnamed {
+    if let EpochChange::Handover { successors, .. } = &mut misnamed {
         *successors = vec![rekeyed()];
     }
     vec![
-        ("other-cluster", "another cluster", changed(|voucher| voucher.founding.time = Time(2))),
-        ("prepares", "not commit votes", changed(|voucher| voucher.answer.certificate = prepares)),
+        ("other-cluster", "another cluster", changed(|save_proof| save_proof.founding.time = Time(2))),
+        ("prepares", "not commit votes", changed(|save_proof| save_proof.answer.certificate = prepares)),
         ("too-few-votes", "too few votes", with_votes(|quorum| quorum.votes.truncate(2))),
         ("repeated-vote", "repeated", with_votes(|quorum| quorum.votes[1] = quorum.votes[0].clone())),
-        ("altered-head", "signature is wrong", with_votes(|quorum| quorum.head.time = Time(0))),
-        ("other-path", "no such version", changed(|voucher| voucher.path = "other.txt".into())),
-        ("future-version", "no such version", changed(|voucher| voucher.number = VersionNumber(3))),
-        ("missing-node", "lacks a node", changed(|voucher| _ = voucher.answer.proof.0.pop())),
-        ("unproven-epoch", "do not lead", voucher(&rekeyed(), Vec::new(), 2)),
-        ("other-successors", "other successors", voucher(&rekeyed(), vec![misnamed], 2)),
+        ("altered-head", "signature is wrong", with_votes(|quorum| quorum.header.time = Time(0))),
+        ("other-path", "no such version", changed(|save_proof| save_proof.path = "other.txt".into())),
+        ("future-version", "no such version", changed(|save_proof| save_proof.number = VersionNumber(3))),
+        ("missing-node", "lacks a node", changed(|save_proof| _ = save_proof.answer.proof.0.pop())),
+        ("unproven-epoch", "do not lead", save_proof(&rekeyed(), Vec::new(), 2)),
+        ("other-successors", "other successors", save_proof(&rekeyed(), vec![misnamed], 2)),
         ("retired-administrator", "were replaced", recovered(FOUNDER)),
         ("unordered-split", "only an ordered split", after_split(None, 1)),
         ("strangers-split", "too few administrators", after_split(ordered_split(SUCCESSOR), 1)),
@@ -222,24 +223,25 @@ fn invalid() -> Vec<(&'static str, &'static str, Voucher)> {
 }
 
 /// Returns whether Keel's verifier accepts the vector, and what the Python verifier did.
-fn verdicts(name: &str, voucher: &Voucher) -> (bool, process::Output) {
+fn verdicts(name: &str, save_proof: &SaveProof) -> (bool, process::Output) {
     let (file, cluster) = (root().join(format!("spec/vectors/{name}.cert")), founding().cluster());
     if std::env::var_os("KEEL_WRITE_VECTORS").is_some() {
-        fs::write(&file, voucher.to_text()).unwrap();
+        fs::write(&file, save_proof.to_text()).unwrap();
     }
-    assert!(fs::read_to_string(&file).unwrap() == voucher.to_text(), "the bytes of {name} have changed");
+    assert!(fs::read_to_string(&file).unwrap() == save_proof.to_text(), "the bytes of {name} have changed");
     let mut python = process::Command::new("python3");
     python.arg(root().join("spec/verify_certificate.py")).arg(file).arg(cluster.to_string());
-    let is_accepted = voucher.founding.cluster() == cluster && Verifier::default().voucher(voucher).is_ok();
+    let is_accepted =
+        save_proof.founding.cluster() == cluster && Verifier::default().save_proof(save_proof).is_ok();
     (is_accepted, python.output().expect("the tests need python3"))
 }
 
 #[test]
 fn both_verifiers_accept_each_valid_vector() {
-    for (name, voucher) in valid() {
-        let (is_accepted, python) = verdicts(&format!("valid-{name}"), &voucher);
+    for (name, save_proof) in valid() {
+        let (is_accepted, python) = verdicts(&format!("valid-{name}"), &save_proof);
         assert!(is_accepted && python.status.success(), "{name}: {python:?}");
-        let text = if voucher.number.0 == 1 { "first draft" } else { "second draft" };
+        let text = if save_proof.number.0 == 1 { "first draft" } else { "second draft" };
         let root = Hash::of_bytes(text.as_bytes()).to_string();
         assert!(String::from_utf8_lossy(&python.stdout).contains(&root), "{name}: {python:?}");
     }
@@ -247,8 +249,8 @@ fn both_verifiers_accept_each_valid_vector() {
 
 #[test]
 fn both_verifiers_refuse_each_invalid_vector() {
-    for (name, reason, voucher) in invalid() {
-        let (is_accepted, python) = verdicts(&format!("invalid-{name}"), &voucher);
+    for (name, reason, save_proof) in invalid() {
+        let (is_accepted, python) = verdicts(&format!("invalid-{name}"), &save_proof);
         assert!(!is_accepted && !python.status.success(), "{name}: {python:?}");
         assert!(String::from_utf8_lossy(&python.stderr).contains(reason), "{name}: {python:?}");
     }
@@ -257,21 +259,21 @@ fn both_verifiers_refuse_each_invalid_vector() {
 #[test]
 fn the_page_shows_the_true_values_of_its_example() {
     let certificate = plain().answer.certificate;
-    let statement = founders(1).statement(Claim::Vote(Phase::Commit, certificate.ballot()));
-    let (bytes, (_, seal)) = (hex::encode(encode(&statement)), &certificate.votes[0]);
+    let statement = founders(1).statement(Claim::Vote(Phase::Commit, certificate.vote_target()));
+    let (bytes, (_, batch_signature)) = (hex::encode(encode(&statement)), &certificate.votes[0]);
     let values = [
         ("cluster's id", founding().cluster().to_string()),
         ("project's id", format!("{:032x}", project().id.0)),
-        ("head's root", certificate.head.root.to_string()),
-        ("head's hash", certificate.head.hash().to_string()),
+        ("head's root", certificate.header.root.to_string()),
+        ("head's hash", certificate.header.hash().to_string()),
         ("statement", bytes[..64].into()),
         ("", bytes[64..132].into()),
         ("", bytes[132..].into()),
         ("its hash", statement.digest().to_string()),
-        ("the last x", seal.path.root(&statement.digest()).to_string()),
+        ("the last x", batch_signature.path.root(&statement.digest()).to_string()),
         ("voting key", founders(1).members[0].voting.to_string()),
-        ("signature", hex::encode(&seal.signature.0[..32])),
-        ("", hex::encode(&seal.signature.0[32..])),
+        ("signature", hex::encode(&batch_signature.signature.0[..32])),
+        ("", hex::encode(&batch_signature.signature.0[32..])),
     ];
     let example = values.map(|(name, value)| format!("{name:14}{value}\n")).concat();
     let page = fs::read_to_string(root().join("docs/certificate.md")).unwrap();

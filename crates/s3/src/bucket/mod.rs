@@ -14,7 +14,7 @@ mod write;
 
 use std::sync::Arc;
 
-use keel_client::{Keeper, Recency, User};
+use keel_client::{FloorStore, Recency, User};
 use keel_proof::{Key, ProjectId};
 
 use crate::failure::Result;
@@ -30,7 +30,7 @@ pub use write::{Change, Written};
 pub struct Account {
     pub user: User,
     pub recency: Recency,
-    keeper: Arc<Keeper>,
+    floor_store: Arc<FloorStore>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,15 +42,15 @@ pub struct Bucket<'a> {
 }
 
 impl Account {
-    pub fn new(user: User, keeper: Arc<Keeper>, recency: Recency) -> Self {
-        Self { user, recency, keeper }
+    pub fn new(user: User, floor_store: Arc<FloorStore>, recency: Recency) -> Self {
+        Self { user, recency, floor_store }
     }
 
     /// ⚠ A request starts from all that the user's profile has seen, and adds to that before it is answered.
     pub async fn serve<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
-        self.keeper.recall()?;
+        self.floor_store.recall()?;
         let answer = request.await;
-        self.keeper.remember().await?;
+        self.floor_store.remember().await?;
         answer
     }
 

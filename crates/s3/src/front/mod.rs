@@ -15,7 +15,7 @@ use std::{io, thread};
 use http::Request;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use keel_client::{Error, Keeper, Profile, Recency};
+use keel_client::{Error, FloorStore, Profile, Recency};
 use keel_http::{Listener, Tls};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
@@ -79,8 +79,8 @@ impl Gateway {
             }
             let (key, user) = (AccessKey::of(theirs)?, client.user(theirs.key().clone()));
             let user = options.patience.map_or(user.clone(), |patience| user.with_patience(patience));
-            let keeper = Keeper::new(theirs.clone(), user.clone())?;
-            accounts.push((key.id.clone(), Account::new(user, keeper, options.recency)));
+            let floor_store = FloorStore::new(theirs.clone(), user.clone())?;
+            accounts.push((key.id.clone(), Account::new(user, floor_store, options.recency)));
             gateway.keys.push(key);
         }
 

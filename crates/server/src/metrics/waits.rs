@@ -7,9 +7,9 @@ use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use keel_machine::{Action, Input, Link, Part, Peer, Ticket};
+use keel_wire::consensus::ToConsensus;
+use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
-use keel_wire::ring::ToRing;
-use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
@@ -63,7 +63,7 @@ impl Waits {
                 outcomes.proofs.iter().for_each(|(tag, _)| self.on_reply(*link, *tag, reply));
             }
             Action::Send(Peer::Client(link), Message::Reply(tag, reply)) => self.on_reply(*link, *tag, reply),
-            Action::Sync(ticket) if part == Part::Ring => {
+            Action::Sync(ticket) if part == Part::Consensus => {
                 self.syncing.lock().push_back((*ticket, Instant::now()))
             }
             _ => {}
@@ -71,7 +71,7 @@ impl Waits {
     }
 
     pub fn on_input(&self, part: Part, input: &Input) {
-        if let (Part::Ring, Input::Synced(done)) = (part, input) {
+        if let (Part::Consensus, Input::Synced(done)) = (part, input) {
             let mut syncing = self.syncing.lock();
             while let Some((_, asked)) = syncing.pop_front_if(|(ticket, _)| *ticket <= *done) {
                 self.log_syncs.observe(asked.elapsed().as_secs_f64());
@@ -111,10 +111,10 @@ impl OpenRequests {
 /// The value of the `kind` label, and the tag that the reply will carry.
 fn timed_request(message: &Message) -> Option<(&'static str, Tag)> {
     match message {
-        Message::Ring(ToRing::Submit { asker, .. }) => Some(("save", asker.tag)),
-        Message::Tree(ToTree::Read(read)) if read.nonce.is_some() => Some(("fresh_read", read.tag)),
-        Message::Tree(ToTree::Read(read)) => Some(("read", read.tag)),
-        Message::Tree(ToTree::ReadChunk { tag, .. }) => Some(("chunk", *tag)),
+        Message::Consensus(ToConsensus::Submit { reply_to, .. }) => Some(("save", reply_to.tag)),
+        Message::Reads(ToReads::Read(read)) if read.nonce.is_some() => Some(("fresh_read", read.tag)),
+        Message::Reads(ToReads::Read(read)) => Some(("read", read.tag)),
+        Message::Reads(ToReads::ReadChunk { tag, .. }) => Some(("chunk", *tag)),
         _ => None,
     }
 }

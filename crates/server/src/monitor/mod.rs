@@ -16,9 +16,9 @@ use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use keel_machine::{Input, Link, Part, Peer};
 use keel_proof::PublicKey;
+use keel_wire::consensus::ToConsensus;
+use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
-use keel_wire::ring::ToRing;
-use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, Semaphore, mpsc};
@@ -83,14 +83,16 @@ impl Monitor {
     }
 
     async fn look(&self) -> Findings {
-        let seats = match self.mailboxes.get(Part::Ring) {
+        let seats = match self.mailboxes.get(Part::Consensus) {
             None => Some(Vec::new()),
-            Some(_) => match self.ask(Part::Ring, |tag| Message::Ring(ToRing::Survey(tag))).await {
-                Some(Reply::Report(report)) => Some(report.seats),
-                _ => None,
-            },
+            Some(_) => {
+                match self.ask(Part::Consensus, |tag| Message::Consensus(ToConsensus::GetStatus(tag))).await {
+                    Some(Reply::Report(report)) => Some(report.seats),
+                    _ => None,
+                }
+            }
         };
-        let holdings = match self.ask(Part::Tree, |tag| Message::Tree(ToTree::Survey(tag))).await {
+        let holdings = match self.ask(Part::Reads, |tag| Message::Reads(ToReads::GetStatus(tag))).await {
             Some(Reply::Holdings(holdings)) => Some(holdings),
             _ => None,
         };

@@ -12,7 +12,7 @@ use prometheus_client::registry::Registry;
 
 use crate::metrics::{AlwaysListed, Labelled, Metrics};
 
-/// A ring certifies a head every second.
+/// A ring certifies a header every second.
 const STALE: Duration = Duration::from_secs(10);
 
 /// Each is `None` if its part did not answer.
@@ -65,17 +65,15 @@ impl Findings {
             Some((seat.activity == Activity::Voting).into())
         });
         gauge("ring_epoch", "Changes of the ring's members or keys", |seat| {
-            Some(seat.successions.len() as u64)
+            Some(seat.epoch_changes.len() as u64)
         });
         gauge("ring_view", "Rises with each change of leader", |seat| Some(seat.view.0));
         gauge("ring_liars", "Members proven to have signed two heads", |seat| {
             Some(seat.evidence.len() as u64)
         });
-        gauge("ring_bytes", "The sizes of the ring's versions together", |seat| {
-            Some(seat.stocktaking?.bytes)
-        });
+        gauge("ring_bytes", "The sizes of the ring's versions together", |seat| Some(seat.inventory?.bytes));
         gauge("ring_lacking_versions", "Versions whose content this member could not get", |seat| {
-            Some(seat.stocktaking?.lacking)
+            Some(seat.inventory?.lacking)
         });
     }
 

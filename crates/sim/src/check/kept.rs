@@ -32,11 +32,11 @@ pub fn saved_chunks(history: &History, call: &Call, now: Duration) -> Vec<ChunkI
     hashes.into_iter().map(|hash| ChunkId { project: key.project, hash }).collect()
 }
 
-/// Some one of the `keepers` has the chunks on 2f+1 of its own members: the committee that ordered them, or
+/// Some one of the `floor_stores` has the chunks on 2f+1 of its own members: the committee that ordered them, or
 /// one that took over from it. A faulty member counts as having a copy, since it is among the f that may not.
 pub fn kept<'a>(
     chunks: &[ChunkId],
-    keepers: &[&Committee],
+    floor_stores: &[&Committee],
     disk_of: impl Fn(ServerId) -> &'a SimulatedDisk,
     suspects: &Suspects,
 ) -> Verdict {
@@ -44,10 +44,10 @@ pub fn kept<'a>(
     let lacks = |server: &ServerId| !faulty(*server) && !chunks.iter().all(|id| disk_of(*server).holds(id));
     let lacking = |committee: &Committee| committee.servers().filter(lacks).collect::<Vec<_>>();
     require(
-        keepers.iter().any(|it| lacking(it).len() <= it.faults()),
+        floor_stores.iter().any(|it| lacking(it).len() <= it.faults()),
         "saved content is on 2f+1 disks",
         || {
-            let by_epoch: Vec<_> = keepers.iter().map(|it| (it.epoch, lacking(it))).collect();
+            let by_epoch: Vec<_> = floor_stores.iter().map(|it| (it.epoch, lacking(it))).collect();
             format!("{by_epoch:?} lack some of {chunks:?}")
         },
     )

@@ -22,7 +22,7 @@ impl LoggedKeys {
         witness: &Witness,
         suspects: &Suspects,
     ) -> Verdict {
-        let [.., newest, _catalog] = &keel_ring::keys_in(record)[..] else { return Ok(()) };
+        let [.., newest, _catalog] = &keel_consensus::keys_in(record)[..] else { return Ok(()) };
         let newest = SecretKey::public(newest);
         let Some(given_up) = self.0.insert(server, newest).filter(|last| *last != newest) else {
             return Ok(());

@@ -3,19 +3,20 @@
 //! - An honest member never signs two votes for one position, never votes in a view that it has left,
 //!   and never reports a lock below a commit vote of its own. Not across restarts either.
 //! - In one view it prepares along one chain, unless the ring has prepared another.
-//! - No two servers make different heads final at one height.
+//! - No two servers make different headers final at one height.
 //! - Whatever a user is told rests on commit votes that 2f+1 members really cast.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_proof::{
-    Ballot, Certificate, Claim, Committee, Directory, Epoch, Hash, Head, Height, Lineage, Phase, Position,
-};
 use keel_proof::{Block, Key, Request, RequestKey, RingId, ServerId, Verifier, View};
+use keel_proof::{
+    Certificate, Claim, Committee, Directory, Epoch, EpochChain, Hash, Header, Height, Phase, Position,
+    VoteTarget,
+};
 use keel_wire::Message;
+use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{ToMember, ToRing};
 
 use super::{Suspects, Verdict, require};
 use crate::history::{Call, Told};
@@ -27,15 +28,15 @@ pub struct Witness {
     /// When each member last sent a vote, and last said that it was fit to.
     pub last_votes: BTreeMap<(ServerId, RingId), Duration>,
     pub last_fit: BTreeMap<(ServerId, RingId), Duration>,
-    /// When its pulses last showed a higher final head than the one before, and the height that they last showed.
+    /// When its heartbeats last showed a higher final header than the one before, and the height that they last showed.
     pub last_rise: BTreeMap<(ServerId, RingId), (Duration, Height)>,
-    finals: BTreeMap<(RingId, Height), Head>,
+    finals: BTreeMap<(RingId, Height), Header>,
     /// The epoch of the first final block that holds each request.
     ordered: BTreeMap<RequestKey, Epoch>,
-    /// Of every head that was proposed.
+    /// Of every header that was proposed.
     parents: BTreeMap<Hash, Hash>,
     /// The longest that any server has.
-    lineages: BTreeMap<RingId, Lineage>,
+    epoch_chains: BTreeMap<RingId, EpochChain>,
 }
 
 /// All that one member signed in one epoch.
@@ -47,8 +48,8 @@ struct Signed {
 
 impl Witness {
     pub fn new(directory: &Directory) -> Self {
-        let lineages =
-            directory.rings.keys().filter_map(|ring| Some((*ring, directory.lineage(*ring)?))).collect();
+        let epoch_chains =
+            directory.rings.keys().filter_map(|ring| Some((*ring, directory.epoch_chain(*ring)?))).collect();
         Self {
             seats: BTreeMap::new(),
             last_votes: BTreeMap::new(),
@@ -57,24 +58,24 @@ impl Witness {
             finals: BTreeMap::new(),
             ordered: BTreeMap::new(),
             parents: BTreeMap::new(),
-            lineages,
+            epoch_chains,
         }
     }
 
     pub fn committee(&self, ring: RingId) -> &Committee {
-        self.lineages[&ring].committee()
+        self.epoch_chains[&ring].committee()
     }
 
     pub fn rings(&self) -> Vec<RingId> {
-        self.lineages.keys().copied().collect()
+        self.epoch_chains.keys().copied().collect()
     }
 
     /// The committees that have held the key from this epoch on, through any splits. The newest is always one,
     /// since a user may hear of an epoch first.
-    pub fn keepers(&self, key: &Key, since: Epoch) -> Vec<&Committee> {
-        let later = self.lineages.values().flat_map(|lineage| {
-            let epochs = (since.min(lineage.committee().epoch).0..).map(Epoch);
-            epochs.map_while(|epoch| lineage.committee_at(epoch))
+    pub fn floor_stores(&self, key: &Key, since: Epoch) -> Vec<&Committee> {
+        let later = self.epoch_chains.values().flat_map(|epoch_chain| {
+            let epochs = (since.min(epoch_chain.committee().epoch).0..).map(Epoch);
+            epochs.map_while(|epoch| epoch_chain.committee_at(epoch))
         });
         later.map(|committee| &**committee).filter(|committee| committee.range.contains(key)).collect()
     }
@@ -86,8 +87,8 @@ impl Witness {
 
     pub fn note_order(&mut self, block: &Block) {
         for entry in &block.batch.entries {
-            let first = self.ordered.entry(entry.signed.request.request_key()).or_insert(block.head.epoch);
-            *first = block.head.epoch.min(*first);
+            let first = self.ordered.entry(entry.signed.request.request_key()).or_insert(block.header.epoch);
+            *first = block.header.epoch.min(*first);
         }
     }
 
@@ -99,21 +100,25 @@ impl Witness {
         suspects: &Suspects,
     ) -> Verdict {
         let (ring, epoch, claim) = match message {
-            Message::Ring(ToRing::Member { ring, epoch, message: ToMember::Vote(vote) }) => {
+            Message::Consensus(ToConsensus::Member { ring, epoch, message: ToMember::Vote(vote) }) => {
                 self.last_votes.insert((server, *ring), now);
-                (*ring, *epoch, Claim::Vote(vote.phase, vote.ballot))
+                (*ring, *epoch, Claim::Vote(vote.phase, vote.vote_target))
             }
-            Message::Ring(ToRing::Member { ring, epoch, message: ToMember::ViewChange { signed, .. } }) => {
-                (*ring, *epoch, Claim::ViewChange { view: signed.view, lock: signed.lock })
+            Message::Consensus(ToConsensus::Member {
+                ring,
+                epoch,
+                message: ToMember::ViewChange { signed, .. },
+            }) => (*ring, *epoch, Claim::ViewChange { view: signed.view, lock: signed.lock }),
+            Message::Reply(_, Reply::Vote { view, header, .. }) => {
+                (header.ring, header.epoch, Claim::Vote(Phase::Commit, header.vote_target(*view)))
             }
-            Message::Reply(_, Reply::Vote { view, head, .. }) => {
-                (head.ring, head.epoch, Claim::Vote(Phase::Commit, head.ballot(*view)))
-            }
-            Message::Ring(ToRing::Member { message: ToMember::Propose { parcel, .. }, .. }) => {
-                self.parents.insert(parcel.block.head.hash(), parcel.block.head.parent);
+            Message::Consensus(ToConsensus::Member {
+                message: ToMember::Propose { full_block, .. }, ..
+            }) => {
+                self.parents.insert(full_block.block.header.hash(), full_block.block.header.parent);
                 return Ok(());
             }
-            Message::Ring(ToRing::Pulse(rings, _)) => {
+            Message::Consensus(ToConsensus::Heartbeat(rings, _)) => {
                 self.last_fit.extend(rings.iter().filter(|it| it.fit).map(|it| ((server, it.ring), now)));
                 for progress in rings {
                     let (at, height) = self.last_rise.entry((server, progress.ring)).or_default();
@@ -125,35 +130,34 @@ impl Witness {
             }
             _ => return Ok(()),
         };
-        let on_one_chain =
-            !matches!(claim, Claim::Vote(Phase::Prepare, ballot) if self.strays(server, ring, epoch, ballot));
+        let on_one_chain = !matches!(claim, Claim::Vote(Phase::Prepare, vote_target) if self.strays(server, ring, epoch, vote_target));
         let consistent = self.seats.entry((server, ring, epoch)).or_default().add(claim) && on_one_chain;
         require(consistent || suspects.may_sign_anything(server), CONSISTENT, || {
             format!("at {now:.4?} s{server} signed {claim:?} in ring {ring}, epoch {epoch}")
         })
     }
 
-    /// Whether a prepare vote descends neither from the member's last in the view, nor from a head at
+    /// Whether a prepare vote descends neither from the member's last in the view, nor from a header at
     /// least as high that enough members voted for to have been prepared.
     fn strays(
         &self,
         server: ServerId,
         ring: RingId,
         epoch: Epoch,
-        Ballot { position, mut head }: Ballot,
+        VoteTarget { position, mut header }: VoteTarget,
     ) -> bool {
         let prepare = |height| (Phase::Prepare, Position { view: position.view, height });
         let votes_of = |server| self.seats.get(&(server, ring, epoch)).map(|signed| &signed.votes);
         let in_view = votes_of(server)
             .and_then(|votes| votes.range(prepare(Height(0))..prepare(position.height)).next_back());
         let Some(((_, last), _)) = in_view else { return false };
-        let Some(committee) = self.lineages.get(&ring).map(Lineage::committee) else { return false };
+        let Some(committee) = self.epoch_chains.get(&ring).map(EpochChain::committee) else { return false };
         for height in (last.height.0..position.height.0).rev() {
-            // A head that was never seen proposed cannot be judged.
-            let Some(parent) = self.parents.get(&head) else { return false };
-            head = *parent;
+            // A header that was never seen proposed cannot be judged.
+            let Some(parent) = self.parents.get(&header) else { return false };
+            header = *parent;
             let backs = |server: &ServerId| {
-                votes_of(*server).is_some_and(|it| it.get(&prepare(Height(height))) == Some(&head))
+                votes_of(*server).is_some_and(|it| it.get(&prepare(Height(height))) == Some(&header))
             };
             if backs(&server) || committee.servers().filter(backs).count() > committee.faults() {
                 return false;
@@ -165,21 +169,27 @@ impl Witness {
     pub fn finalized<'a>(
         &mut self,
         server: ServerId,
-        lineage: &Lineage,
-        mut heads: impl Iterator<Item = &'a Head>,
+        epoch_chain: &EpochChain,
+        mut headers: impl Iterator<Item = &'a Header>,
     ) -> Verdict {
-        let committee = lineage.committee();
-        if self.lineages.get(&committee.ring).is_none_or(|known| known.committee().epoch < committee.epoch) {
-            self.lineages.insert(committee.ring, lineage.clone());
-            lineage.offshoots(Epoch(0)).for_each(|new| _ = self.lineages.entry(new.ring()).or_insert(new));
+        let committee = epoch_chain.committee();
+        if self
+            .epoch_chains
+            .get(&committee.ring)
+            .is_none_or(|known| known.committee().epoch < committee.epoch)
+        {
+            self.epoch_chains.insert(committee.ring, epoch_chain.clone());
+            epoch_chain
+                .child_rings(Epoch(0))
+                .for_each(|new| _ = self.epoch_chains.entry(new.ring()).or_insert(new));
         }
-        heads.try_for_each(|head| self.check_final(head, || format!("s{server}")))
+        headers.try_for_each(|header| self.check_final(header, || format!("s{server}")))
     }
 
-    fn check_final(&mut self, head: &Head, who: impl Fn() -> String) -> Verdict {
-        let first = self.finals.entry((head.ring, head.height)).or_insert_with(|| head.clone());
-        require(first == head, "never a fork", || {
-            format!("{} has another head {} in ring {}", who(), head.height, head.ring)
+    fn check_final(&mut self, header: &Header, who: impl Fn() -> String) -> Verdict {
+        let first = self.finals.entry((header.ring, header.height)).or_insert_with(|| header.clone());
+        require(first == header, "never a fork", || {
+            format!("{} has another head {} in ring {}", who(), header.height, header.ring)
         })
     }
 
@@ -189,24 +199,29 @@ impl Witness {
             Some(Told::Found(told, _)) => &told.certificate,
             None => return Ok(()),
         };
-        let (head, ballot) = (&certificate.head, certificate.ballot());
-        self.check_final(head, || format!("u{}", call.user))?;
+        let (header, vote_target) = (&certificate.header, certificate.vote_target());
+        self.check_final(header, || format!("u{}", call.user))?;
         // A user may hear of an epoch before any server tells its other parts.
-        let Some(committee) = self.lineages.get(&head.ring).and_then(|it| it.committee_at(head.epoch)) else {
+        let Some(committee) =
+            self.epoch_chains.get(&header.ring).and_then(|it| it.committee_at(header.epoch))
+        else {
             return Ok(());
         };
-        let statement = committee.statement(Claim::Vote(Phase::Commit, ballot));
+        let statement = committee.statement(Claim::Vote(Phase::Commit, vote_target));
         let mut signers = BTreeSet::<&ServerId>::new();
-        for (server, seal) in &certificate.votes {
-            let cast =
-                self.seats.get(&(*server, head.ring, head.epoch)).is_some_and(|it| it.committed(ballot));
-            let sealed =
-                committee.member(*server).and_then(|member| verifier.seal(&member.voting, &statement, seal));
+        for (server, batch_signature) in &certificate.votes {
+            let cast = self
+                .seats
+                .get(&(*server, header.ring, header.epoch))
+                .is_some_and(|it| it.committed(vote_target));
+            let sealed = committee
+                .member(*server)
+                .and_then(|member| verifier.batch_signature(&member.voting, &statement, batch_signature));
             signers
                 .extend((sealed.is_ok() && (cast || suspects.may_sign_anything(*server))).then_some(server));
         }
         require(3 * signers.len() > 2 * committee.members.len(), "2f+1 signatures", || {
-            format!("u{} believed {ballot:?} on the word of {signers:?}", call.user)
+            format!("u{} believed {vote_target:?} on the word of {signers:?}", call.user)
         })
     }
 }
@@ -215,11 +230,12 @@ impl Signed {
     /// Returns whether it is consistent with the rest.
     fn add(&mut self, claim: Claim) -> bool {
         match claim {
-            Claim::Vote(phase, Ballot { position, head }) => match self.votes.insert((phase, position), head)
-            {
-                Some(earlier) => earlier == head,
-                None => position.view >= self.entered,
-            },
+            Claim::Vote(phase, VoteTarget { position, header }) => {
+                match self.votes.insert((phase, position), header) {
+                    Some(earlier) => earlier == header,
+                    None => position.view >= self.entered,
+                }
+            }
             Claim::ViewChange { view, lock } => {
                 self.entered = self.entered.max(view);
                 let earlier_views = (Phase::Commit, Position::default())
@@ -232,7 +248,7 @@ impl Signed {
         }
     }
 
-    fn committed(&self, ballot: Ballot) -> bool {
-        self.votes.get(&(Phase::Commit, ballot.position)) == Some(&ballot.head)
+    fn committed(&self, vote_target: VoteTarget) -> bool {
+        self.votes.get(&(Phase::Commit, vote_target.position)) == Some(&vote_target.header)
     }
 }

@@ -55,7 +55,7 @@ pub fn keep_up(sim: &mut Sim) -> Verdict {
 /// Half the time after a power cut everywhere, a new user reads back every version that was saved. The
 /// checkers of the history then judge what it got.
 pub fn audit(sim: &mut Sim) -> Verdict {
-    if sim.dice.percent(50) {
+    if sim.rng.percent(50) {
         sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
         sim.shape.servers().into_iter().for_each(|server| sim.start(server));
     }
@@ -104,7 +104,7 @@ fn probe(sim: &mut Sim, user: usize) -> Vec<CallId> {
     }
     let probed = |project: &_| keys.iter().any(|key| key.project == *project);
     assert!(sim.projects.iter().all(probed), "a project is in no ring that has room for a probe");
-    let save = |key| Ask::Save(key, sim.dice.bytes(16).into(), Condition::Always);
+    let save = |key| Ask::Save(key, sim.rng.bytes(16).into(), Condition::Always);
     let saves: Vec<_> = keys.into_iter().map(save).collect();
     saves.into_iter().map(|save| sim.ask(user, save)).collect()
 }

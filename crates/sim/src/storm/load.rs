@@ -8,7 +8,7 @@ use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Condition, Key, Outcome, VersionNumber};
 
 use crate::history::{Ask, CallId};
-use crate::{Dice, Sim};
+use crate::{SeededRng, Sim};
 
 pub struct Load {
     pub updates: usize,
@@ -18,42 +18,42 @@ pub struct Load {
     /// How many more files may be too large to ride in a batch, and how many of those have many chunks.
     large: u64,
     huge: u64,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 impl Load {
-    pub fn new(sim: &Sim, mut dice: Dice) -> Self {
+    pub fn new(sim: &Sim, mut rng: SeededRng) -> Self {
         let file = |nth: usize| Key::new(sim.projects[nth % sim.projects.len()], format!("file{nth}"));
-        let files = (0..dice.pick(&[2, 6, 24])).map(file).collect();
-        let (large, huge) = (dice.pick(&[0, 2, 6]), dice.pick(&[0, 0, 0, 1]));
-        Self { updates: 0, files, signed: Vec::new(), large, huge, dice }
+        let files = (0..rng.pick(&[2, 6, 24])).map(file).collect();
+        let (large, huge) = (rng.pick(&[0, 2, 6]), rng.pick(&[0, 0, 0, 1]));
+        Self { updates: 0, files, signed: Vec::new(), large, huge, rng }
     }
 
     /// A few calls at once by one user, and a read by another.
     pub fn burst(&mut self, sim: &mut Sim) {
-        let user = self.dice.below(sim.auditor());
-        for _ in 0..self.dice.within(1..10) {
+        let user = self.rng.below(sim.auditor());
+        for _ in 0..self.rng.within(1..10) {
             let update = self.update(sim);
             self.signed.push(sim.ask(user, update));
             self.updates += 1;
         }
-        for reader in [user, user, self.dice.below(sim.auditor())] {
+        for reader in [user, user, self.rng.below(sim.auditor())] {
             let read = self.read(sim);
             sim.ask(reader, read);
         }
-        let earlier = self.dice.pick(&self.signed);
-        let again = if self.dice.percent(85) { Ask::Retry(earlier) } else { Ask::Recall(earlier) };
+        let earlier = self.rng.pick(&self.signed);
+        let again = if self.rng.percent(85) { Ask::Retry(earlier) } else { Ask::Recall(earlier) };
         sim.ask(sim.history.call(earlier).user, again);
     }
 
     fn update(&mut self, sim: &Sim) -> Ask {
-        let key = self.dice.pick(&self.files);
-        let condition = match self.dice.below(10) {
+        let key = self.rng.pick(&self.files);
+        let condition = match self.rng.below(10) {
             0 => Condition::Absent,
             1..4 => Condition::Version(self.likely_version(sim, &key)),
             _ => Condition::Always,
         };
-        if self.dice.percent(10) {
+        if self.rng.percent(10) {
             Ask::Delete(key, condition)
         } else {
             Ask::Save(key, self.content(), condition)
@@ -61,33 +61,33 @@ impl Load {
     }
 
     fn content(&mut self) -> Blob {
-        let size = if self.large > 0 && self.dice.percent(4) {
+        let size = if self.large > 0 && self.rng.percent(4) {
             self.large -= 1;
             let least = if std::mem::take(&mut self.huge) > 0 { CHUNK_BYTES } else { INLINE_BYTES };
-            least + self.dice.within(1..20_000)
+            least + self.rng.within(1..20_000)
         } else {
             // The shortest often repeat, so versions share chunks.
-            let most = self.dice.pick(&[2, 100, 100, 2000]);
-            self.dice.within(0..most)
+            let most = self.rng.pick(&[2, 100, 100, 2000]);
+            self.rng.within(0..most)
         };
-        self.dice.bytes(size as usize).into()
+        self.rng.bytes(size as usize).into()
     }
 
     fn read(&mut self, sim: &Sim) -> Ask {
-        let key = self.dice.pick(&self.files);
-        let recency = match self.dice.below(10) {
+        let key = self.rng.pick(&self.files);
+        let recency = match self.rng.below(10) {
             0..3 => Recency::Fresh,
             3..6 => Recency::Within(Duration::MAX),
             _ => Recency::Within(Duration::from_secs(5)),
         };
-        match self.dice.below(10) {
+        match self.rng.below(10) {
             0 => Ask::List(key.project, recency),
             1 => Ask::History(key, recency),
             2..5 => {
                 let likely = self.likely_version(sim, &key);
-                let version = Some(VersionNumber(1 + self.dice.within(0..likely.0 + 1)));
-                let start = self.dice.within(0..50);
-                Ask::Read { key, version, range: start..start + self.dice.within(0..100_000), recency }
+                let version = Some(VersionNumber(1 + self.rng.within(0..likely.0 + 1)));
+                let start = self.rng.within(0..50);
+                Ask::Read { key, version, range: start..start + self.rng.within(0..100_000), recency }
             }
             _ => Ask::read(key, recency),
         }
@@ -99,6 +99,6 @@ impl Load {
             (Ask::Save(of, ..), Outcome::Saved(number)) if of == key => Some(number.0),
             _ => None,
         });
-        VersionNumber(known.unwrap_or(0) + self.dice.pick(&[0, 0, 1, 2]))
+        VersionNumber(known.unwrap_or(0) + self.rng.pick(&[0, 0, 1, 2]))
     }
 }

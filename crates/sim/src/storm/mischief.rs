@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use keel_adversary::Attack;
 use keel_proof::{Key, ServerId, SiteId};
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::{Lane, Message};
 
 use super::Faults;
-use crate::{Backup, Damage, Dice, Guise, Node, Sim, SiteLink, Weather, key};
+use crate::{Backup, Damage, Guise, Node, SeededRng, Sim, SiteLink, Weather, key};
 
 /// The ring makes a server wait twice as long for each new key, so more would outlast the run.
 const LOST_LOGS: u32 = 2;
@@ -28,7 +28,7 @@ pub struct Mischief {
     lost_logs: BTreeMap<ServerId, u32>,
     backups: BTreeMap<ServerId, Backup>,
     undos: Vec<(Duration, Undo)>,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -65,22 +65,22 @@ enum Undo {
 }
 
 impl Mischief {
-    pub fn new(sim: &mut Sim, faults: Faults, mut dice: Dice) -> Self {
-        let kinds = Self::draw_kinds(sim, faults, &mut dice);
+    pub fn new(sim: &mut Sim, faults: Faults, mut rng: SeededRng) -> Self {
+        let kinds = Self::draw_kinds(sim, faults, &mut rng);
         if kinds.contains(&Kind::Forge) {
             sim.overhear();
         }
         let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
         let (lost_logs, backups, undos) = Default::default();
-        let mut mischief = Self { done: 0, kinds, faulty, lost_logs, backups, undos, dice };
+        let mut mischief = Self { done: 0, kinds, faulty, lost_logs, backups, undos, rng };
         if faults == Faults::Forgeries {
-            let liar = mischief.dice.pick(&sim.shape.primaries());
+            let liar = mischief.rng.pick(&sim.shape.primaries());
             mischief.forge(sim, liar);
         }
         mischief
     }
 
-    fn draw_kinds(sim: &Sim, faults: Faults, dice: &mut Dice) -> Vec<Kind> {
+    fn draw_kinds(sim: &Sim, faults: Faults, rng: &mut SeededRng) -> Vec<Kind> {
         use Kind::*;
         let moves = sim.shape.spares.iter().flat_map(|_| [Move; 2]);
         if faults == Faults::Forgeries {
@@ -90,28 +90,28 @@ impl Mischief {
             Weather, Partition, Selective, Crash, Blackout, Pause, Clock, SlowDisk, Redial, Wipe, RollBack,
             Damage, Attack,
         ];
-        let mut kinds = dice.some(45, all.into_iter().chain([Attack, RollBack, Selective]));
-        kinds.push(if sim.shape.twins.is_empty() { dice.pick(&[Crash, Partition]) } else { Twins });
+        let mut kinds = rng.some(45, all.into_iter().chain([Attack, RollBack, Selective]));
+        kinds.push(if sim.shape.twins.is_empty() { rng.pick(&[Crash, Partition]) } else { Twins });
         kinds.extend(moves);
-        kinds.extend(dice.some(30, [Split]).repeat(2));
-        kinds.extend(dice.some(40, [Forge]).repeat(2));
+        kinds.extend(rng.some(30, [Split]).repeat(2));
+        kinds.extend(rng.some(40, [Forge]).repeat(2));
         kinds.extend(sim.shape.links.map(|_| Degrade));
         kinds
     }
 
     /// Starts one fault, which mostly lasts a moment and sometimes all of `longest`.
     pub fn strike(&mut self, sim: &mut Sim, longest: Duration) {
-        let most = self.dice.pick(&[longest / 50, longest / 10, longest / 4, longest / 4, longest]);
-        let until = sim.now() + self.dice.up_to(most);
+        let most = self.rng.pick(&[longest / 50, longest / 10, longest / 4, longest / 4, longest]);
+        let until = sim.now() + self.rng.up_to(most);
         let victim = self.victim(sim);
-        let undos = match self.dice.pick(&self.kinds) {
+        let undos = match self.rng.pick(&self.kinds) {
             Kind::Weather => self.spoil_weather(sim),
             Kind::Partition => self.partition(sim, victim),
             Kind::Selective => self.lose_one_kind(sim),
             Kind::Crash => vec![self.crash(sim, victim)],
             Kind::Blackout => {
-                let chance = self.dice.pick(&[50, 100]);
-                let victims = self.dice.some(chance, sim.shape.servers());
+                let chance = self.rng.pick(&[50, 100]);
+                let victims = self.rng.some(chance, sim.shape.servers());
                 victims.into_iter().map(|server| self.crash(sim, server)).collect()
             }
             Kind::Pause => {
@@ -119,13 +119,13 @@ impl Mischief {
                 vec![Undo::Resume(victim)]
             }
             Kind::Clock => {
-                let most = self.dice.pick(&[300, 1400, 2900, 6000]);
-                sim.set_clock(victim, self.dice.within(0..2 * most) as i64 - most as i64);
+                let most = self.rng.pick(&[300, 1400, 2900, 6000]);
+                sim.set_clock(victim, self.rng.within(0..2 * most) as i64 - most as i64);
                 vec![Undo::Clock(victim)]
             }
             Kind::SlowDisk => self.slow_disks(sim),
             Kind::Redial => {
-                sim.redial(self.dice.below(sim.auditor()));
+                sim.redial(self.rng.below(sim.auditor()));
                 Vec::new()
             }
             kind @ (Kind::Wipe | Kind::RollBack | Kind::Damage) => {
@@ -140,7 +140,7 @@ impl Mischief {
             Kind::Split => self.split(sim),
         };
         self.done += 1;
-        let undos: Vec<_> = undos.into_iter().map(|undo| (until + self.dice.millis(0..200), undo)).collect();
+        let undos: Vec<_> = undos.into_iter().map(|undo| (until + self.rng.millis(0..200), undo)).collect();
         self.undos.extend(undos);
     }
 
@@ -160,9 +160,9 @@ impl Mischief {
 
     /// Often a leader.
     fn victim(&mut self, sim: &Sim) -> ServerId {
-        match self.dice.percent(40) {
-            true => sim.leader(self.dice.pick(&sim.rings()[1..])),
-            false => self.dice.pick(&sim.shape.servers()),
+        match self.rng.percent(40) {
+            true => sim.leader(self.rng.pick(&sim.rings()[1..])),
+            false => self.rng.pick(&sim.shape.servers()),
         }
     }
 
@@ -180,11 +180,11 @@ impl Mischief {
             self.faulty.insert(wanted, Some(sim.now()));
             return wanted;
         }
-        self.dice.pick(&self.faulty.keys().copied().collect::<Vec<_>>())
+        self.rng.pick(&self.faulty.keys().copied().collect::<Vec<_>>())
     }
 
     fn crash(&mut self, sim: &mut Sim, server: ServerId) -> Undo {
-        if self.dice.percent(60) {
+        if self.rng.percent(60) {
             sim.cut_power(server)
         } else {
             sim.kill(server)
@@ -193,15 +193,15 @@ impl Mischief {
     }
 
     fn slow_disks(&mut self, sim: &mut Sim) -> Vec<Undo> {
-        let (lag, victims) = (self.dice.millis(20..600), self.dice.some(60, sim.shape.servers()));
+        let (lag, victims) = (self.rng.millis(20..600), self.rng.some(60, sim.shape.servers()));
         victims.iter().for_each(|server| sim.slow_disk(*server, lag));
         victims.into_iter().map(Undo::SlowDisk).collect()
     }
 
     /// The operator moves the seats at the sites that have a spare. It may fail, or never end.
     fn move_seats(&mut self, sim: &mut Sim) -> Vec<Undo> {
-        if !sim.is_operating() || self.dice.percent(10) {
-            let mut leavers = sim.members(self.dice.pick(&sim.rings()));
+        if !sim.is_operating() || self.rng.percent(10) {
+            let mut leavers = sim.members(self.rng.pick(&sim.rings()));
             leavers.retain(|server| sim.shape.spares.contains(&sim.directory.servers[server].site));
             sim.tell_of(format_args!("the operator replaces {leavers:?}"));
             sim.operate(async move |operator| {
@@ -216,19 +216,19 @@ impl Mischief {
     /// Half the time a member crashes as it begins, and so may learn of the split only afterwards.
     fn split(&mut self, sim: &mut Sim) -> Vec<Undo> {
         if sim.rings().len() < sim.shape.rings().len() + SPLITS
-            && (!sim.is_operating() || self.dice.percent(30))
+            && (!sim.is_operating() || self.rng.percent(30))
         {
-            let ring = self.dice.pick(&sim.rings()[1..]);
-            let file = format!("file{}", self.dice.below(6));
+            let ring = self.rng.pick(&sim.rings()[1..]);
+            let file = format!("file{}", self.rng.below(6));
             let at = Some(Key::new(sim.projects[ring.founded().0 as usize - 1], file))
-                .filter(|_| self.dice.percent(50));
+                .filter(|_| self.rng.percent(50));
             sim.tell_of(format_args!("the operator splits ring {ring} at {at:?}"));
             sim.operate(async move |operator| {
                 let split = operator.plan_split(&operator.survey().await, ring, at)?;
                 operator.split(&vec![key("administrator", 0)], &[split]).await
             });
-            if self.dice.percent(50) {
-                let absentee = self.dice.pick(&sim.members(ring));
+            if self.rng.percent(50) {
+                let absentee = self.rng.pick(&sim.members(ring));
                 return vec![self.crash(sim, absentee)];
             }
         }
@@ -237,29 +237,29 @@ impl Mischief {
 
     fn spoil_weather(&mut self, sim: &mut Sim) -> Vec<Undo> {
         sim.set_weather(Weather {
-            loss_percent: self.dice.pick(&[0, 1, 5, 25]),
-            duplicate_percent: self.dice.pick(&[0, 5, 30]),
-            jitter: Duration::from_millis(self.dice.pick(&[0, 10, 60, 400])),
-            straggler_percent: self.dice.pick(&[0, 1, 10]),
+            loss_percent: self.rng.pick(&[0, 1, 5, 25]),
+            duplicate_percent: self.rng.pick(&[0, 5, 30]),
+            jitter: Duration::from_millis(self.rng.pick(&[0, 10, 60, 400])),
+            straggler_percent: self.rng.pick(&[0, 1, 10]),
         });
         vec![Undo::Weather]
     }
 
     fn degrade(&mut self, sim: &mut Sim, victim: ServerId) -> Vec<Undo> {
         let (site, mbit_s) =
-            (sim.directory.servers[&victim].site, self.dice.pick(&[None, Some(100), Some(10), Some(2)]));
-        sim.degrade(site, Some(SiteLink { mbit_s, loss_percent: self.dice.pick(&[0.0, 1.0, 10.0]) }));
+            (sim.directory.servers[&victim].site, self.rng.pick(&[None, Some(100), Some(10), Some(2)]));
+        sim.degrade(site, Some(SiteLink { mbit_s, loss_percent: self.rng.pick(&[0.0, 1.0, 10.0]) }));
         vec![Undo::Degrade(site)]
     }
 
     fn partition(&mut self, sim: &mut Sim, victim: ServerId) -> Vec<Undo> {
-        let chance = self.dice.pick(&[0, 20, 50]);
+        let chance = self.rng.pick(&[0, 20, 50]);
         let (side, others): (Vec<_>, Vec<_>) = sim
             .nodes()
             .into_iter()
-            .partition(|node| *node == Node::Server(victim) || self.dice.percent(chance));
-        let others = if self.dice.percent(30) { self.dice.some(50, others) } else { others };
-        let way = self.dice.below(4);
+            .partition(|node| *node == Node::Server(victim) || self.rng.percent(chance));
+        let others = if self.rng.percent(30) { self.rng.some(50, others) } else { others };
+        let way = self.rng.below(4);
         if way != 0 {
             sim.cut(&side, &others);
         }
@@ -271,13 +271,13 @@ impl Mischief {
 
     /// Then keeps their audiences from comparing notes, or stalls agreement and has them swap audiences.
     fn split_twins(&mut self, sim: &mut Sim) -> Vec<Undo> {
-        let (audience, others) = sim.nodes().into_iter().partition::<Vec<_>, _>(|_| self.dice.percent(50));
+        let (audience, others) = sim.nodes().into_iter().partition::<Vec<_>, _>(|_| self.rng.percent(50));
         sim.split_twins(&audience);
-        match self.dice.below(3) {
+        match self.rng.below(3) {
             0 => Vec::new(),
             1 => Self::partition_along(sim, &audience),
             _ => {
-                self.undos.push((sim.now() + self.dice.millis(20..400), Undo::SplitTwins(others)));
+                self.undos.push((sim.now() + self.rng.millis(20..400), Undo::SplitTwins(others)));
                 self.lose_one_kind(sim)
             }
         }
@@ -300,15 +300,15 @@ impl Mischief {
             ("prepares", |it| matches!(it, ToMember::Vote(vote) if vote.phase == keel_proof::Phase::Prepare)),
             ("commits", |it| matches!(it, ToMember::Vote(vote) if vote.phase == keel_proof::Phase::Commit)),
             ("new views", |it| matches!(it, ToMember::NewView(_) | ToMember::ViewChange { .. })),
-            ("standings", |it| matches!(it, ToMember::Standing(_))),
+            ("standings", |it| matches!(it, ToMember::SyncInfo(_))),
         ];
-        let (name, in_class) = self.dice.pick(&CLASSES);
-        let (chance, bulk) = (self.dice.pick(&[40, 75, 100]), self.dice.percent(30));
-        let deaf = self.dice.some(chance, sim.shape.servers().into_iter().map(Node::Server));
+        let (name, in_class) = self.rng.pick(&CLASSES);
+        let (chance, bulk) = (self.rng.pick(&[40, 75, 100]), self.rng.percent(30));
+        let deaf = self.rng.some(chance, sim.shape.servers().into_iter().map(Node::Server));
         sim.tell_of(format_args!("{deaf:?} get no {name}{}", if bulk { " and no bulk" } else { "" }));
         sim.lose(move |_, to, message| {
             let in_class =
-                matches!(message, Message::Ring(ToRing::Member { message, .. }) if in_class(message));
+                matches!(message, Message::Consensus(ToConsensus::Member { message, .. }) if in_class(message));
             deaf.contains(&to) && (in_class || bulk && message.lane() == Lane::Bulk)
         });
         vec![Undo::Reconnect]
@@ -325,9 +325,9 @@ impl Mischief {
             }
             (Kind::Wipe, _) if *lost_logs < LOST_LOGS => sim.wipe(victim),
             (Kind::RollBack, Some(backup)) if *lost_logs < LOST_LOGS => sim.roll_back(backup),
-            _ if *lost_logs < LOST_LOGS && self.dice.percent(25) => sim.damage(victim, Damage::Log),
+            _ if *lost_logs < LOST_LOGS && self.rng.percent(25) => sim.damage(victim, Damage::Log),
             _ => {
-                sim.damage(victim, self.dice.pick(&[Damage::Chunks, Damage::Nodes, Damage::Index]));
+                sim.damage(victim, self.rng.pick(&[Damage::Chunks, Damage::Nodes, Damage::Index]));
                 self.faulty.entry(victim).and_modify(|since| *since = None);
                 return Some(Undo::Start(victim));
             }
@@ -337,8 +337,8 @@ impl Mischief {
     }
 
     fn attack(&mut self, sim: &mut Sim, first: ServerId) -> Vec<Undo> {
-        let delay = self.dice.millis(20..800);
-        let attack = self.dice.pick(&[
+        let delay = self.rng.millis(20..800);
+        let attack = self.rng.pick(&[
             Attack::Silent,
             Attack::Lie,
             Attack::Lie,
@@ -370,7 +370,7 @@ impl Mischief {
     /// Servers that may lie from now on: `first` if f allows it, and some others.
     fn gang(&mut self, sim: &mut Sim, first: ServerId) -> Vec<ServerId> {
         let mut gang = Vec::new();
-        for wanted in [first].into_iter().chain(self.dice.some(30, sim.shape.servers())) {
+        for wanted in [first].into_iter().chain(self.rng.some(30, sim.shape.servers())) {
             let server = self.affordable(sim, wanted);
             self.faulty.entry(server).and_modify(|since| *since = None);
             gang.extend((!gang.contains(&server)).then_some(server));

@@ -15,7 +15,7 @@ use keel_machine::RareEvent;
 use keel_proof::{Op, Setting, SiteId};
 
 use crate::check::{Verdict, Violation};
-use crate::{Ask, Capacity, Detail, Dice, Processors, Shape, Sim, SiteLink};
+use crate::{Ask, Capacity, Detail, Processors, SeededRng, Shape, Sim, SiteLink};
 use load::Load;
 use mischief::Mischief;
 
@@ -48,17 +48,17 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
     let mut report =
         Report { verdict: Ok(()), digest: 0, rare: BTreeMap::new(), updates: 0, recovery: Duration::ZERO };
     report.verdict = without_panic(|| {
-        let mut dice = Dice::new(seed);
+        let mut rng = SeededRng::new(seed);
         let cold_disks = seed.is_multiple_of(3).then(|| Duration::from_millis(1 + seed % 20));
         // Few of a storm's blocks are heavy, so in a quarter of storms the workers get them all.
-        let offload_weight = if seed % 4 == 1 { 0 } else { keel_ring::OFFLOAD_WEIGHT };
+        let offload_weight = if seed % 4 == 1 { 0 } else { keel_consensus::OFFLOAD_WEIGHT };
         let mut sim = Sim::new(
-            dice.within(0..u64::MAX),
-            Shape { cold_disks, offload_weight, ..shape(&mut dice) },
+            rng.within(0..u64::MAX),
+            Shape { cold_disks, offload_weight, ..shape(&mut rng) },
             detail,
         );
-        limit_history(&mut sim, &mut Dice::new(!seed));
-        rage(&mut sim, faults, &mut dice);
+        limit_history(&mut sim, &mut SeededRng::new(!seed));
+        rage(&mut sim, faults, &mut rng);
         let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
             calm::keep_up(&mut sim)
@@ -73,64 +73,64 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
     report
 }
 
-fn shape(dice: &mut Dice) -> Shape {
-    let mut shape = Shape::tolerating(dice.pick(&[1, 1, 2]));
-    shape.projects = dice.pick(&[1, 1, 1, 2]);
-    shape.secondaries = (0..dice.within(1..4)).map(|_| SiteId(dice.pick(&[0, 0, 2]))).collect();
-    shape.sign_time = Duration::from_millis(dice.pick(&[0, 0, 0, 10, 80]));
-    shape.sync_time = Duration::from_millis(dice.pick(&[1, 1, 10, 40]));
-    if dice.percent(20) {
+fn shape(rng: &mut SeededRng) -> Shape {
+    let mut shape = Shape::tolerating(rng.pick(&[1, 1, 2]));
+    shape.projects = rng.pick(&[1, 1, 1, 2]);
+    shape.secondaries = (0..rng.within(1..4)).map(|_| SiteId(rng.pick(&[0, 0, 2]))).collect();
+    shape.sign_time = Duration::from_millis(rng.pick(&[0, 0, 0, 10, 80]));
+    shape.sync_time = Duration::from_millis(rng.pick(&[1, 1, 10, 40]));
+    if rng.percent(20) {
         // The home of the first project leads it, and a leader's twin does the most harm.
-        let others = dice.shuffled(shape.primaries());
-        let twins = [shape.primaries()[1]].into_iter().filter(|_| dice.percent(60)).chain(others);
+        let others = rng.shuffled(shape.primaries());
+        let twins = [shape.primaries()[1]].into_iter().filter(|_| rng.percent(60)).chain(others);
         shape.twins = twins.take(shape.faults).collect();
         shape.twins.dedup();
     }
-    if dice.percent(25) {
-        let sites = dice.shuffled((0..shape.sites() as u16).map(SiteId).collect());
-        shape.spares = sites.into_iter().take(dice.pick(&[1, 1, 2])).collect();
+    if rng.percent(25) {
+        let sites = rng.shuffled((0..shape.sites() as u16).map(SiteId).collect());
+        shape.spares = sites.into_iter().take(rng.pick(&[1, 1, 2])).collect();
     }
-    if dice.percent(30) {
-        let primary_mbit_s = dice.pick(&[None, Some(1000), Some(100)]);
-        let site = SiteLink { mbit_s: None, loss_percent: dice.pick(&[0.0, 0.01, 0.1]) };
+    if rng.percent(30) {
+        let primary_mbit_s = rng.pick(&[None, Some(1000), Some(100)]);
+        let site = SiteLink { mbit_s: None, loss_percent: rng.pick(&[0.0, 0.01, 0.1]) };
         shape.links = Some(Capacity { primary_mbit_s, site, ..Capacity::default() });
     }
-    if dice.percent(30) {
-        shape.processors = Some(Processors { slowdown: dice.pick(&[1, 4, 16]) });
+    if rng.percent(30) {
+        shape.processors = Some(Processors { slowdown: rng.pick(&[1, 4, 16]) });
     }
     shape
 }
 
 /// In some storms, old versions expire and their content is collected meanwhile.
-fn limit_history(sim: &mut Sim, dice: &mut Dice) {
-    if dice.percent(20) {
+fn limit_history(sim: &mut Sim, rng: &mut SeededRng) {
+    if rng.percent(20) {
         let limits = [(None, Some(0)), (None, Some(3)), (Some(2), None), (Some(30), Some(20))];
-        let (keep_seconds, keep_versions) = dice.pick(&limits);
+        let (keep_seconds, keep_versions) = rng.pick(&limits);
         let settings = vec![Setting::KeepSeconds(keep_seconds), Setting::KeepVersions(keep_versions)];
         sim.call(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
     }
 }
 
 /// Users' bursts and faults, each at random times.
-fn rage(sim: &mut Sim, faults: Faults, dice: &mut Dice) {
-    let length = dice.millis(3_000..8_000) * dice.pick(&[1, 1, 1, 3]);
-    let (mut load, mut mischief) = (Load::new(sim, dice.fork()), Mischief::new(sim, faults, dice.fork()));
-    let (mut next_burst, mut next_fault) = (sim.now(), sim.now() + dice.millis(0..500));
-    let (burst_gap, fault_gap) = (length / 20, length / dice.within(2..12) as u32);
+fn rage(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) {
+    let length = rng.millis(3_000..8_000) * rng.pick(&[1, 1, 1, 3]);
+    let (mut load, mut mischief) = (Load::new(sim, rng.fork()), Mischief::new(sim, faults, rng.fork()));
+    let (mut next_burst, mut next_fault) = (sim.now(), sim.now() + rng.millis(0..500));
+    let (burst_gap, fault_gap) = (length / 20, length / rng.within(2..12) as u32);
     while load.updates < UPDATES || mischief.done == 0 {
         let next = mischief.next_undo().into_iter().chain([next_burst, next_fault]).min();
         sim.run_for(next.unwrap_or_default().saturating_sub(sim.now()));
         mischief.undo_due(sim);
         if next_burst <= sim.now() {
             load.burst(sim);
-            next_burst = sim.now() + dice.up_to(burst_gap);
+            next_burst = sim.now() + rng.up_to(burst_gap);
         }
         if next_fault <= sim.now() {
             mischief.strike(sim, length);
-            next_fault = sim.now() + dice.up_to(fault_gap);
+            next_fault = sim.now() + rng.up_to(fault_gap);
         }
     }
-    sim.run_for(dice.millis(0..500));
+    sim.run_for(rng.millis(0..500));
     mischief.end(sim);
 }
 

@@ -12,8 +12,8 @@ use std::time::Duration;
 use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_proof::{Condition, ServerId, SiteId};
+use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
-use keel_wire::tree::ToTree;
 use keel_wire::{Message, Tag};
 
 use super::figures::{ONSET, p99, wait};
@@ -62,7 +62,7 @@ pub struct CacheFigures {
     pub current_after: Duration,
 }
 
-/// How old the head that each server serves was, at its last survey.
+/// How old the header that each server serves was, at its last survey.
 type Ages = Rc<RefCell<BTreeMap<ServerId, Duration>>>;
 
 impl CacheTrial {
@@ -102,7 +102,7 @@ impl CacheTrial {
         let mut current_after = Duration::ZERO;
         while sim.now() < began + length {
             for server in sim.shape.primaries().iter().chain(&watched) {
-                sim.pester(sim.auditor(), *server, Message::Tree(ToTree::Survey(Tag(0))));
+                sim.pester(sim.auditor(), *server, Message::Reads(ToReads::GetStatus(Tag(0))));
             }
             tick(&mut sim);
             if trailing(&ages.borrow(), &watched) > PROMPT {
@@ -121,14 +121,14 @@ fn sites(shape: &Shape) -> impl Iterator<Item = SiteId> + use<> {
 
 fn tick(sim: &mut Sim) {
     let any_file = |sim: &mut Sim| {
-        let number = sim.dice.below(FILES);
+        let number = sim.rng.below(FILES);
         sim.file(&format!("file{number}"))
     };
-    let user = if sim.dice.percent(80) { HOME.0 as usize } else { sim.dice.below(sim.auditor()) };
-    let save = Ask::Save(any_file(sim), sim.dice.bytes(64).into(), Condition::Always);
+    let user = if sim.rng.percent(80) { HOME.0 as usize } else { sim.rng.below(sim.auditor()) };
+    let save = Ask::Save(any_file(sim), sim.rng.bytes(64).into(), Condition::Always);
     sim.ask(user, save);
     for _ in 0..READS_A_TICK {
-        let (user, read) = (sim.dice.below(sim.auditor()), Ask::read(any_file(sim), PLAIN));
+        let (user, read) = (sim.rng.below(sim.auditor()), Ask::read(any_file(sim), PLAIN));
         sim.ask(user, read);
         sim.run_for(TICK / READS_A_TICK);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use keel_adversary::Attack;
 use keel_proof::{Condition, Height, ServerId};
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::consensus::{ToConsensus, ToMember};
 
 use super::{HOME, RING, WARM_UP};
 use crate::{Ask, Detail, Node, Shape, Sim};
@@ -66,15 +66,18 @@ fn run(seed: u64, sync_ms: u64, fault: impl FnOnce(&mut Sim)) -> Run {
     let newest = Rc::new(RefCell::new(None));
     let seen = Rc::clone(&newest);
     sim.lose(move |from, _, message| {
-        if let Message::Ring(ToRing::Member { ring: RING, message: ToMember::Propose { parcel, .. }, .. }) =
-            message
+        if let Message::Consensus(ToConsensus::Member {
+            ring: RING,
+            message: ToMember::Propose { full_block, .. },
+            ..
+        }) = message
             && from == Node::Server(HOME)
         {
-            *seen.borrow_mut() = Some(parcel.block.head.height);
+            *seen.borrow_mut() = Some(full_block.block.header.height);
         }
         false
     });
-    let warm_up = WARM_UP + sim.dice.millis(0..1000);
+    let warm_up = WARM_UP + sim.rng.millis(0..1000);
     save_for(&mut sim, warm_up, |_| {});
 
     let (mut run, began, syncs) = (Run::default(), sim.now(), sim.syncs(LISBON));

@@ -142,7 +142,7 @@ impl Run {
         match self.trial.load {
             Load::Steady { saves_per_s, reads_per_s } => {
                 for _ in 0..self.arrivals(share * f64::from(saves_per_s)) {
-                    let site = if self.sim.dice.percent(80) { home } else { self.any_site() };
+                    let site = if self.sim.rng.percent(80) { home } else { self.any_site() };
                     let client = self.any_client(site);
                     self.save(client);
                 }
@@ -170,25 +170,25 @@ impl Run {
     /// In one tick, at this mean rate a second.
     fn arrivals(&mut self, per_s: f64) -> u32 {
         let mean = per_s * TICK.as_secs_f64();
-        mean as u32 + u32::from(self.sim.dice.rarely(100.0 * mean.fract()))
+        mean as u32 + u32::from(self.sim.rng.rarely(100.0 * mean.fract()))
     }
 
     fn save(&mut self, user: usize) -> CallId {
-        let save = Ask::Save(self.any_file(), self.sim.dice.bytes(SAVE_BYTES).into(), Condition::Always);
+        let save = Ask::Save(self.any_file(), self.sim.rng.bytes(SAVE_BYTES).into(), Condition::Always);
         self.sim.ask(user, save)
     }
 
     fn any_file(&mut self) -> Key {
-        let number = self.sim.dice.below(FILES);
+        let number = self.sim.rng.below(FILES);
         self.sim.file(&format!("file{number}"))
     }
 
     fn any_site(&mut self) -> usize {
-        self.sim.dice.below(self.sim.shape.sites())
+        self.sim.rng.below(self.sim.shape.sites())
     }
 
     fn any_client(&mut self, site: usize) -> usize {
-        site + self.sim.shape.sites() * (1 + self.sim.dice.below(self.trial.clients_a_site))
+        site + self.sim.shape.sites() * (1 + self.sim.rng.below(self.trial.clients_a_site))
     }
 
     fn measure(&self, began: Duration) -> CongestionFigures {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_client::core::Session;
 use keel_proof::content::Content;
 use keel_proof::{Blob, Condition, Metadata, Op, Right, ServerId};
-use keel_wire::ring::{Asker, Intent, ToRing};
+use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::{Message, Tag};
 
 use super::{HOME, RING};
@@ -35,18 +35,22 @@ impl Flood {
         let session =
             |nth| Session::new(key("flooder", nth), sim.directory.cluster, &key("link", 0).public());
         let sessions: Vec<_> = (0..self.keys).map(session).collect();
-        let bytes = Blob::from(sim.dice.bytes(self.bytes));
+        let bytes = Blob::from(sim.rng.bytes(self.bytes));
         let content = Content::of_chunk(&bytes);
-        let asker = Asker { tag: Tag(u64::from(u32::MAX)), ring: RING, epoch: Default::default() };
+        let reply_to = ReplyTo { tag: Tag(u64::from(u32::MAX)), ring: RING, epoch: Default::default() };
         for nth in 0..self.saves as usize {
             // Half of them conflict, and so cost the leader's window more than they leave in the ring.
             let condition = if nth % 2 == 0 { Condition::Always } else { Condition::Absent };
             let op = Op::Save { condition, content, metadata: Metadata::new() };
-            let (session, file) = (sim.dice.pick(&sessions), sim.file("flood"));
+            let (session, file) = (sim.rng.pick(&sessions), sim.file("flood"));
             let save = session.prepare(DAWN + sim.now(), nth as u64, file, op, bytes.clone());
             let update = save.expect("the flood is of valid saves").update();
-            let to = sim.dice.pick(&followers);
-            sim.pester(0, to, Message::Ring(ToRing::Submit { asker, update, intent: Intent::Order }));
+            let to = sim.rng.pick(&followers);
+            sim.pester(
+                0,
+                to,
+                Message::Consensus(ToConsensus::Submit { reply_to, update, intent: Intent::Order }),
+            );
         }
         LULL
     }

@@ -86,7 +86,7 @@ impl Trial {
         if let Fault::Flood(flood) = self.fault {
             flood.enrol(&mut sim);
         }
-        let warm_up = WARM_UP + sim.dice.millis(0..1000);
+        let warm_up = WARM_UP + sim.rng.millis(0..1000);
         self.load(&mut sim, warm_up, |_| {});
 
         let mut figures = Figures::default();
@@ -142,11 +142,11 @@ impl Trial {
     fn load(self, sim: &mut Sim, time: Duration, mut after_each: impl FnMut(&mut Sim)) {
         let until = sim.now() + time;
         while sim.now() < until {
-            let user = if sim.dice.percent(80) { HOME.0 as usize } else { sim.dice.below(sim.shape.sites()) };
-            let file = format!("file{}", sim.dice.below(1000));
-            let save = Ask::Save(sim.file(&file), sim.dice.bytes(64).into(), Condition::Always);
+            let user = if sim.rng.percent(80) { HOME.0 as usize } else { sim.rng.below(sim.shape.sites()) };
+            let file = format!("file{}", sim.rng.below(1000));
+            let save = Ask::Save(sim.file(&file), sim.rng.bytes(64).into(), Condition::Always);
             sim.ask(user, save);
-            let gap = sim.dice.up_to(Duration::from_secs(2) / self.saves_per_s);
+            let gap = sim.rng.up_to(Duration::from_secs(2) / self.saves_per_s);
             sim.run_for(gap);
             after_each(sim);
         }

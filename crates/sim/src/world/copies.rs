@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keel_proof::{Blob, Entry, RequestKey};
 use keel_wire::Message;
-use keel_wire::ring::{Parcel, ToMember, ToRing};
+use keel_wire::consensus::{FullBlock, ToConsensus, ToMember};
 
 use crate::check::Witness;
 
@@ -27,16 +27,16 @@ impl Copies {
 }
 
 fn contents(message: &Message) -> Vec<(&Entry, &Blob)> {
-    fn of_parcel(parcel: &Parcel) -> impl Iterator<Item = (&Entry, &Blob)> {
-        parcel.block.batch.entries.iter().zip(&parcel.contents)
+    fn of_full_block(full_block: &FullBlock) -> impl Iterator<Item = (&Entry, &Blob)> {
+        full_block.block.batch.entries.iter().zip(&full_block.contents)
     }
     match message {
-        Message::Ring(ToRing::Submit { update, .. }) => vec![(&update.entry, &update.content)],
-        Message::Ring(ToRing::Member { message, .. }) => match message {
+        Message::Consensus(ToConsensus::Submit { update, .. }) => vec![(&update.entry, &update.content)],
+        Message::Consensus(ToConsensus::Member { message, .. }) => match message {
             ToMember::Forward { update, .. } => vec![(&update.entry, &update.content)],
-            ToMember::Propose { parcel, .. } => of_parcel(parcel).collect(),
-            ToMember::Fetched { parcels, .. } | ToMember::Range { parcels, .. } => {
-                parcels.iter().flat_map(of_parcel).collect()
+            ToMember::Propose { full_block, .. } => of_full_block(full_block).collect(),
+            ToMember::Fetched { full_blocks, .. } | ToMember::Range { full_blocks, .. } => {
+                full_blocks.iter().flat_map(of_full_block).collect()
             }
             _ => Vec::new(),
         },

@@ -15,7 +15,7 @@ use keel_store::{Checkpoint, Pins};
 use parking_lot::Mutex;
 
 use super::memory::{Memory, Misses, Reader};
-use crate::Dice;
+use crate::SeededRng;
 
 /// Small, so that every run fills and reuses segments, and evicts from the cache.
 const SEGMENT_BYTES: u64 = 64 * 1024;
@@ -125,7 +125,7 @@ impl SimulatedDisk {
         let stored = self.contents.lock().checkpoints.clone();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring));
         self.contents.lock().pins = Pins::default();
-        let height = |it: &Snapshot| (it.ring(), (it.certificate.head.epoch, it.certificate.head.height));
+        let height = |it: &Snapshot| (it.ring(), (it.certificate.header.epoch, it.certificate.header.height));
         self.contents.lock().heights = snapshots.iter().map(height).collect();
         let (log, unflushed, records) = self.open_log();
         (log, unflushed, Recovered { snapshots, records })
@@ -194,12 +194,12 @@ impl SimulatedDisk {
     }
 
     pub fn checkpoint(&self, snapshot: &Snapshot) {
-        let (ring, head) = (snapshot.ring(), &snapshot.certificate.head);
+        let (ring, header) = (snapshot.ring(), &snapshot.certificate.header);
         if ring != ring.founded() && !self.contents.lock().heights.contains_key(&ring) {
             self.copy_borrowed_nodes(snapshot);
         }
         let contents = &mut *self.contents.lock();
-        if contents.heights.get(&ring) <= Some(&(head.epoch, head.height)) {
+        if contents.heights.get(&ring) <= Some(&(header.epoch, header.height)) {
             for node in snapshot.state.map().unflushed() {
                 node.mark_flushed();
                 contents.memory.iter_mut().for_each(|memory| memory.insert(node.hash()));
@@ -207,7 +207,7 @@ impl SimulatedDisk {
             }
             contents.unsynced_nodes.clear();
             contents.checkpoints.insert(ring, Checkpoint::of(snapshot));
-            contents.heights.insert(ring, (head.epoch, head.height));
+            contents.heights.insert(ring, (header.epoch, header.height));
         }
     }
 
@@ -223,19 +223,19 @@ impl SimulatedDisk {
     }
 
     /// Loses some or all of what is not synced. Without a power cut, what the log has written is safe.
-    pub fn crash(&self, power_cut: bool, dice: &mut Dice) {
-        let lost = dice.pick(&[100, 50, 10]);
+    pub fn crash(&self, power_cut: bool, rng: &mut SeededRng) {
+        let lost = rng.pick(&[100, 50, 10]);
         if power_cut {
-            self.log.lose_power(|| dice.percent(lost));
+            self.log.lose_power(|| rng.percent(lost));
         }
         let contents = &mut *self.contents.lock();
         contents.cache.clear();
         contents.chunks.retain(|_, chunk| {
             chunk.lease = chunk.synced_lease;
-            chunk.synced = chunk.synced || !dice.percent(lost);
+            chunk.synced = chunk.synced || !rng.percent(lost);
             chunk.synced || chunk.in_log
         });
-        let survivors = dice.below(contents.unsynced_nodes.len() + 1);
+        let survivors = rng.below(contents.unsynced_nodes.len() + 1);
         for name in contents.unsynced_nodes.drain(..).skip(survivors) {
             contents.nodes.remove(&name);
         }
@@ -245,12 +245,12 @@ impl SimulatedDisk {
         self.contents.lock().nearly_full = true;
     }
 
-    pub fn damage(&self, damage: Damage, dice: &mut Dice) {
+    pub fn damage(&self, damage: Damage, rng: &mut SeededRng) {
         let contents = &mut *self.contents.lock();
         match damage {
-            Damage::Log => _ = self.flip_a_byte_of_the_log(dice),
-            Damage::Chunks => contents.chunks.values_mut().for_each(|chunk| chunk.rotten |= dice.percent(20)),
-            Damage::Nodes => contents.nodes.retain(|_, _| !dice.percent(20)),
+            Damage::Log => _ = self.flip_a_byte_of_the_log(rng),
+            Damage::Chunks => contents.chunks.values_mut().for_each(|chunk| chunk.rotten |= rng.percent(20)),
+            Damage::Nodes => contents.nodes.retain(|_, _| !rng.percent(20)),
             Damage::Index => {
                 contents.nodes.clear();
                 contents.checkpoints.clear();
@@ -273,11 +273,11 @@ impl SimulatedDisk {
         self.contents.lock().nodes.extract_if(.., |_, node| has_text(node)).count()
     }
 
-    fn flip_a_byte_of_the_log(&self, dice: &mut Dice) -> Option<()> {
+    fn flip_a_byte_of_the_log(&self, rng: &mut SeededRng) -> Option<()> {
         let mut files = self.log.clone();
-        let file = dice.shuffled(files.list().ok()?).pop()?;
+        let file = rng.shuffled(files.list().ok()?).pop()?;
         let bytes = files.read(file).ok()??;
-        let at = dice.below(bytes.len());
+        let at = rng.below(bytes.len());
         files.write(file, at as u64, &[!bytes[at]]).and_then(|()| files.sync(file)).ok()
     }
 

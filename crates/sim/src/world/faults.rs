@@ -37,14 +37,14 @@ impl Sim {
                 verifier: super::new_verifier(),
                 disk: Arc::new(host.disk.clone()),
                 tcp_feedback: host.tcp_feedback.clone(),
-                entropy: host.dice.hash(),
+                entropy: host.rng.hash(),
                 sign_time: self.shape.sign_time,
                 sync_time: self.shape.sync_time,
             };
             host.started = self.agenda.now;
-            let (now, disk, dice) = (host.clock(host.started), host.disk.clone(), host.dice.fork());
+            let (now, disk, rng) = (host.clock(host.started), host.disk.clone(), host.rng.fork());
             host.process =
-                Some(Process::start(now, context, disk, &host.adversary, &self.shape, dice, &mut effects));
+                Some(Process::start(now, context, disk, &host.adversary, &self.shape, rng, &mut effects));
             self.take_effect(index, effects);
         }
         self.tell_users(server, true);
@@ -60,7 +60,7 @@ impl Sim {
     /// As SIGTERM does: it hands over its leaderships, and then exits.
     pub fn stop_gracefully(&mut self, server: ServerId) {
         self.tell_of(format_args!("s{server} is asked to stop"));
-        for part in [Part::Tree, Part::Ring] {
+        for part in [Part::Reads, Part::Consensus] {
             self.run_task(server.0 as usize, Task::Input(part, Input::Event(Event::Stop)));
         }
     }
@@ -113,7 +113,7 @@ impl Sim {
         self.links.iter_mut().for_each(|links| links.disconnect(Node::Server(server)));
         self.change(server, |host| {
             (host.process, host.paused, host.run) = (None, None, host.run + 1);
-            host.disk.crash(power_cut, &mut host.dice);
+            host.disk.crash(power_cut, &mut host.rng);
         });
     }
 
@@ -138,7 +138,7 @@ impl Sim {
         self.suspects.damaged.insert(server);
         // After a power cut, damage to the very last group cannot be told from a torn write.
         self.suspects.forgetful.extend((damage == Damage::Log).then_some(server));
-        self.change(server, |host| host.disk.damage(damage, &mut host.dice));
+        self.change(server, |host| host.disk.damage(damage, &mut host.rng));
     }
 
     pub fn roll_back(&mut self, Backup(server, disk): &Backup) {
@@ -166,7 +166,7 @@ impl Sim {
     pub fn rot_chunks(&mut self, server: ServerId) {
         self.tell_of(format_args!("s{server}'s chunks rot"));
         self.suspects.damaged.insert(server);
-        self.change(server, |host| host.disk.damage(Damage::Chunks, &mut host.dice));
+        self.change(server, |host| host.disk.damage(Damage::Chunks, &mut host.rng));
     }
 
     /// The server runs on, and is told nothing. Gives how many Merkle nodes had this text.
@@ -180,7 +180,7 @@ impl Sim {
     pub fn back_up(&mut self, server: ServerId) -> Backup {
         self.tell_of(format_args!("s{server}'s disk is backed up"));
         let disk = self.hosts[server.0 as usize].disk.copy();
-        disk.crash(true, &mut self.dice);
+        disk.crash(true, &mut self.rng);
         Backup(server, disk)
     }
 
@@ -251,7 +251,7 @@ impl Sim {
         let old = self.users[user].link;
         self.users[user].link.number += self.users.len() as u64;
         for host in 0..self.hosts.len() {
-            for part in [Part::Ring, Part::Tree, Part::Depot] {
+            for part in [Part::Consensus, Part::Reads, Part::Chunks] {
                 self.run_task(host, Task::Input(part, Input::Gone(old)));
             }
         }

@@ -10,7 +10,7 @@ use keel_proof::{ServerId, Time};
 use super::Node;
 use super::disk::SimulatedDisk;
 use super::process::{Process, Task};
-use crate::Dice;
+use crate::SeededRng;
 use crate::shape::DAWN;
 
 pub struct Host {
@@ -19,7 +19,7 @@ pub struct Host {
     pub tcp_feedback: TcpFeedback,
     pub adversary: Adversary,
     /// Twins throw the same dice, so they do the same for as long as they hear the same.
-    pub dice: Dice,
+    pub rng: SeededRng,
     pub skew_ms: i64,
     pub process: Option<Process>,
     /// Counts the starts, so that what a dead process planned is not done.
@@ -46,14 +46,14 @@ pub enum Side {
 }
 
 impl Host {
-    pub fn new(server: ServerId, dice: Dice, reach: Reach) -> Self {
+    pub fn new(server: ServerId, rng: SeededRng, reach: Reach) -> Self {
         let (disk, tcp_feedback, adversary, started) = Default::default();
         Self {
             server,
             disk,
             tcp_feedback,
             adversary,
-            dice,
+            rng,
             skew_ms: 0,
             process: None,
             run: 0,

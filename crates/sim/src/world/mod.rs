@@ -26,7 +26,7 @@ use keel_client::Error;
 use keel_machine::{
     Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, RareEvent, Snapshot, Write,
 };
-use keel_proof::{Block, Directory, Head, Position, ProjectId, RingId, ServerId, Verifier};
+use keel_proof::{Block, Directory, Header, Position, ProjectId, RingId, ServerId, Verifier};
 use keel_wire::Message;
 
 pub use disk::Damage;
@@ -43,7 +43,7 @@ pub use trace::Detail;
 use crate::check::{self, LoggedKeys, Suspects, Violation, Witness};
 use crate::history::{CallId, History, Told};
 use crate::shape::DAWN;
-use crate::{Dice, Shape};
+use crate::{SeededRng, Shape};
 use agenda::Agenda;
 use copies::Copies;
 use forger::{Forger, is_forgers};
@@ -72,7 +72,7 @@ pub struct Sim {
     /// The project of ring 1 first.
     pub projects: Vec<ProjectId>,
     pub history: History,
-    pub dice: Dice,
+    pub rng: SeededRng,
     /// How often each rare path was taken.
     pub rare: BTreeMap<RareEvent, u64>,
     /// The checkers' own. Each run of a server has another, and so has each user.
@@ -186,7 +186,7 @@ impl Sim {
                         .for_each(|to| self.send_from(host, Peer::Server(to), message.clone()));
                 }
                 Effect::Outward(Action::Notice(notice)) => self.notice(server, notice),
-                Effect::Outward(Action::Tell(Part::Tree, Event::Certified { snapshot, blocks })) => {
+                Effect::Outward(Action::Tell(Part::Reads, Event::Certified { snapshot, blocks })) => {
                     self.finalized(server, &snapshot, &blocks)
                 }
                 Effect::Outward(Action::Tell(_, Event::Stored { project, content, .. }))
@@ -205,17 +205,17 @@ impl Sim {
     }
 
     fn finalized(&mut self, server: ServerId, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
-        let (head, view) = (&snapshot.certificate.head, snapshot.certificate.view);
-        let Head { ring, epoch, height, .. } = head;
+        let (header, view) = (&snapshot.certificate.header, snapshot.certificate.view);
+        let Header { ring, epoch, height, .. } = header;
         self.finals.insert((*ring, server), snapshot.certificate.position());
-        self.trace.mix(head.root);
+        self.trace.mix(header.root);
         self.say(
             Detail::Calls,
             format_args!("s{server} ring {ring}: {height} is final (epoch {epoch}, view {view})"),
         );
         blocks.iter().for_each(|block| self.witness.note_order(block));
-        let heads = blocks.iter().map(|block| &block.head).chain([head]);
-        self.violations.extend(self.witness.finalized(server, &snapshot.lineage, heads).err());
+        let headers = blocks.iter().map(|block| &block.header).chain([header]);
+        self.violations.extend(self.witness.finalized(server, &snapshot.epoch_chain, headers).err());
     }
 
     fn notice(&mut self, server: ServerId, notice: Notice) {

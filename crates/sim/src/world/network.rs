@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_proof::ServerId;
 use keel_wire::Message;
 
-use crate::Dice;
+use crate::SeededRng;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Node {
@@ -34,28 +34,28 @@ pub struct Network {
     /// From and to.
     pub cuts: BTreeSet<(Node, Node)>,
     pub filters: Vec<Filter>,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 impl Network {
-    pub fn new(dice: Dice) -> Self {
-        Self { weather: Weather::default(), cuts: BTreeSet::new(), filters: Vec::new(), dice }
+    pub fn new(rng: SeededRng) -> Self {
+        Self { weather: Weather::default(), cuts: BTreeSet::new(), filters: Vec::new(), rng }
     }
 
     /// How late each copy of the message arrives.
     pub fn fate(&mut self, from: Node, to: Node, message: &Message) -> [Option<Duration>; 2] {
         if self.cuts.contains(&(from, to))
             || self.filters.iter_mut().any(|loses| loses(from, to, message))
-            || self.dice.percent(self.weather.loss_percent)
+            || self.rng.percent(self.weather.loss_percent)
         {
             return [None; 2];
         }
-        [Some(self.lateness()), self.dice.percent(self.weather.duplicate_percent).then(|| self.lateness())]
+        [Some(self.lateness()), self.rng.percent(self.weather.duplicate_percent).then(|| self.lateness())]
     }
 
     fn lateness(&mut self) -> Duration {
-        let straggles = self.dice.percent(self.weather.straggler_percent);
-        self.dice.up_to(if straggles { Duration::from_secs(3) } else { self.weather.jitter })
+        let straggles = self.rng.percent(self.weather.straggler_percent);
+        self.rng.up_to(if straggles { Duration::from_secs(3) } else { self.weather.jitter })
     }
 }
 

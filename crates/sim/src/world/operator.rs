@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use keel_admin::{Heard, Line, Operator, Question, STOPPED_AFTER};
+use keel_admin::{Heard, Operator, Question, STOPPED_AFTER, Transport};
 use keel_client::Error;
 use keel_machine::Peer;
 use keel_proof::{Key, Op, Outcome, ProjectId, ServerId, Time};
@@ -25,7 +25,7 @@ pub const FIRST_TAG: Tag = Tag(1 << 62);
 const TURN: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// An operator's [`Line`] into the simulator.
+/// An operator's [`Transport`] into the simulator.
 #[derive(Clone, Default)]
 pub struct Switchboard(Rc<RefCell<Board>>);
 
@@ -121,7 +121,7 @@ impl Switchboard {
     }
 }
 
-impl Line for Switchboard {
+impl Transport for Switchboard {
     fn now(&self) -> Time {
         self.0.borrow().now
     }

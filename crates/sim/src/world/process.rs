@@ -5,20 +5,20 @@
 use std::time::Duration;
 
 use keel_adversary::Adversary;
-use keel_depot::Depot;
+use keel_chunks::ChunkServer;
+use keel_consensus::Consensus;
 use keel_machine::admission::{Admission, Refusal};
 use keel_machine::{Action, Context, Input, Instant, Machine, Notice, Now, Part, Peer};
 use keel_proof::{Role, Work};
-use keel_ring::Primary;
+use keel_reads::ReadServer;
 use keel_store::Job;
-use keel_tree::Holder;
 use keel_wire::Message;
 
 use super::disk::SimulatedDisk;
 use super::memory::Reader;
 use super::processor::{Letter, NetworkThreads, PartThread, Processors};
 use super::storage::{Finish, Storage};
-use crate::{Dice, Shape};
+use crate::{SeededRng, Shape};
 
 /// What a poll costs, so that a machine that is always due still lets time pass.
 const POLL_TIME: Duration = Duration::from_micros(20);
@@ -51,7 +51,7 @@ pub struct Process {
     /// How long the parts take to hear each other.
     mail_time: Duration,
     prefetch_time: Duration,
-    dice: Dice,
+    rng: SeededRng,
     actions: Vec<Action>,
 }
 
@@ -69,18 +69,18 @@ impl Process {
         disk: SimulatedDisk,
         adversary: &Adversary,
         shape: &Shape,
-        mut dice: Dice,
+        mut rng: SeededRng,
         out: &mut Vec<Effect>,
     ) -> Self {
         disk.empty_memory(shape.cold_disks.is_some());
         let (log, unflushed, recovered) = disk.recover(&context.directory, &context.verifier);
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
-            vec![(Part::Tree, Box::new(Holder::new(context.clone(), &recovered, now)))];
+            vec![(Part::Reads, Box::new(ReadServer::new(context.clone(), &recovered, now)))];
         if context.directory.servers[&context.me].role == Role::Primary {
             let primary =
-                Primary::new(context.clone(), &recovered, now).offloading_from(shape.offload_weight);
-            machines.push((Part::Ring, Box::new(primary)));
-            machines.push((Part::Depot, Box::new(Depot::new(context.clone(), now, shape.periods))));
+                Consensus::new(context.clone(), &recovered, now).offloading_from(shape.offload_weight);
+            machines.push((Part::Consensus, Box::new(primary)));
+            machines.push((Part::Chunks, Box::new(ChunkServer::new(context.clone(), now, shape.periods))));
         }
         out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));
         let thread = |(part, honest)| Thread {
@@ -90,7 +90,7 @@ impl Process {
             timed: PartThread::default(),
         };
         Self {
-            storage: Storage::new(disk, log, unflushed, context.sync_time, dice.fork()),
+            storage: Storage::new(disk, log, unflushed, context.sync_time, rng.fork()),
             prefetch_time: shape.cold_disks.unwrap_or_default(),
             threads: machines.into_iter().map(thread).collect(),
             processors: shape.processors,
@@ -98,8 +98,8 @@ impl Process {
             admission: Admission::new(context.directory.clone()),
             context,
             signer_free: now.instant,
-            mail_time: dice.millis(0..2),
-            dice,
+            mail_time: rng.millis(0..2),
+            rng,
             actions: Vec::new(),
         }
     }
@@ -107,7 +107,7 @@ impl Process {
     pub fn run(&mut self, now: Now, task: Task, out: &mut Vec<Effect>) {
         let is_depots = matches!(
             task,
-            Task::Input(Part::Depot, _) | Task::Poll(Part::Depot) | Task::FinishStep(Part::Depot)
+            Task::Input(Part::Chunks, _) | Task::Poll(Part::Chunks) | Task::FinishStep(Part::Chunks)
         );
         self.storage.disk.swap_reader(if is_depots { Reader::Depot } else { Reader::Machine });
         match task {
@@ -131,7 +131,7 @@ impl Process {
     }
 
     pub fn ring_thread_time(&self) -> Duration {
-        self.thread_of(Part::Ring).map_or(Duration::ZERO, |at| self.threads[at].timed.time_spent)
+        self.thread_of(Part::Consensus).map_or(Duration::ZERO, |at| self.threads[at].timed.time_spent)
     }
 
     fn thread_of(&self, part: Part) -> Option<usize> {
@@ -205,10 +205,10 @@ impl Process {
         }
         self.threads[at].machine.handle(now, input, &mut self.actions);
         self.perform(now, at, out);
-        if self.dice.percent(85) {
+        if self.rng.percent(85) {
             self.poll(now, at, out);
         } else {
-            let due = now.instant + self.dice.millis(0..1);
+            let due = now.instant + self.rng.millis(0..1);
             self.poll_by(now, at, due, out);
         }
     }
@@ -252,7 +252,7 @@ impl Process {
                 }
                 Action::Prefetch(ticket, _, lookups) => {
                     let finish = Task::Storage(Finish::Prefetch(part, ticket, lookups));
-                    out.push(Effect::Later(self.dice.up_to(self.prefetch_time), finish));
+                    out.push(Effect::Later(self.rng.up_to(self.prefetch_time), finish));
                 }
                 Action::Sign(key, digest) => {
                     self.signer_free =
@@ -265,7 +265,7 @@ impl Process {
                     let work = Work::of(|| output = Some(job.run()));
                     let time = match self.processors {
                         Some(processors) => processors.time_for(work),
-                        None => self.dice.millis(0..2) * self.dice.pick(&[1, 1, 1, 4]),
+                        None => self.rng.millis(0..2) * self.rng.pick(&[1, 1, 1, 4]),
                     };
                     out.extend(output.map(|it| Effect::Later(time, Task::Input(part, Input::Computed(it)))));
                 }

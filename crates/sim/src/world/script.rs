@@ -24,7 +24,7 @@ use super::{Detail, Node, Sim};
 use crate::check::{self, Suspects, Verdict, Witness};
 use crate::history::{Ask, Call, CallId, History, Told};
 use crate::shape::key;
-use crate::{Dice, Shape};
+use crate::{SeededRng, Shape};
 
 /// Well within the size of an entry.
 const GRANTS_A_REQUEST: usize = 500;
@@ -33,24 +33,24 @@ impl Sim {
     /// A running cluster whose projects exist, are empty, and may be written by every user. There are
     /// users at each site, and a last one, at site 0, who is kept for the audit.
     pub fn new(seed: u64, shape: Shape, detail: Detail) -> Self {
-        let mut dice = Dice::new(seed);
-        let directory = Arc::new(Directory::new(shape.found(&mut dice)).expect("the founding is sound"));
+        let mut rng = SeededRng::new(seed);
+        let directory = Arc::new(Directory::new(shape.found(&mut rng)).expect("the founding is sound"));
         let verifier = Verifier::default();
         let mut hosts: Vec<_> =
-            shape.servers().into_iter().map(|id| Host::new(id, dice.fork(), Reach::All)).collect();
+            shape.servers().into_iter().map(|id| Host::new(id, rng.fork(), Reach::All)).collect();
         for twin in &shape.twins {
-            hosts.push(Host::new(*twin, hosts[twin.0 as usize].dice.clone(), Reach::Shadow));
+            hosts.push(Host::new(*twin, hosts[twin.0 as usize].rng.clone(), Reach::Shadow));
         }
         let user =
-            |n: usize| User::new(n as u32, SiteId((n % shape.all_sites()) as u16), &directory, dice.hash());
+            |n: usize| User::new(n as u32, SiteId((n % shape.all_sites()) as u16), &directory, rng.hash());
         let mut sim = Self {
             users: (0..=shape.all_sites() * shape.users_a_site).map(user).collect(),
             hosts,
             operator: None,
             forger: None,
             logged_keys: Default::default(),
-            network: Network::new(dice.fork()),
-            links: shape.links.map(|capacity| Links::new(capacity, dice.fork())),
+            network: Network::new(rng.fork()),
+            links: shape.links.map(|capacity| Links::new(capacity, rng.fork())),
             copies: Default::default(),
             witness: Witness::new(&directory),
             projects: Vec::new(),
@@ -65,7 +65,7 @@ impl Sim {
             shape,
             directory,
             verifier,
-            dice,
+            rng,
         };
         sim.say(Detail::Faults, format_args!("{:?}", sim.shape));
         sim.found_primaries();
@@ -77,7 +77,7 @@ impl Sim {
     fn found_primaries(&mut self) {
         for host in self.hosts.iter().filter(|host| self.shape.primaries().contains(&host.server)) {
             let (mut log, ..) = host.disk.open_log();
-            log.append(keel_ring::first_record(&VotingKeys::make(|kind| key(kind, host.server.0))));
+            log.append(keel_consensus::first_record(&VotingKeys::make(|kind| key(kind, host.server.0))));
             log.write().and_then(|()| log.sync()).expect("memory does not fail");
         }
     }
@@ -93,7 +93,7 @@ impl Sim {
         let read = self.call(0, Ask::read(record.key(), Recency::Within(Duration::MAX)));
         let Some(Told::Found(found, _)) = read.told().cloned() else { panic!("no project record: {read:?}") };
         let answer = Answer {
-            successions: Vec::new(),
+            epoch_changes: Vec::new(),
             certificate: found.certificate.into_inner(),
             proof: found.proof,
         };
@@ -279,7 +279,7 @@ impl Sim {
     pub fn check(&mut self) -> Verdict {
         self.check_servers()?;
         for (user, state) in self.users.iter_mut().enumerate() {
-            for server in state.core.knowledge().lies().into_keys() {
+            for server in state.core.cluster_view().lies().into_keys() {
                 self.suspects.check_accusation(Node::User(user), Node::Server(server), "it lied")?;
             }
         }
@@ -303,14 +303,19 @@ impl Sim {
             return Ok(());
         };
         // A user may hear of a block before any server tells its other parts.
-        let ordered = self.witness.ordered_in(signed.request()).unwrap_or(told.certificate.head.epoch);
+        let ordered = self.witness.ordered_in(signed.request()).unwrap_or(told.certificate.header.epoch);
         self.check_kept_since(call, ordered)
     }
 
     fn check_kept_since(&self, call: &Call, epoch: Epoch) -> Verdict {
         let Ask::Save(key, ..) = &self.history.original(call).ask else { return Ok(()) };
-        let keepers = self.witness.keepers(key, epoch);
+        let floor_stores = self.witness.floor_stores(key, epoch);
         let disk_of = |server: ServerId| &self.hosts[server.0 as usize].disk;
-        check::kept(&check::saved_chunks(&self.history, call, self.now()), &keepers, disk_of, &self.suspects)
+        check::kept(
+            &check::saved_chunks(&self.history, call, self.now()),
+            &floor_stores,
+            disk_of,
+            &self.suspects,
+        )
     }
 }

@@ -13,7 +13,7 @@ use keel_store::wal_writer::{Step, WalWriter};
 
 use super::disk::SimulatedDisk;
 use super::process::{Effect, Task};
-use crate::Dice;
+use crate::SeededRng;
 
 /// Small, so that in every run content is flushed between checkpoints too.
 const FLUSH_BYTES: usize = 64 * 1024;
@@ -42,7 +42,7 @@ pub struct Storage {
     carried: Vec<ChunkId>,
     lanes: BTreeMap<Part, Lane>,
     checkpointer_free: Instant,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 #[derive(PartialEq)]
@@ -74,7 +74,7 @@ impl Storage {
         log: Log<MemoryFiles>,
         unflushed: Vec<Write>,
         sync_time: Duration,
-        dice: Dice,
+        rng: SeededRng,
     ) -> Self {
         let ring_lane = Lane { queued: Commit { writes: unflushed, ..Commit::default() }, in_flight: None };
         Self {
@@ -87,9 +87,9 @@ impl Storage {
             wal_writer_waits_for: None,
             queued: Vec::new(),
             carried: Vec::new(),
-            lanes: [(Part::Ring, ring_lane)].into(),
+            lanes: [(Part::Consensus, ring_lane)].into(),
             checkpointer_free: Instant::default(),
-            dice,
+            rng,
         }
     }
 
@@ -98,12 +98,12 @@ impl Storage {
         if let Job::Write(write) = &job {
             self.disk.apply(write);
         }
-        if part == Part::Ring { self.queued.push(job) } else { self.pass_to_lane(part, job) }
+        if part == Part::Consensus { self.queued.push(job) } else { self.pass_to_lane(part, job) }
     }
 
     /// Begins the work that a part waits for, unless the thread for it is busy.
     pub fn wake(&mut self, part: Part, out: &mut Vec<Effect>) {
-        if part == Part::Ring {
+        if part == Part::Consensus {
             self.run_wal_writer(out);
         }
         self.begin_lane_commit(part, out);
@@ -114,7 +114,7 @@ impl Storage {
             Finish::LogSync => {
                 (self.wal_writer_waits_for, self.syncs) = (None, self.syncs + 1);
                 self.carried.drain(..).for_each(|id| self.disk.hold_in_log(id));
-                self.wake(Part::Ring, out);
+                self.wake(Part::Consensus, out);
             }
             Finish::LaneCommit(part) => {
                 self.finish_lane_commit(now, part, out);
@@ -135,16 +135,16 @@ impl Storage {
         self.wal_writer_waits_for.take_if(|wait| *wait == Wait::Lane && !self.wal_writer.is_flushing());
         while self.wal_writer_waits_for.is_none() {
             match self.wal_writer.step().expect("memory does not fail") {
-                Some(Step::Pass(job)) => self.pass_to_lane(Part::Ring, job),
-                Some(Step::Flush) => self.lanes.entry(Part::Ring).or_default().queued.flushes += 1,
-                Some(Step::HearLane { all }) => {
+                Some(Step::Pass(job)) => self.pass_to_lane(Part::Consensus, job),
+                Some(Step::Flush) => self.lanes.entry(Part::Consensus).or_default().queued.flushes += 1,
+                Some(Step::HearPackWriter { all }) => {
                     self.wal_writer_waits_for = (all && self.wal_writer.is_flushing()).then_some(Wait::Lane);
                 }
                 Some(Step::AboutToSync) => {
                     self.wal_writer_waits_for = Some(Wait::Sync);
                     out.push(Effect::Later(self.time_to_sync(), Task::Storage(Finish::LogSync)));
                 }
-                Some(Step::Synced(ticket)) => out.push(report(Part::Ring, Input::Synced(ticket))),
+                Some(Step::Synced(ticket)) => out.push(report(Part::Consensus, Input::Synced(ticket))),
                 None if self.queued.iter().all(|job| matches!(job, Job::Write(_))) => break,
                 None => self.wal_writer.take(mem::take(&mut self.queued)),
             }
@@ -152,7 +152,7 @@ impl Storage {
     }
 
     fn pass_to_lane(&mut self, part: Part, job: Job) {
-        if let (Part::Ring, Job::Write(Write::Chunk(id, _))) = (part, &job) {
+        if let (Part::Consensus, Job::Write(Write::Chunk(id, _))) = (part, &job) {
             self.carried.push(*id);
         }
         let commit = &mut self.lanes.entry(part).or_default().queued;
@@ -180,7 +180,7 @@ impl Storage {
         (0..flushes).for_each(|_| self.wal_writer.flushed());
         out.extend(ticket.map(|ticket| report(part, Input::Synced(ticket))));
         for (ticket, snapshots) in checkpoints {
-            self.checkpointer_free = self.checkpointer_free.max(now) + self.dice.millis(1..400);
+            self.checkpointer_free = self.checkpointer_free.max(now) + self.rng.millis(1..400);
             let finish = Task::Storage(Finish::Checkpoint(part, ticket, snapshots));
             out.push(Effect::Later(self.checkpointer_free.since(now), finish));
         }
@@ -188,7 +188,7 @@ impl Storage {
 
     fn time_to_sync(&mut self) -> Duration {
         let spread = if self.exact_syncs { Duration::ZERO } else { self.sync_time / 2 };
-        self.sync_time - spread + self.dice.up_to(spread + self.lag)
+        self.sync_time - spread + self.rng.up_to(spread + self.lag)
     }
 }
 

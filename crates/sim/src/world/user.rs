@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_client::core::{Core, Done, Operation, Output, Prepared, Reading, Recency, Session};
+use keel_client::core::{Core, Done, Operation, Output, Reading, Recency, Session, SignedUpdate};
 use keel_client::{Certified, Error};
 use keel_machine::{Instant, Link, Now};
 use keel_proof::catalog::{LAYOUT, Record};
@@ -13,7 +13,7 @@ use keel_proof::content::{Chunk, Need, Walk, split};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Blob, Directory, Found, Hash, Key, Metadata, Op, Query, ServerId, SiteId};
 use keel_proof::{Listed, ProjectId};
-use keel_wire::tree::Span;
+use keel_wire::reads::Span;
 use keel_wire::{Message, Tag};
 
 use crate::history::{Ask, CallId, History, Told};
@@ -44,7 +44,7 @@ pub enum Deed {
 
 enum Stage {
     /// These chunks go ahead of the request.
-    Stocking(Prepared, Vec<Chunk>),
+    Stocking(SignedUpdate, Vec<Chunk>),
     Asking,
     Reading(Key, Range<u64>),
     /// With the pages so far.
@@ -76,7 +76,7 @@ impl User {
     }
 
     /// `None` unless it is a new update.
-    pub fn sign(&self, now: Now, nonce: u64, ask: &Ask) -> Option<Prepared> {
+    pub fn sign(&self, now: Now, nonce: u64, ask: &Ask) -> Option<SignedUpdate> {
         let (key, op, bytes) = match ask.clone() {
             Ask::Save(key, bytes, condition) => {
                 let (content, _) = split(bytes.clone());
@@ -173,14 +173,14 @@ impl User {
         else {
             return;
         };
-        let knowledge = self.core.knowledge();
-        let mut directory = Directory::clone(knowledge.directory());
+        let cluster_view = self.core.cluster_view();
+        let mut directory = Directory::clone(cluster_view.directory());
         for item in items {
             let Listed::File { version, .. } = item else { continue };
             Record::from_metadata(&version.metadata).into_iter().for_each(|record| directory.amend(record));
         }
-        if directory.announcements != knowledge.directory().announcements {
-            knowledge.amend(Arc::new(directory));
+        if directory.announcements != cluster_view.directory().announcements {
+            cluster_view.amend(Arc::new(directory));
         }
     }
 
@@ -248,11 +248,11 @@ impl User {
         );
     }
 
-    fn stock(&mut self, now: Now, id: CallId, signed: Prepared, mut ahead: Vec<Chunk>) {
+    fn stock(&mut self, now: Now, id: CallId, signed: SignedUpdate, mut ahead: Vec<Chunk>) {
         match ahead.pop() {
             Some(chunk) => {
                 let key = signed.request().key.clone();
-                self.start(now, id, Operation::Stock { key, chunk }, Stage::Stocking(signed, ahead));
+                self.start(now, id, Operation::PutChunk { key, chunk }, Stage::Stocking(signed, ahead));
             }
             None => self.start(now, id, Operation::Update(signed), Stage::Asking),
         }

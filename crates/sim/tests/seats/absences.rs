@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_admin::Exhibit;
+use keel_admin::EvidenceFile;
 use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
@@ -10,7 +10,7 @@ use keel_machine::RareEvent;
 use keel_proof::{Condition, Document, Outcome, ServerId};
 use keel_sim::{Ask, Detail, Node, Shape, Sim};
 use keel_wire::Message;
-use keel_wire::ring::ToRing;
+use keel_wire::consensus::ToConsensus;
 
 use crate::{JOB, LARGE, RING, audit, begin_save, between_members, cluster};
 use crate::{keep_saving, read, replace, save, secs, servers};
@@ -26,13 +26,13 @@ fn evidence_against_an_equivocator_outlives_a_restart_and_verifies() {
     sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
     sim.shape.servers().into_iter().filter(|server| *server != liar).for_each(|server| sim.start(server));
 
-    let job = sim.operate(async |operator| Vec::from_iter(operator.survey().await.exhibits()));
-    let exhibits = sim.finish(&job, JOB).unwrap();
-    assert!(exhibits.iter().all(|exhibit| exhibit.evidence.culprit == liar));
-    let mut exhibit = Exhibit::from_text(exhibits[0].to_text().as_bytes()).unwrap();
-    assert_eq!(exhibit.check(&sim.directory).unwrap().culprit, liar);
-    exhibit.evidence.culprit = ServerId(2);
-    assert!(exhibit.check(&sim.directory).is_err());
+    let job = sim.operate(async |operator| Vec::from_iter(operator.survey().await.evidence_files()));
+    let evidence_files = sim.finish(&job, JOB).unwrap();
+    assert!(evidence_files.iter().all(|evidence_file| evidence_file.evidence.culprit == liar));
+    let mut evidence_file = EvidenceFile::from_text(evidence_files[0].to_text().as_bytes()).unwrap();
+    assert_eq!(evidence_file.check(&sim.directory).unwrap().culprit, liar);
+    evidence_file.evidence.culprit = ServerId(2);
+    assert!(evidence_file.check(&sim.directory).is_err());
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn a_ring_without_a_quorum_waits_and_harms_no_other() {
         let absent: Vec<_> = servers(1..faults as u32 + 2).into_iter().map(Node::Server).collect();
         sim.lose(move |from, to, message| {
             let of_ring = between_members(message).is_some()
-                || matches!(message, Message::Ring(ToRing::Attest { ring: RING, .. }));
+                || matches!(message, Message::Consensus(ToConsensus::Attest { ring: RING, .. }));
             of_ring && (absent.contains(&from) || absent.contains(&to))
         });
         assert!(read(&mut sim, 0, Recency::Within(secs(30))).is_ok());

@@ -1,7 +1,7 @@
 //! A member gives up its voting keys only when a ring shows it a vote that the same ring's log has lost. It then gives
 //! them up in every ring.
 //!
-//! An offshoot's early epochs are its parent's, and a seat that was just opened remembers no vote. Two attacks show
+//! A child ring's early epochs are its parent's, and a seat that was just opened remembers no vote. Two attacks show
 //! such a seat a vote from the parent, which any certificate gives away.
 
 use std::cell::RefCell;
@@ -11,37 +11,45 @@ use std::sync::Arc;
 
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Certificate, Charter, Command, Condition, Epoch, Hash, Head, Key, Mandate, Order, Outcome};
-use keel_proof::{Phase, Quorum, RingId, Seal, ServerId, SiteId, Split, Succession, Time, View};
+use keel_proof::{
+    BatchSignature, EpochChange, Phase, QuorumCert, RingId, ServerId, SiteId, Split, Time, View,
+};
+use keel_proof::{
+    Certificate, Command, Condition, Epoch, FoundingSummary, Hash, Header, Key, Order, Outcome, ProvenOrder,
+};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::admin::Instruction;
-use keel_wire::ring::{Standing, ToMember, ToRing, Vote};
+use keel_wire::consensus::{SyncInfo, ToConsensus, ToMember, Vote};
 use keel_wire::{Message, Tag};
 
-use crate::{JOB, RING, mandate, secs};
+use crate::{JOB, RING, proven_order, secs};
 
 fn save_in(sim: &mut Sim, project: usize, path: &str) -> Option<Outcome> {
     let file = Key::new(sim.projects[project], path);
     sim.call(0, Ask::Save(file, vec![1; 100].into(), Condition::Always)).outcome()
 }
 
-fn vote_of(quorum: &Quorum, server: ServerId) -> Option<Vote> {
-    let (_, seal) = quorum.votes.iter().find(|(by, _)| *by == server)?;
-    Some(Vote { phase: quorum.phase, ballot: quorum.ballot(), seal: seal.clone() })
+fn vote_of(quorum: &QuorumCert, server: ServerId) -> Option<Vote> {
+    let (_, batch_signature) = quorum.votes.iter().find(|(by, _)| *by == server)?;
+    Some(Vote {
+        phase: quorum.phase,
+        vote_target: quorum.vote_target(),
+        batch_signature: batch_signature.clone(),
+    })
 }
 
-/// "Here is a vote of yours", addressed to the offshoot, in the parent's epoch.
-fn show_parents_vote(offshoot: RingId, successions: Vec<Succession>, vote: Vote) -> Message {
-    let standing = Standing {
+/// "Here is a vote of yours", addressed to the child ring, in the parent's epoch.
+fn show_parents_vote(child_ring: RingId, epoch_changes: Vec<EpochChange>, vote: Vote) -> Message {
+    let sync_info = SyncInfo {
         nonce: Hash::default(),
-        successions,
+        epoch_changes,
         certificate: None,
         lock: None,
         your_votes: vec![vote],
         your_view_change: None,
     };
-    let message = ToMember::Standing(Box::new(standing));
-    Message::Ring(ToRing::Member { ring: offshoot, epoch: Epoch(0), message })
+    let message = ToMember::SyncInfo(Box::new(sync_info));
+    Message::Consensus(ToConsensus::Member { ring: child_ring, epoch: Epoch(0), message })
 }
 
 /// Two minutes on, no server has given up a key, and both rings save.
@@ -55,8 +63,8 @@ fn assert_unharmed(sim: &mut Sim) {
 
 #[derive(Default)]
 struct Seen {
-    handover: Option<(View, Head)>,
-    commits: BTreeMap<ServerId, Seal>,
+    handover: Option<(View, Header)>,
+    commits: BTreeMap<ServerId, BatchSignature>,
     /// Any vote of each member, as the liar has received it.
     votes: BTreeMap<ServerId, Vote>,
 }
@@ -72,20 +80,25 @@ fn one_liar_at_a_split(faults: usize, seed: u64) {
     // vote, so it is the first to have the certificate.
     let log = Rc::clone(&seen);
     sim.lose(move |from, to, message| {
-        let Message::Ring(ToRing::Member { ring: RING, message, .. }) = message else { return false };
+        let Message::Consensus(ToConsensus::Member { ring: RING, message, .. }) = message else {
+            return false;
+        };
         let (Node::Server(from), Node::Server(to), seen) = (from, to, &mut *log.borrow_mut()) else {
             return false;
         };
         match message {
-            ToMember::Propose { view, parcel } if parcel.block.head.handover.is_some() => {
-                seen.handover = Some((*view, parcel.block.head.clone()));
+            ToMember::Propose { view, full_block } if full_block.block.header.handover.is_some() => {
+                seen.handover = Some((*view, full_block.block.header.clone()));
                 starved.contains(&to)
             }
             ToMember::Vote(vote) if from == liar || to == liar => {
                 seen.votes.entry(from).or_insert(vote.clone());
-                let ends = seen.handover.as_ref().is_some_and(|(_, head)| head.hash() == vote.ballot.head);
+                let ends = seen
+                    .handover
+                    .as_ref()
+                    .is_some_and(|(_, header)| header.hash() == vote.vote_target.header);
                 if ends && vote.phase == Phase::Commit {
-                    seen.commits.insert(from, vote.seal.clone());
+                    seen.commits.insert(from, vote.batch_signature.clone());
                 }
                 from == liar && ends && vote.phase == Phase::Commit
             }
@@ -99,23 +112,24 @@ fn one_liar_at_a_split(faults: usize, seed: u64) {
         operator.split(&vec![key("administrator", 0)], &[split]).await?.remove(0)
     });
     // Until those commit votes have really reached the liar.
-    let height = |seen: &Seen| seen.handover.as_ref().map(|(_, head)| head.height);
+    let height = |seen: &Seen| seen.handover.as_ref().map(|(_, header)| header.height);
     assert!(sim.run_until(JOB, |sim| height(&seen.borrow()) == Some(sim.final_position(liar, RING).height)));
 
     let Seen { handover, commits, votes } = seen.take();
     seen.borrow_mut().handover = handover.clone();
-    let (view, head) = handover.unwrap();
-    let quorum = Quorum { phase: Phase::Commit, view, head, votes: commits.into_iter().collect() };
+    let (view, header) = handover.unwrap();
+    let quorum = QuorumCert { phase: Phase::Commit, view, header, votes: commits.into_iter().collect() };
     let successors = committee.halves(&at, view).unwrap().to_vec();
-    let offshoot = successors[1].ring;
+    let child_ring = successors[1].ring;
     let order = Split { ring: RING, range: committee.range.clone(), at: Some(at), expires: Time(u64::MAX) };
-    let (certificate, split) = (Certificate(Arc::new(quorum)), Some(mandate(&sim, Command::Split(order))));
-    let split = Succession::Handover { certificate, successors, split };
+    let (certificate, split) =
+        (Certificate(Arc::new(quorum)), Some(proven_order(&sim, Command::Split(order))));
+    let split = EpochChange::Handover { certificate, successors, split };
     for victim in honest {
         sim.forge(
             liar,
             Node::Server(victim),
-            show_parents_vote(offshoot, vec![split.clone()], votes[&victim].clone()),
+            show_parents_vote(child_ring, vec![split.clone()], votes[&victim].clone()),
         );
     }
     sim.run_for(secs(1));
@@ -150,32 +164,37 @@ fn a_secondary_cannot_make_a_rings_past_members_erase_their_keys() {
         let administrator = vec![key("administrator", 0)];
         for leaver in leavers {
             let mut moves = operator.plan_replacement(&operator.survey().await, &[leaver]).unwrap();
-            moves.retain(|it| it.seating.ring == RING);
-            let spare = moves[0].seating.joiners().count();
+            moves.retain(|it| it.member_change.ring == RING);
+            let spare = moves[0].member_change.joiners().count();
             assert_eq!(spare, 1);
             operator.carry_out(&administrator, &moves, |_| {}).await.unwrap();
         }
         let split = operator.plan_split(&operator.survey().await, RING, Some(at)).unwrap();
-        let offshoot = operator.split(&administrator, &[split]).await.unwrap().remove(0).unwrap().upper;
-        // Public too: any server gives a lineage to anyone.
-        (offshoot, operator.survey().await.rings[&offshoot].lineage.since(Epoch(0)).to_vec())
+        let child_ring = operator.split(&administrator, &[split]).await.unwrap().remove(0).unwrap().upper;
+        // Public too: any server gives an epoch chain to anyone.
+        (child_ring, operator.survey().await.rings[&child_ring].epoch_chain.since(Epoch(0)).to_vec())
     });
-    let (offshoot, successions) = sim.finish(&job, JOB * 5).unwrap();
+    let (child_ring, epoch_changes) = sim.finish(&job, JOB * 5).unwrap();
     assert_unharmed(&mut sim);
 
-    // An order that nobody has signed, in the hope that it opens a seat in the offshoot.
+    // An order that nobody has signed, in the hope that it opens a seat in the child ring.
     let cluster = sim.directory.cluster;
-    let order = Order::new(cluster, Command::Fence { ring: offshoot, epoch: Epoch(0) });
-    let charter = Charter { administrators: sim.directory.administrators.clone(), layout: Hash::default() };
-    let mandate = Mandate::new(charter, Vec::new(), order);
-    let instruction = Instruction { ring: offshoot, mandate, successions, prepared: None };
+    let order = Order::new(cluster, Command::Fence { ring: child_ring, epoch: Epoch(0) });
+    let founding_summary =
+        FoundingSummary { administrators: sim.directory.administrators.clone(), layout: Hash::default() };
+    let proven_order = ProvenOrder::new(founding_summary, Vec::new(), order);
+    let instruction = Instruction { ring: child_ring, proven_order, epoch_changes, prepared: None };
     for victim in &founders {
-        sim.pester(1, *victim, Message::Ring(ToRing::Obey(Tag(u64::MAX / 8), Box::new(instruction.clone()))));
+        sim.pester(
+            1,
+            *victim,
+            Message::Consensus(ToConsensus::AdminOrder(Tag(u64::MAX / 8), Box::new(instruction.clone()))),
+        );
     }
     sim.run_for(secs(1));
     let secondary = ServerId(4);
     for (victim, vote) in votes {
-        sim.forge(secondary, Node::Server(victim), show_parents_vote(offshoot, Vec::new(), vote));
+        sim.forge(secondary, Node::Server(victim), show_parents_vote(child_ring, Vec::new(), vote));
     }
     assert_unharmed(&mut sim);
 }
@@ -192,9 +211,9 @@ fn a_member_that_one_ring_shows_a_lost_vote_signs_nothing_more_under_its_old_key
     let (restored, other) = (ServerId(2), RingId(2));
     assert!(save_in(&mut sim, 0, "a").is_some() && save_in(&mut sim, 1, "a").is_some());
 
-    // The member prepares heads in the other ring, and none of those votes arrives.
+    // The member prepares headers in the other ring, and none of those votes arrives.
     sim.lose(move |from, to, message| match message {
-        Message::Ring(ToRing::Member { ring, message, .. }) if *ring == other => {
+        Message::Consensus(ToConsensus::Member { ring, message, .. }) if *ring == other => {
             from == Node::Server(restored)
                 || to == Node::Server(restored) && matches!(message, ToMember::Vote(_))
         }
@@ -211,7 +230,7 @@ fn a_member_that_one_ring_shows_a_lost_vote_signs_nothing_more_under_its_old_key
     let votes = Rc::new(RefCell::new(0));
     let counted = Rc::clone(&votes);
     sim.lose(move |from, _, message| match message {
-        Message::Ring(ToRing::Member { message, .. }) if from == Node::Server(restored) => {
+        Message::Consensus(ToConsensus::Member { message, .. }) if from == Node::Server(restored) => {
             *counted.borrow_mut() += usize::from(matches!(message, ToMember::Vote(_)));
             matches!(message, ToMember::Forward { .. })
         }

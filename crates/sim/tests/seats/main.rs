@@ -14,11 +14,11 @@ use keel_admin::Error as JobError;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_proof::{
-    Blob, Command, Condition, Mandate, Order, Outcome, RingId, ServerId, SiteId, VersionNumber,
+    Blob, Command, Condition, Order, Outcome, ProvenOrder, RingId, ServerId, SiteId, VersionNumber,
 };
 use keel_sim::{Ask, CallId, Detail, Job, Shape, Sim, Told, key};
 use keel_wire::Message;
-use keel_wire::ring::{ToMember, ToRing};
+use keel_wire::consensus::{ToConsensus, ToMember};
 
 const RING: RingId = RingId(1);
 const LARGE: usize = 200_000;
@@ -39,13 +39,13 @@ fn servers(ids: impl IntoIterator<Item = u32>) -> Vec<ServerId> {
 }
 
 /// Signed by the administrator.
-fn mandate(sim: &Sim, command: Command) -> Box<Mandate> {
+fn proven_order(sim: &Sim, command: Command) -> Box<ProvenOrder> {
     let order = Order::new(sim.directory.cluster, command).signed_by(&key("administrator", 0));
-    Box::new(Mandate::new(sim.directory.founding.charter(), Vec::new(), order))
+    Box::new(ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order))
 }
 
 fn begin_save(sim: &mut Sim, user: usize, size: usize) -> CallId {
-    let bytes = sim.dice.bytes(size).into();
+    let bytes = sim.rng.bytes(size).into();
     sim.ask(user, Ask::Save(sim.file("file"), bytes, Condition::Always))
 }
 
@@ -99,7 +99,7 @@ fn replace(sim: &mut Sim, leavers: Vec<ServerId>) {
 
 fn between_members(message: &Message) -> Option<&ToMember> {
     match message {
-        Message::Ring(ToRing::Member { ring: RING, message, .. }) => Some(message),
+        Message::Consensus(ToConsensus::Member { ring: RING, message, .. }) => Some(message),
         _ => None,
     }
 }

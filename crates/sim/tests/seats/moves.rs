@@ -9,12 +9,14 @@ use keel_admin::Error as JobError;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::VersionNumber;
-use keel_proof::{Blob, Certificate, Claim, Head, Outcome, Phase, Quorum, RingId, Seal, ServerId};
+use keel_proof::{
+    BatchSignature, Blob, Certificate, Claim, Header, Outcome, Phase, QuorumCert, RingId, ServerId,
+};
 use keel_sim::{Ask, CallId, DAWN, Node, Sim, Told, key};
 use keel_wire::Message;
+use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{ToMember, ToRing};
-use keel_wire::tree::ToTree;
 
 use crate::{JOB, LARGE, RING, audit, begin_replacing, between_members, cluster};
 use crate::{keep_saving, read, replace, save, secs, servers};
@@ -64,7 +66,7 @@ fn no_seat_is_taken_until_the_joiner_has_the_large_content() {
     let mut sim = cluster(1, [2]);
     let joiner = sim.shape.spare(0);
     save(&mut sim, 1, LARGE);
-    sim.lose(move |_, to, message| to == Node::Server(joiner) && matches!(message, Message::Depot(_)));
+    sim.lose(move |_, to, message| to == Node::Server(joiner) && matches!(message, Message::Chunks(_)));
     let job = begin_replacing(&mut sim, servers([2]));
     assert!(sim.finish(&job, secs(8)).is_none());
     assert!(sim.members(RingId::CATALOG).contains(&joiner) && !sim.members(RING).contains(&joiner));
@@ -95,7 +97,7 @@ fn a_move_whose_joiner_falls_silent_gives_up_and_names_it() {
     let joiner = sim.shape.spare(0);
     let job = begin_replacing(&mut sim, servers([2]));
     sim.lose(move |_, to, message| {
-        to == Node::Server(joiner) && matches!(message, Message::Ring(ToRing::Member { .. }))
+        to == Node::Server(joiner) && matches!(message, Message::Consensus(ToConsensus::Member { .. }))
     });
     sim.run_for(secs(3));
     sim.pause(joiner);
@@ -121,7 +123,7 @@ fn a_joiner_that_refuses_is_asked_again_for_a_while() {
         let (joiner, asked) = (sim.shape.spare(0), Rc::new(RefCell::new(Vec::new())));
         let (noted, mut refused) = (Rc::clone(&asked), 0);
         sim.lose(move |from, _, message| match message {
-            Message::Ring(ToRing::Obey(tag, _)) if refused < refusals => {
+            Message::Consensus(ToConsensus::AdminOrder(tag, _)) if refused < refusals => {
                 refused += 1;
                 noted.borrow_mut().push((from, *tag));
                 true
@@ -147,7 +149,7 @@ fn more_than_f_members_cannot_leave_at_once() {
     let mut sim = cluster(1, 0..4);
     let job = sim.operate(async |operator| {
         let mut moves = operator.plan_replacement(&operator.survey().await, &servers(0..4))?;
-        moves[0].seating.to = moves[3].seating.to.clone();
+        moves[0].member_change.to = moves[3].member_change.to.clone();
         operator.carry_out(&vec![key("administrator", 0)], &moves[..1], |_| {}).await
     });
     assert!(sim.finish(&job, secs(10)).is_none() && sim.rare[&RareEvent::AskedToJoin] > 4);
@@ -178,12 +180,12 @@ fn those_who_missed_every_handover_find_the_ring() {
     audit(&mut sim, VersionNumber(2));
 }
 
-/// Answers a user's next read from `server` with an old state, under a new head that the founders' keys sign.
+/// Answers a user's next read from `server` with an old state, under a new header that the founders' keys sign.
 fn answer_with_stolen_keys(sim: &mut Sim, user: usize, mut answer: keel_proof::Answer) -> Option<Blob> {
     let asked = Rc::new(RefCell::new(None));
     let spy = Rc::clone(&asked);
     sim.lose(move |from, _, message| match message {
-        Message::Tree(ToTree::Read(read)) if from == Node::User(user) && read.ring == RING => {
+        Message::Reads(ToReads::Read(read)) if from == Node::User(user) && read.ring == RING => {
             spy.replace(Some(read.tag));
             true
         }
@@ -193,11 +195,12 @@ fn answer_with_stolen_keys(sim: &mut Sim, user: usize, mut answer: keel_proof::A
         user,
         Ask::Read { key: sim.file("file"), version: None, range: 0..0, recency: Recency::Within(secs(1)) },
     );
-    let head = Head { time: DAWN + sim.now(), ..answer.certificate.head.clone() };
+    let header = Header { time: DAWN + sim.now(), ..answer.certificate.header.clone() };
     let view = answer.certificate.view;
-    let statement = sim.directory.rings[&RING].statement(Claim::Vote(Phase::Commit, head.ballot(view)));
-    let votes = (0..3).map(|n| (ServerId(n), Seal::alone(&key("voting", n), &statement))).collect();
-    answer.certificate = Certificate(Arc::new(Quorum { phase: Phase::Commit, view, head, votes }));
+    let statement =
+        sim.directory.rings[&RING].statement(Claim::Vote(Phase::Commit, header.vote_target(view)));
+    let votes = (0..3).map(|n| (ServerId(n), BatchSignature::alone(&key("voting", n), &statement))).collect();
+    answer.certificate = Certificate(Arc::new(QuorumCert { phase: Phase::Commit, view, header, votes }));
     let reply = Reply::Answer { answer, freshness: None, slice: None };
     sim.forge(ServerId(0), Node::User(user), Message::Reply(asked.take().unwrap(), reply));
     let told = sim.wait(call).told().map(|_| Blob::default());
@@ -214,7 +217,7 @@ fn a_retired_ring_cannot_pass_as_current_with_stolen_keys() {
         panic!("it is read");
     };
     let old = keel_proof::Answer {
-        successions: Vec::new(),
+        epoch_changes: Vec::new(),
         certificate: old.certificate.into_inner(),
         proof: old.proof,
     };
@@ -231,7 +234,7 @@ fn hand_over_a_recent_file(leaver: ServerId) -> (Sim, VersionNumber) {
     let mut sim = cluster(1, [0]);
     let joiner = Node::Server(sim.shape.spare(0));
     let is_content = move |to, message: &Message| {
-        matches!(message, Message::Depot(_)) && (to == Node::Server(ServerId(2)) || to == joiner)
+        matches!(message, Message::Chunks(_)) && (to == Node::Server(ServerId(2)) || to == joiner)
     };
     begin_replacing(&mut sim, vec![leaver]);
     // The joiner takes stock, and its request to join is held back until the file is saved.
@@ -254,7 +257,7 @@ fn a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it(
     let (mut sim, _) = hand_over_a_recent_file(ServerId(0));
     let save = sim.history.calls.iter().rposition(|call| matches!(call.ask, Ask::Save(..))).unwrap();
     let told_in = |call: &keel_sim::Call| match call.told() {
-        Some(Told::Outcome(told)) if matches!(told.value, Outcome::Saved(_)) => told.certificate.head.epoch,
+        Some(Told::Outcome(told)) if matches!(told.value, Outcome::Saved(_)) => told.certificate.header.epoch,
         other => panic!("{other:?}"),
     };
     let ordered_in = told_in(sim.history.call(CallId(save)));
@@ -274,7 +277,7 @@ fn leavers_keep_a_recent_file_until_their_successors_have_fetched_it() {
     // Now only the leaver will give it to the others.
     sim.reconnect();
     let withholders = servers([1, 3]).into_iter().map(Node::Server).collect::<Vec<_>>();
-    sim.lose(move |from, _, message| matches!(message, Message::Depot(_)) && withholders.contains(&from));
+    sim.lose(move |from, _, message| matches!(message, Message::Chunks(_)) && withholders.contains(&from));
     assert!(sim.run_until(JOB, |sim| sim.holds_nothing_of(leaver, sim.projects[0])));
     audit(&mut sim, latest);
 }

@@ -13,18 +13,18 @@ use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Command, Hash, Head, Op, Order, Phase, RingId, ServerId, VersionNumber};
+use keel_proof::{Command, Hash, Header, Op, Order, Phase, RingId, ServerId, VersionNumber};
 use keel_sim::{Damage, Job, Node, Sim, key};
 use keel_wire::Message;
 use keel_wire::admin::HeldRing;
+use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{ToMember, ToRing};
 
 use crate::{JOB, LARGE, RING, audit, begin_replacing, between_members, cluster};
 use crate::{begin_save, keep_saving, read, save, saved, secs, servers};
 
-/// Gives the heads that the rings go on from.
-fn recover(sim: &mut Sim, lost: &[ServerId]) -> Result<Vec<Head>, JobError> {
+/// Gives the headers that the rings go on from.
+fn recover(sim: &mut Sim, lost: &[ServerId]) -> Result<Vec<Header>, JobError> {
     let lost = lost.to_vec();
     let job = sim.operate(async move |operator| {
         let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
@@ -68,9 +68,9 @@ fn a_recovery_keeps_a_save_whose_signers_are_the_victims_and_whose_certificate_o
 
         assert!(matches!(recover(&mut sim, &[]), Err(JobError::Unaccounted { .. })));
         let began = sim.now();
-        let heads = recover(&mut sim, victims).unwrap();
+        let headers = recover(&mut sim, victims).unwrap();
         println!("f = {faults}: recovered in {:?}", sim.now() - began);
-        assert_eq!(Vec::from_iter(heads.iter().map(|head| head.ring)), [RingId::CATALOG, RING]);
+        assert_eq!(Vec::from_iter(headers.iter().map(|header| header.ring)), [RingId::CATALOG, RING]);
         assert_eq!(save(&mut sim, 0, 100), number.next());
         assert!(sim.holds_all(sim.shape.spare(0)));
 
@@ -84,7 +84,7 @@ fn a_recovery_keeps_a_save_whose_signers_are_the_victims_and_whose_certificate_o
 
 /// The servers that were given up for lost come back for a moment, between the plan and the fence.
 #[test]
-fn a_recovery_chooses_its_head_only_after_the_fence() {
+fn a_recovery_chooses_its_header_only_after_the_fence() {
     let mut sim = cluster(1, [2, 3]);
     let lost = servers([2, 3]);
     save(&mut sim, 0, 100);
@@ -147,15 +147,15 @@ fn a_ring_is_recovered_if_it_certifies_nothing_whatever_its_members_say() {
     assert!(recover(&mut sim, &lost).unwrap().is_empty(), "five members are a quorum");
 
     stop_voting_in_secret(&mut sim, liar);
-    let heads = recover(&mut sim, &lost).unwrap();
-    assert_eq!(Vec::from_iter(heads.iter().map(|head| head.ring)), [RING]);
+    let headers = recover(&mut sim, &lost).unwrap();
+    assert_eq!(Vec::from_iter(headers.iter().map(|header| header.ring)), [RING]);
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
 }
 
 /// With two members lost, the four honest ones are too few to replace the leader.
 #[test]
-fn a_ring_is_recovered_if_its_leader_certifies_only_empty_heads() {
+fn a_ring_is_recovered_if_its_leader_certifies_only_empty_headers() {
     let mut sim = cluster(2, [2, 3]);
     let (lost, number) = (servers([2, 3]), save(&mut sim, 0, 100));
     lost.iter().for_each(|server| sim.cut_power(*server));
@@ -164,7 +164,7 @@ fn a_ring_is_recovered_if_its_leader_certifies_only_empty_heads() {
         sim.operate(async |operator| operator.watch(&operator.survey().await, &[RING], &[]).await.stopped);
     assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoOutcome)].into());
 
-    assert!(recover(&mut sim, &lost).unwrap().iter().any(|head| head.ring == RING));
+    assert!(recover(&mut sim, &lost).unwrap().iter().any(|header| header.ring == RING));
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
 }
@@ -177,8 +177,8 @@ fn a_ring_that_sheds_the_test_request_and_serves_its_users_is_not_recovered() {
     save(&mut sim, 0, 100);
     sim.cut_power(lost[0]);
     sim.lose(|_, _, message| {
-        matches!(message, Message::Ring(ToRing::Submit { asker, update, .. })
-            if asker.ring == RING && matches!(update.entry.signed.request.op, Op::Appoint(_)))
+        matches!(message, Message::Consensus(ToConsensus::Submit { reply_to, update, .. })
+            if reply_to.ring == RING && matches!(update.entry.signed.request.op, Op::Appoint(_)))
     });
     let job =
         sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &lost).await);
@@ -216,18 +216,18 @@ fn watching_a_ring_that_has_stopped_takes_about_one_survey_a_second() {
     let surveys = Rc::new(Cell::new(0));
     let counted = Rc::clone(&surveys);
     sim.lose(move |_, to, message| {
-        let is_survey =
-            to == Node::Server(ServerId(0)) && matches!(message, Message::Ring(ToRing::Survey(_)));
+        let is_survey = to == Node::Server(ServerId(0))
+            && matches!(message, Message::Consensus(ToConsensus::GetStatus(_)));
         counted.set(counted.get() + u64::from(is_survey));
         false
     });
     let job =
         sim.operate(async |operator| operator.watch(&operator.survey().await, &[RING], &[]).await.stopped);
-    assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoNewHead)].into());
+    assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoNewHeader)].into());
     assert!((2..=12).contains(&surveys.get()), "{surveys:?}");
 }
 
-/// The commit votes for the last heads reach only the liar, which hides from the operator's first survey.
+/// The commit votes for the last headers reach only the liar, which hides from the operator's first survey.
 #[test]
 fn a_certificate_that_a_liar_has_held_back_does_not_show_that_a_ring_saves() {
     let mut sim = cluster(1, []);
@@ -242,13 +242,13 @@ fn a_certificate_that_a_liar_has_held_back_does_not_show_that_a_ring_saves() {
 
     let mut surveys = 0;
     sim.lose(move |_, to, message| {
-        let is_survey = to == liar && matches!(message, Message::Ring(ToRing::Survey(_)));
+        let is_survey = to == liar && matches!(message, Message::Consensus(ToConsensus::GetStatus(_)));
         surveys += u32::from(is_survey);
         is_survey && surveys == 1
     });
     let job =
         sim.operate(async |operator| operator.watch(&operator.survey().await, &[RING], &[]).await.stopped);
-    assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoNewHead)].into());
+    assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoNewHeader)].into());
 }
 
 #[test]
@@ -259,7 +259,9 @@ fn a_liar_that_is_not_needed_for_the_fence_cannot_hold_up_a_recovery() {
     let job = sim.operate(async |operator| operator.plan_recovery(&operator.survey().await, &[]).await);
     let plans = Vec::from_iter(sim.finish(&job, JOB).unwrap().into_values().map(Result::unwrap));
     sim.reconnect();
-    sim.lose(move |_, to, message| to == liar && matches!(message, Message::Ring(ToRing::Obey(..))));
+    sim.lose(move |_, to, message| {
+        to == liar && matches!(message, Message::Consensus(ToConsensus::AdminOrder(..)))
+    });
     let job = sim.operate(async move |operator| {
         operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await
     });
@@ -277,7 +279,7 @@ fn a_server_that_offers_anothers_key_gets_no_seat_in_a_recovery() {
     let (asked, copied) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(None)));
     let (noted, kept) = (Rc::clone(&asked), Rc::clone(&copied));
     sim.lose(move |from, to, message| match message {
-        Message::Ring(ToRing::Survey(tag)) if to == Node::Server(liar) => {
+        Message::Consensus(ToConsensus::GetStatus(tag)) if to == Node::Server(liar) => {
             noted.borrow_mut().push((from, *tag));
             true
         }
@@ -386,7 +388,7 @@ fn a_recovery_that_is_run_again_signs_no_second_successor() {
     [ServerId(1), ServerId(2), late].into_iter().for_each(|server| sim.kill(server));
     // For all that the operator knows, a liar has the signed order.
     sim.lose(|_, _, message| {
-        matches!(message, Message::Ring(ToRing::Obey(_, it)) if matches!(it.mandate.order.command, Command::Recover { .. }))
+        matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it)) if matches!(it.proven_order.order.command, Command::Recover { .. }))
     });
     begin(&mut sim);
     assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
@@ -430,12 +432,12 @@ fn whoever_saw_a_handover_that_the_survivors_only_prepared_follows_the_recovery(
     // Only server 1 gets commit votes for the handover, so only it and its secondaries learn of the new epoch.
     let mut handover = None::<Hash>;
     sim.lose(move |from, to, message| match between_members(message) {
-        Some(ToMember::Propose { parcel, .. }) if parcel.block.head.handover.is_some() => {
-            handover = Some(parcel.block.head.hash());
+        Some(ToMember::Propose { full_block, .. }) if full_block.block.header.handover.is_some() => {
+            handover = Some(full_block.block.header.hash());
             false
         }
         Some(ToMember::Vote(vote)) if vote.phase == Phase::Commit => {
-            Some(vote.ballot.head) == handover && to != Node::Server(ServerId(1))
+            Some(vote.vote_target.header) == handover && to != Node::Server(ServerId(1))
         }
         _ => handover.is_some() && from == Node::Server(ServerId(1)) && matches!(to, Node::Server(_)),
     });
@@ -450,8 +452,8 @@ fn whoever_saw_a_handover_that_the_survivors_only_prepared_follows_the_recovery(
     sim.reconnect();
     sim.start(ServerId(3));
 
-    let heads = recover(&mut sim, &servers([1, 2])).unwrap();
-    assert!(heads.last().unwrap().handover.is_some());
+    let headers = recover(&mut sim, &servers([1, 2])).unwrap();
+    assert!(headers.last().unwrap().handover.is_some());
     assert_eq!(save(&mut sim, 1, 100), VersionNumber(2));
     audit(&mut sim, VersionNumber(2));
 }
@@ -465,12 +467,12 @@ fn withhold_a_handover(sim: &mut Sim) -> Rc<Cell<bool>> {
     let revealed = Rc::clone(&is_revealed);
     sim.lose(move |from, to, message| match between_members(message) {
         _ if revealed.get() => false,
-        Some(ToMember::Propose { parcel, .. }) if parcel.block.head.handover.is_some() => {
-            handover = Some(parcel.block.head.hash());
+        Some(ToMember::Propose { full_block, .. }) if full_block.block.header.handover.is_some() => {
+            handover = Some(full_block.block.header.hash());
             false
         }
         Some(ToMember::Vote(vote)) if vote.phase == Phase::Commit => {
-            Some(vote.ballot.head) == handover && to != liar
+            Some(vote.vote_target.header) == handover && to != liar
         }
         _ => handover.is_some() && from == liar,
     });
@@ -480,7 +482,7 @@ fn withhold_a_handover(sim: &mut Sim) -> Rc<Cell<bool>> {
     is_revealed
 }
 
-fn begin_recovery(sim: &mut Sim, archive: &Archive) -> Job<Result<Head, JobError>> {
+fn begin_recovery(sim: &mut Sim, archive: &Archive) -> Job<Result<Header, JobError>> {
     let archive = archive.clone();
     sim.operate(async move |operator| {
         let mut plans = operator.plan_recovery(&operator.survey().await, &servers([1, 2])).await;
@@ -494,7 +496,9 @@ fn no_recovery_from_a_handover_is_signed_until_the_joiners_are_fenced() {
     let (mut sim, archive) = (cluster(1, [3, 1, 2]), Archive::default());
     withhold_a_handover(&mut sim);
     let joiner = Node::Server(sim.shape.spare(0));
-    sim.lose(move |_, to, message| to == joiner && matches!(message, Message::Ring(ToRing::Obey(..))));
+    sim.lose(move |_, to, message| {
+        to == joiner && matches!(message, Message::Consensus(ToConsensus::AdminOrder(..)))
+    });
     let job = begin_recovery(&mut sim, &archive);
     assert!(matches!(sim.finish(&job, JOB), Some(Err(JobError::Stuck { .. }))));
     assert!(archive.recoveries().is_empty());
@@ -506,7 +510,7 @@ fn a_handover_that_is_revealed_after_the_fence_saves_nothing_for_the_recovery_to
     let (mut sim, archive) = (cluster(1, [3, 1, 2]), Archive::default());
     let is_revealed = withhold_a_handover(&mut sim);
     sim.lose(|_, _, message| {
-        matches!(message, Message::Ring(ToRing::Obey(_, it)) if matches!(it.mandate.order.command, Command::Recover { .. }))
+        matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it)) if matches!(it.proven_order.order.command, Command::Recover { .. }))
     });
     let job = begin_recovery(&mut sim, &archive);
     assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));

@@ -9,9 +9,9 @@ use keel_machine::RareEvent;
 use keel_proof::*;
 use keel_sim::{Ask, Detail, Node, Shape, Sim, key};
 use keel_wire::Message;
-use keel_wire::ring::{Standing, ToMember, ToRing};
+use keel_wire::consensus::{SyncInfo, ToConsensus, ToMember};
 
-use crate::{RING, mandate, read, save, secs};
+use crate::{RING, proven_order, read, save, secs};
 
 const STOLEN: RingId = RingId(2);
 const REFUSED: Option<Outcome> = Some(Outcome::Refused(Refusal::Invalid));
@@ -27,9 +27,9 @@ fn forge(
     old: &Committee,
     height: Height,
     successors: &[Committee],
-    split: Option<Box<Mandate>>,
-) -> Succession {
-    let head = Head {
+    split: Option<Box<ProvenOrder>>,
+) -> EpochChange {
+    let header = Header {
         cluster: old.cluster,
         ring: old.ring,
         range: old.range.clone(),
@@ -39,47 +39,48 @@ fn forge(
         time: Time(0),
         batch: Hash::default(),
         root: Hash::default(),
-        handover: Some(Head::digest_of_successors(successors)),
+        handover: Some(Header::digest_of_successors(successors)),
         updates: 0,
     };
-    let statement = old.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
-    let votes = (0..3).map(|n| (ServerId(n), Seal::alone(&key("voting", n), &statement))).collect();
-    let certificate = Certificate(Arc::new(Quorum { phase: Phase::Commit, view: View(0), head, votes }));
-    Succession::Handover { certificate, successors: successors.to_vec(), split }
+    let statement = old.statement(Claim::Vote(Phase::Commit, header.vote_target(View(0))));
+    let votes = (0..3).map(|n| (ServerId(n), BatchSignature::alone(&key("voting", n), &statement))).collect();
+    let certificate =
+        Certificate(Arc::new(QuorumCert { phase: Phase::Commit, view: View(0), header, votes }));
+    EpochChange::Handover { certificate, successors: successors.to_vec(), split }
 }
 
 fn announce(
     sim: &mut Sim,
     old: &Committee,
     successors: &[Committee],
-    split: Option<Box<Mandate>>,
+    split: Option<Box<ProvenOrder>>,
 ) -> Option<Outcome> {
     let op =
-        Op::Announce { ring: old.ring, successions: vec![forge(old, Height(1 << 20), successors, split)] };
+        Op::Announce { ring: old.ring, epoch_changes: vec![forge(old, Height(1 << 20), successors, split)] };
     sim.call(2, Ask::Administer(Key::new(ProjectId::CATALOG, ""), op)).outcome()
 }
 
-fn order_split(sim: &Sim, of: &Committee) -> Option<Box<Mandate>> {
+fn order_split(sim: &Sim, of: &Committee) -> Option<Box<ProvenOrder>> {
     let split = Split { ring: of.ring, range: of.range.clone(), at: None, expires: Time(u64::MAX) };
-    Some(mandate(sim, Command::Split(split)))
+    Some(proven_order(sim, Command::Split(split)))
 }
 
 /// Has server 0 show the victim a handover of the stolen ring.
-fn show(sim: &mut Sim, victim: ServerId, handover: Succession) {
-    let epoch = handover.last_head().epoch.next();
-    let standing = Standing {
+fn show(sim: &mut Sim, victim: ServerId, handover: EpochChange) {
+    let epoch = handover.last_header().epoch.next();
+    let sync_info = SyncInfo {
         nonce: Hash::default(),
-        successions: vec![handover],
+        epoch_changes: vec![handover],
         certificate: None,
         lock: None,
         your_votes: Vec::new(),
         your_view_change: None,
     };
-    let message = ToMember::Standing(Box::new(standing));
+    let message = ToMember::SyncInfo(Box::new(sync_info));
     sim.forge(
         ServerId(0),
         Node::Server(victim),
-        Message::Ring(ToRing::Member { ring: STOLEN, epoch, message }),
+        Message::Consensus(ToConsensus::Member { ring: STOLEN, epoch, message }),
     );
 }
 
@@ -149,7 +150,9 @@ fn a_ring_cannot_make_its_member_withdraw_the_key_that_it_offers() {
     let (victim, offered) = (ServerId(3), Rc::new(Cell::new(None)));
     let heard = Rc::clone(&offered);
     sim.lose(move |from, _, message| match message {
-        Message::Ring(ToRing::Member { ring: STOLEN, message, .. }) if from == Node::Server(victim) => {
+        Message::Consensus(ToConsensus::Member { ring: STOLEN, message, .. })
+            if from == Node::Server(victim) =>
+        {
             if let ToMember::Forward { update, .. } = message
                 && let Op::Rekey { voting, .. } = update.entry.signed.request.op
             {

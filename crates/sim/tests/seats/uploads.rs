@@ -2,9 +2,9 @@
 
 use keel_machine::RareEvent;
 use keel_proof::content::{ChunkId, Content, split};
-use keel_proof::{Condition, Epoch, Metadata, Op, Pass, ServerId};
+use keel_proof::{Condition, Delegation, Epoch, Metadata, Op, ServerId};
 use keel_sim::{Ask, Node, Sim, key};
-use keel_wire::depot::{Step, ToDepot, Transfer, Uploader};
+use keel_wire::chunks::{Step, ToChunks, Transfer, Uploader};
 use keel_wire::{Message, Tag};
 
 use crate::{RING, cluster, replace, saved, secs, servers};
@@ -14,13 +14,14 @@ const USER: usize = 1;
 /// Puts the chunks of a large file on the ring's members, and saves nothing.
 fn upload(sim: &mut Sim) -> Content {
     sim.run_for(secs(3));
-    let (content, chunks) = split(sim.dice.bytes(3_000_000).into());
-    let pass =
-        Pass::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
-    let uploader = Uploader { tag: Tag(0), pass, ring: RING, epoch: Epoch(0), project: sim.projects[0] };
+    let (content, chunks) = split(sim.rng.bytes(3_000_000).into());
+    let delegation =
+        Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
+    let uploader =
+        Uploader { tag: Tag(0), delegation, ring: RING, epoch: Epoch(0), project: sim.projects[0] };
     for chunk in chunks {
         let put =
-            Message::Depot(ToDepot::Upload(uploader, Step::Put { bytes: chunk.bytes, relays: Vec::new() }));
+            Message::Chunks(ToChunks::Upload(uploader, Step::Put { bytes: chunk.bytes, relays: Vec::new() }));
         sim.members(RING).into_iter().for_each(|member| sim.pester(USER, member, put.clone()));
     }
     sim.run_for(secs(2));
@@ -38,7 +39,7 @@ fn finish(sim: &mut Sim, content: Content) {
 
 fn lose_handoffs(sim: &mut Sim) {
     sim.lose(|_, _, message| {
-        matches!(message, Message::Depot(ToDepot::Member { message: Transfer::Take, .. }))
+        matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Take, .. }))
     });
 }
 
@@ -47,7 +48,8 @@ fn an_upload_outlives_all_the_members_that_took_it_while_a_successor_is_silent()
     let mut sim = cluster(1, 0..4);
     let (content, silent) = (upload(&mut sim), Node::Server(sim.shape.spare(0)));
     sim.lose(move |from, _, message| {
-        from == silent && matches!(message, Message::Depot(ToDepot::Member { message: Transfer::Taken, .. }))
+        from == silent
+            && matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Taken, .. }))
     });
     replace(&mut sim, servers(0..4));
     sim.run_for(secs(10));
@@ -87,10 +89,10 @@ fn only_a_recent_member_can_hand_a_ring_an_upload() {
     let chunk = ChunkId { project: sim.projects[0], hash: Default::default() };
     sim.run_for(secs(3));
     sim.lose(|_, _, message| {
-        assert!(!matches!(message, Message::Depot(ToDepot::Member { message: Transfer::Want { .. }, .. })));
+        assert!(!matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Want { .. }, .. })));
         false
     });
-    let take = Message::Depot(ToDepot::Member { ring: RING, chunk, message: Transfer::Take });
+    let take = Message::Chunks(ToChunks::Member { ring: RING, chunk, message: Transfer::Take });
     sim.forge(stranger, Node::Server(member), take);
     sim.run_for(secs(1));
 }

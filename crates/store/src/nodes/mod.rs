@@ -39,7 +39,7 @@ pub struct Nodes {
     decoded: Cache<Name, Arc<Node>, BySize>,
     /// Copied from a peer, and not yet in an archive.
     queued: Mutex<HashMap<Name, Blob>>,
-    /// Where an offshoot finds the nodes that it has not copied yet: see [`crate::loans`].
+    /// Where a child ring finds the nodes that it has not copied yet: see [`crate::inherited_nodes`].
     lenders: Mutex<HashMap<RingId, Vec<RingId>>>,
     /// ⚠ Kept by the machines' own threads. A ring may be left by one part and copied again by another before
     /// the first part's lane has got to it.

@@ -16,8 +16,8 @@ use std::io;
 
 use keel_machine::{Ticket, Write};
 
-use crate::lane::{Job, UNSYNCED_BYTES, weight};
 use crate::log::{Files, Log, Progress};
+use crate::pack_writer::{Job, UNSYNCED_BYTES, weight};
 
 pub struct WalWriter<F> {
     log: Log<F>,
@@ -40,7 +40,7 @@ pub enum Step {
     /// Have the lane sync all that it was passed.
     Flush,
     /// Call [`WalWriter::flushed`] for each [`Step::Flush`] that the lane has finished. With `all`, wait for every one.
-    HearLane { all: bool },
+    HearPackWriter { all: bool },
     /// A group is written, and the next step syncs it. A crash may come between.
     AboutToSync,
     /// Tell the ring.
@@ -165,7 +165,8 @@ impl<F: Files> WalWriter<F> {
     /// Chunks that the group cannot carry are flushed before it is written.
     fn plan_commit(&mut self) {
         let overloaded = self.log.is_overloaded();
-        let (hear, write) = (Step::HearLane { all: overloaded }, Stage::Write { without_chunks: overloaded });
+        let (hear, write) =
+            (Step::HearPackWriter { all: overloaded }, Stage::Write { without_chunks: overloaded });
         let stages = overloaded.then_some(Stage::Flush).into_iter();
         let stages = stages.chain([Stage::Ask(hear), write, Stage::Sync, Stage::Tidy]);
         stages.rev().for_each(|stage| self.plan.push_front(stage));

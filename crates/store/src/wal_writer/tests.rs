@@ -13,8 +13,8 @@ fn steps(content_bytes: usize) -> Vec<&'static str> {
     let name = |step| match step {
         Step::Pass(_) => "pass",
         Step::Flush => "flush",
-        Step::HearLane { all: false } => "hear",
-        Step::HearLane { all: true } => "wait",
+        Step::HearPackWriter { all: false } => "hear",
+        Step::HearPackWriter { all: true } => "wait",
         Step::AboutToSync => "sync",
         Step::Synced(_) => "synced",
     };

@@ -8,8 +8,8 @@ use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use keel_machine::Part;
 
 use super::{Step, WalWriter};
-use crate::lane::{Job, weight};
 use crate::log::{Folder, Log};
+use crate::pack_writer::{Job, weight};
 use crate::queue::Queue;
 use crate::{Completion, Shared};
 
@@ -19,14 +19,19 @@ const FLUSH_BYTES: usize = 2 << 20;
 pub struct WalThread {
     shared: Arc<Shared>,
     wal_writer: WalWriter<Folder>,
-    lane: Arc<Queue<Job>>,
+    pack_writer: Arc<Queue<Job>>,
     /// One for each of the lane's syncs that is under way.
     confirmations: VecDeque<Receiver<()>>,
 }
 
 impl WalThread {
-    pub fn new(shared: Arc<Shared>, log: Log<Folder>, lane: Arc<Queue<Job>>) -> Self {
-        Self { shared, wal_writer: WalWriter::new(log, FLUSH_BYTES), lane, confirmations: VecDeque::new() }
+    pub fn new(shared: Arc<Shared>, log: Log<Folder>, pack_writer: Arc<Queue<Job>>) -> Self {
+        Self {
+            shared,
+            wal_writer: WalWriter::new(log, FLUSH_BYTES),
+            pack_writer,
+            confirmations: VecDeque::new(),
+        }
     }
 
     /// Runs until the queue is closed, or until the first error.
@@ -44,17 +49,17 @@ impl WalThread {
             match step {
                 Step::Pass(Job::Write(write)) => {
                     let bytes = weight(&write);
-                    self.lane.push(Job::Write(write), bytes, false);
+                    self.pack_writer.push(Job::Write(write), bytes, false);
                 }
-                Step::Pass(job) => self.lane.push(job, 0, true),
+                Step::Pass(job) => self.pack_writer.push(job, 0, true),
                 Step::Flush => {
                     let (confirm, confirmation) = channel();
-                    self.lane.push(Job::Confirm(confirm), 0, true);
+                    self.pack_writer.push(Job::Confirm(confirm), 0, true);
                     self.confirmations.push_back(confirmation);
                 }
-                Step::HearLane { all } => self.hear_lane(all)?,
+                Step::HearPackWriter { all } => self.hear_lane(all)?,
                 Step::AboutToSync => {}
-                Step::Synced(ticket) => (self.shared.report)(Completion::Synced(Part::Ring, ticket)),
+                Step::Synced(ticket) => (self.shared.report)(Completion::Synced(Part::Consensus, ticket)),
             }
         }
         Ok(())

@@ -70,32 +70,32 @@ impl Server {
     }
 
     pub fn certify(&self, height: u64, state: &State) -> Snapshot {
-        certify(self.directory.lineage(RING).unwrap(), height, state, None)
+        certify(self.directory.epoch_chain(RING).unwrap(), height, state, None)
     }
 
     /// The administrator's order to split the ring as it was founded.
-    pub fn order_split(&self) -> Box<Mandate> {
+    pub fn order_split(&self) -> Box<ProvenOrder> {
         let split = Split { ring: RING, range: KeyRange::born_in(RING), at: None, expires: Time(0) };
         let order = Order::new(self.directory.cluster, Command::Split(split)).signed_by(&administrator());
-        Box::new(Mandate::new(self.directory.founding.charter(), Vec::new(), order))
+        Box::new(ProvenOrder::new(self.directory.founding.founding_summary(), Vec::new(), order))
     }
 
-    /// The lineage after a recovery that went on from this head.
-    pub fn recover(&self, last: &Snapshot) -> Lineage {
-        let mut lineage = last.lineage.clone();
-        let recovered_from = Some(last.certificate.head.hash());
-        let next = Committee { recovered_from, ..lineage.committee().successor(View(1)) };
-        let command = Command::Recover { last: last.certificate.head.clone().into(), next: next.into() };
+    /// The epoch chain after a recovery that went on from this header.
+    pub fn recover(&self, last: &Snapshot) -> EpochChain {
+        let mut epoch_chain = last.epoch_chain.clone();
+        let recovered_from = Some(last.certificate.header.hash());
+        let next = Committee { recovered_from, ..epoch_chain.committee().successor(View(1)) };
+        let command = Command::Recover { last: last.certificate.header.clone().into(), next: next.into() };
         let order = Order::new(self.directory.cluster, command).signed_by(&administrator());
-        let mandate = Mandate::new(self.directory.founding.charter(), Vec::new(), order);
-        lineage.extend(&Verifier::default(), &[Succession::Recovery(mandate.into())]).unwrap();
-        lineage
+        let proven_order = ProvenOrder::new(self.directory.founding.founding_summary(), Vec::new(), order);
+        epoch_chain.extend(&Verifier::default(), &[EpochChange::Recovery(proven_order.into())]).unwrap();
+        epoch_chain
     }
 }
 
-pub fn certify(lineage: Lineage, height: u64, state: &State, handover: Option<Hash>) -> Snapshot {
-    let committee = lineage.committee();
-    let head = Head {
+pub fn certify(epoch_chain: EpochChain, height: u64, state: &State, handover: Option<Hash>) -> Snapshot {
+    let committee = epoch_chain.committee();
+    let header = Header {
         cluster: committee.cluster,
         ring: committee.ring,
         range: committee.range.clone(),
@@ -108,11 +108,11 @@ pub fn certify(lineage: Lineage, height: u64, state: &State, handover: Option<Ha
         handover,
         updates: 0,
     };
-    let statement = committee.statement(Claim::Vote(Phase::Commit, head.ballot(View(0))));
-    let votes = (0..3).map(ServerId).map(|id| (id, Seal::alone(&voting(id), &statement))).collect();
-    let quorum = Quorum { phase: Phase::Commit, view: View(0), head, votes };
+    let statement = committee.statement(Claim::Vote(Phase::Commit, header.vote_target(View(0))));
+    let votes = (0..3).map(ServerId).map(|id| (id, BatchSignature::alone(&voting(id), &statement))).collect();
+    let quorum = QuorumCert { phase: Phase::Commit, view: View(0), header, votes };
     let certificate = Verifier::default().certificate(committee, Certificate(Arc::new(quorum))).unwrap();
-    Snapshot { lineage, certificate, state: state.clone() }
+    Snapshot { epoch_chain, certificate, state: state.clone() }
 }
 
 impl Running {
@@ -123,9 +123,9 @@ impl Running {
     }
 
     pub fn checkpoint(&self, snapshot: Snapshot) {
-        self.store.checkpoint(Part::Tree, Ticket(1), vec![snapshot]);
+        self.store.checkpoint(Part::Reads, Ticket(1), vec![snapshot]);
         let completion = self.completions.recv().unwrap();
-        assert!(matches!(completion, Completion::Checkpointed(Part::Tree, Ticket(1))), "{completion:?}");
+        assert!(matches!(completion, Completion::Checkpointed(Part::Reads, Ticket(1))), "{completion:?}");
     }
 }
 

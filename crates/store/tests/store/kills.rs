@@ -59,10 +59,10 @@ fn vote_for_ever(folder: &str) -> ! {
     let (mut next, mut done) = (recovered.records.len() as u64, recovered.records.len() as u64);
     loop {
         while next < done + IN_FLIGHT {
-            content(next).for_each(|(id, bytes)| store.write(Part::Ring, Write::Chunk(id, bytes)));
-            store.write(Part::Ring, Write::Record(encode(&next).into()));
+            content(next).for_each(|(id, bytes)| store.write(Part::Consensus, Write::Chunk(id, bytes)));
+            store.write(Part::Consensus, Write::Record(encode(&next).into()));
             next += 1;
-            store.sync(Part::Ring, Ticket(next));
+            store.sync(Part::Consensus, Ticket(next));
         }
         done = synced.recv().unwrap();
         println!("synced {done}");
@@ -113,15 +113,16 @@ fn churn_for_ever(folder: &str) -> ! {
     let last = running.recovered.snapshots.first();
     let first = || saved(&State::empty(running.store.disk().nodes(RING)), 0..FILES);
     let mut state = last.map_or_else(first, |last| last.state.clone());
-    let mut height = last.map_or(0, |last| last.certificate.head.height.0);
+    let mut height = last.map_or(0, |last| last.certificate.header.height.0);
     for (_, id, _) in (1..=height).flat_map(chunks_at).filter(|(kept, ..)| !kept) {
-        running.store.write(Part::Depot, Write::Discard(id, Time(1)));
+        running.store.write(Part::Chunks, Write::Discard(id, Time(1)));
     }
     // A killed process would leave its own temporary folder behind.
     fs::remove_dir(server.folder.path()).unwrap();
     loop {
         height += 1;
-        chunks_at(height).for_each(|(_, id, bytes)| running.store.write(Part::Tree, Write::Chunk(id, bytes)));
+        chunks_at(height)
+            .for_each(|(_, id, bytes)| running.store.write(Part::Reads, Write::Chunk(id, bytes)));
         state = saved(&state, (0..FILES / 10).map(|nth| (height * 997 + nth * nth) % FILES));
         running.checkpoint(server.certify(height, &state));
         println!("synced {height}");
@@ -145,10 +146,10 @@ fn a_process_that_is_killed_while_it_collects_loses_nothing_that_it_needs() {
 
         let copy = copy_of(&server);
         let running = copy.start();
-        let head = &running.recovered.snapshots[0].certificate.head;
-        assert!(head.height.0 >= height, "round {round} lost a checkpoint");
-        assert!(size_of_state(&running, head.root).is_some(), "round {round} lost a node");
-        for (_, id, bytes) in (1..=head.height.0).flat_map(chunks_at).filter(|(kept, ..)| *kept) {
+        let header = &running.recovered.snapshots[0].certificate.header;
+        assert!(header.height.0 >= height, "round {round} lost a checkpoint");
+        assert!(size_of_state(&running, header.root).is_some(), "round {round} lost a node");
+        for (_, id, bytes) in (1..=header.height.0).flat_map(chunks_at).filter(|(kept, ..)| *kept) {
             assert!(running.store.disk().chunk(&id) == Some(bytes), "round {round} lost a chunk");
         }
     }

@@ -17,12 +17,12 @@ fn leased(chunks: u64) -> Server {
     let running = server.start();
     for number in 0..chunks {
         let (id, bytes) = chunk(number, SIZE as usize);
-        running.store.write(Part::Depot, Write::Chunk(id, bytes));
-        running.store.write(Part::Depot, Write::Lease(id, Lease::Firm(Time(number))));
-        running.store.write(Part::Depot, Write::Lease(id, Lease::Upload(Time(99))));
-        running.store.write(Part::Depot, Write::Lease(id, Lease::Saved(Time(0))));
+        running.store.write(Part::Chunks, Write::Chunk(id, bytes));
+        running.store.write(Part::Chunks, Write::Lease(id, Lease::Firm(Time(number))));
+        running.store.write(Part::Chunks, Write::Lease(id, Lease::Upload(Time(99))));
+        running.store.write(Part::Chunks, Write::Lease(id, Lease::Saved(Time(0))));
     }
-    running.sync(Part::Depot);
+    running.sync(Part::Chunks);
     server
 }
 
@@ -38,7 +38,7 @@ fn a_lease_outlives_a_restart_and_spares_its_chunk_and_the_rest_give_their_space
     let running = server.start();
     for id in &ids {
         assert!(running.store.disk().chunk(id).is_some());
-        running.store.write(Part::Depot, Write::Discard(*id, Time(15)));
+        running.store.write(Part::Chunks, Write::Discard(*id, Time(15)));
     }
     assert_eq!(ids.iter().filter(|id| running.store.disk().chunk(id).is_some()).count(), 5);
     drop(running);
@@ -57,9 +57,9 @@ fn a_lease_outlives_a_restart_and_spares_its_chunk_and_the_rest_give_their_space
 fn a_synced_lease_vouches_for_a_chunk_that_another_part_has_not_written_out() {
     let server = Server::new(Role::Primary);
     let (running, (id, bytes)) = (server.start(), chunk(0, 1000));
-    running.store.write(Part::Tree, Write::Chunk(id, bytes));
-    running.store.write(Part::Depot, Write::Lease(id, Lease::Firm(Time(1))));
-    running.sync(Part::Depot);
+    running.store.write(Part::Reads, Write::Chunk(id, bytes));
+    running.store.write(Part::Chunks, Write::Lease(id, Lease::Firm(Time(1))));
+    running.sync(Part::Chunks);
     assert!(space(&server) > 0);
 }
 
@@ -68,7 +68,7 @@ fn kept_chunks_are_listed_in_the_order_of_their_ids() {
     let server = Server::new(Role::Primary);
     let (running, (id, bytes)) = (server.start(), chunk(0, 10));
     let ids = [1, 255, 256, 1 << 96].map(|project| ChunkId { project: ProjectId(project), ..id });
-    ids.iter().for_each(|id| running.store.write(Part::Depot, Write::Chunk(*id, bytes.clone())));
+    ids.iter().for_each(|id| running.store.write(Part::Chunks, Write::Chunk(*id, bytes.clone())));
     drop(running);
     let running = server.start();
     let list = |after, limit| {
@@ -84,13 +84,13 @@ fn chunks_are_listed_before_they_are_indexed() {
     let server = Server::new(Role::Primary);
     let (id, bytes) = chunk(0, 10);
     let ids = [1, 2, 3, 4].map(|project| ChunkId { project: ProjectId(project), ..id });
-    let write = |store: &keel_store::Store, id| store.write(Part::Depot, Write::Chunk(id, bytes.clone()));
+    let write = |store: &keel_store::Store, id| store.write(Part::Chunks, Write::Chunk(id, bytes.clone()));
     let running = server.start();
     [ids[0], ids[2]].into_iter().for_each(|id| write(&running.store, id));
     drop(running);
     let running = server.start();
     [ids[1], ids[2], ids[3]].into_iter().for_each(|id| write(&running.store, id));
-    running.sync(Part::Depot);
+    running.sync(Part::Chunks);
     let list = |after, limit| {
         Vec::from_iter(running.store.disk().kept_after(after, limit).iter().map(|kept| kept.0))
     };

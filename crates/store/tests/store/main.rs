@@ -1,9 +1,9 @@
 //! The whole store, on the real file system.
 
 mod fixture;
+mod inherited_nodes;
 mod kills;
 mod leases;
-mod loans;
 mod nodes;
 mod prefetch;
 mod reclaim;
@@ -41,11 +41,11 @@ fn used_primary() -> Server {
     let running = server.start();
     (0..10)
         .map(|n| chunk(n, 1000))
-        .for_each(|(id, bytes)| running.store.write(Part::Ring, Write::Chunk(id, bytes)));
+        .for_each(|(id, bytes)| running.store.write(Part::Consensus, Write::Chunk(id, bytes)));
     // With no record to ride with, so that the pack has the only copy of each.
-    running.sync(Part::Ring);
-    running.store.write(Part::Ring, Write::Record(record("vote")));
-    running.sync(Part::Ring);
+    running.sync(Part::Consensus);
+    running.store.write(Part::Consensus, Write::Record(record("vote")));
+    running.sync(Part::Consensus);
     running.checkpoint(server.certify(5, &saved(&State::empty(running.store.disk().nodes(RING)), 0..500)));
     server
 }
@@ -73,13 +73,13 @@ fn chunks_are_readable_at_once_written_once_and_survive_a_restart() {
     let chunks = || (0..9000).map(|number| chunk(number, 1000));
     for _ in 0..2 {
         let running = server.start();
-        for ((id, bytes), part) in chunks().zip([Part::Ring, Part::Depot].into_iter().cycle()) {
+        for ((id, bytes), part) in chunks().zip([Part::Consensus, Part::Chunks].into_iter().cycle()) {
             running.store.write(part, Write::Chunk(id, bytes.clone()));
             assert!(running.store.disk().keeps(&id));
             assert_eq!(running.store.disk().chunk(&id), Some(bytes));
         }
-        running.sync(Part::Ring);
-        running.sync(Part::Depot);
+        running.sync(Part::Consensus);
+        running.sync(Part::Chunks);
     }
     assert!(bytes_in(&server.path("packs")) < 9000 * 1100);
     let running = server.start();
@@ -98,7 +98,7 @@ fn a_damaged_chunk_is_forgotten_and_can_be_written_again() {
     let (running, (id, bytes)) = (server.start(), chunk(0, 1000));
     assert_eq!(running.store.disk().chunk(&id), None);
     assert!(!running.store.disk().keeps(&id));
-    running.store.write(Part::Depot, Write::Chunk(id, bytes.clone()));
+    running.store.write(Part::Chunks, Write::Chunk(id, bytes.clone()));
     drop(running);
     assert_eq!(server.start().store.disk().chunk(&id), Some(bytes));
 }
@@ -110,7 +110,7 @@ fn the_scrub_sees_past_the_cache_and_its_note_outlives_a_restart() {
     assert!(running.store.disk().chunk(&id).is_some() && running.store.disk().is_sound(&id));
     scribble(&files_in(&server.path("packs"))[0], 500);
     assert!(!running.store.disk().is_sound(&id) && !running.store.disk().keeps(&id));
-    running.store.write(Part::Depot, Write::Scrubbed(bytes.clone()));
+    running.store.write(Part::Chunks, Write::Scrubbed(bytes.clone()));
     drop(running);
     assert_eq!(server.start().store.disk().scrubbed(), Some(bytes));
 }
@@ -121,7 +121,7 @@ fn a_rotten_copy_does_not_stand_in_for_a_new_write() {
     drop(server.start());
     scribble(&files_in(&server.path("packs"))[0], 500);
     let (id, bytes) = chunk(0, 1000);
-    server.start().store.write(Part::Ring, Write::Chunk(id, bytes.clone()));
+    server.start().store.write(Part::Consensus, Write::Chunk(id, bytes.clone()));
     assert_eq!(server.start().store.disk().chunk(&id), Some(bytes));
 }
 
@@ -137,9 +137,9 @@ fn a_lost_pack_is_not_claimed_to_be_kept() {
 fn synced_content_that_never_reached_its_pack_comes_back_from_the_log() {
     let (server, (id, bytes)) = (Server::new(Role::Primary), chunk(0, 1000));
     let running = server.start();
-    running.store.write(Part::Ring, Write::Chunk(id, bytes.clone()));
-    running.store.write(Part::Ring, Write::Record(record("vote")));
-    running.sync(Part::Ring);
+    running.store.write(Part::Consensus, Write::Chunk(id, bytes.clone()));
+    running.store.write(Part::Consensus, Write::Record(record("vote")));
+    running.sync(Part::Consensus);
     drop(running);
     fs::remove_dir_all(server.path("packs")).unwrap();
     assert_eq!(server.start().store.disk().chunk(&id), Some(bytes));
@@ -165,8 +165,8 @@ fn damage_to_any_one_file_does_not_stop_a_start() {
         files.sort();
         scribble(&files[nth], offset);
         let running = server.start();
-        running.store.write(Part::Ring, Write::Record(record("next")));
-        running.sync(Part::Ring);
+        running.store.write(Part::Consensus, Write::Record(record("next")));
+        running.sync(Part::Consensus);
         running.checkpoint(server.certify(6, &saved(&State::empty(running.store.disk().nodes(RING)), 0..5)));
     }
 }
@@ -187,7 +187,7 @@ fn a_checkpoint_comes_back_and_never_moves_down() {
     drop(running);
     let running = server.start();
     let [snapshot] = &running.recovered.snapshots[..] else { panic!("one ring was checkpointed") };
-    assert_eq!(snapshot.certificate.head.height, Height(5));
+    assert_eq!(snapshot.certificate.header.height, Height(5));
     assert!((0..500).all(|file| snapshot.state.latest(&key(file)).unwrap().is_some()));
 }
 
@@ -197,7 +197,7 @@ fn copied_nodes_are_readable_at_once_and_make_a_state() {
     let running = server.start();
     let theirs = saved(&State::empty(running.store.disk().nodes(RING)), 0..500);
     let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
-    running.store.write(Part::Tree, Write::Nodes(RING, nodes));
+    running.store.write(Part::Reads, Write::Nodes(RING, nodes));
     let ours = State::stored(theirs.root(), running.store.disk().nodes(RING));
     assert!(ours.latest(&key(7)).unwrap().is_some());
     running.checkpoint(server.certify(9, &ours));
@@ -213,10 +213,10 @@ fn the_cache_is_bounded_and_keeps_what_is_read() {
     let running = server.start();
     let favourite = chunk(0, 10_000);
     for (id, bytes) in (0..1000).map(|number| chunk(number, 10_000)) {
-        running.store.write(Part::Tree, Write::Cache(id, bytes.clone()));
+        running.store.write(Part::Reads, Write::Cache(id, bytes.clone()));
         assert_eq!(running.store.disk().chunk(&favourite.0).as_ref(), Some(&favourite.1));
         assert!(!running.store.disk().keeps(&id));
-        running.sync(Part::Tree);
+        running.sync(Part::Reads);
     }
     assert_eq!(running.store.disk().chunk(&chunk(1, 10_000).0), None);
     assert!(running.store.disk().chunk(&chunk(990, 10_000).0).is_some());
@@ -229,10 +229,10 @@ fn a_full_disk_is_reported_and_confirms_nothing() {
     let server = Server::new(Role::Primary);
     let running = server.start();
     std::os::unix::fs::symlink("/dev/full", server.path("log/0000000000")).unwrap();
-    running.store.write(Part::Ring, Write::Record(record("vote")));
-    running.store.sync(Part::Ring, Ticket(1));
+    running.store.write(Part::Consensus, Write::Record(record("vote")));
+    running.store.sync(Part::Consensus, Ticket(1));
     assert!(matches!(running.completions.recv(), Ok(Completion::Failed(Error::Full(_)))));
-    running.store.sync(Part::Ring, Ticket(2));
+    running.store.sync(Part::Consensus, Ticket(2));
     drop(running.store);
     assert!(running.completions.try_recv().is_err());
 }

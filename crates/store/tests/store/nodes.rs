@@ -31,7 +31,7 @@ fn server_with(grace: Duration) -> Server {
 /// towards no grace.
 fn wait_for_the_collector(running: &Running) {
     for _ in 0..32 {
-        running.store.checkpoint(Part::Tree, Ticket(1), Vec::new());
+        running.store.checkpoint(Part::Reads, Ticket(1), Vec::new());
         running.completions.recv().unwrap();
     }
 }
@@ -120,9 +120,9 @@ fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
     wait_for_the_collector(&running);
 
     // A copy finds every node on the disk, and so fetches none.
-    let (lineage, root) = (server.recover(&last), kept.root());
+    let (epoch_chain, root) = (server.recover(&last), kept.root());
     let copied = State::stored(root, running.store.disk().nodes(RING));
-    (2..8).for_each(|height| running.checkpoint(certify(lineage.clone(), height, &copied, None)));
+    (2..8).for_each(|height| running.checkpoint(certify(epoch_chain.clone(), height, &copied, None)));
     drop((running, kept, last, lost, copied));
     let running = server.start();
     assert_eq!(running.recovered.snapshots[0].state.root(), root);
@@ -136,16 +136,16 @@ fn a_ring_that_is_joined_again_at_once_is_not_deleted_for_having_been_left() {
         let server = Server::new(Role::Primary);
         let running = server.start();
         let rouse_the_lane = || {
-            running.store.checkpoint(Part::Ring, Ticket(1), Vec::new());
+            running.store.checkpoint(Part::Consensus, Ticket(1), Vec::new());
             running.completions.recv().unwrap();
         };
         let old = saved(&State::empty(running.store.disk().nodes(RING)), 0..FILES);
         running.checkpoint(server.certify(1, &old));
-        running.store.write(Part::Ring, Write::Abandon(RING));
+        running.store.write(Part::Consensus, Write::Abandon(RING));
 
         let theirs = saved(&old, 0..10);
         let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
-        running.store.write(Part::Tree, Write::Nodes(RING, nodes));
+        running.store.write(Part::Reads, Write::Nodes(RING, nodes));
         let copied = server.certify(2, &State::stored(theirs.root(), running.store.disk().nodes(RING)));
         if !is_copied {
             rouse_the_lane();
@@ -184,7 +184,7 @@ fn a_copy_under_way_is_spared_and_what_its_middle_rounds_fetched_goes_in_the_end
     for _round in 0..6 {
         theirs = saved(&theirs, 0..FILES);
         let nodes = theirs.map().unflushed().iter().map(|node| (node.hash(), node.bytes().clone())).collect();
-        running.store.write(Part::Tree, Write::Nodes(RING, nodes));
+        running.store.write(Part::Reads, Write::Nodes(RING, nodes));
         running.checkpoint(server.certify(1, &ours));
         wait_for_the_collector(&running);
         roots.push(theirs.root());
@@ -214,7 +214,7 @@ fn a_lost_table_costs_nothing_and_a_damaged_node_only_itself() {
     let lost = |(hash, _): &&(Hash, _)| running.store.disk().nodes(RING).node(hash).is_err();
     assert_eq!(nodes.iter().filter(lost).count(), 1);
     let before = bytes_in(&server.path("nodes"));
-    running.store.write(Part::Tree, Write::Nodes(RING, nodes));
+    running.store.write(Part::Reads, Write::Nodes(RING, nodes));
     drop(running);
     assert!(size_of_state(&server.start(), root).is_some());
     assert!(bytes_in(&server.path("nodes")) < before + 4096, "only that node is written again");

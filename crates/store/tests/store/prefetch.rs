@@ -20,12 +20,12 @@ fn a_read_that_will_not_wait_takes_nothing_for_damaged() {
     server.config.memory_bytes = 16 << 10;
     let running = server.start();
     let (kept, cached) = (chunk(1, 50_000), chunk(2, 200_000));
-    running.store.write(Part::Tree, Write::Chunk(kept.0, kept.1.clone()));
-    running.store.write(Part::Tree, Write::Cache(cached.0, cached.1.clone()));
+    running.store.write(Part::Reads, Write::Chunk(kept.0, kept.1.clone()));
+    running.store.write(Part::Reads, Write::Cache(cached.0, cached.1.clone()));
     let disk = running.store.disk();
     let state = saved(&State::empty(disk.nodes(RING)), 0..1000);
     running.checkpoint(server.certify(1, &state));
-    running.sync(Part::Tree);
+    running.sync(Part::Reads);
     let files =
         Vec::from_iter(files_in(server.folder.path()).iter().filter_map(|path| File::open(path).ok()));
     files.iter().for_each(|file| file.sync_data().unwrap());
@@ -63,9 +63,9 @@ fn a_prefetch_is_reported_after_its_last_lookup() {
     let (running, counter) = (server.start(), Arc::clone(&count));
     let lookup = Lookup::new(move |_| _ = counter.fetch_add(1, Ordering::SeqCst));
     for round in 1..=20 {
-        running.store.prefetch(Part::Tree, Ticket(round), PrefetchClass::Small, vec![lookup.clone(); 100]);
+        running.store.prefetch(Part::Reads, Ticket(round), PrefetchClass::Small, vec![lookup.clone(); 100]);
         let completion = running.completions.recv().unwrap();
-        assert!(matches!(completion, Completion::Prefetched(Part::Tree, ticket) if ticket.0 == round));
+        assert!(matches!(completion, Completion::Prefetched(Part::Reads, ticket) if ticket.0 == round));
         assert_eq!(count.load(Ordering::SeqCst) as u64, 100 * round);
     }
 }

@@ -19,7 +19,7 @@ fn packed() -> Server {
     let server = Server::new(Role::Primary);
     let running = server.start();
     (0..CHUNKS).for_each(|number| running.save(number));
-    running.sync(Part::Ring);
+    running.sync(Part::Consensus);
     server
 }
 
@@ -30,12 +30,12 @@ fn nth(number: u64) -> (keel_proof::content::ChunkId, keel_proof::Blob) {
 impl Running {
     fn save(&self, number: u64) {
         let (id, bytes) = nth(number);
-        self.store.write(Part::Ring, Write::Pin(RING, LATER, Pinned::Chunks(vec![id])));
-        self.store.write(Part::Ring, Write::Chunk(id, bytes));
+        self.store.write(Part::Consensus, Write::Pin(RING, LATER, Pinned::Chunks(vec![id])));
+        self.store.write(Part::Consensus, Write::Chunk(id, bytes));
     }
 
     fn discard(&self, number: u64) {
-        self.store.write(Part::Depot, Write::Discard(nth(number).0, LATER));
+        self.store.write(Part::Chunks, Write::Discard(nth(number).0, LATER));
     }
 
     fn readable(&self) -> Vec<u64> {
@@ -107,13 +107,13 @@ fn a_chunk_that_is_saved_again_while_it_is_being_discarded_is_kept() {
         scope.spawn(|| {
             for id in (0..CHUNKS).map(|number| nth(number).0) {
                 step.wait();
-                store.write(Part::Depot, Write::Discard(id, LATER));
+                store.write(Part::Chunks, Write::Discard(id, LATER));
             }
         });
         for number in 0..CHUNKS {
             step.wait();
             running.save(number);
-            store.sync(Part::Ring, keel_machine::Ticket(number));
+            store.sync(Part::Consensus, keel_machine::Ticket(number));
         }
     });
     drop(running);
@@ -124,9 +124,9 @@ fn a_chunk_that_is_saved_again_while_it_is_being_discarded_is_kept() {
 fn a_pin_spares_a_chunk_until_it_is_released() {
     let (server, id) = (packed(), nth(1).0);
     let running = server.start();
-    running.store.write(Part::Ring, Write::Pin(RING, LATER, Pinned::Chunks(vec![id])));
+    running.store.write(Part::Consensus, Write::Pin(RING, LATER, Pinned::Chunks(vec![id])));
     for (before, kept) in [(LATER, true), (Time(2 * LATER.0), false)] {
-        running.store.write(Part::Depot, Write::Unpin(RING, before));
+        running.store.write(Part::Chunks, Write::Unpin(RING, before));
         running.discard(1);
         assert_eq!(running.store.disk().keeps(&id), kept);
     }
@@ -135,7 +135,7 @@ fn a_pin_spares_a_chunk_until_it_is_released() {
 #[test]
 fn a_rebuilt_index_says_that_it_has_lost_the_leases() {
     let (server, id) = (packed(), nth(1).0);
-    server.start().store.write(Part::Depot, Write::Lease(id, Lease::Firm(LATER)));
+    server.start().store.write(Part::Chunks, Write::Lease(id, Lease::Firm(LATER)));
     std::fs::remove_dir_all(server.path("index")).unwrap();
     assert_eq!(server.start().store.disk().kept(&id).unwrap().lease, Some(Kept::LOST_LEASE));
 }
@@ -144,11 +144,11 @@ fn a_rebuilt_index_says_that_it_has_lost_the_leases() {
 fn the_newest_chunks_of_an_abandoned_ring_can_be_discarded() {
     let server = Server::new(Role::Primary);
     let running = server.start();
-    for (part, number) in [Part::Ring, Part::Tree, Part::Depot].into_iter().zip(0..) {
+    for (part, number) in [Part::Consensus, Part::Reads, Part::Chunks].into_iter().zip(0..) {
         let (id, bytes) = nth(number);
         running.store.write(part, Write::Chunk(id, bytes));
     }
-    running.store.write(Part::Ring, Write::Abandon(RING));
+    running.store.write(Part::Consensus, Write::Abandon(RING));
     wait_until(|| {
         (0..3).for_each(|number| running.discard(number));
         running.readable().is_empty()

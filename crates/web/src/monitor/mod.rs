@@ -116,7 +116,7 @@ impl Monitor {
         let mut operator = Operator::remote(self.user.clone());
         let (mut asked, mut previous) = (keel_net::now(), operator.survey().await);
         loop {
-            if operator.directory().roster() != self.user.client().directory().roster() {
+            if operator.directory().directory_file() != self.user.client().directory().directory_file() {
                 operator = Operator::remote(self.user.clone());
             }
             let rings = Vec::from_iter(previous.rings.keys().copied());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_admin::status::{FULL_PERCENT, Status};
-use keel_admin::{Exhibit, Operator, Progress, Remote, RingSurvey, Stage, Survey, Watched};
+use keel_admin::{EvidenceFile, Operator, Progress, Remote, RingSurvey, Stage, Survey, Watched};
 use keel_proof::{Directory, RingId, Server, ServerId, SiteId, Time};
 use keel_wire::admin::Holdings;
 
@@ -23,7 +23,7 @@ pub struct Snapshot {
     /// The members and joiners that are copying, catching up or checking their content.
     pub repairs: Vec<Progress>,
     /// Verified.
-    pub exhibits: Vec<Exhibit>,
+    pub evidence_files: Vec<EvidenceFile>,
 }
 
 pub struct RingState {
@@ -83,7 +83,7 @@ impl Snapshot {
             status: Status::of(operator, watched, holdings, FULL_PERCENT).with_balancing(operator).await,
             servers: directory.servers.values().map(state_of).collect(),
             repairs: repairs(survey, holdings),
-            exhibits: survey.exhibits().collect(),
+            evidence_files: survey.evidence_files().collect(),
             directory,
             rings,
         }
@@ -111,7 +111,7 @@ impl RingState {
 fn lag(survey: &Survey, holdings: &Holdings) -> Option<Duration> {
     let lags = holdings.rings.iter().filter_map(|held| {
         let (newest, (_, served)) = survey.rings.get(&held.ring)?.certificate().zip(held.served)?;
-        Some(newest.head.time.since(served))
+        Some(newest.header.time.since(served))
     });
     lags.max()
 }

@@ -180,7 +180,7 @@ async fn text_at_start(target: &Target, content: Content) -> Result<Option<Strin
 
 fn signatures(target: &Target, version: &Version, evidence: &Certified<Option<Version>>) -> Markup {
     let (client, certificate) = (target.user().client(), &evidence.certificate);
-    let (directory, committee) = (client.directory(), client.committee(certificate.head.ring));
+    let (directory, committee) = (client.directory(), client.committee(certificate.header.ring));
     let signers = signers(target.user(), evidence);
     html! {
         section.card.proof {
@@ -192,7 +192,7 @@ fn signatures(target: &Target, version: &Version, evidence: &Certified<Option<Ve
             }
             p.faint {
                 "On "
-                (time(certificate.head.time))
+                (time(certificate.header.time))
                 " they signed a state of the project that holds version "
                 (version.number)
                 ". Keel checked their signatures here. Any "

@@ -58,7 +58,7 @@ pub async fn folder(target: Target, Query(start): Query<Start>) -> Result<Markup
             }
             (verified(user, "This listing", &page))
             // The script saves over no file that is newer than this.
-            data #listed value=(page.certificate.head.time.0) {}
+            data #listed value=(page.certificate.header.time.0) {}
         }
     };
     Ok(project_page(&target, Tab::Files, main))

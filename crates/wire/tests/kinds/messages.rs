@@ -4,10 +4,10 @@ use keel_proof::content::Slice;
 use keel_proof::map::NodeId;
 use keel_proof::{Epoch, Proof, Query, ServerId};
 use keel_wire::admin::{Activity, Instruction};
-use keel_wire::depot::*;
+use keel_wire::chunks::*;
+use keel_wire::consensus::*;
+use keel_wire::reads::*;
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::*;
-use keel_wire::tree::*;
 use keel_wire::{Lane, Message};
 
 use crate::Pins;
@@ -15,15 +15,15 @@ use crate::samples::*;
 
 pub fn pin(pins: &mut Pins) {
     pins.variants([
-        Message::Ring(ToRing::Survey(TAG)),
-        Message::Tree(ToTree::Survey(TAG)),
-        Message::Depot(ToDepot::Response(TAG, Response::NotYet)),
+        Message::Consensus(ToConsensus::GetStatus(TAG)),
+        Message::Reads(ToReads::GetStatus(TAG)),
+        Message::Chunks(ToChunks::Response(TAG, Response::NotYet)),
         Message::Reply(TAG, Reply::Declined(Declined::Busy)),
     ]);
     pins.variants([Lane::Votes, Lane::Batches, Lane::Bulk]);
     to_ring(pins);
     to_tree(pins);
-    to_depot(pins);
+    to_chunks(pins);
     replies(pins);
 }
 
@@ -39,20 +39,28 @@ fn to_ring(pins: &mut Pins) {
         delay_ms: 9,
         stocked: Some(Epoch(1)),
     };
-    let instruction =
-        Instruction { ring: RING, mandate: *mandate(), successions: successions(), prepared: Some(quorum()) };
+    let instruction = Instruction {
+        ring: RING,
+        proven_order: *proven_order(),
+        epoch_changes: epoch_changes(),
+        prepared: Some(quorum()),
+    };
     pins.variants([
-        ToRing::Submit { asker: ASKER, update: update(), intent: Intent::Witness(keel_proof::SiteId(3)) },
-        ToRing::Await { asker: ASKER, request: REQUEST, early: true },
-        ToRing::Attest { ring: RING, nonce: HASH },
-        ToRing::Member { ring: RING, epoch: EPOCH, message: ToMember::Complain(VIEW) },
-        ToRing::Pulse(vec![progress], Echo { mine: 7, yours: Some(8) }),
-        ToRing::Survey(TAG),
-        ToRing::Obey(TAG, Box::new(instruction)),
-        ToRing::Offer { asker: ASKER, request: REQUEST, author: keel_proof::PublicKey([5; 32]) },
+        ToConsensus::Submit {
+            reply_to: REPLY_TO,
+            update: update(),
+            intent: Intent::Witness(keel_proof::SiteId(3)),
+        },
+        ToConsensus::Await { reply_to: REPLY_TO, request: REQUEST, early: true },
+        ToConsensus::Attest { ring: RING, nonce: HASH },
+        ToConsensus::Member { ring: RING, epoch: EPOCH, message: ToMember::Complain(VIEW) },
+        ToConsensus::Heartbeat(vec![progress], Echo { mine: 7, yours: Some(8) }),
+        ToConsensus::GetStatus(TAG),
+        ToConsensus::AdminOrder(TAG, Box::new(instruction)),
+        ToConsensus::Offer { reply_to: REPLY_TO, request: REQUEST, author: keel_proof::PublicKey([5; 32]) },
     ]);
     pins.variants([
-        ToMember::Propose { view: VIEW, parcel: parcel() },
+        ToMember::Propose { view: VIEW, full_block: full_block() },
         ToMember::Vote(vote()),
         ToMember::Forward { update: update(), guaranteed: true },
         ToMember::Complain(VIEW),
@@ -62,24 +70,24 @@ fn to_ring(pins: &mut Pins) {
             changes: vec![(SERVER, view_change())],
             base: Some(quorum()),
         }),
-        ToMember::Fetch { head: HASH, above: HEIGHT },
-        ToMember::Fetched { head: HASH, parcels: vec![parcel()] },
-        ToMember::Inquire { nonce: HASH },
-        ToMember::Standing(Box::new(standing())),
-        ToMember::Hearsay(vec![(SERVER, vote())]),
+        ToMember::Fetch { header: HASH, above: HEIGHT },
+        ToMember::Fetched { header: HASH, full_blocks: vec![full_block()] },
+        ToMember::GetSyncInfo { nonce: HASH },
+        ToMember::SyncInfo(Box::new(sync_info())),
+        ToMember::RelayedVotes(vec![(SERVER, vote())]),
         ToMember::Evidence(Box::new(evidence())),
-        ToMember::Holding(vec![REQUEST]),
+        ToMember::Have(vec![REQUEST]),
         ToMember::Wanted(vec![REQUEST]),
         ToMember::FetchRange { above: HEIGHT, up_to: HEIGHT },
-        ToMember::Range { above: HEIGHT, parcels: vec![parcel()], certificate: Some(certificate()) },
+        ToMember::Range { above: HEIGHT, full_blocks: vec![full_block()], certificate: Some(certificate()) },
     ]);
 }
 
 fn to_tree(pins: &mut Pins) {
-    let (tag, pass, ring, epoch, query) = (TAG, PASS, RING, EPOCH, Query::Latest(key()));
+    let (tag, delegation, ring, epoch, query) = (TAG, DELEGATION, RING, EPOCH, Query::Latest(key()));
     let read = Read {
         tag,
-        pass,
+        delegation,
         ring,
         epoch,
         floor: HEIGHT,
@@ -88,41 +96,43 @@ fn to_tree(pins: &mut Pins) {
         query,
         span: Some(SPAN),
         patience_ms: 1000,
-        held: Held { head: Some((EPOCH, HEIGHT)), nodes: vec![NodeId::of(&HASH)] },
+        held: Held { header: Some((EPOCH, HEIGHT)), nodes: vec![NodeId::of(&HASH)] },
     };
     pins.variants([
-        ToTree::Read(Box::new(read)),
-        ToTree::ReadChunk { tag, pass, ring, chunk: CHUNK, span: SPAN },
-        ToTree::Attested { ring, epoch, nonce: HASH, attestation: attestation() },
-        ToTree::Holder { ring, message: ToHolder::Pin(EPOCH) },
-        ToTree::Survey(TAG),
+        ToReads::Read(Box::new(read)),
+        ToReads::ReadChunk { tag, delegation, ring, chunk: CHUNK, span: SPAN },
+        ToReads::Attested { ring, epoch, nonce: HASH, attestation: attestation() },
+        ToReads::Mirror { ring, message: ToMirror::Pin(EPOCH) },
+        ToReads::GetStatus(TAG),
     ]);
     pins.variants([
-        ToHolder::Follow { held: Some(HEIGHT), mend: true, idle: false },
-        ToHolder::Push(Push { blocks: vec![block()], tip: tip(), more: true }),
-        ToHolder::Compare(EPOCH),
-        ToHolder::Compared(tip()),
-        ToHolder::Pin(EPOCH),
-        ToHolder::Pinned(tip()),
-        ToHolder::FetchNodes { root: HASH, hashes: vec![HASH] },
-        ToHolder::Nodes { root: HASH, nodes: vec![(HASH, blob())] },
-        ToHolder::FetchChunks(Purpose::Copy, vec![CHUNK]),
-        ToHolder::Chunks(Purpose::Copy, vec![(CHUNK, Some(blob()))]),
-        ToHolder::Hurry(HEIGHT),
-        ToHolder::Farewell,
+        ToMirror::Follow { held: Some(HEIGHT), mend: true, idle: false },
+        ToMirror::Push(Push { blocks: vec![block()], tip: tip(), more: true }),
+        ToMirror::Compare(EPOCH),
+        ToMirror::Compared(tip()),
+        ToMirror::Pin(EPOCH),
+        ToMirror::Pinned(tip()),
+        ToMirror::FetchNodes { root: HASH, hashes: vec![HASH] },
+        ToMirror::Nodes { root: HASH, nodes: vec![(HASH, blob())] },
+        ToMirror::FetchChunks(Purpose::Copy, vec![CHUNK]),
+        ToMirror::Chunks(Purpose::Copy, vec![(CHUNK, Some(blob()))]),
+        ToMirror::Hurry(HEIGHT),
+        ToMirror::Farewell,
     ]);
     pins.variants([Purpose::Read, Purpose::Copy, Purpose::Stream]);
 }
 
-fn to_depot(pins: &mut Pins) {
-    let uploader = Uploader { tag: TAG, pass: PASS, ring: RING, epoch: EPOCH, project: PROJECT };
-    let (claim, relay) =
-        (Step::Claim { content: CONTENT, source: Some(SERVER) }, Relay { from: SERVER, to: ServerId(1) });
+fn to_chunks(pins: &mut Pins) {
+    let uploader = Uploader { tag: TAG, delegation: DELEGATION, ring: RING, epoch: EPOCH, project: PROJECT };
+    let (claim, relay) = (
+        Step::GetReceipt { content: CONTENT, source: Some(SERVER) },
+        Relay { from: SERVER, to: ServerId(1) },
+    );
     pins.variants([
-        ToDepot::Upload(uploader, claim.clone()),
-        ToDepot::Member { ring: RING, chunk: CHUNK, message: Transfer::Lack },
-        ToDepot::Challenge(TAG, Challenge { ring: RING, chunk: CHUNK, offset: 1, saved: TIME }),
-        ToDepot::Response(TAG, Response::NotYet),
+        ToChunks::Upload(uploader, claim.clone()),
+        ToChunks::Member { ring: RING, chunk: CHUNK, message: Transfer::Lack },
+        ToChunks::Challenge(TAG, Challenge { ring: RING, chunk: CHUNK, offset: 1, saved: TIME }),
+        ToChunks::Response(TAG, Response::NotYet),
     ]);
     pins.variants([
         Step::Offer { hashes: vec![HASH], source: Some(SERVER) },
@@ -144,10 +154,15 @@ fn to_depot(pins: &mut Pins) {
 fn replies(pins: &mut Pins) {
     pins.variants([
         Reply::Answer { answer: answer(), freshness: freshness(), slice: Some(Slice(blob())) },
-        Reply::Vote { view: VIEW, head: Box::new(head()), seal: seal(), proof: Proof(vec![blob()]) },
+        Reply::Vote {
+            view: VIEW,
+            header: Box::new(header()),
+            batch_signature: batch_signature(),
+            proof: Proof(vec![blob()]),
+        },
         Reply::Denied { answer: answer(), freshness: freshness() },
         Reply::Slice(Slice(blob())),
-        Reply::Stock { held: vec![HASH], lacking: vec![CLUSTER.0] },
+        Reply::HeldChunks { held: vec![HASH], lacking: vec![CLUSTER.0] },
         Reply::Receipt(receipt()),
         Reply::Declined(Declined::Busy),
         Reply::Report(Box::new(report())),
@@ -168,7 +183,7 @@ fn replies(pins: &mut Pins) {
         Declined::Busy,
         Declined::Behind(Some(TIME)),
         Declined::NoQuorum,
-        Declined::NotHere(successions()),
+        Declined::NotHere(epoch_changes()),
         Declined::NoContent,
         Declined::Full,
         Declined::NotWriter,

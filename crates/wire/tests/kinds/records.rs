@@ -32,22 +32,22 @@ fn requests(pins: &mut Pins) {
         Op::Import(Box::new(fact())),
         Op::Order(Box::new(order())),
         Op::Rekey { epoch: EPOCH, voting: OFFER },
-        Op::Join { mandate: mandate(), epoch: EPOCH, voting: OFFER },
-        Op::FollowCatalog(successions()),
-        Op::Announce { ring: RING, successions: successions() },
+        Op::Join { proven_order: proven_order(), epoch: EPOCH, voting: OFFER },
+        Op::FollowCatalog(epoch_changes()),
+        Op::Announce { ring: RING, epoch_changes: epoch_changes() },
         Op::Enrol(OFFER),
         Op::Call(Box::new(Call { token: Some(HASH), alias: Some(HASH), action: Action::Cancel })),
         Op::Configure(vec![Setting::Quota(Some(1))]),
         Op::Erase(NUMBER),
         Op::Freeze(History::Erase),
-        Op::Split(mandate()),
+        Op::Split(proven_order()),
         Op::NextKeys(vec![OFFER]),
         Op::Appoint(vec![order()]),
         Op::CopySettings { revision: 1, settings: SETTINGS },
         Op::CopyRights { revision: 1, grants: vec![(USER, Some(Right::Own))] },
         Op::Remove(freeze_proof()),
         Op::CancelRemoval(freeze_proof()),
-        Op::SetOwner(mandate()),
+        Op::SetOwner(proven_order()),
         Op::Move(vec![Move {
             from: "a".into(),
             version: NUMBER,
@@ -58,7 +58,7 @@ fn requests(pins: &mut Pins) {
         Op::AppendToKeyring { position: 1, entry: blob(), grants: vec![(USER, Some(Right::Own))] },
         Op::Invite(Box::new(invitation())),
         Op::SetMember(MEMBERSHIP),
-        Op::SetCap(mandate()),
+        Op::SetCap(proven_order()),
         Op::Observe(Box::new(observation())),
     ]);
     pins.variants([History::MustBeEmpty, History::Erase]);
@@ -199,20 +199,20 @@ fn administration(pins: &mut Pins) {
         Record::PolicyOrder(blob()),
         Record::Decision(decision()),
     ]);
-    let to = vec![Sitter { server: SERVER, site: SITE, identity: USER }];
+    let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([
         Command::Publish(vec![(NUMBER, Record::Departure(SERVER))]),
-        Command::Seat(Seating { ring: RING, from: vec![SERVER], to, expires: TIME }),
+        Command::ChangeMembers(MemberChange { ring: RING, from: vec![SERVER], to, expires: TIME }),
         Command::Fence { ring: RING, epoch: EPOCH },
-        Command::Recover { last: Box::new(head()), next: Box::new(committee()) },
+        Command::Recover { last: Box::new(header()), next: Box::new(committee()) },
         Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
         Command::SetOwner(SetOwner { project: project.clone(), owner: USER, expires: TIME }),
         Command::SetCap(SetCap { project, bytes: Some(2), shares: vec![(range(), 1)], expires: TIME }),
     ]);
     pins.variants([Role::Primary, Role::Secondary]);
-    pins.structure(Roster { founding: founding(), amendments: vec![Record::Departure(SERVER)] });
+    pins.structure(DirectoryFile { founding: founding(), amendments: vec![Record::Departure(SERVER)] });
     let (founding, answer) = (founding(), answer());
-    pins.structure(Voucher {
+    pins.structure(SaveProof {
         founding,
         project: fact(),
         ring: Some(fact()),
@@ -225,11 +225,12 @@ fn administration(pins: &mut Pins) {
 const LOAD: Load = Load { updates_per_s: 1, bytes: 2 };
 
 fn balancing(pins: &mut Pins) {
-    let seating = Seating { ring: RING, from: vec![SERVER], to: vec![MEMBER.into()], expires: TIME };
-    pins.variants([decision().change, Change::Seat(seating.clone())]);
+    let member_change =
+        MemberChange { ring: RING, from: vec![SERVER], to: vec![MEMBER.into()], expires: TIME };
+    pins.variants([decision().change, Change::Seat(member_change.clone())]);
     pins.variants([Reason::TooBusy, Reason::TooLarge, Reason::UnevenLoad, Reason::DeadServer]);
     pins.variants([Status::Open, Status::Done, Status::Abandoned]);
-    pins.structure(DecisionProof::new(Command::Seat(seating), answer()));
+    pins.structure(DecisionProof::new(Command::ChangeMembers(member_change), answer()));
 }
 
 fn policy() -> Policy {
@@ -261,14 +262,14 @@ fn decision() -> Decision {
 }
 
 fn agreement(pins: &mut Pins) {
-    let claim = Claim::Vote(Phase::Commit, BALLOT);
+    let claim = Claim::Vote(Phase::Commit, VOTE_TARGET);
     pins.variants([
         claim,
-        Claim::ViewChange { view: VIEW, lock: Some(BALLOT) },
+        Claim::ViewChange { view: VIEW, lock: Some(VOTE_TARGET) },
         Claim::Fresh { nonce: HASH, position: POSITION },
         Claim::Receipt { project: PROJECT, content: CONTENT, expires: TIME },
     ]);
     pins.structure(Statement { cluster: CLUSTER, ring: RING, epoch: EPOCH, claim });
     pins.variants([Phase::Prepare, Phase::Commit]);
-    pins.variants(successions().into_iter().chain([Succession::Recovery(mandate())]));
+    pins.variants(epoch_changes().into_iter().chain([EpochChange::Recovery(proven_order())]));
 }

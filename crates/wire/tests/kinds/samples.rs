@@ -7,8 +7,8 @@ use keel_proof::content::{ChunkId, Content};
 use keel_proof::*;
 use keel_wire::Tag;
 use keel_wire::admin::*;
-use keel_wire::ring::{Asker, Parcel, Standing, Update, ViewChange, Vote};
-use keel_wire::tree::{Span, Tip};
+use keel_wire::consensus::{FullBlock, ReplyTo, SyncInfo, Update, ViewChange, Vote};
+use keel_wire::reads::{Span, Tip};
 
 pub const TAG: Tag = Tag(101);
 pub const RING: RingId = RingId(102);
@@ -26,13 +26,13 @@ pub const OFFER: OfferedKey = OfferedKey { key: USER, proof: Signature([9; 64]) 
 pub const USER: PublicKey = PublicKey([113; 32]);
 pub const SIGNATURE: Signature = Signature([114; 64]);
 
-pub const PASS: Pass = Pass { user: USER, signature: SIGNATURE };
+pub const DELEGATION: Delegation = Delegation { user: USER, signature: SIGNATURE };
 pub const CHUNK: ChunkId = ChunkId { project: PROJECT, hash: HASH };
 pub const CONTENT: Content = Content { size: 1, root: HASH, depth: 2 };
 pub const POSITION: Position = Position { view: VIEW, height: HEIGHT };
-pub const BALLOT: Ballot = Ballot { position: POSITION, head: HASH };
+pub const VOTE_TARGET: VoteTarget = VoteTarget { position: POSITION, header: HASH };
 pub const REQUEST: RequestKey = RequestKey { expires: TIME, id: RequestId(HASH) };
-pub const ASKER: Asker = Asker { tag: TAG, ring: RING, epoch: EPOCH };
+pub const REPLY_TO: ReplyTo = ReplyTo { tag: TAG, ring: RING, epoch: EPOCH };
 pub const SPAN: Span = Span { start: 1, end: 2 };
 pub const MEMBER: Member = Member { server: SERVER, site: SITE, identity: USER, voting: PublicKey([1; 32]) };
 pub const SETTINGS: Settings = Settings {
@@ -64,14 +64,14 @@ pub fn path() -> MerklePath {
     borsh::from_slice(&encode(&vec![(0u8, HASH), (1u8, CLUSTER.0)])).unwrap()
 }
 
-pub fn seal() -> Seal {
-    Seal { path: path(), signature: SIGNATURE }
+pub fn batch_signature() -> BatchSignature {
+    BatchSignature { path: path(), signature: SIGNATURE }
 }
 
-pub fn head() -> Head {
+pub fn header() -> Header {
     let [parent, batch, root] = [1, 2, 3].map(|byte| Hash([byte; 32]));
     let (cluster, ring, epoch, height, time) = (CLUSTER, RING, EPOCH, HEIGHT, TIME);
-    Head {
+    Header {
         cluster,
         ring,
         range: range(),
@@ -86,8 +86,13 @@ pub fn head() -> Head {
     }
 }
 
-pub fn quorum() -> Arc<Quorum> {
-    Arc::new(Quorum { phase: Phase::Commit, view: VIEW, head: head(), votes: vec![(SERVER, seal())] })
+pub fn quorum() -> Arc<QuorumCert> {
+    Arc::new(QuorumCert {
+        phase: Phase::Commit,
+        view: VIEW,
+        header: header(),
+        votes: vec![(SERVER, batch_signature())],
+    })
 }
 
 pub fn certificate() -> Certificate {
@@ -108,8 +113,8 @@ pub fn committee() -> Committee {
     }
 }
 
-pub fn successions() -> Vec<Succession> {
-    vec![Succession::Handover { certificate: certificate(), successors: vec![committee()], split: None }]
+pub fn epoch_changes() -> Vec<EpochChange> {
+    vec![EpochChange::Handover { certificate: certificate(), successors: vec![committee()], split: None }]
 }
 
 pub fn administrators() -> Administrators {
@@ -121,13 +126,13 @@ pub fn order() -> Order {
     Order { cluster: CLUSTER, command, signatures: vec![(USER, SIGNATURE)] }
 }
 
-pub fn mandate() -> Box<Mandate> {
-    let charter = Charter { administrators: administrators(), layout: HASH };
-    Box::new(Mandate::new(charter, vec![order()], order()))
+pub fn proven_order() -> Box<ProvenOrder> {
+    let founding_summary = FoundingSummary { administrators: administrators(), layout: HASH };
+    Box::new(ProvenOrder::new(founding_summary, vec![order()], order()))
 }
 
 pub fn receipt() -> Receipt {
-    Receipt { server: SERVER, epoch: EPOCH, expires: TIME, seal: seal() }
+    Receipt { server: SERVER, epoch: EPOCH, expires: TIME, batch_signature: batch_signature() }
 }
 
 pub fn entry() -> Entry {
@@ -143,11 +148,11 @@ pub fn entry() -> Entry {
 }
 
 pub fn block() -> Arc<Block> {
-    Arc::new(Block { head: head(), batch: Batch { view: VIEW, entries: vec![entry()] } })
+    Arc::new(Block { header: header(), batch: Batch { view: VIEW, entries: vec![entry()] } })
 }
 
 pub fn answer() -> Answer {
-    Answer { successions: successions(), certificate: certificate(), proof: Proof(vec![blob()]) }
+    Answer { epoch_changes: epoch_changes(), certificate: certificate(), proof: Proof(vec![blob()]) }
 }
 
 pub fn fact() -> Fact {
@@ -155,7 +160,7 @@ pub fn fact() -> Fact {
 }
 
 pub fn attestation() -> Attestation {
-    Attestation { server: SERVER, position: POSITION, seal: seal() }
+    Attestation { server: SERVER, position: POSITION, batch_signature: batch_signature() }
 }
 
 pub fn freshness() -> Option<Freshness> {
@@ -163,7 +168,8 @@ pub fn freshness() -> Option<Freshness> {
 }
 
 pub fn evidence() -> Evidence {
-    let vote = |head| (Claim::Vote(Phase::Commit, Ballot { position: POSITION, head }), seal());
+    let vote =
+        |header| (Claim::Vote(Phase::Commit, VoteTarget { position: POSITION, header }), batch_signature());
     Evidence { ring: RING, epoch: EPOCH, culprit: SERVER, claims: [vote(HASH), vote(CLUSTER.0)] }
 }
 
@@ -189,22 +195,22 @@ pub fn update() -> Update {
     Update { entry: entry(), content: blob() }
 }
 
-pub fn parcel() -> Parcel {
-    Parcel { block: block(), contents: vec![blob()] }
+pub fn full_block() -> FullBlock {
+    FullBlock { block: block(), contents: vec![blob()] }
 }
 
 pub fn vote() -> Vote {
-    Vote { phase: Phase::Commit, ballot: BALLOT, seal: seal() }
+    Vote { phase: Phase::Commit, vote_target: VOTE_TARGET, batch_signature: batch_signature() }
 }
 
 pub fn view_change() -> ViewChange {
-    ViewChange { view: VIEW, lock: Some(BALLOT), seal: seal() }
+    ViewChange { view: VIEW, lock: Some(VOTE_TARGET), batch_signature: batch_signature() }
 }
 
-pub fn standing() -> Standing {
-    Standing {
+pub fn sync_info() -> SyncInfo {
+    SyncInfo {
         nonce: HASH,
-        successions: successions(),
+        epoch_changes: epoch_changes(),
         certificate: Some(certificate()),
         lock: None,
         your_votes: vec![vote()],
@@ -213,20 +219,20 @@ pub fn standing() -> Standing {
 }
 
 pub fn tip() -> Tip {
-    Tip { successions: successions(), certificate: certificate() }
+    Tip { epoch_changes: epoch_changes(), certificate: certificate() }
 }
 
 pub fn report() -> Report {
     let seat = SeatReport {
         voting: USER,
         ring: RING,
-        successions: successions(),
+        epoch_changes: epoch_changes(),
         certificate: Some(certificate()),
         kept: None,
         evidence: vec![evidence()],
         view: VIEW,
         activity: Activity::Copying,
-        stocktaking: Some(Stocktaking { epoch: EPOCH, bytes: 1, lacking: 2 }),
+        inventory: Some(Inventory { epoch: EPOCH, bytes: 1, lacking: 2 }),
         updates: 3,
         unheard: vec![SERVER],
         full_link_mbit_s: Some(100),

@@ -9,10 +9,10 @@ use std::time::Duration;
 use keel_machine::Peer;
 use keel_proof::content::Content;
 use keel_proof::{Claim, Hash, Query, Receipt};
-use keel_wire::depot::{Step, ToDepot, Uploader};
+use keel_wire::chunks::{Step, ToChunks, Uploader};
+use keel_wire::consensus::ToConsensus;
+use keel_wire::reads::{Held, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::ToRing;
-use keel_wire::tree::{Held, Span, ToTree};
 use keel_wire::{Message, Tag};
 
 use super::notebook::Notebook;
@@ -31,25 +31,25 @@ struct Question {
 impl Tactic for Lie {
     fn incoming(&mut self, scene: &mut Scene, from: Peer, mut message: Message) -> Option<Message> {
         let (tag, query, span) = match &mut message {
-            Message::Tree(ToTree::Read(read)) => {
+            Message::Reads(ToReads::Read(read)) => {
                 let question = (read.tag, read.query.clone(), read.span);
                 // A whole answer can be forged in more ways.
-                if scene.dice.one_in(2) {
+                if scene.rng.one_in(2) {
                     read.held = Held::default();
                 }
-                if scene.dice.one_in(8) && ask_something_else(&mut read.query) {
+                if scene.rng.one_in(8) && ask_something_else(&mut read.query) {
                     scene.acted();
                     return Some(message);
                 }
                 question
             }
-            Message::Ring(ToRing::Submit { asker, update, .. }) => {
-                (asker.tag, Query::Outcome(update.entry.signed.request.request_key()), None)
+            Message::Consensus(ToConsensus::Submit { reply_to, update, .. }) => {
+                (reply_to.tag, Query::Outcome(update.entry.signed.request.request_key()), None)
             }
-            Message::Ring(ToRing::Offer { asker, request, .. } | ToRing::Await { asker, request, .. }) => {
-                (asker.tag, Query::Outcome(*request), None)
-            }
-            Message::Depot(ToDepot::Upload(uploader, step)) if scene.dice.one_in(2) => {
+            Message::Consensus(
+                ToConsensus::Offer { reply_to, request, .. } | ToConsensus::Await { reply_to, request, .. },
+            ) => (reply_to.tag, Query::Outcome(*request), None),
+            Message::Chunks(ToChunks::Upload(uploader, step)) if scene.rng.one_in(2) => {
                 let Some(reply) = pretend_to_store(scene, uploader, step) else { return Some(message) };
                 scene.send(from, Message::Reply(uploader.tag, reply));
                 return scene.swallow();
@@ -63,12 +63,12 @@ impl Tactic for Lie {
     fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
         let question =
             if let Message::Reply(tag, _) = &message { self.asked.take(&(to, *tag)) } else { None };
-        if scene.dice.one_in(2) {
+        if scene.rng.one_in(2) {
             return Some(message);
         }
         let mut forged = message.clone();
         match &mut forged {
-            Message::Reply(_, reply) if scene.dice.one_in(16) => *reply = Reply::Declined(Declined::Busy),
+            Message::Reply(_, reply) if scene.rng.one_in(16) => *reply = Reply::Declined(Declined::Busy),
             Message::Reply(_, reply) => to_clients::forge(scene, question, reply),
             other => to_servers::forge(scene, other),
         }
@@ -95,15 +95,16 @@ fn pretend_to_store(scene: &Scene, uploader: &Uploader, step: &Step) -> Option<R
     let held = match step {
         Step::Offer { hashes, .. } => hashes.clone(),
         Step::Put { bytes, .. } => vec![Hash::of_bytes(bytes)],
-        Step::Claim { content, .. } => return empty_receipt(scene, uploader, *content),
+        Step::GetReceipt { content, .. } => return empty_receipt(scene, uploader, *content),
     };
-    Some(Reply::Stock { held, lacking: Vec::new() })
+    Some(Reply::HeldChunks { held, lacking: Vec::new() })
 }
 
 fn empty_receipt(scene: &Scene, uploader: &Uploader, content: Content) -> Option<Reply> {
     let Uploader { ring, project, .. } = *uploader;
     let expires = scene.now.time + Duration::from_secs(3600);
-    let seal = scene.insider.seal(ring, Claim::Receipt { project, content, expires })?;
+    let batch_signature =
+        scene.insider.batch_signature(ring, Claim::Receipt { project, content, expires })?;
     let epoch = scene.insider.committee(ring)?.epoch;
-    Some(Reply::Receipt(Receipt { server: scene.insider.me(), epoch, expires, seal }))
+    Some(Reply::Receipt(Receipt { server: scene.insider.me(), epoch, expires, batch_signature }))
 }

@@ -18,13 +18,13 @@ use super::Question;
 use crate::scene::Scene;
 
 pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut Reply) {
-    match (reply, scene.dice.below(6)) {
+    match (reply, scene.rng.below(6)) {
         (
             Reply::Answer { slice: Some(Slice(bytes)), .. }
             | Reply::Abridged { slice: Some(Slice(bytes)), .. },
             0,
         )
-        | (Reply::Slice(Slice(bytes)), _) => scene.dice.spoil(bytes),
+        | (Reply::Slice(Slice(bytes)), _) => scene.rng.spoil(bytes),
         (Reply::Answer { freshness: Some(freshness), .. }, 1) => drop(freshness.attestations.pop()),
         (Reply::Answer { answer, .. } | Reply::Denied { answer, .. }, 2) => {
             spoil_proof(scene, &mut answer.proof)
@@ -42,22 +42,24 @@ pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut R
             let invented = question.and_then(|it| {
                 world(&KeyRange::born_in(it.query.project()?.born_in()), &it.query, refusal(&it.query))
             });
-            match invented.filter(|_| scene.dice.one_in(2)) {
+            match invented.filter(|_| scene.rng.one_in(2)) {
                 Some((_, forged)) => *proof = forged,
                 None => spoil_proof(scene, proof),
             }
         }
-        (Reply::Vote { view, head, seal, proof }, _) => {
-            // A real vote, for a head in which the request met a conflict.
+        (Reply::Vote { view, header, batch_signature, proof }, _) => {
+            // A real vote, for a header in which the request met a conflict.
             let Some((root, forged)) =
-                question.and_then(|question| world(&head.range, &question.query, refusal(&question.query)))
+                question.and_then(|question| world(&header.range, &question.query, refusal(&question.query)))
             else {
                 return spoil_proof(scene, proof);
             };
-            (head.root, *proof) = (root, forged);
-            if let Some(real) = scene.insider.seal(head.ring, Claim::Vote(Phase::Commit, head.ballot(*view)))
+            (header.root, *proof) = (root, forged);
+            if let Some(real) = scene
+                .insider
+                .batch_signature(header.ring, Claim::Vote(Phase::Commit, header.vote_target(*view)))
             {
-                *seal = real;
+                *batch_signature = real;
             }
         }
         (Reply::Outcomes(outcomes), 0 | 1) => spoil_proof(scene, &mut outcomes.nodes),
@@ -70,7 +72,7 @@ pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut R
         }
         (Reply::Outcomes(outcomes), _) => forge_certificate(scene, &mut outcomes.certificate, None),
         (Reply::Receipt(receipt), _) => receipt.expires.0 ^= 1 << 40,
-        (Reply::Stock { held, lacking }, _) => std::mem::swap(held, lacking),
+        (Reply::HeldChunks { held, lacking }, _) => std::mem::swap(held, lacking),
         (
             Reply::Denied { .. }
             | Reply::Declined(_)
@@ -83,29 +85,31 @@ pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut R
 }
 
 fn spoil_proof(scene: &mut Scene, Proof(nodes): &mut Proof) {
-    if scene.dice.one_in(2) {
+    if scene.rng.one_in(2) {
         nodes.pop();
-    } else if let Some(node) = scene.dice.pick(nodes) {
-        scene.dice.spoil(node);
+    } else if let Some(node) = scene.rng.pick(nodes) {
+        scene.rng.spoil(node);
     }
 }
 
-/// Changes the head's root, and vouches for it as well as one server can.
+/// Changes the header's root, and vouches for it as well as one server can.
 pub(super) fn forge_certificate(scene: &mut Scene, certificate: &mut Certificate, root: Option<Hash>) {
     let quorum = Arc::make_mut(&mut certificate.0);
-    quorum.head.root = root.unwrap_or_else(|| scene.dice.hash());
-    if scene.dice.one_in(4) {
+    quorum.header.root = root.unwrap_or_else(|| scene.rng.hash());
+    if scene.rng.one_in(4) {
         // Believed, it would make a reader refuse every true answer from then on.
-        quorum.head.height.0 = u64::MAX;
+        quorum.header.height.0 = u64::MAX;
     }
     let me = scene.insider.me();
-    let Some(seal) = scene.insider.seal(quorum.head.ring, Claim::Vote(quorum.phase, quorum.ballot())) else {
+    let Some(batch_signature) =
+        scene.insider.batch_signature(quorum.header.ring, Claim::Vote(quorum.phase, quorum.vote_target()))
+    else {
         return;
     };
-    match scene.dice.below(4) {
-        0 => quorum.votes = vec![(me, seal)],
-        1 => quorum.votes.fill((me, seal)),
-        2 => quorum.votes.iter_mut().for_each(|(_, theirs)| *theirs = seal.clone()),
+    match scene.rng.below(4) {
+        0 => quorum.votes = vec![(me, batch_signature)],
+        1 => quorum.votes.fill((me, batch_signature)),
+        2 => quorum.votes.iter_mut().for_each(|(_, theirs)| *theirs = batch_signature.clone()),
         _ => {}
     }
 }
@@ -122,20 +126,20 @@ fn invent(
     answer: &mut Answer,
     slice: &mut Option<Slice>,
 ) -> Option<()> {
-    let committee = scene.insider.committee(answer.certificate.head.ring)?;
+    let committee = scene.insider.committee(answer.certificate.header.ring)?;
     let certificate =
         scene.insider.context.verifier.certificate(committee, answer.certificate.clone()).ok()?;
     let truth = certificate.lookup(&question.query, &answer.proof).ok()?.into_inner();
     *slice = None;
     let story = match (&question.query, truth) {
-        (_, Found::Version(Some(_))) if scene.dice.one_in(2) => Story::Files(Vec::new()),
+        (_, Found::Version(Some(_))) if scene.rng.one_in(2) => Story::Files(Vec::new()),
         (Query::Latest(key) | Query::Version(key, _), Found::Version(Some(version))) => {
-            let bytes = Blob::from(scene.dice.hash().0.to_vec());
+            let bytes = Blob::from(scene.rng.hash().0.to_vec());
             *slice = question.span.map(|span| Slice::cut(&bytes, span.start..span.end));
             Story::Files(vec![(key.clone(), Version { content: Some(Content::of_chunk(&bytes)), ..version })])
         }
         (Query::List { prefix, .. }, Found::Page { items, .. }) => {
-            let left_out = scene.dice.below(items.len());
+            let left_out = scene.rng.below(items.len());
             let kept = items.into_iter().enumerate().filter_map(|(index, item)| match item {
                 Listed::File { path, version } if index != left_out => {
                     Some((Key::new(prefix.project, path), version))
@@ -149,9 +153,9 @@ fn invent(
         }
         (query, _) => refusal(query),
     };
-    let (root, proof) = world(&certificate.head.range, &question.query, story)?;
+    let (root, proof) = world(&certificate.header.range, &question.query, story)?;
     answer.proof = proof;
-    if !scene.dice.one_in(4) {
+    if !scene.rng.one_in(4) {
         forge_certificate(scene, &mut answer.certificate, Some(root));
     }
     Some(())

@@ -10,7 +10,7 @@ use keel_proof::ServerId;
 use keel_proof::balance::{Limits, Policy};
 use keel_proof::catalog::Record;
 
-use super::console::Console;
+use super::admin_ctx::AdminCtx;
 use crate::commands::user::exit::usage;
 use crate::commands::user::show::date;
 
@@ -58,36 +58,36 @@ pub struct Changes {
     except: Option<Vec<String>>,
 }
 
-pub async fn run(console: &Console, command: &Command) -> Result<()> {
-    let current = console.directory().policy.clone();
+pub async fn run(admin_ctx: &AdminCtx, command: &Command) -> Result<()> {
+    let current = admin_ctx.directory().policy.clone();
     let policy = match (command, current) {
-        (Command::Set(changes), current) => changes.applied_to(console, current)?,
+        (Command::Set(changes), current) => changes.applied_to(admin_ctx, current)?,
         (_, None) => {
             return usage("there is no policy for balancing; sign one with `keel admin balance set`");
         }
-        (Command::Show, Some(policy)) => return show(console, &policy).await,
+        (Command::Show, Some(policy)) => return show(admin_ctx, &policy).await,
         (Command::Pause, Some(policy)) => Policy { paused: true, ..policy },
         (Command::Resume, Some(policy)) => Policy { paused: false, ..policy },
     };
-    say!("{}", keel_admin::words::policy(console.directory(), &policy));
+    say!("{}", keel_admin::words::policy(admin_ctx.directory(), &policy));
     if matches!(command, Command::Set(_)) {
-        console.confirm("Sign this policy? Splits cannot be undone.")?;
+        admin_ctx.confirm("Sign this policy? Splits cannot be undone.")?;
     }
-    publish(console, policy).await?;
+    publish(admin_ctx, policy).await?;
     say!("The catalog has the policy.");
     Ok(())
 }
 
 /// Keeps the catalog from giving new seats to servers that are being drained. The drain goes on even if this fails.
-pub async fn except(console: &Console, servers: &[ServerId]) {
-    let Some(mut policy) = console.directory().policy_in_force().cloned() else { return };
-    let primaries = console.directory().primaries().map(|server| server.id);
+pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
+    let Some(mut policy) = admin_ctx.directory().policy_in_force().cloned() else { return };
+    let primaries = admin_ctx.directory().primaries().map(|server| server.id);
     let new = Vec::from_iter(primaries.filter(|id| servers.contains(id) && policy.except.insert(*id)));
     if new.is_empty() {
         return;
     }
-    let names = console.directory().server_names(new);
-    match publish(console, policy).await {
+    let names = admin_ctx.directory().server_names(new);
+    match publish(admin_ctx, policy).await {
         Ok(()) => {
             say!("Balancing now gives no seat to {names}; `keel admin balance set --except` changes that.")
         }
@@ -98,24 +98,28 @@ pub async fn except(console: &Console, servers: &[ServerId]) {
 }
 
 /// Names the catalog's present committee, which keeps the proofs of its decisions short.
-async fn publish(console: &Console, policy: Policy) -> Result<()> {
-    let catalog = new_policy(console.desk.user.client(), policy.limits).catalog;
-    Ok(console.operator.publish(&console.keyring, vec![Record::Policy(Policy { catalog, ..policy })]).await?)
+async fn publish(admin_ctx: &AdminCtx, policy: Policy) -> Result<()> {
+    let catalog = new_policy(admin_ctx.user_ctx.user.client(), policy.limits).catalog;
+    Ok(admin_ctx
+        .operator
+        .publish(&admin_ctx.keyring, vec![Record::Policy(Policy { catalog, ..policy })])
+        .await?)
 }
 
-async fn show(console: &Console, policy: &Policy) -> Result<()> {
-    say!("{}", keel_admin::words::policy(console.directory(), policy));
-    for decision in decisions(&console.desk.user, Recency::Fresh).await? {
+async fn show(admin_ctx: &AdminCtx, policy: &Policy) -> Result<()> {
+    say!("{}", keel_admin::words::policy(admin_ctx.directory(), policy));
+    for decision in decisions(&admin_ctx.user_ctx.user, Recency::Fresh).await? {
         let (ring, text) =
-            (decision.change.ring(), keel_admin::words::decision(console.directory(), &decision));
+            (decision.change.ring(), keel_admin::words::decision(admin_ctx.directory(), &decision));
         say!("{}  ring {ring}: {text}", date(decision.time));
     }
     Ok(())
 }
 
 impl Changes {
-    fn applied_to(&self, console: &Console, current: Option<Policy>) -> Result<Policy> {
-        let mut policy = current.unwrap_or_else(|| new_policy(console.desk.user.client(), Limits::default()));
+    fn applied_to(&self, admin_ctx: &AdminCtx, current: Option<Policy>) -> Result<Policy> {
+        let mut policy =
+            current.unwrap_or_else(|| new_policy(admin_ctx.user_ctx.user.client(), Limits::default()));
         let old = policy.limits;
         policy.limits = Limits {
             period_s: self.period.unwrap_or(old.period_s),
@@ -127,8 +131,8 @@ impl Changes {
             replace_after_s: self.replace_after.or(old.replace_after_s).filter(|_| !self.never_replace),
         };
         if let Some(names) = &self.except {
-            policy.except = console.servers(names)?.into_iter().collect();
-            policy.except.retain(|id| console.directory().primaries().any(|server| server.id == *id));
+            policy.except = admin_ctx.servers(names)?.into_iter().collect();
+            policy.except.retain(|id| admin_ctx.directory().primaries().any(|server| server.id == *id));
         }
         policy.limits.check().map_or_else(|why| usage(why.to_string()), |()| Ok(policy))
     }

@@ -20,7 +20,7 @@ use serde_json::json;
 use super::status::NEEDS_ATTENTION;
 use super::{link, words};
 use crate::commands::user::Options;
-use crate::commands::user::desk::Desk;
+use crate::commands::user::user_ctx::UserCtx;
 
 /// The first also pays for the connection. The quickest counts.
 const PINGS: usize = 4;
@@ -62,7 +62,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     }
     let (user, mut checks) = match &args.folder {
         Some(folder) => at_server(&Folder::new(folder))?,
-        None => (Desk::open(options)?.user, Vec::new()),
+        None => (UserCtx::open(options)?.user, Vec::new()),
     };
     let operator = Operator::remote(user);
     checks

@@ -4,13 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use keel_admin::Exhibit;
+use keel_admin::EvidenceFile;
 use keel_admin::words::charge;
 use keel_client::Profile;
-use keel_proof::{Document, Evidence, Roster};
+use keel_proof::{DirectoryFile, Document, Evidence};
 use serde_json::json;
 
-use super::console::Console;
+use super::admin_ctx::AdminCtx;
 use super::files;
 use crate::commands::user::show::Line;
 
@@ -30,36 +30,37 @@ pub enum Command {
     },
 }
 
-pub async fn run(command: &Command, open: impl AsyncFnOnce() -> Result<Console>) -> Result<()> {
+pub async fn run(command: &Command, open: impl AsyncFnOnce() -> Result<AdminCtx>) -> Result<()> {
     let folder = match command {
         Command::Check { file, cluster } => return check(file, cluster.as_deref()),
         Command::Export { folder } => fs::create_dir_all(folder).map(|()| Some(folder))?,
         Command::List => None,
     };
-    let console = open().await?;
-    let (directory, survey, mut lines) = (console.directory(), console.operator.survey().await, Vec::new());
-    for exhibit in survey.exhibits() {
-        let Evidence { ring, epoch, culprit, .. } = exhibit.evidence;
+    let admin_ctx = open().await?;
+    let (directory, survey, mut lines) =
+        (admin_ctx.directory(), admin_ctx.operator.survey().await, Vec::new());
+    for evidence_file in survey.evidence_files() {
+        let Evidence { ring, epoch, culprit, .. } = evidence_file.evidence;
         let file = folder.map(|folder| folder.join(format!("ring-{ring}-server-{culprit}.keel")));
-        file.as_ref().map(|file| files::write(file, &exhibit.to_text())).transpose()?;
+        file.as_ref().map(|file| files::write(file, &evidence_file.to_text())).transpose()?;
         let place = file.as_ref().map(|file| format!(": {}", file.display())).unwrap_or_default();
         lines.push(Line {
-            text: charge(directory, &exhibit.evidence) + &place,
+            text: charge(directory, &evidence_file.evidence) + &place,
             json: json!({ "ring": ring.to_string(), "epoch": epoch.0, "culprit": directory.server_name(culprit), "file": file }),
         });
     }
     if lines.is_empty() {
         eprintln!("None of the {} primaries that answered has any evidence.", survey.voting.len());
     }
-    console.desk.show(lines)
+    admin_ctx.user_ctx.show(lines)
 }
 
 fn check(file: &Path, cluster: Option<&Path>) -> Result<()> {
     let directory = match cluster {
-        Some(cluster) => files::read::<Roster>(cluster)?.open()?,
+        Some(cluster) => files::read::<DirectoryFile>(cluster)?.open()?,
         None => Profile::open(Profile::usual_place()?)?.directory().clone(),
     };
-    let checked = files::read::<Exhibit>(file)?.check(&directory);
+    let checked = files::read::<EvidenceFile>(file)?.check(&directory);
     let evidence = checked.with_context(|| format!("{} proves nothing", file.display()))?;
     say!("Proven, for cluster {}:\n{}", directory.cluster, charge(&directory, &evidence));
     Ok(())

@@ -7,7 +7,7 @@ use keel_proof::catalog::Record;
 use keel_proof::group::Group;
 use keel_proof::{PublicKey, RingId};
 
-use super::console::Console;
+use super::admin_ctx::AdminCtx;
 use super::words;
 use crate::commands::user::group::{group_name, require_all_rings};
 
@@ -35,39 +35,43 @@ pub struct Args {
     invitations: Option<u32>,
 }
 
-pub async fn run(console: &Console, args: &Args) -> Result<()> {
-    let before = match console.desk.user.group(&args.name).await {
+pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
+    let before = match admin_ctx.user_ctx.user.group(&args.name).await {
         Err(Error::NotFound(_)) => None,
         found => Some(found?),
     };
     let mut group =
         before.clone().unwrap_or(Group { name: args.name.clone(), managers: [].into(), invitations: 0 });
     for name in &args.dismiss {
-        group.managers.remove(&console.person(name).await?);
+        group.managers.remove(&admin_ctx.person(name).await?);
     }
     for name in &args.manager {
-        group.managers.insert(console.person(name).await?);
+        group.managers.insert(admin_ctx.person(name).await?);
     }
     group.invitations = args.invitations.unwrap_or(group.invitations);
     if before.as_ref() == Some(&group) {
         say!("The group's managers and invitations stay as they are.");
     } else {
         let record = Record::Group(group.clone());
-        say!("{}", words::record(console.directory(), &record));
-        console.confirm("Go ahead?")?;
-        console.operator.publish(&console.keyring, vec![record]).await?;
+        say!("{}", words::record(admin_ctx.directory(), &record));
+        admin_ctx.confirm("Go ahead?")?;
+        admin_ctx.operator.publish(&admin_ctx.keyring, vec![record]).await?;
     }
     // A manager may have removed a member in the catalog alone. That member is listed nowhere, and keeps every right.
-    let rings = Vec::from_iter(console.desk.user.client().directory().rings.keys().copied());
-    spread_memberships(console, Some(group.key()), &rings).await?;
+    let rings = Vec::from_iter(admin_ctx.user_ctx.user.client().directory().rings.keys().copied());
+    spread_memberships(admin_ctx, Some(group.key()), &rings).await?;
     say!("Done. Owners can share with @{}, and its managers use `keel group`.", args.name);
-    console.desk.remember()
+    admin_ctx.user_ctx.remember()
 }
 
 /// Brings the memberships of one group, or of all, into these founded rings. The rings need the memberships that have
 /// ended too, or a former member could show them an old proof.
-pub async fn spread_memberships(console: &Console, group: Option<PublicKey>, rings: &[RingId]) -> Result<()> {
-    let user = &console.desk.user;
+pub async fn spread_memberships(
+    admin_ctx: &AdminCtx,
+    group: Option<PublicKey>,
+    rings: &[RingId],
+) -> Result<()> {
+    let user = &admin_ctx.user_ctx.user;
     let memberships = stream::iter(user.memberships(group, Recency::Fresh).await?);
     let spread = async |membership| {
         require_all_rings(user.spread_to(Record::Membership(membership).key(), rings).await?)

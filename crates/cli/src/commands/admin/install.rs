@@ -11,8 +11,8 @@ use keel_proof::catalog::Record;
 use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Role, Server, ServerId, SiteId, VotingKeys};
 use keel_server::Folder;
 
-use super::blueprint::{Blueprint, Keys, Numbered};
-use super::console::Console;
+use super::admin_ctx::AdminCtx;
+use super::cluster_spec::{ClusterSpec, Keys, Numbered};
 use super::{files, groups, users, words};
 
 const UNIT: &str = include_str!("keel.service");
@@ -52,61 +52,70 @@ pub fn prepare(args: &Prepare) -> Result<()> {
 }
 
 pub fn init(args: &Files) -> Result<()> {
-    let (blueprint, roster) = (Blueprint::read(&args.file)?, args.out.join("founding.keel"));
-    ensure!(!roster.exists(), "{} exists; founding again would make another cluster", roster.display());
+    let (cluster_spec, directory_file) = (ClusterSpec::read(&args.file)?, args.out.join("founding.keel"));
+    ensure!(
+        !directory_file.exists(),
+        "{} exists; founding again would make another cluster",
+        directory_file.display()
+    );
     let (mut sites, mut servers) = ((0..).map(SiteId), (0..).map(ServerId));
     let Numbered { sites, servers, voting } =
-        blueprint.numbered(|_| sites.next().unwrap_or_default(), |_| servers.next().unwrap_or_default());
-    let (name, administrators) = (blueprint.name.clone(), blueprint.administrators()?);
+        cluster_spec.numbered(|_| sites.next().unwrap_or_default(), |_| servers.next().unwrap_or_default());
+    let (name, administrators) = (cluster_spec.name.clone(), cluster_spec.administrators()?);
     let layout = Layout { name, time: keel_net::now(), administrators, sites, servers, voting };
     let directory = Directory::new(layout.found()?)?;
-    directory.servers.values().try_for_each(|server| equip(&blueprint, &directory, server, &args.out))?;
-    files::write(&roster, &directory.roster().to_text())?;
+    directory.servers.values().try_for_each(|server| equip(&cluster_spec, &directory, server, &args.out))?;
+    files::write(&directory_file, &directory.directory_file().to_text())?;
 
     let faults = directory.rings[&RingId::CATALOG].faults();
-    say!("Founded {}, cluster {}.", blueprint.name, directory.cluster);
+    say!("Founded {}, cluster {}.", cluster_spec.name, directory.cluster);
     say!("It has {} rings, of which the largest have f = {faults}.", directory.rings.len());
-    say!("Copy the files in {}/NAME into {} on each server.", args.out.display(), blueprint.folder.display());
+    say!(
+        "Copy the files in {}/NAME into {} on each server.",
+        args.out.display(),
+        cluster_spec.folder.display()
+    );
     Ok(())
 }
 
 /// Writes what a server needs beside its keys.
-fn equip(blueprint: &Blueprint, directory: &Directory, server: &Server, out: &Path) -> Result<()> {
+fn equip(cluster_spec: &ClusterSpec, directory: &Directory, server: &Server, out: &Path) -> Result<()> {
     let folder = Folder::new(out.join(&server.name));
-    let unit = UNIT.replace("{name}", &server.name).replace("{folder}", &blueprint.folder.to_string_lossy());
+    let unit =
+        UNIT.replace("{name}", &server.name).replace("{folder}", &cluster_spec.folder.to_string_lossy());
     let unit_file = folder.path().join("keel.service");
     fs::create_dir_all(folder.path())
         .and_then(|()| fs::write(&unit_file, unit))
         .with_context(|| format!("cannot write {}", unit_file.display()))?;
-    folder.keep(&directory.roster())?;
-    Ok(folder.configure(&blueprint.config(&server.name)?)?)
+    folder.keep(&directory.directory_file())?;
+    Ok(folder.configure(&cluster_spec.config(&server.name)?)?)
 }
 
-pub async fn add(console: &Console, args: &Files) -> Result<()> {
-    let (blueprint, old) = (Blueprint::read(&args.file)?, console.directory());
+pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
+    let (cluster_spec, old) = (ClusterSpec::read(&args.file)?, admin_ctx.directory());
     ensure!(
-        blueprint.name == old.founding.name,
+        cluster_spec.name == old.founding.name,
         "the file is for {}, and your profile is not",
-        blueprint.name
+        cluster_spec.name
     );
-    let wanted = number_after(old, &blueprint);
+    let wanted = number_after(old, &cluster_spec);
     let mut records = differences(old, &wanted)?;
-    let rings = missing_rings(old, &wanted, &console.operator.survey().await);
+    let rings = missing_rings(old, &wanted, &admin_ctx.operator.survey().await);
     records.extend(rings.iter().cloned().map(Record::Ring));
 
     let mut new = old.clone();
     records.iter().for_each(|record| new.amend(record.clone()));
     if !records.is_empty() {
         records.iter().for_each(|record| say!("{}", words::record(&new, record)));
-        console.confirm("Publish this?")?;
-        console.operator.publish(&console.keyring, records).await?;
-        console.desk.remember()?;
+        admin_ctx.confirm("Publish this?")?;
+        admin_ctx.operator.publish(&admin_ctx.keyring, records).await?;
+        admin_ctx.user_ctx.remember()?;
     }
     // Also for servers that an interrupted run published.
     let unequipped =
         |server: &&Server| !old.founding.servers.contains(server) && !args.out.join(&server.name).exists();
     for server in wanted.servers.iter().filter(unequipped) {
-        equip(&blueprint, &new, server, &args.out)?;
+        equip(&cluster_spec, &new, server, &args.out)?;
         say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
     }
     // Also for rings that an earlier run founded, since those rings may have had no quorum then.
@@ -114,8 +123,8 @@ pub async fn add(console: &Console, args: &Files) -> Result<()> {
     let added = Vec::from_iter(new.rings.keys().copied().filter(is_added));
     if !added.is_empty() {
         let spread = async {
-            users::spread_all_revocations(console, &added).await?;
-            groups::spread_memberships(console, None, &added).await
+            users::spread_all_revocations(admin_ctx, &added).await?;
+            groups::spread_memberships(admin_ctx, None, &added).await
         };
         spread.await.context(
             "a new ring has not learnt who is revoked and who is in which group; start its servers, and run this \
@@ -127,7 +136,7 @@ pub async fn add(console: &Console, args: &Files) -> Result<()> {
 }
 
 /// What the cluster has keeps its number.
-fn number_after(old: &Directory, blueprint: &Blueprint) -> Numbered {
+fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
     let mut last_site = old.sites.keys().max().copied().unwrap_or_default();
     let mut last_server = old.servers.keys().chain(&old.departed).max().copied().unwrap_or_default();
     let site = |name: &str| {
@@ -143,7 +152,7 @@ fn number_after(old: &Directory, blueprint: &Blueprint) -> Numbered {
             last_server
         }
     };
-    blueprint.numbered(site, server)
+    cluster_spec.numbered(site, server)
 }
 
 fn differences(old: &Directory, wanted: &Numbered) -> Result<Vec<Record>> {
@@ -179,16 +188,19 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
     ids.zip(missing).map(|(ring, plan)| RingPlan { ring, appointment: old.appointment(), ..plan }).collect()
 }
 
-pub async fn remove(console: &Console, args: &Remove) -> Result<()> {
-    let (directory, leavers) = (console.directory(), console.servers(&args.names)?);
-    let survey = console.operator.survey().await;
+pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
+    let (directory, leavers) = (admin_ctx.directory(), admin_ctx.servers(&args.names)?);
+    let survey = admin_ctx.operator.survey().await;
     for &server in leavers.iter().filter(|server| directory.servers[server].role == Role::Primary) {
         let seats = survey.seats_of(server);
         let name = directory.server_name(server);
         ensure!(seats == 0, "{name} still has {seats} seats; run `keel admin replace {name}` first");
     }
-    console.confirm(&format!("Remove {} for good?", directory.server_names(leavers.iter().copied())))?;
-    console.operator.publish(&console.keyring, leavers.into_iter().map(Record::Departure).collect()).await?;
+    admin_ctx.confirm(&format!("Remove {} for good?", directory.server_names(leavers.iter().copied())))?;
+    admin_ctx
+        .operator
+        .publish(&admin_ctx.keyring, leavers.into_iter().map(Record::Departure).collect())
+        .await?;
     say!("Removed. Stop them, wipe their disks, and take their lines out of the cluster's file.");
-    console.desk.remember()
+    admin_ctx.user_ctx.remember()
 }

@@ -16,7 +16,7 @@ use keel_client::Profile;
 use keel_proof::catalog::Record;
 use keel_proof::{Administrators, Command, Directory, Document, Hash, Order, SecretKey, Verifier};
 
-use super::console::Signing;
+use super::admin_ctx::Signing;
 use super::{files, words};
 
 const FOLDER: &str = "orders";

@@ -7,14 +7,14 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_admin::Invite;
 use keel_client::{Error, Profile, Recency};
-use keel_proof::{Document, Refusal, RingId, Roster, SecretKey, SiteId, Succession};
+use keel_proof::{DirectoryFile, Document, EpochChange, Refusal, RingId, SecretKey, SiteId};
 
 use super::files;
 use crate::commands::user::Options;
-use crate::commands::user::desk::site_named;
 use crate::commands::user::exit::usage;
 use crate::commands::user::group::require_all_rings;
 use crate::commands::user::show::printable;
+use crate::commands::user::user_ctx::site_named;
 
 /// Make your key, pin the cluster, and enrol. Or use your own key again, from its backup.
 #[derive(clap::Args)]
@@ -40,9 +40,9 @@ pub struct BackUp {
 /// All that a profile needs in order to begin again as the same user.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct KeyBackup {
-    roster: Roster,
+    directory_file: DirectoryFile,
     /// So that the new profile never trusts a catalog whose members had been replaced already.
-    catalog: Vec<Succession>,
+    catalog: Vec<EpochChange>,
     site: SiteId,
     seed: [u8; 32],
 }
@@ -59,8 +59,8 @@ pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> 
     }
     let profile = options.profile()?;
     let client = profile.connect()?.client().clone();
-    let (roster, catalog) = (client.directory().roster(), client.catalog_successions());
-    let backup = KeyBackup { roster, catalog, site: profile.site(), seed: profile.key().seed() };
+    let (directory_file, catalog) = (client.directory().directory_file(), client.catalog_epoch_changes());
+    let backup = KeyBackup { directory_file, catalog, site: profile.site(), seed: profile.key().seed() };
     files::write(file, &backup.to_text())?;
     say!(
         "Wrote your key to {0}. Keep it secret, and off this machine. `keel login {0}` takes it.",
@@ -71,7 +71,8 @@ pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> 
 
 /// It needs no network. `keel whoami` says whether the key is still enrolled.
 fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
-    let profile = pin(&backup.roster, Some(backup.site), Some(SecretKey::from_seed(backup.seed)), options)?;
+    let profile =
+        pin(&backup.directory_file, Some(backup.site), Some(SecretKey::from_seed(backup.seed)), options)?;
     let user = profile.connect()?;
     user.client().follow(RingId::CATALOG, &backup.catalog).context("the backup is damaged")?;
     profile.remember(&user)?;
@@ -81,14 +82,14 @@ fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
 
 pub async fn run(args: &Args, options: &Options) -> Result<()> {
     let text = fs::read(&args.file).unwrap_or_default();
-    if let Ok(roster) = Roster::from_text(&text) {
-        return pin(&roster, None, None, options).map(drop);
+    if let Ok(directory_file) = DirectoryFile::from_text(&text) {
+        return pin(&directory_file, None, None, options).map(drop);
     }
     if let Ok(backup) = KeyBackup::from_text(&text) {
         return restore(&backup, options);
     }
     let invite: Invite = files::read(&args.file)?;
-    let profile = pin(&invite.roster, Some(invite.site), None, options)?;
+    let profile = pin(&invite.directory_file, Some(invite.site), None, options)?;
     let user = profile.connect()?;
     let redeemed = invite.redeem(&user).await;
     let spent = matches!(redeemed, Err(Error::Refused(Refusal::Outdated)));
@@ -117,16 +118,16 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
 
 /// With no `key`, the profile keeps the one that it has, or gets a new one.
 fn pin(
-    roster: &Roster,
+    directory_file: &DirectoryFile,
     suggested: Option<SiteId>,
     key: Option<SecretKey>,
     options: &Options,
 ) -> Result<Profile> {
-    let (directory, folder) = (roster.clone().open()?, Profile::usual_place()?);
+    let (directory, folder) = (directory_file.clone().open()?, Profile::usual_place()?);
     let chosen = options.site.as_deref().map(|name| site_named(&directory, name)).transpose()?;
     let Some(site) = chosen.or(suggested) else { return usage("say where you work, with --site") };
     let key = key.map_or_else(|| Profile::key_in(&folder), Ok)?;
-    let profile = Profile::join(&folder, roster, &key, site)?;
+    let profile = Profile::join(&folder, directory_file, &key, site)?;
     let (name, site) = (printable(&directory.founding.name), printable(&directory.site_name(site)));
     say!(
         "Pinned {name}, cluster {}.\nYou work from {site}, and your key is in {}.",

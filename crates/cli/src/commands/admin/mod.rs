@@ -8,9 +8,9 @@ macro_rules! say {
     }};
 }
 
+mod admin_ctx;
 mod balance;
-mod blueprint;
-mod console;
+mod cluster_spec;
 mod doctor;
 mod evidence;
 pub mod files;
@@ -32,7 +32,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 use super::user::{Options, exit};
-use console::{Console, Signing};
+use admin_ctx::{AdminCtx, Signing};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -98,28 +98,28 @@ pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
 }
 
 async fn administer(job: &Job, signing: &Signing, options: &Options) -> Result<()> {
-    let console = || Console::open(options, signing);
+    let admin_ctx = || AdminCtx::open(options, signing);
     match job {
         Job::Keygen(args) => keyring::keygen(args),
         Job::Prepare(args) => install::prepare(args),
         Job::Init(args) => install::init(args),
-        Job::Add(args) => install::add(&console().await?, args).await,
-        Job::Remove(args) => install::remove(&console().await?, args).await,
-        Job::Invite(args) => users::invite(&console().await?, args).await,
-        Job::Users => users::list(&console().await?).await,
-        Job::Revoke(args) => users::revoke(&console().await?, args).await,
-        Job::SetOwner(args) => users::set_owner(&console().await?, args).await,
-        Job::Group(args) => groups::run(&console().await?, args).await,
-        Job::Projects => projects::list(&console().await?).await,
-        Job::SetQuota(args) => projects::set_quota(&console().await?, args).await,
-        Job::Rotate(args) => users::rotate(&console().await?, args).await,
+        Job::Add(args) => install::add(&admin_ctx().await?, args).await,
+        Job::Remove(args) => install::remove(&admin_ctx().await?, args).await,
+        Job::Invite(args) => users::invite(&admin_ctx().await?, args).await,
+        Job::Users => users::list(&admin_ctx().await?).await,
+        Job::Revoke(args) => users::revoke(&admin_ctx().await?, args).await,
+        Job::SetOwner(args) => users::set_owner(&admin_ctx().await?, args).await,
+        Job::Group(args) => groups::run(&admin_ctx().await?, args).await,
+        Job::Projects => projects::list(&admin_ctx().await?).await,
+        Job::SetQuota(args) => projects::set_quota(&admin_ctx().await?, args).await,
+        Job::Rotate(args) => users::rotate(&admin_ctx().await?, args).await,
         Job::Sign(args) => keyring::sign(args, signing),
-        Job::Replace(args) => seats::replace(&console().await?, args).await,
-        Job::Rebalance(args) => seats::rebalance(&console().await?, args).await,
-        Job::Split(args) => split::run(&console().await?, args).await,
-        Job::Balance(command) => balance::run(&console().await?, command).await,
-        Job::Announce => seats::announce(&console().await?).await,
-        Job::Recover(args) => recover::run(&console().await?, args).await,
-        Job::Evidence(command) => evidence::run(command, console).await,
+        Job::Replace(args) => seats::replace(&admin_ctx().await?, args).await,
+        Job::Rebalance(args) => seats::rebalance(&admin_ctx().await?, args).await,
+        Job::Split(args) => split::run(&admin_ctx().await?, args).await,
+        Job::Balance(command) => balance::run(&admin_ctx().await?, command).await,
+        Job::Announce => seats::announce(&admin_ctx().await?).await,
+        Job::Recover(args) => recover::run(&admin_ctx().await?, args).await,
+        Job::Evidence(command) => evidence::run(command, admin_ctx).await,
     }
 }

@@ -9,7 +9,7 @@ use keel_proof::Ledger;
 use keel_proof::catalog::Project;
 use serde_json::json;
 
-use super::console::Console;
+use super::admin_ctx::AdminCtx;
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::{self, usage};
 use crate::commands::user::settings::{Limit, bytes, quota_in_words};
@@ -34,10 +34,10 @@ pub struct SetQuota {
 }
 
 /// A project whose ring does not answer is an error, and the other projects are still listed.
-pub async fn list(console: &Console) -> Result<()> {
-    let (administrator, recency) = (&administrator(console)?, console.desk.recency);
+pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
+    let (administrator, recency) = (&administrator(admin_ctx)?, admin_ctx.user_ctx.recency);
     let projects = administrator.client().projects(recency).await?;
-    let founders = console.desk.user.identities(projects.iter().map(|project| project.owner)).await;
+    let founders = admin_ctx.user_ctx.user.identities(projects.iter().map(|project| project.owner)).await;
     let read = async |project: &Project| {
         let ledger = administrator
             .ledger(project.id, recency)
@@ -54,11 +54,11 @@ pub async fn list(console: &Console) -> Result<()> {
         }
     }
     sizes.sort_by_key(|(_, ledger)| Reverse(ledger.bytes()));
-    console
-        .desk
+    admin_ctx
+        .user_ctx
         .show(sizes.iter().map(|(project, ledger)| line(project, ledger, &founders[&project.owner])))?;
     let last = errors.pop();
-    errors.iter().for_each(|error| exit::warn(error, console.desk.json));
+    errors.iter().for_each(|error| exit::warn(error, admin_ctx.user_ctx.json));
     last.map_or(Ok(()), Err)
 }
 
@@ -77,24 +77,24 @@ fn line(project: &Project, ledger: &Ledger, founder: &Identity) -> Line {
     }
 }
 
-pub async fn set_quota(console: &Console, args: &SetQuota) -> Result<()> {
-    let (client, name, Limit(bytes)) = (console.desk.user.client(), &args.project, args.size);
+pub async fn set_quota(admin_ctx: &AdminCtx, args: &SetQuota) -> Result<()> {
+    let (client, name, Limit(bytes)) = (admin_ctx.user_ctx.user.client(), &args.project, args.size);
     client.look_up_project(name, Recency::Fresh).await?;
     let project = client.project(name).await?;
-    let ledgers = administrator(console)?.ledgers(project.id, Recency::Fresh).await?;
+    let ledgers = administrator(admin_ctx)?.ledgers(project.id, Recency::Fresh).await?;
     let held = size(ledgers.iter().map(|ledger| ledger.bytes()).fold(0, u64::saturating_add));
     let limit = bytes.map_or("unlimited".into(), size);
-    console.confirm(&format!("keel://{name} holds {held}. Set its quota to {limit}?"))?;
-    let ordered = console.operator.set_cap(&console.keyring, project, &ledgers, bytes).await;
+    admin_ctx.confirm(&format!("keel://{name} holds {held}. Set its quota to {limit}?"))?;
+    let ordered = admin_ctx.operator.set_cap(&admin_ctx.keyring, project, &ledgers, bytes).await;
     ordered.context("some of the project's rings may not have the new quota; run this command again")?;
     say!("The administrators' quota for keel://{name} is {limit}.");
-    console.desk.remember()
+    admin_ctx.user_ctx.remember()
 }
 
 /// Servers show a project's size to its members, and to a reader who has an administrator's key.
-fn administrator(console: &Console) -> Result<User> {
-    let user = &console.desk.user;
-    match console.keyring.administrator() {
+fn administrator(admin_ctx: &AdminCtx) -> Result<User> {
+    let user = &admin_ctx.user_ctx.user;
+    match admin_ctx.keyring.administrator() {
         Some(key) if key.public() == user.key() => Ok(user.clone()),
         Some(key) => Ok(user.client().user(key.clone())),
         None => usage("this needs an administrator's key; give it with --key"),

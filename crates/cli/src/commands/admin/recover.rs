@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use keel_admin::Recovery;
 use keel_proof::{Directory, RingId, ServerId};
 
-use super::console::Console;
+use super::admin_ctx::AdminCtx;
 use super::{seats, words};
 use crate::commands::user::show::date;
 
@@ -19,14 +19,14 @@ pub struct Args {
     ring: Vec<RingId>,
 }
 
-pub async fn run(console: &Console, args: &Args) -> Result<()> {
-    let (operator, directory) = (&console.operator, console.directory());
-    let lost = console.servers(&args.lost)?;
+pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
+    let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
+    let lost = admin_ctx.servers(&args.lost)?;
     let mut planned = operator.plan_recovery(&operator.survey().await, &lost).await;
     planned.retain(|ring, _| args.ring.is_empty() || args.ring.contains(ring));
     if planned.is_empty() {
         say!("Every ring asked about is saving, so there is nothing to recover.");
-        return seats::announce(console).await;
+        return seats::announce(admin_ctx).await;
     }
     let (mut plans, stopped) = (Vec::new(), planned.len());
     for plan in planned.into_values() {
@@ -37,12 +37,16 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
     }
     let mut recovered = 0;
     if !plans.is_empty() {
-        console.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
-        for outcome in operator.recover(&console.keyring, &plans, seats::ticker(directory)).await? {
+        admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
+        for outcome in operator.recover(&admin_ctx.keyring, &plans, seats::ticker(directory)).await? {
             match outcome {
-                Ok(head) => {
+                Ok(header) => {
                     recovered += 1;
-                    say!("{} saves again, from height {}.", words::ring(directory, head.ring), head.height);
+                    say!(
+                        "{} saves again, from height {}.",
+                        words::ring(directory, header.ring),
+                        header.height
+                    );
                 }
                 Err(error) => eprintln!("keel: {error}"),
             }
@@ -54,7 +58,8 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
 
 fn findings(directory: &Directory, plan: &Recovery) -> String {
     let (old, next) = (plan.found.committee(), &plan.next);
-    let head = plan.highest().map(|head| format!("height {}, stamped {}", head.height, date(head.time)));
+    let header =
+        plan.highest().map(|header| format!("height {}, stamped {}", header.height, date(header.time)));
     let risk = match plan.witnesses() {
         0 => "SAVES MAY BE LOST: any that only the missing members had, most likely the last few seconds'"
             .into(),
@@ -75,7 +80,7 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         format!("  survivors  {}", names(&plan.survivors)),
         format!("  no key     {}", names(&plan.keyless)),
         format!("  missing    {}", names(&missing)),
-        format!("  found      {}", head.unwrap_or("nothing was ever saved".into())),
+        format!("  found      {}", header.unwrap_or("nothing was ever saved".into())),
         format!("  at risk    {risk}"),
         format!("  next       {}", directory.server_names(next.servers())),
     ];

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use keel_admin::{Error, Move, Progress, Stage, Survey};
 use keel_proof::{Directory, ServerId};
 
-use super::console::Console;
+use super::admin_ctx::AdminCtx;
 use super::{balance, words};
 use crate::commands::user::show::size;
 
@@ -30,27 +30,27 @@ pub struct Rebalance {
     except: Vec<String>,
 }
 
-pub async fn replace(console: &Console, args: &Replace) -> Result<()> {
-    let (leavers, mut unwilling) = (console.servers(&args.names)?, Vec::new());
+pub async fn replace(admin_ctx: &AdminCtx, args: &Replace) -> Result<()> {
+    let (leavers, mut unwilling) = (admin_ctx.servers(&args.names)?, Vec::new());
     loop {
-        let mut survey = console.operator.survey_and_watch().await;
+        let mut survey = admin_ctx.operator.survey_and_watch().await;
         survey.voting.retain(|server, _| !unwilling.contains(server));
-        let result = replace_by_plan(console, survey, &leavers).await;
+        let result = replace_by_plan(admin_ctx, survey, &leavers).await;
         match result.as_ref().err().and_then(|error| error.downcast_ref()) {
             Some(refusal @ Error::Refused { server, .. }) => {
                 eprintln!("keel: {refusal}; planning again without it");
-                unwilling.extend(console.servers(std::slice::from_ref(server))?);
+                unwilling.extend(admin_ctx.servers(std::slice::from_ref(server))?);
             }
             _ => return result,
         }
     }
 }
 
-async fn replace_by_plan(console: &Console, mut survey: Survey, leavers: &[ServerId]) -> Result<()> {
+async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[ServerId]) -> Result<()> {
     let (drained, mut stuck) = (survey.drained(), 0);
     // A ring that cannot move does not keep the others from it.
     let moves = loop {
-        match console.operator.plan_replacement(&survey, leavers) {
+        match admin_ctx.operator.plan_replacement(&survey, leavers) {
             Err(error @ (Error::NoJoiner { ring, .. } | Error::NoQuorum(ring))) => {
                 eprintln!("keel: {error}");
                 survey.rings.remove(&ring);
@@ -59,56 +59,57 @@ async fn replace_by_plan(console: &Console, mut survey: Survey, leavers: &[Serve
             planned => break planned?,
         }
     };
-    for name in joiners_among(console, &drained, &moves) {
+    for name in joiners_among(admin_ctx, &drained, &moves) {
         say!("{name} was drained, but no other server can take these seats. Name it too to keep it empty.");
     }
     if stuck == 0 || !moves.is_empty() {
-        carry_out(console, &moves, leavers).await?;
+        carry_out(admin_ctx, &moves, leavers).await?;
     }
     ensure!(stuck == 0, "{stuck} rings could not be moved");
     Ok(())
 }
 
-pub async fn rebalance(console: &Console, args: &Rebalance) -> Result<()> {
-    let (barred, survey) = (console.servers(&args.except)?, console.operator.survey_and_watch().await);
-    let moves = console.operator.plan_rebalance(&survey, &barred);
-    for name in joiners_among(console, &survey.drained(), &moves) {
+pub async fn rebalance(admin_ctx: &AdminCtx, args: &Rebalance) -> Result<()> {
+    let (barred, survey) = (admin_ctx.servers(&args.except)?, admin_ctx.operator.survey_and_watch().await);
+    let moves = admin_ctx.operator.plan_rebalance(&survey, &barred);
+    for name in joiners_among(admin_ctx, &survey.drained(), &moves) {
         say!("{name} was drained, and gets seats again. `--except {name}` keeps it empty.");
     }
-    carry_out(console, &moves, &[]).await
+    carry_out(admin_ctx, &moves, &[]).await
 }
 
-fn joiners_among(console: &Console, servers: &[ServerId], moves: &[Move]) -> Vec<String> {
-    let joins =
-        |server: &&ServerId| moves.iter().flat_map(|it| it.seating.joiners()).any(|it| it.server == **server);
-    servers.iter().filter(joins).map(|server| console.directory().server_name(*server)).collect()
+fn joiners_among(admin_ctx: &AdminCtx, servers: &[ServerId], moves: &[Move]) -> Vec<String> {
+    let joins = |server: &&ServerId| {
+        moves.iter().flat_map(|it| it.member_change.joiners()).any(|it| it.server == **server)
+    };
+    servers.iter().filter(joins).map(|server| admin_ctx.directory().server_name(*server)).collect()
 }
 
-pub async fn announce(console: &Console) -> Result<()> {
-    if console.directory().appointment().is_some() {
-        super::users::retire_administrators(console).await?;
+pub async fn announce(admin_ctx: &AdminCtx) -> Result<()> {
+    if admin_ctx.directory().appointment().is_some() {
+        super::users::retire_administrators(admin_ctx).await?;
     }
-    console.operator.carry_out(&console.keyring, &[], |_| {}).await?;
+    admin_ctx.operator.carry_out(&admin_ctx.keyring, &[], |_| {}).await?;
     say!("The catalog knows the members of every ring that is running.");
     Ok(())
 }
 
 /// The servers in `drained` are to stay empty.
-async fn carry_out(console: &Console, moves: &[Move], drained: &[ServerId]) -> Result<()> {
+async fn carry_out(admin_ctx: &AdminCtx, moves: &[Move], drained: &[ServerId]) -> Result<()> {
     if moves.is_empty() {
         say!("No seat has to move.");
-        balance::except(console, drained).await;
-        return announce(console).await;
+        balance::except(admin_ctx, drained).await;
+        return announce(admin_ctx).await;
     }
-    let directory = console.directory();
+    let directory = admin_ctx.directory();
     for planned in moves {
-        say!("{}, {}", words::change(directory, &planned.seating), size(planned.bytes));
+        say!("{}, {}", words::change(directory, &planned.member_change), size(planned.bytes));
     }
-    let copies = Vec::from_iter(moves.iter().flat_map(|it| it.seating.joiners().map(|_| it.bytes)));
+    let copies = Vec::from_iter(moves.iter().flat_map(|it| it.member_change.joiners().map(|_| it.bytes)));
     let (seats, bytes) = (copies.len(), size(copies.into_iter().fold(0, u64::saturating_add)));
-    console.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
-    balance::except(console, drained).await;
-    console.operator.carry_out(&console.keyring, moves, ticker(directory)).await?;
+    admin_ctx.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
+    balance::except(admin_ctx, drained).await;
+    admin_ctx.operator.carry_out(&admin_ctx.keyring, moves, ticker(directory)).await?;
     say!("Done: all {seats} new members vote, and have all their rings' content.");
     Ok(())
 }

@@ -6,7 +6,7 @@ use keel_admin::{Halves, Limits};
 use keel_client::Recency;
 use keel_proof::{Key, RingId, Split};
 
-use super::console::Console;
+use super::admin_ctx::AdminCtx;
 use super::words;
 use crate::commands::user::exit::usage;
 
@@ -28,19 +28,20 @@ pub struct Args {
     busier_than: Option<u64>,
 }
 
-pub async fn run(console: &Console, args: &Args) -> Result<()> {
-    let splits = plan(console, args).await?;
+pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
+    let splits = plan(admin_ctx, args).await?;
     if splits.is_empty() {
         say!("No ring has to split.");
         return Ok(());
     }
-    let rings = Vec::from_iter(splits.iter().map(|split| words::ring(console.directory(), split.ring)));
-    console.confirm(&format!("Split {}? No data moves, and a split cannot be undone.", rings.join(", ")))?;
+    let rings = Vec::from_iter(splits.iter().map(|split| words::ring(admin_ctx.directory(), split.ring)));
+    admin_ctx
+        .confirm(&format!("Split {}? No data moves, and a split cannot be undone.", rings.join(", ")))?;
     let mut failure = None;
-    for result in console.operator.split(&console.keyring, &splits).await? {
+    for result in admin_ctx.operator.split(&admin_ctx.keyring, &splits).await? {
         match result {
             Ok(Halves { lower, upper, at }) => {
-                say!("Ring {lower} has split: ring {upper} begins at {}.", name(console, &at).await);
+                say!("Ring {lower} has split: ring {upper} begins at {}.", name(admin_ctx, &at).await);
             }
             Err(error) => failure.replace(error).into_iter().for_each(|earlier| eprintln!("keel: {earlier}")),
         }
@@ -48,8 +49,8 @@ pub async fn run(console: &Console, args: &Args) -> Result<()> {
     failure.map_or(Ok(()), |error| Err(error.into()))
 }
 
-async fn plan(console: &Console, args: &Args) -> Result<Vec<Split>> {
-    let operator = &console.operator;
+async fn plan(admin_ctx: &AdminCtx, args: &Args) -> Result<Vec<Split>> {
+    let operator = &admin_ctx.operator;
     if let Some(ring) = args.ring {
         return Ok(vec![operator.plan_split(&operator.survey_and_watch().await, ring, None)?]);
     }
@@ -59,7 +60,7 @@ async fn plan(console: &Console, args: &Args) -> Result<Vec<Split>> {
         return Ok(operator.plan_growth(limits).await?);
     };
     let (project, path) = at.split_once('/').unwrap_or((at, ""));
-    let key = Key::new(console.desk.user.client().project(project).await?.id, path);
+    let key = Key::new(admin_ctx.user_ctx.user.client().project(project).await?.id, path);
     let survey = operator.survey_and_watch().await;
     let Some((ring, _)) = survey.rings.iter().find(|(_, ring)| ring.committee().range.contains(&key)) else {
         return usage(format!("no member of the ring that holds {at} answers; see `keel status`"));
@@ -67,8 +68,9 @@ async fn plan(console: &Console, args: &Args) -> Result<Vec<Split>> {
     Ok(vec![operator.plan_split(&survey, *ring, Some(key))?])
 }
 
-async fn name(console: &Console, key: &Key) -> String {
-    let projects = console.desk.user.client().projects(Recency::NEVER_BACKWARD).await.unwrap_or_default();
+async fn name(admin_ctx: &AdminCtx, key: &Key) -> String {
+    let projects =
+        admin_ctx.user_ctx.user.client().projects(Recency::NEVER_BACKWARD).await.unwrap_or_default();
     let project = projects.into_iter().find(|project| project.id == key.project);
     let project = project.map_or_else(|| key.project.to_string(), |project| project.name);
     format!("{project}/{}", key.path.escape_debug())

@@ -9,8 +9,8 @@ use keel_proof::catalog::{Record, User, user_key};
 use keel_proof::{Document, PublicKey, RingId};
 use serde_json::json;
 
-use super::console::Console;
-use super::{blueprint, files, words};
+use super::admin_ctx::AdminCtx;
+use super::{cluster_spec, files, words};
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::usage;
 use crate::commands::user::show::{Line, date, printable};
@@ -59,30 +59,30 @@ pub struct Rotate {
     threshold: u8,
 }
 
-pub async fn invite(console: &Console, args: &Invite) -> Result<()> {
+pub async fn invite(admin_ctx: &AdminCtx, args: &Invite) -> Result<()> {
     let (name, expires) = (&args.name, keel_net::now() + args.valid);
-    let taken = everyone(console).await?.iter().any(|user| user.name == *name && !user.revoked);
+    let taken = everyone(admin_ctx).await?.iter().any(|user| user.name == *name && !user.revoked);
     // Elsewhere, such a name would be taken for a group or a key.
     if name.starts_with('@') || name.parse::<PublicKey>().is_ok() || printable(name) != *name {
         return usage("a user's name may not start with @, look like a key, or hold invisible characters");
     }
     ensure!(!taken, "{name} is enrolled already; revoke that key first, or choose another name");
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
-    files::write(&file, &console.operator.invite(&console.keyring, name, expires).await?.to_text())?;
+    files::write(&file, &admin_ctx.operator.invite(&admin_ctx.keyring, name, expires).await?.to_text())?;
     say!("Send {} to {name} privately. `keel login` takes it once, until {}.", file.display(), date(expires));
     Ok(())
 }
 
-pub async fn list(console: &Console) -> Result<()> {
+pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
     let line = |User { key, name, revoked }| Line {
         text: format!("{key}  {}{}", printable(&name), if revoked { "  (revoked)" } else { "" }),
         json: json!({ "key": key.to_string(), "name": name, "revoked": revoked }),
     };
-    console.desk.show(everyone(console).await?.into_iter().map(line))
+    admin_ctx.user_ctx.show(everyone(admin_ctx).await?.into_iter().map(line))
 }
 
-pub async fn revoke(console: &Console, args: &Revoke) -> Result<()> {
-    let (key, mut users) = (args.user.parse::<PublicKey>().ok(), everyone(console).await?);
+pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
+    let (key, mut users) = (args.user.parse::<PublicKey>().ok(), everyone(admin_ctx).await?);
     users.retain(|user| user.name == args.user || Some(user.key) == key);
     if users.is_empty() {
         // An owner may share a project with a key that was never enrolled.
@@ -94,22 +94,22 @@ pub async fn revoke(console: &Console, args: &Revoke) -> Result<()> {
     let active = users.iter().filter(|user| !user.revoked);
     let records: Vec<_> = active.map(|user| Record::User(User { revoked: true, ..user.clone() })).collect();
     if !records.is_empty() {
-        records.iter().for_each(|record| say!("{}", words::record(console.directory(), record)));
-        console.confirm("This cannot be undone. Go ahead?")?;
-        console.operator.publish(&console.keyring, records).await?;
+        records.iter().for_each(|record| say!("{}", words::record(admin_ctx.directory(), record)));
+        admin_ctx.confirm("This cannot be undone. Go ahead?")?;
+        admin_ctx.operator.publish(&admin_ctx.keyring, records).await?;
     }
-    spread(console, &users).await?;
+    spread(admin_ctx, &users).await?;
     say!(
         "Every ring has certified the revocation. A private project keeps its key until an owner runs `keel unshare`."
     );
     Ok(())
 }
 
-pub async fn set_owner(console: &Console, args: &SetOwner) -> Result<()> {
-    let client = console.desk.user.client();
+pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
+    let client = admin_ctx.user_ctx.user.client();
     client.look_up_project(&args.project, Recency::Fresh).await?;
-    let (project, owner) = (client.project(&args.project).await?, console.person(&args.user).await?);
-    if everyone(console).await?.iter().any(|user| user.key == owner && user.revoked) {
+    let (project, owner) = (client.project(&args.project).await?, admin_ctx.person(&args.user).await?);
+    if everyone(admin_ctx).await?.iter().any(|user| user.key == owner && user.revoked) {
         return usage(format!("the key {owner} is revoked; invite its user again, and name the new key"));
     }
     let (name, user) = (&args.project, printable(&args.user));
@@ -121,28 +121,30 @@ pub async fn set_owner(console: &Console, args: &SetOwner) -> Result<()> {
     } else {
         say!("{user}, with key {owner}, will be able to read, change, share and remove keel://{name}.");
     }
-    console.confirm("Its members will see that the administrators ordered this. Go ahead?")?;
-    let ordered = console.operator.set_owner(&console.keyring, project, owner).await;
+    admin_ctx.confirm("Its members will see that the administrators ordered this. Go ahead?")?;
+    let ordered = admin_ctx.operator.set_owner(&admin_ctx.keyring, project, owner).await;
     ordered.context("some of the project's rings may not have the new owner; run this command again")?;
     say!("{user} is an owner of keel://{name}, in each of its rings.");
-    console.desk.remember()
+    admin_ctx.user_ctx.remember()
 }
 
 /// For rings that were founded after the revocations.
-pub async fn spread_all_revocations(console: &Console, rings: &[RingId]) -> Result<()> {
-    for user in everyone(console).await?.iter().filter(|user| user.revoked) {
-        if let Some((ring, error)) = console.desk.user.spread_to(user_key(&user.key), rings).await?.pop() {
-            return Err(error).context(words::ring(console.directory(), ring));
+pub async fn spread_all_revocations(admin_ctx: &AdminCtx, rings: &[RingId]) -> Result<()> {
+    for user in everyone(admin_ctx).await?.iter().filter(|user| user.revoked) {
+        if let Some((ring, error)) =
+            admin_ctx.user_ctx.user.spread_to(user_key(&user.key), rings).await?.pop()
+        {
+            return Err(error).context(words::ring(admin_ctx.directory(), ring));
         }
     }
     Ok(())
 }
 
-async fn spread(console: &Console, users: &[User]) -> Result<()> {
+async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {
     let mut open = Vec::new();
     for User { key, .. } in users {
-        for (ring, error) in console.desk.user.spread(user_key(key)).await? {
-            eprintln!("keel: {}: {error}", words::ring(console.directory(), ring));
+        for (ring, error) in admin_ctx.user_ctx.user.spread(user_key(key)).await? {
+            eprintln!("keel: {}: {error}", words::ring(admin_ctx.directory(), ring));
             open.push(format!("`keel admin revoke {key}`"));
         }
     }
@@ -155,15 +157,15 @@ async fn spread(console: &Console, users: &[User]) -> Result<()> {
     Ok(())
 }
 
-pub async fn rotate(console: &Console, args: &Rotate) -> Result<()> {
+pub async fn rotate(admin_ctx: &AdminCtx, args: &Rotate) -> Result<()> {
     let successors =
-        blueprint::administrators(args.administrators.iter().copied().collect(), args.threshold)?;
+        cluster_spec::administrators(args.administrators.iter().copied().collect(), args.threshold)?;
     let record = Record::Administrators(successors);
-    say!("{}", words::record(console.directory(), &record));
-    console.confirm("Go ahead?")?;
-    console.operator.publish(&console.keyring, vec![record]).await?;
-    console.desk.remember()?;
-    retire_administrators(console).await?;
+    say!("{}", words::record(admin_ctx.directory(), &record));
+    admin_ctx.confirm("Go ahead?")?;
+    admin_ctx.operator.publish(&admin_ctx.keyring, vec![record]).await?;
+    admin_ctx.user_ctx.remember()?;
+    retire_administrators(admin_ctx).await?;
     say!(
         "Done. No ring obeys the retired keys. Destroy them even so: they could deceive a client that has not heard."
     );
@@ -171,19 +173,19 @@ pub async fn rotate(console: &Console, args: &Rotate) -> Result<()> {
 }
 
 /// Ends each ring's epoch, if retired administrators have a say in it, and tells the catalog.
-pub async fn retire_administrators(console: &Console) -> Result<()> {
-    let missed = console.operator.spread_appointment().await?;
+pub async fn retire_administrators(admin_ctx: &AdminCtx) -> Result<()> {
+    let missed = admin_ctx.operator.spread_appointment().await?;
     for (ring, error) in &missed {
-        eprintln!("keel: {}: {error}", words::ring(console.directory(), *ring));
+        eprintln!("keel: {}: {error}", words::ring(admin_ctx.directory(), *ring));
     }
-    console.operator.announce_appointment().await?;
+    admin_ctx.operator.announce_appointment().await?;
     ensure!(
         missed.is_empty(),
         "retired keys can still take those rings over; when they are back, run `keel admin announce`"
     );
-    console.desk.remember()
+    admin_ctx.user_ctx.remember()
 }
 
-async fn everyone(console: &Console) -> Result<Vec<User>> {
-    Ok(console.desk.user.client().users(Recency::Fresh).await?)
+async fn everyone(admin_ctx: &AdminCtx) -> Result<Vec<User>> {
+    Ok(admin_ctx.user_ctx.user.client().users(Recency::Fresh).await?)
 }

@@ -2,7 +2,7 @@
 
 pub use keel_admin::words::{ring, stage, used_percent};
 use keel_proof::catalog::{Project, Record};
-use keel_proof::{Command, Directory, Member, Role, Seating, SetCap, SetOwner, Sitter, Split};
+use keel_proof::{Command, Directory, Member, MemberChange, NextMember, Role, SetCap, SetOwner, Split};
 
 use crate::commands::user::show::{date, printable, size};
 
@@ -12,9 +12,9 @@ pub fn command(directory: &Directory, command: &Command) -> String {
         Command::Publish(records) => {
             Vec::from_iter(records.iter().map(|(_, it)| printable(&record(directory, it)))).join("\n")
         }
-        Command::Seat(seating) => {
-            let to = sitters(directory, seating.to.iter().copied());
-            format!("{}, to be [{to}], by {}", change(directory, seating), date(seating.expires))
+        Command::ChangeMembers(member_change) => {
+            let to = next_members(directory, member_change.to.iter().copied());
+            format!("{}, to be [{to}], by {}", change(directory, member_change), date(member_change.expires))
         }
         Command::Split(Split { ring: id, at, .. }) => {
             let place = at
@@ -122,22 +122,28 @@ pub fn record(directory: &Directory, record: &Record) -> String {
 }
 
 fn members(directory: &Directory, members: &[Member]) -> String {
-    sitters(directory, members.iter().copied().map(Sitter::from))
+    next_members(directory, members.iter().copied().map(NextMember::from))
 }
 
 /// An order could pair a known server's id with someone else's key.
-fn sitters(directory: &Directory, sitters: impl Iterator<Item = Sitter>) -> String {
-    let name = |sitter: Sitter| match directory.servers.get(&sitter.server) {
-        Some(known) if (known.identity, known.site) == (sitter.identity, sitter.site) => known.name.clone(),
-        _ => format!("UNKNOWN server {} with key {:.16}", sitter.server, sitter.identity.to_string()),
+fn next_members(directory: &Directory, next_members: impl Iterator<Item = NextMember>) -> String {
+    let name = |next_member: NextMember| match directory.servers.get(&next_member.server) {
+        Some(known) if (known.identity, known.site) == (next_member.identity, next_member.site) => {
+            known.name.clone()
+        }
+        _ => {
+            format!("UNKNOWN server {} with key {:.16}", next_member.server, next_member.identity.to_string())
+        }
     };
-    Vec::from_iter(sitters.map(name)).join(", ")
+    Vec::from_iter(next_members.map(name)).join(", ")
 }
 
-pub fn change(directory: &Directory, seating: &Seating) -> String {
-    let (ring, joiners) =
-        (ring(directory, seating.ring), directory.server_names(seating.joiners().map(|it| it.server)));
-    match directory.server_names(seating.leavers()) {
+pub fn change(directory: &Directory, member_change: &MemberChange) -> String {
+    let (ring, joiners) = (
+        ring(directory, member_change.ring),
+        directory.server_names(member_change.joiners().map(|it| it.server)),
+    );
+    match directory.server_names(member_change.leavers()) {
         leavers if leavers.is_empty() => format!("{ring}: add {joiners}"),
         leavers => format!("{ring}: {leavers} -> {joiners}"),
     }

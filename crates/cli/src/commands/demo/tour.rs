@@ -70,7 +70,7 @@ fn describe_save(directory: &Directory, saved: &Certified<Outcome>) -> Result<St
         _ => format!("Saved keel://{PROJECT}/{PATH} as version {}", saved.saved()?),
     };
     let signers = signers(directory, saved);
-    let members = directory.rings[&saved.certificate.head.ring.founded()].members.len();
+    let members = directory.rings[&saved.certificate.header.ring.founded()].members.len();
     Ok(format!(
         "{what}.\nSigned by {} of its ring's {members} members: {}.",
         signers.len(),

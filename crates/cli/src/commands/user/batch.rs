@@ -5,10 +5,10 @@ use futures_util::{StreamExt, stream};
 use keel_client::{Class, Error};
 use tokio::sync::Semaphore;
 
-use super::desk::Desk;
 use super::exit;
 use super::progress::Progress;
 use super::show::Line;
+use super::user_ctx::UserCtx;
 
 /// A save takes a wide-area round trip or two, so the rate is set by how many are in flight.
 const AT_ONCE: usize = 1024;
@@ -18,8 +18,12 @@ const BUDGET: u32 = 32 * 1024;
 const MOST_UNANSWERED: usize = 64;
 
 /// Runs the jobs and reports on them. See [`Batch::run`] and [`Batch::summarize`].
-pub async fn run(desk: &Desk, did: &str, jobs: Vec<(u64, impl Future<Output = Result<Line>>)>) -> Result<()> {
-    let mut batch = Batch::new(desk);
+pub async fn run(
+    user_ctx: &UserCtx,
+    did: &str,
+    jobs: Vec<(u64, impl Future<Output = Result<Line>>)>,
+) -> Result<()> {
+    let mut batch = Batch::new(user_ctx);
     batch.run(jobs).await;
     batch.summarize(did)?;
     batch.finish()
@@ -27,7 +31,7 @@ pub async fn run(desk: &Desk, did: &str, jobs: Vec<(u64, impl Future<Output = Re
 
 /// The results of a command that works in several steps.
 pub struct Batch<'a> {
-    desk: &'a Desk,
+    user_ctx: &'a UserCtx,
     /// The successes since the last summary.
     lines: Vec<Line>,
     /// The jobs since the last summary that failed, or were never started.
@@ -36,8 +40,8 @@ pub struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    pub fn new(desk: &'a Desk) -> Self {
-        Self { desk, lines: Vec::new(), undone: 0, errors: Vec::new() }
+    pub fn new(user_ctx: &'a UserCtx) -> Self {
+        Self { user_ctx, lines: Vec::new(), undone: 0, errors: Vec::new() }
     }
 
     /// Each job comes with its file's size.
@@ -48,7 +52,7 @@ impl<'a> Batch<'a> {
             job.await
         };
         let progress = Progress::of(jobs.iter().map(|(size, _)| *size));
-        let mut bar = Box::pin(progress.draw(self.desk));
+        let mut bar = Box::pin(progress.draw(self.user_ctx));
         let mut results = stream::iter(jobs).map(within_budget).buffer_unordered(AT_ONCE);
         let mut unanswered = 0;
         while unanswered < MOST_UNANSWERED
@@ -98,12 +102,12 @@ impl<'a> Batch<'a> {
     /// Shows the results since the last summary. `did` is its verb, as in "copied 3 of 3 files".
     pub fn summarize(&mut self, did: &str) -> Result<()> {
         let (lines, undone) = (std::mem::take(&mut self.lines), std::mem::take(&mut self.undone));
-        if self.desk.json {
-            return self.desk.show(lines);
+        if self.user_ctx.json {
+            return self.user_ctx.show(lines);
         }
         let (folders, files): (Vec<_>, Vec<_>) = lines.into_iter().partition(Line::is_of_folder);
         let summary = |text| vec![Line { text, json: ().into() }];
-        self.desk.show(match files.len() + undone {
+        self.user_ctx.show(match files.len() + undone {
             0 if folders.len() > 1 => summary(format!("{did} {} folders", folders.len())),
             0 => folders,
             1 => files,
@@ -115,7 +119,7 @@ impl<'a> Batch<'a> {
     pub fn finish(mut self) -> Result<()> {
         self.errors.sort_by_key(|error| !exit::is_conflict(error));
         let Some(last) = self.errors.pop() else { return Ok(()) };
-        self.errors.iter().for_each(|error| exit::warn(error, self.desk.json));
+        self.errors.iter().for_each(|error| exit::warn(error, self.user_ctx.json));
         Err(last)
     }
 }

@@ -6,11 +6,11 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 
 use super::address::Address;
-use super::desk::Desk;
 use super::exit::usage;
 use super::folder::{Kind, link_target};
 use super::pipes;
 use super::show::printable;
+use super::user_ctx::UserCtx;
 
 /// Write files to standard output. Every byte is verified before it is written.
 #[derive(clap::Args)]
@@ -36,25 +36,30 @@ pub enum Bytes {
     Last(u64),
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     for address in &args.files {
-        write_out(desk, address, args.version, args.range).await?;
+        write_out(user_ctx, address, args.version, args.range).await?;
     }
     Ok(())
 }
 
-pub async fn write_out(desk: &Desk, address: &Address, version: Option<u64>, bytes: Bytes) -> Result<()> {
-    let (file, _) = desk.find(address, version).await?;
+pub async fn write_out(
+    user_ctx: &UserCtx,
+    address: &Address,
+    version: Option<u64>,
+    bytes: Bytes,
+) -> Result<()> {
+    let (file, _) = user_ctx.find(address, version).await?;
     match file.attributes().kind {
         Kind::File => {}
         Kind::Folder => return usage(format!("{address} is a folder")),
         Kind::Link => {
-            let target = printable(&link_target(desk, &file).await?.to_string_lossy());
+            let target = printable(&link_target(user_ctx, &file).await?.to_string_lossy());
             return usage(format!("{address} is a link to {target}, and Keel follows no links"));
         }
     }
     let written =
-        desk.user.download(&file.key, file.content, bytes.within(file.content.size), pipes::output());
+        user_ctx.user.download(&file.key, file.content, bytes.within(file.content.size), pipes::output());
     written.await.with_context(|| address.to_string())
 }
 

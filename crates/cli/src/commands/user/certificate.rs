@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use keel_proof::content::{Builder, CHUNK_BYTES, Content};
-use keel_proof::{ClusterId, Directory, Document, Hash, Verifier, Vouched, Voucher};
+use keel_proof::{ClusterId, Directory, Document, Hash, ProvenSave, SaveProof, Verifier};
 use serde_json::json;
 
 use super::address::Address;
-use super::desk::{Desk, Options};
 use super::exit::{Mismatch, mismatch};
 use super::show::{self, Line};
+use super::user_ctx::{Options, UserCtx};
 
 /// Export the proof that a version was saved, or check one with no network.
 #[derive(clap::Subcommand)]
@@ -48,11 +48,11 @@ pub struct Check {
     cluster: Option<Hash>,
 }
 
-pub async fn export(desk: &Desk, Export { address, file, version }: &Export) -> Result<()> {
-    let (stored, _) = desk.find(address, *version).await?;
-    let voucher = desk.user.voucher(&address.project, &stored.key, stored.number).await?;
-    fs::write(file, voucher.to_text()).with_context(|| format!("cannot write {}", file.display()))?;
-    desk.show([Line {
+pub async fn export(user_ctx: &UserCtx, Export { address, file, version }: &Export) -> Result<()> {
+    let (stored, _) = user_ctx.find(address, *version).await?;
+    let save_proof = user_ctx.user.save_proof(&address.project, &stored.key, stored.number).await?;
+    fs::write(file, save_proof.to_text()).with_context(|| format!("cannot write {}", file.display()))?;
+    user_ctx.show([Line {
         text: format!("wrote {}, which proves version {} of {address}", file.display(), stored.number),
         json: json!({ "url": address.url(), "version": stored.number.0, "local": file.display().to_string() }),
     }])
@@ -65,11 +65,11 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
     };
     let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
     let unsound = |why: &dyn std::fmt::Display| Mismatch(format!("{} proves nothing: {why}", file.display()));
-    let voucher = Voucher::from_text(&text).map_err(|why| unsound(&why))?;
-    if voucher.founding.cluster() != trusted {
+    let save_proof = SaveProof::from_text(&text).map_err(|why| unsound(&why))?;
+    if save_proof.founding.cluster() != trusted {
         return Err(unsound(&"it is from another cluster").into());
     }
-    let vouched = Verifier::default().voucher(&voucher).map_err(|why| unsound(&why))?.into_inner();
+    let vouched = Verifier::default().save_proof(&save_proof).map_err(|why| unsound(&why))?.into_inner();
     if let Some(path) = local
         && !is_of_file(&vouched, path, options)?
     {
@@ -78,11 +78,15 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
             path.display()
         ));
     }
-    show::print([describe(&voucher, &vouched)?], options.json)
+    show::print([describe(&save_proof, &vouched)?], options.json)
 }
 
 /// It needs no profile, unless the project is private.
-fn is_of_file(Vouched { project, version, .. }: &Vouched, path: &Path, options: &Options) -> Result<bool> {
+fn is_of_file(
+    ProvenSave { project, version, .. }: &ProvenSave,
+    path: &Path,
+    options: &Options,
+) -> Result<bool> {
     let unreadable = || format!("cannot read {}", path.display());
     if !project.id.is_private() {
         return Ok(Some(content_of(path).with_context(unreadable)?) == version.content);
@@ -107,18 +111,18 @@ fn content_of(path: &Path) -> std::io::Result<Content> {
 }
 
 fn describe(
-    voucher: &Voucher,
-    Vouched { project, version, committee, certificate }: &Vouched,
+    save_proof: &SaveProof,
+    ProvenSave { project, version, committee, certificate }: &ProvenSave,
 ) -> Result<Line> {
-    let directory = Directory::new(voucher.founding.clone())?;
-    let address = Address { project: project.name.clone(), path: voucher.path.clone() };
+    let directory = Directory::new(save_proof.founding.clone())?;
+    let address = Address { project: project.name.clone(), path: save_proof.path.clone() };
     let members = certificate.votes.iter().filter_map(|(server, _)| committee.member(*server).ok());
     let signers: Vec<_> = members.map(|member| directory.site_name(member.site)).collect();
     let remark = if project.id.is_private() { " when encrypted" } else { "" };
     let rows = [
         ("proves", format!("version {} of {address}, {} bytes{remark}", version.number, version.size())),
         ("saved", format!("{} by {}", show::date(version.time), version.author)),
-        ("signed by", format!("{}, at {}", signers.join(", "), show::date(certificate.head.time))),
+        ("signed by", format!("{}, at {}", signers.join(", "), show::date(certificate.header.time))),
         ("cluster", directory.cluster.to_string()),
     ];
     let mut json = show::version(&address, version);

@@ -7,9 +7,9 @@ use keel_proof::Listed;
 use serde_json::json;
 
 use super::address::Address;
-use super::desk::{Desk, not_found};
 use super::folder::{Attributes, Kind};
 use super::show::{self, Line};
+use super::user_ctx::{UserCtx, not_found};
 
 /// Show how much the live files in a folder take. `keel project show` counts old versions too.
 #[derive(clap::Args)]
@@ -29,7 +29,7 @@ struct Sum {
     bytes: u64,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let folder = args.address.join("");
     let (mut total, mut below) = (Sum::default(), BTreeMap::<String, Sum>::new());
     let add = |items: Vec<Listed>| {
@@ -43,10 +43,10 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         }
         Ok(())
     };
-    if desk.list(&folder, None, add).await? == 0 && !folder.path.is_empty() {
+    if user_ctx.list(&folder, None, add).await? == 0 && !folder.path.is_empty() {
         return Err(not_found(&folder, "there is no such folder"));
     }
-    desk.show(below.iter().map(|(name, sum)| sum.line(&folder.join(name))).chain([total.line(&folder)]))
+    user_ctx.show(below.iter().map(|(name, sum)| sum.line(&folder.join(name))).chain([total.line(&folder)]))
 }
 
 impl Sum {

@@ -14,7 +14,7 @@ Exit codes:
   2  usage                      5  unavailable, or the outcome is unknown   8  the cluster needs attention
   3  not found                  6  denied";
 
-/// What a shell reports for a program that SIGPIPE ended, as in `keel cat ... | head`.
+/// What a shell reports for a program that SIGPIPE ended, as in `keel cat ... | header`.
 const READER_LEFT: u8 = 141;
 
 /// Arguments that parse, but make no sense together.

@@ -10,9 +10,9 @@ use keel_proof::group::{Group, INVITATION_LIFETIME, Membership};
 use keel_proof::{Document, Refusal};
 use serde_json::json;
 
-use super::desk::Desk;
 use super::exit::{Reworded, usage};
 use super::show::{Line, date, printable};
+use super::user_ctx::UserCtx;
 use crate::commands::admin::files;
 
 /// List groups, such as labs, and manage your own. The administrators create a group with `keel admin group`.
@@ -57,13 +57,13 @@ pub struct Invitee {
     valid: Duration,
 }
 
-pub async fn run(desk: &Desk, command: &Command) -> Result<()> {
+pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
     match command {
-        Command::Ls => list(desk).await,
-        Command::Members { group } => members(desk, group).await,
-        Command::Add(member) => set_member(desk, member, true).await,
-        Command::Remove(member) => set_member(desk, member, false).await,
-        Command::Invite(invitee) => invite(desk, invitee).await,
+        Command::Ls => list(user_ctx).await,
+        Command::Members { group } => members(user_ctx, group).await,
+        Command::Add(member) => set_member(user_ctx, member, true).await,
+        Command::Remove(member) => set_member(user_ctx, member, false).await,
+        Command::Invite(invitee) => invite(user_ctx, invitee).await,
     }
 }
 
@@ -73,9 +73,10 @@ pub fn group_name(text: &str) -> Result<String, Error> {
     group.check().map(|()| group.name).map_err(Error::Invalid)
 }
 
-async fn list(desk: &Desk) -> Result<()> {
-    let groups = desk.user.groups(desk.recency).await?;
-    let people = desk.user.identities(groups.iter().flat_map(|group| group.managers.iter().copied())).await;
+async fn list(user_ctx: &UserCtx) -> Result<()> {
+    let groups = user_ctx.user.groups(user_ctx.recency).await?;
+    let people =
+        user_ctx.user.identities(groups.iter().flat_map(|group| group.managers.iter().copied())).await;
     let line = |Group { name, managers, invitations }: &Group| {
         let shown = Vec::from_iter(managers.iter().map(|key| people[key].to_string())).join(", ");
         let shown = if managers.is_empty() { "nobody" } else { &shown };
@@ -85,46 +86,54 @@ async fn list(desk: &Desk) -> Result<()> {
             json: json!({ "name": name, "managers": keys, "invitations": invitations }),
         }
     };
-    desk.show(groups.iter().map(line))
+    user_ctx.show(groups.iter().map(line))
 }
 
-async fn members(desk: &Desk, group: &str) -> Result<()> {
-    let memberships = desk.user.memberships(Some(desk.user.group(group).await?.key()), desk.recency).await?;
+async fn members(user_ctx: &UserCtx, group: &str) -> Result<()> {
+    let memberships =
+        user_ctx.user.memberships(Some(user_ctx.user.group(group).await?.key()), user_ctx.recency).await?;
     let keys = memberships.iter().filter(|membership| membership.is_member).map(|membership| membership.user);
-    let mut members = Vec::from_iter(desk.user.identities(keys).await.into_values());
+    let mut members = Vec::from_iter(user_ctx.user.identities(keys).await.into_values());
     members.sort_by_cached_key(Identity::name);
-    desk.show(members.iter().map(|who| Line {
+    user_ctx.show(members.iter().map(|who| Line {
         text: format!("{}  {who}", who.key),
         json: json!({ "user": who.key.to_string(), "name": who.name(), "revoked": who.is_revoked() }),
     }))
 }
 
-async fn set_member(desk: &Desk, Member { group, user }: &Member, is_member: bool) -> Result<()> {
-    let (found, key) = tokio::try_join!(desk.user.group(group), desk.user.key_named(user))?;
-    let missed = desk.user.set_member(Membership { group: found.key(), user: key, is_member }).await;
+async fn set_member(user_ctx: &UserCtx, Member { group, user }: &Member, is_member: bool) -> Result<()> {
+    let (found, key) = tokio::try_join!(user_ctx.user.group(group), user_ctx.user.key_named(user))?;
+    let missed = user_ctx.user.set_member(Membership { group: found.key(), user: key, is_member }).await;
     require_all_rings(missed.map_err(|error| explain(error, group))?)?;
-    desk.show([Line {
+    user_ctx.show([Line {
         text: format!("{} is {} @{group}", printable(user), if is_member { "in" } else { "no longer in" }),
         json: json!({ "group": group, "user": key.to_string(), "member": is_member }),
     }])
 }
 
-async fn invite(desk: &Desk, args: &Invitee) -> Result<()> {
-    let group = desk.user.group(&args.group).await?;
+async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
+    let group = user_ctx.user.group(&args.group).await?;
     let suffix = format!("@{}", group.name);
     let name = format!("{}{suffix}", args.name.trim_end_matches(&suffix));
     if args.valid >= INVITATION_LIFETIME {
         return usage("a manager's invitation must be valid for less than 30 days");
     }
-    if desk.user.client().users(Recency::Fresh).await?.iter().any(|user| user.name == name && !user.revoked) {
+    if user_ctx
+        .user
+        .client()
+        .users(Recency::Fresh)
+        .await?
+        .iter()
+        .any(|user| user.name == name && !user.revoked)
+    {
         return usage(format!("{name} is enrolled already; choose another name, or use `keel group add`"));
     }
     let expires = keel_net::now() + args.valid;
-    let invite = Invite::by_manager(&desk.user, &group, &name, expires).await;
+    let invite = Invite::by_manager(&user_ctx.user, &group, &name, expires).await;
     let file = args.out.clone().unwrap_or_else(|| format!("{name}.invite").into());
     files::write(&file, &invite.map_err(|error| explain(error, &group.name))?.to_text())?;
     let (file, expires) = (file.display().to_string(), date(expires));
-    desk.show([Line {
+    user_ctx.show([Line {
         text: format!("Send {file} to {name} privately. `keel login` takes it once, until {expires}."),
         json: json!({ "name": name, "file": file, "expires": expires }),
     }])

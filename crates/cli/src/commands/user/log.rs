@@ -6,8 +6,8 @@ use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Version, VersionNumber};
 
 use super::address::Address;
-use super::desk::{Desk, not_found};
 use super::show::{self, Line};
+use super::user_ctx::{UserCtx, not_found};
 
 /// Show a file's versions, newest first. Those that have expired or been erased are left out.
 #[derive(clap::Args)]
@@ -22,17 +22,17 @@ pub struct Args {
     limit: Option<u32>,
 }
 
-pub async fn run(desk: &Desk, Args { address, limit }: &Args) -> Result<()> {
-    let key = desk.key(address).await?;
-    let (mut before, mut recency, mut left) = (None, desk.recency, limit.unwrap_or(u32::MAX));
+pub async fn run(user_ctx: &UserCtx, Args { address, limit }: &Args) -> Result<()> {
+    let key = user_ctx.key(address).await?;
+    let (mut before, mut recency, mut left) = (None, user_ctx.recency, limit.unwrap_or(u32::MAX));
     while left > 0 {
-        let page = desk.user.history(&key, before, left.min(PAGE_ITEMS), recency).await;
+        let page = user_ctx.user.history(&key, before, left.min(PAGE_ITEMS), recency).await;
         let versions = page.with_context(|| address.to_string())?.value;
         let Some(oldest) = versions.last() else { break };
         (before, recency, left) =
             (Some(oldest.number), Recency::NEVER_BACKWARD, left - versions.len() as u32);
-        let authors = desk.user.identities(versions.iter().map(|version| version.author)).await;
-        desk.show(versions.iter().map(|version| line(address, version, &authors[&version.author])))?;
+        let authors = user_ctx.user.identities(versions.iter().map(|version| version.author)).await;
+        user_ctx.show(versions.iter().map(|version| line(address, version, &authors[&version.author])))?;
     }
     before.map(drop).ok_or_else(|| not_found(address, "there is no such file"))
 }

@@ -6,10 +6,10 @@ use keel_proof::Listed;
 use serde_json::json;
 
 use super::address::Address;
-use super::desk::{Desk, not_found};
 use super::folder::{Attributes, Kind};
 use super::project;
 use super::show::{self, Line, printable};
+use super::user_ctx::{UserCtx, not_found};
 
 /// List a folder, or the paths that start with a prefix. With no address, list the projects.
 #[derive(clap::Args)]
@@ -31,14 +31,14 @@ pub struct Args {
     deleted: bool,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
-    let Some(address) = &args.address else { return project::list(desk).await };
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
+    let Some(address) = &args.address else { return project::list(user_ctx).await };
     if args.deleted {
-        return list_deleted(desk, &address.join("")).await;
+        return list_deleted(user_ctx, &address.join("")).await;
     }
-    let mut count = list(desk, args, &address.join("")).await?;
+    let mut count = list(user_ctx, args, &address.join("")).await?;
     if count == 0 && !address.is_folder() {
-        count = list(desk, args, address).await?;
+        count = list(user_ctx, args, address).await?;
     }
     if count == 0 && !address.path.is_empty() {
         Err(not_found(address, "there is nothing there"))
@@ -49,7 +49,7 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
 
 /// Shows what starts with `prefix`, and tells how many items there were. A folder's marker is shown only
 /// if nothing else shows that the folder is there: that is, below `prefix`, for an empty folder.
-async fn list(desk: &Desk, args: &Args, prefix: &Address) -> Result<usize> {
+async fn list(user_ctx: &UserCtx, args: &Args, prefix: &Address) -> Result<usize> {
     let folder_line = |path| line(prefix, &Listed::Folder { path }, args.long);
     // The last marker, until the next item tells whether its folder is empty.
     let mut marker: Option<String> = None;
@@ -67,20 +67,20 @@ async fn list(desk: &Desk, args: &Args, prefix: &Address) -> Result<usize> {
                 _ => lines.push(line(prefix, &item, args.long)),
             }
         }
-        desk.show(lines)
+        user_ctx.show(lines)
     };
-    let count = desk.list(prefix, (!args.recursive).then_some("/"), show).await?;
-    desk.show(marker.map(folder_line))?;
+    let count = user_ctx.list(prefix, (!args.recursive).then_some("/"), show).await?;
+    user_ctx.show(marker.map(folder_line))?;
     Ok(count)
 }
 
-async fn list_deleted(desk: &Desk, folder: &Address) -> Result<()> {
-    let (prefix, mut from) = (desk.key(folder).await?, Some(String::new()));
+async fn list_deleted(user_ctx: &UserCtx, folder: &Address) -> Result<()> {
+    let (prefix, mut from) = (user_ctx.key(folder).await?, Some(String::new()));
     while let Some(start) = from {
-        let page = desk.user.deleted_files(&prefix, &start, desk.recency).await;
+        let page = user_ctx.user.deleted_files(&prefix, &start, user_ctx.recency).await;
         let DeletedPage { files, next } = page.with_context(|| folder.to_string())?;
-        let authors = desk.user.identities(files.iter().map(|file| file.delete.author)).await;
-        desk.show(files.iter().map(|file| deleted_line(folder, file, &authors[&file.delete.author])))?;
+        let authors = user_ctx.user.identities(files.iter().map(|file| file.delete.author)).await;
+        user_ctx.show(files.iter().map(|file| deleted_line(folder, file, &authors[&file.delete.author])))?;
         from = next;
     }
     Ok(())

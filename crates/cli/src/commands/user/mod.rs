@@ -5,7 +5,6 @@ mod batch;
 mod cat;
 mod certificate;
 mod cp;
-pub mod desk;
 mod du;
 pub mod exit;
 mod folder;
@@ -25,6 +24,7 @@ mod share;
 pub mod show;
 mod stat;
 mod sync;
+pub mod user_ctx;
 mod verify;
 mod whoami;
 
@@ -32,9 +32,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-use desk::Desk;
-pub use desk::Options;
 pub use exit::CODES;
+pub use user_ctx::Options;
+use user_ctx::UserCtx;
 
 /// More only fight over the lock of the folder that they write to.
 const DISK_THREADS: usize = 16;
@@ -68,38 +68,40 @@ pub enum Command {
 pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(4).max_blocking_threads(DISK_THREADS).enable_all().build()?;
-    let result = runtime.block_on(at_a_desk(command, options));
+    let result = runtime.block_on(at_an_user_ctx(command, options));
     // A thread may still be waiting for standard input.
     runtime.shutdown_background();
     Ok(exit::report(result, options.json))
 }
 
-async fn at_a_desk(command: &Command, options: &Options) -> Result<()> {
+async fn at_an_user_ctx(command: &Command, options: &Options) -> Result<()> {
     if let Command::Certificate(certificate::Command::Check(args)) = command {
         return certificate::check(args, options);
     }
-    let desk = Desk::open(options)?;
+    let user_ctx = UserCtx::open(options)?;
     let result = match command {
-        Command::Cp(args) => cp::run(&desk, args).await,
-        Command::Sync(args) => sync::run(&desk, args).await,
-        Command::Mv(args) => mv::run(&desk, args).await,
-        Command::Du(args) => du::run(&desk, args).await,
-        Command::Restore(args) => restore::run(&desk, args).await,
-        Command::Verify(args) => verify::run(&desk, args).await,
-        Command::Outcome(args) => outcome::run(&desk, args).await,
-        Command::Certificate(certificate::Command::Export(args)) => certificate::export(&desk, args).await,
+        Command::Cp(args) => cp::run(&user_ctx, args).await,
+        Command::Sync(args) => sync::run(&user_ctx, args).await,
+        Command::Mv(args) => mv::run(&user_ctx, args).await,
+        Command::Du(args) => du::run(&user_ctx, args).await,
+        Command::Restore(args) => restore::run(&user_ctx, args).await,
+        Command::Verify(args) => verify::run(&user_ctx, args).await,
+        Command::Outcome(args) => outcome::run(&user_ctx, args).await,
+        Command::Certificate(certificate::Command::Export(args)) => {
+            certificate::export(&user_ctx, args).await
+        }
         Command::Certificate(certificate::Command::Check(_)) => unreachable!("it needs no desk"),
-        Command::Cat(args) => cat::run(&desk, args).await,
-        Command::Ls(args) => ls::run(&desk, args).await,
-        Command::Rm(args) => rm::run(&desk, args).await,
-        Command::Stat(args) => stat::run(&desk, args).await,
-        Command::Log(args) => log::run(&desk, args).await,
-        Command::Project(command) => project::run(&desk, command).await,
-        Command::Share(args) => share::share(&desk, args).await,
-        Command::Unshare(args) => share::unshare(&desk, args).await,
-        Command::Group(command) => group::run(&desk, command).await,
-        Command::Whoami => whoami::run(&desk).await,
+        Command::Cat(args) => cat::run(&user_ctx, args).await,
+        Command::Ls(args) => ls::run(&user_ctx, args).await,
+        Command::Rm(args) => rm::run(&user_ctx, args).await,
+        Command::Stat(args) => stat::run(&user_ctx, args).await,
+        Command::Log(args) => log::run(&user_ctx, args).await,
+        Command::Project(command) => project::run(&user_ctx, command).await,
+        Command::Share(args) => share::share(&user_ctx, args).await,
+        Command::Unshare(args) => share::unshare(&user_ctx, args).await,
+        Command::Group(command) => group::run(&user_ctx, command).await,
+        Command::Whoami => whoami::run(&user_ctx).await,
     };
     // "No such file" and "conflict" are answers too.
-    result.and(desk.remember())
+    result.and(user_ctx.remember())
 }

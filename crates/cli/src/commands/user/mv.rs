@@ -11,10 +11,10 @@ use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
 use super::address::Address;
 use super::batch::Batch;
 use super::cp::{Source, save};
-use super::desk::{Desk, Stored};
 use super::exit::usage;
 use super::rm;
 use super::show::{self, Line};
+use super::user_ctx::{Stored, UserCtx};
 
 /// How many destinations are looked at together.
 const LOOKUPS_AT_ONCE: usize = 512;
@@ -56,21 +56,24 @@ struct Item {
     replaces: VersionNumber,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
-    desk.key(&args.destination).await?;
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
+    user_ctx.key(&args.destination).await?;
     // A project's root has no marker, so the marker of a folder that moves there is only deleted.
     let (markers, pairs): (Vec<_>, Vec<_>) =
-        pairs(desk, args).await?.into_iter().partition(|(_, to)| to.path.is_empty());
-    let lookups = stream::iter(pairs).map(|(file, to)| look_at_destination(desk, file, to, args.if_absent));
-    let (requests, copies) = divide(desk, lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?)?;
-    if !desk.json {
+        pairs(user_ctx, args).await?.into_iter().partition(|(_, to)| to.path.is_empty());
+    let lookups =
+        stream::iter(pairs).map(|(file, to)| look_at_destination(user_ctx, file, to, args.if_absent));
+    let (requests, copies) = divide(user_ctx, lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?)?;
+    if !user_ctx.json {
         warn_unless_atomic(requests.len(), copies.len());
     }
 
-    let (mut batch, is_whole) = (Batch::new(desk), requests.len() == 1 && copies.is_empty());
+    let (mut batch, is_whole) = (Batch::new(user_ctx), requests.len() == 1 && copies.is_empty());
     for (index, items) in requests.iter().enumerate() {
-        match move_together(desk, items).await {
-            Ok(outcome) => items.iter().for_each(|item| batch.add(Ok(moved(desk, item, &outcome, is_whole)))),
+        match move_together(user_ctx, items).await {
+            Ok(outcome) => {
+                items.iter().for_each(|item| batch.add(Ok(moved(user_ctx, item, &outcome, is_whole))))
+            }
             Err(error) => {
                 // The rest stay where they are, so that running it again is all that is left to do.
                 batch.add_error_for(
@@ -83,10 +86,15 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         }
     }
     batch
-        .run(copies.into_iter().map(|item| (item.file.content.size, copy_and_delete(desk, item))).collect())
+        .run(
+            copies
+                .into_iter()
+                .map(|item| (item.file.content.size, copy_and_delete(user_ctx, item)))
+                .collect(),
+        )
         .await;
     for (marker, _) in markers {
-        batch.add(rm::delete(desk, &marker.address, Condition::Version(marker.number)).await);
+        batch.add(rm::delete(user_ctx, &marker.address, Condition::Version(marker.number)).await);
     }
     batch.summarize("moved")?;
     batch.finish()
@@ -94,7 +102,7 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
 
 /// Each file that is to move, with its new address.
 async fn pairs(
-    desk: &Desk,
+    user_ctx: &UserCtx,
     Args { source, destination, recursive, .. }: &Args,
 ) -> Result<Vec<(Stored, Address)>> {
     if *recursive {
@@ -105,7 +113,7 @@ async fn pairs(
             let to = destination.join(file.address.name_in(source));
             (file, to)
         };
-        return Ok(desk.files_in(source).await?.into_iter().map(with_target).collect());
+        return Ok(user_ctx.files_in(source).await?.into_iter().map(with_target).collect());
     }
     let to = if destination.is_folder() { destination.join(source.file_name()) } else { destination.clone() };
     if source.is_folder() {
@@ -113,20 +121,24 @@ async fn pairs(
     } else if to == *source {
         usage("the source and the destination are the same file")
     } else {
-        Ok(vec![(desk.find(source, None).await?.0, to)])
+        Ok(vec![(user_ctx.find(source, None).await?.0, to)])
     }
 }
 
-async fn look_at_destination(desk: &Desk, file: Stored, to: Address, if_absent: bool) -> Result<Item> {
+async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_absent: bool) -> Result<Item> {
     if to.path.len() > keel_proof::limits::PATH_BYTES {
         return usage(format!(
             "the new path of {} would have over 1024 bytes, so nothing was moved",
             file.address
         ));
     }
-    let to_key = desk.key(&to).await?;
-    let latest =
-        desk.user.stat(&to_key, Pick::Latest, Recency::Fresh).await.with_context(|| to.to_string())?.value;
+    let to_key = user_ctx.key(&to).await?;
+    let latest = user_ctx
+        .user
+        .stat(&to_key, Pick::Latest, Recency::Fresh)
+        .await
+        .with_context(|| to.to_string())?
+        .value;
     let (replaces, live) = latest.map_or((VersionNumber(0), false), |it| (it.number, it.content.is_some()));
     // Two folders of one name merge.
     if if_absent && live && !to.is_folder() {
@@ -137,8 +149,9 @@ async fn look_at_destination(desk: &Desk, file: Stored, to: Address, if_absent: 
 }
 
 /// The groups that each move in one request, and the files whose two names are in different rings or projects.
-fn divide(desk: &Desk, items: Vec<Item>) -> Result<(Vec<Vec<Item>>, Vec<Item>)> {
-    let (client, mut by_ring, mut copies) = (desk.user.client(), BTreeMap::<_, Vec<Item>>::new(), Vec::new());
+fn divide(user_ctx: &UserCtx, items: Vec<Item>) -> Result<(Vec<Vec<Item>>, Vec<Item>)> {
+    let (client, mut by_ring, mut copies) =
+        (user_ctx.user.client(), BTreeMap::<_, Vec<Item>>::new(), Vec::new());
     for item in items {
         let (from, to) = (&item.file.key, &item.to_key);
         match client.ring_of(from)? {
@@ -173,13 +186,14 @@ fn warn_unless_atomic(requests: usize, copies: usize) {
     }
 }
 
-async fn move_together(desk: &Desk, items: &[Item]) -> Result<Certified<Outcome>> {
+async fn move_together(user_ctx: &UserCtx, items: &[Item]) -> Result<Certified<Outcome>> {
     let (first, others) = (&items[0], items.len() - 1);
     let what = match others {
         0 => format!("{} to {}", first.file.address, first.to),
         _ => format!("{} to {}, with {others} more", first.file.address, first.to),
     };
-    let outcome = desk.user.move_files(first.to_key.project, items.iter().map(Item::as_move).collect()).await;
+    let outcome =
+        user_ctx.user.move_files(first.to_key.project, items.iter().map(Item::as_move).collect()).await;
     let outcome = outcome.with_context(|| format!("moving {what}"))?;
     let why = if let Outcome::Conflict { .. } = outcome.value {
         ", since someone has just changed one of them"
@@ -191,9 +205,9 @@ async fn move_together(desk: &Desk, items: &[Item]) -> Result<Certified<Outcome>
 }
 
 /// `atomic` says whether the whole command was this one request.
-fn moved(desk: &Desk, item: &Item, outcome: &Certified<Outcome>, atomic: bool) -> Line {
+fn moved(user_ctx: &UserCtx, item: &Item, outcome: &Certified<Outcome>, atomic: bool) -> Line {
     let (directory, Item { file, to, .. }, number) =
-        (desk.user.client().directory(), item, item.replaces.next());
+        (user_ctx.user.client().directory(), item, item.replaces.next());
     let signers = show::signers(&directory, outcome).join(", ");
     Line {
         text: format!("moved {} to {to} as version {number}, signed by {signers}", file.address),
@@ -204,12 +218,12 @@ fn moved(desk: &Desk, item: &Item, outcome: &Certified<Outcome>, atomic: bool) -
     }
 }
 
-async fn copy_and_delete(desk: &Desk, Item { file, to, replaces, .. }: Item) -> Result<Line> {
+async fn copy_and_delete(user_ctx: &UserCtx, Item { file, to, replaces, .. }: Item) -> Result<Line> {
     let (from, key, number) = (file.address.clone(), file.key.clone(), file.number);
-    let copied = save(desk, &Source::Keel(file), &to, Condition::Version(replaces)).await;
+    let copied = save(user_ctx, &Source::Keel(file), &to, Condition::Version(replaces)).await;
     let mut line = copied.with_context(|| to.to_string())?;
     let deleted =
-        desk.user.delete(&key, Condition::Version(number)).await.and_then(|outcome| outcome.saved());
+        user_ctx.user.delete(&key, Condition::Version(number)).await.and_then(|outcome| outcome.saved());
     deleted.with_context(|| format!("{from} was copied to {to}, but its delete is not confirmed"))?;
     line.json["from"] = from.url().into();
     line.json["atomic"] = false.into();

@@ -7,8 +7,8 @@ use keel_proof::{RequestKey, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
-use super::desk::Desk;
 use super::show::Line;
+use super::user_ctx::UserCtx;
 
 /// Ask what became of an update whose outcome was unknown.
 #[derive(clap::Args)]
@@ -27,10 +27,10 @@ pub struct Args {
     request: Ticket,
 }
 
-pub async fn run(desk: &Desk, Args { address, request }: &Args) -> Result<()> {
-    let number = match desk.user.recall(&desk.key(address).await?, *request).await {
+pub async fn run(user_ctx: &UserCtx, Args { address, request }: &Args) -> Result<()> {
+    let number = match user_ctx.user.recall(&user_ctx.key(address).await?, *request).await {
         Err(unknown @ Error::Unknown { .. }) => {
-            made_by(desk, address, &request.request).await?.ok_or(unknown)?
+            made_by(user_ctx, address, &request.request).await?.ok_or(unknown)?
         }
         Err(Error::Expired) => {
             return Err(Error::NotFound(Error::Expired.to_string()).into());
@@ -41,15 +41,20 @@ pub async fn run(desk: &Desk, Args { address, request }: &Args) -> Result<()> {
         VersionNumber(0) => format!("it took effect on {address}"),
         number => format!("it was saved as version {number} of {address}"),
     };
-    desk.show([Line { text, json: json!({ "url": address.url(), "outcome": "saved", "version": number.0 }) }])
+    user_ctx
+        .show([Line { text, json: json!({ "url": address.url(), "outcome": "saved", "version": number.0 }) }])
 }
 
 /// The ring forgets outcomes after some minutes, but a version names its request for as long as it is kept.
-async fn made_by(desk: &Desk, address: &Address, request: &RequestKey) -> Result<Option<VersionNumber>> {
+async fn made_by(
+    user_ctx: &UserCtx,
+    address: &Address,
+    request: &RequestKey,
+) -> Result<Option<VersionNumber>> {
     let earliest = request.expires - REQUEST_LIFETIME - CLOCK_TOLERANCE;
-    let (key, mut before) = (desk.key(address).await?, None);
+    let (key, mut before) = (user_ctx.key(address).await?, None);
     loop {
-        let page = desk.user.history(&key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
+        let page = user_ctx.user.history(&key, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
         before = page.last().map(|oldest| oldest.number);
         let found = page.iter().find(|version| version.request == request.id).map(|version| version.number);
         if found.is_some() || page.last().is_none_or(|oldest| oldest.time < earliest) {

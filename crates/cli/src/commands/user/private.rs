@@ -13,9 +13,9 @@ use keel_proof::{ClusterId, Document, ProjectId, PublicKey, Right, SecretKey};
 use serde_json::json;
 
 use super::address::project_name;
-use super::desk::Desk;
 use super::exit::usage;
 use super::show::{self, Line, printable};
+use super::user_ctx::UserCtx;
 use crate::commands::admin::files;
 
 /// Check that a private project is the one that its owner shared with you. You do this once on each machine.
@@ -54,32 +54,35 @@ impl Document for RecoveryKey {
     const FORMAT: u32 = 1;
 }
 
-pub async fn accept(desk: &Desk, Accept { name, fingerprint, .. }: &Accept) -> Result<()> {
+pub async fn accept(user_ctx: &UserCtx, Accept { name, fingerprint, .. }: &Accept) -> Result<()> {
     match fingerprint {
-        Some(fingerprint) => desk.user.accept_project(name, fingerprint).await?,
-        None => desk.user.accept_project_unchecked(private_project(desk, name).await?).await?,
+        Some(fingerprint) => user_ctx.user.accept_project(name, fingerprint).await?,
+        None => user_ctx.user.accept_project_unchecked(private_project(user_ctx, name).await?).await?,
     }
     let text = format!("accepted keel://{name}; what you save there is encrypted for its members alone");
-    desk.show([Line { text, json: json!({ "name": name, "outcome": "accepted" }) }])
+    user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "accepted" }) }])
 }
 
-pub async fn forget(desk: &Desk, name: &str) -> Result<()> {
-    desk.user.client().look_up_project(name, Recency::Fresh).await?;
-    desk.user.forget_project(name);
+pub async fn forget(user_ctx: &UserCtx, name: &str) -> Result<()> {
+    user_ctx.user.client().look_up_project(name, Recency::Fresh).await?;
+    user_ctx.user.forget_project(name);
     let text = format!("keel://{name} may now mean another project, even one that is not private");
-    desk.show([Line { text, json: json!({ "name": name, "outcome": "forgotten" }) }])
+    user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "forgotten" }) }])
 }
 
-pub async fn new_recovery_key(desk: &Desk, NewRecoveryKey { name, file }: &NewRecoveryKey) -> Result<()> {
+pub async fn new_recovery_key(
+    user_ctx: &UserCtx,
+    NewRecoveryKey { name, file }: &NewRecoveryKey,
+) -> Result<()> {
     require_unused(file)?;
-    let text = write_recovery_key(desk, name, private_project(desk, name).await?, file).await?;
-    desk.show([Line { text, json: json!({ "name": name, "recovery_key": file.display().to_string() }) }])
+    let text = write_recovery_key(user_ctx, name, private_project(user_ctx, name).await?, file).await?;
+    user_ctx.show([Line { text, json: json!({ "name": name, "recovery_key": file.display().to_string() }) }])
 }
 
 /// Makes this profile's user an owner, by the authority of a recovery key.
-pub async fn recover(desk: &Desk, file: &Path) -> Result<()> {
+pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
     let RecoveryKey { cluster, name, fingerprint, seed } = files::read(file)?;
-    let (client, project) = (desk.user.client(), fingerprint.project);
+    let (client, project) = (user_ctx.user.client(), fingerprint.project);
     ensure!(cluster == client.directory().cluster, "{} is for another cluster", file.display());
     let rescuer = client.user(SecretKey::from_seed(seed));
     match rescuer.accept_project(&name, &fingerprint).await {
@@ -88,14 +91,14 @@ pub async fn recover(desk: &Desk, file: &Path) -> Result<()> {
         }
         accepted => accepted?,
     }
-    rescuer.share(project, vec![(desk.user.key(), Some(Right::Own))]).await?.saved()?;
+    rescuer.share(project, vec![(user_ctx.user.key(), Some(Right::Own))]).await?.saved()?;
     let shared = rescuer.key_holders(project).await?;
-    desk.user.accept_project(&name, &fingerprint_in(&shared)?).await?;
+    user_ctx.user.accept_project(&name, &fingerprint_in(&shared)?).await?;
     let text = format!(
         "keel://{name} is yours. Remove each key that was lost with `keel unshare {name} KEY`. These hold its key:\n{}",
-        holder_lines(desk, &shared)
+        holder_lines(user_ctx, &shared)
     );
-    desk.show([Line { text, json: json!({ "name": name, "outcome": "recovered" }) }])
+    user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "recovered" }) }])
 }
 
 /// A file that exists may be the only copy of some other key.
@@ -107,10 +110,14 @@ pub fn require_unused(file: &Path) -> Result<()> {
 }
 
 /// Makes the recovery key if one was asked for, and gives what to tell the project's creator.
-pub async fn after_creation(desk: &Desk, project: &Project, recovery_key: Option<&Path>) -> Result<String> {
+pub async fn after_creation(
+    user_ctx: &UserCtx,
+    project: &Project,
+    recovery_key: Option<&Path>,
+) -> Result<String> {
     let advice = match recovery_key {
-        Some(file) => write_recovery_key(desk, &project.name, project.id, file).await?,
-        None if recovery_keys(&desk.user.key_holders(project.id).await?) > 0 => {
+        Some(file) => write_recovery_key(user_ctx, &project.name, project.id, file).await?,
+        None if recovery_keys(&user_ctx.user.key_holders(project.id).await?) > 0 => {
             "It has a recovery key.".into()
         }
         None => no_recovery_key(&project.name),
@@ -120,7 +127,7 @@ pub async fn after_creation(desk: &Desk, project: &Project, recovery_key: Option
 
 /// Refuses a change of rights that would rest on the catalog's word for whose key `key` is.
 pub async fn check_target(
-    desk: &Desk,
+    user_ctx: &UserCtx,
     project: &Project,
     typed: &str,
     key: PublicKey,
@@ -136,7 +143,7 @@ pub async fn check_target(
              {key}\nAsk {typed} whether `keel whoami` shows the same, and then give that key in place of the name"
         ));
     }
-    if !desk.user.key_holders(project.id).await?.holders.contains_key(&key) {
+    if !user_ctx.user.key_holders(project.id).await?.holders.contains_key(&key) {
         return usage(format!(
             "the key that the servers give for {typed} is no member's; see `keel project show {}`",
             project.name
@@ -147,19 +154,19 @@ pub async fn check_target(
 
 /// Adds what an owner must know, or pass on, after a change of rights.
 pub async fn after_grant(
-    desk: &Desk,
+    user_ctx: &UserCtx,
     project: &Project,
     right: Option<Right>,
     line: &mut Line,
 ) -> Result<()> {
-    let (now, name) = (desk.user.key_holders(project.id).await?, &project.name);
+    let (now, name) = (user_ctx.user.key_holders(project.id).await?, &project.name);
     let fingerprint = fingerprint_in(&now)?;
     line.json["fingerprint"] = fingerprint.to_string().into();
     line.text += &match right {
         Some(_) => format!(
             "\nSend them this command, by some way other than Keel:\n  keel project accept {name} {fingerprint}"
         ),
-        None => format!("\nThe project has a new key. These hold it:\n{}", holder_lines(desk, &now)),
+        None => format!("\nThe project has a new key. These hold it:\n{}", holder_lines(user_ctx, &now)),
     };
     if right != Some(Right::Own) && recovery_keys(&now) == 0 {
         line.text += &format!("\n{}", no_recovery_key(name));
@@ -179,9 +186,9 @@ pub fn remark(Access { right, role, .. }: &Access) -> &'static str {
 }
 
 /// Adds the keyring to `keel project show`.
-pub async fn describe(desk: &Desk, name: &str, project: ProjectId, line: &mut Line) -> Result<()> {
+pub async fn describe(user_ctx: &UserCtx, name: &str, project: ProjectId, line: &mut Line) -> Result<()> {
     let (now, rings) =
-        tokio::try_join!(desk.user.key_holders(project), desk.user.members(project, Recency::Fresh))?;
+        tokio::try_join!(user_ctx.user.key_holders(project), user_ctx.user.members(project, Recency::Fresh))?;
     let fingerprint = now.fingerprint.map(|fingerprint| fingerprint.to_string());
     let mut rows = vec![
         ("private", format!("{} hold its key, listed below", now.holders.len())),
@@ -206,7 +213,7 @@ pub async fn describe(desk: &Desk, name: &str, project: ProjectId, line: &mut Li
     if recovery_keys(&now) == 0 {
         rows.push(("warning", format!("no recovery key; `keel project recovery-key {name} FILE` makes one")));
     }
-    line.text = format!("{}\n{}\n{}", line.text, show::table(&rows), holder_lines(desk, &now));
+    line.text = format!("{}\n{}\n{}", line.text, show::table(&rows), holder_lines(user_ctx, &now));
     line.json["fingerprint"] = fingerprint.into();
     line.json["key_holders"] = now.holders.iter().map(|(user, holder)| {
         json!({ "user": user.to_string(), "role": role_name(holder.role), "added_by": holder.added_by.to_string() })
@@ -216,13 +223,18 @@ pub async fn describe(desk: &Desk, name: &str, project: ProjectId, line: &mut Li
 
 /// The key is on the disk before it counts, and has the name `file` only afterwards. So a crash leaves no recovery key
 /// that nobody has, and no `file` that recovers nothing.
-async fn write_recovery_key(desk: &Desk, name: &str, project: ProjectId, file: &Path) -> Result<String> {
-    let (secret, cluster) = (keel_net::random_key(), desk.user.client().directory().cluster);
-    let fingerprint = fingerprint_in(&desk.user.key_holders(project).await?)?;
+async fn write_recovery_key(
+    user_ctx: &UserCtx,
+    name: &str,
+    project: ProjectId,
+    file: &Path,
+) -> Result<String> {
+    let (secret, cluster) = (keel_net::random_key(), user_ctx.user.client().directory().cluster);
+    let fingerprint = fingerprint_in(&user_ctx.user.key_holders(project).await?)?;
     let text = RecoveryKey { cluster, name: name.into(), fingerprint, seed: secret.seed() }.to_text();
     let draft = file.with_added_extension(format!("{:.8}.unfinished", secret.public()));
     files::write(&draft, &text)?;
-    let added = desk.user.add_recovery_key(project, secret.public()).await;
+    let added = user_ctx.user.add_recovery_key(project, secret.public()).await;
     added.with_context(|| format!("do not rely on {}; run this command again", draft.display()))?;
     files::write(file, &text)?;
     fs::remove_file(&draft).with_context(|| format!("cannot remove {}", draft.display()))?;
@@ -232,8 +244,8 @@ async fn write_recovery_key(desk: &Desk, name: &str, project: ProjectId, file: &
     ))
 }
 
-async fn private_project(desk: &Desk, name: &str) -> Result<ProjectId> {
-    match desk.user.client().project(name).await?.id {
+async fn private_project(user_ctx: &UserCtx, name: &str) -> Result<ProjectId> {
+    match user_ctx.user.client().project(name).await?.id {
         project if project.is_private() => Ok(project),
         _ => usage(format!("keel://{name} is not private")),
     }
@@ -255,10 +267,10 @@ fn no_recovery_key(name: &str) -> String {
 }
 
 /// Only keys are shown, since names would be the catalog's word.
-fn holder_lines(desk: &Desk, now: &KeyHolders) -> String {
-    let who = |key: &PublicKey| if *key == desk.user.key() { "you".into() } else { format!("{key:.8}") };
+fn holder_lines(user_ctx: &UserCtx, now: &KeyHolders) -> String {
+    let who = |key: &PublicKey| if *key == user_ctx.user.key() { "you".into() } else { format!("{key:.8}") };
     let lines = now.holders.iter().map(|(user, holder)| {
-        let remark = if *user == desk.user.key() {
+        let remark = if *user == user_ctx.user.key() {
             "you".into()
         } else {
             format!("added by {}", who(&holder.added_by))

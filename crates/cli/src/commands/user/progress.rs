@@ -7,7 +7,7 @@ use std::time::Duration;
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressFinish, ProgressStyle};
 use keel_proof::content::CHUNK_BYTES;
 
-use super::desk::Desk;
+use super::user_ctx::UserCtx;
 
 const AFTER: Duration = Duration::from_millis(400);
 const EVERY: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ impl Progress {
     }
 
     /// Draws until it is dropped. Large files are followed by the bytes on the wire, and small ones by count.
-    pub async fn draw(&self, desk: &Desk) -> Infallible {
+    pub async fn draw(&self, user_ctx: &UserCtx) -> Infallible {
         tokio::time::sleep(AFTER).await;
         let is_large = self.bytes > self.files * CHUNK_BYTES;
         let (length, template) = match self.bytes {
@@ -41,11 +41,11 @@ impl Progress {
             bytes if is_large => (bytes, BY_BYTES),
             _ => (self.files, BY_FILES),
         };
-        let target = if desk.json { ProgressDrawTarget::hidden() } else { ProgressDrawTarget::stderr() };
+        let target = if user_ctx.json { ProgressDrawTarget::hidden() } else { ProgressDrawTarget::stderr() };
         let bar = ProgressBar::with_draw_target(Some(length), target).with_finish(ProgressFinish::AndClear);
         bar.set_style(ProgressStyle::with_template(template).expect("the templates are well formed"));
         loop {
-            let meter = desk.user.client().endpoint().meter();
+            let meter = user_ctx.user.client().endpoint().meter();
             let position = if is_large { meter.sent().max(meter.received()) } else { self.done.get() };
             bar.set_message(format!("{} of {} files", self.done.get(), self.files));
             bar.set_position(position.min(length));

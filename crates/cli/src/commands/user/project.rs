@@ -9,8 +9,8 @@ use keel_proof::catalog::Project;
 use serde_json::json;
 
 use super::address::project_name;
-use super::desk::{Desk, site_named};
 use super::show::Line;
+use super::user_ctx::{UserCtx, site_named};
 use super::{private, settings, share};
 
 /// Create, list, set up and remove projects.
@@ -67,24 +67,27 @@ pub struct Create {
     recovery_key: Option<PathBuf>,
 }
 
-pub async fn run(desk: &Desk, command: &Command) -> Result<()> {
+pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
     match command {
-        Command::Create(args) => create(desk, args).await,
-        Command::Ls => list(desk).await,
-        Command::Show { name } => settings::show(desk, name).await,
-        Command::Members { name } => share::members(desk, name).await,
-        Command::Set(args) => settings::set(desk, args).await,
-        Command::Rm(args) => settings::remove(desk, args).await,
-        Command::Accept(args) => private::accept(desk, args).await,
-        Command::Forget { name } => private::forget(desk, name).await,
-        Command::RecoveryKey(args) => private::new_recovery_key(desk, args).await,
-        Command::Recover { file } => private::recover(desk, file).await,
+        Command::Create(args) => create(user_ctx, args).await,
+        Command::Ls => list(user_ctx).await,
+        Command::Show { name } => settings::show(user_ctx, name).await,
+        Command::Members { name } => share::members(user_ctx, name).await,
+        Command::Set(args) => settings::set(user_ctx, args).await,
+        Command::Rm(args) => settings::remove(user_ctx, args).await,
+        Command::Accept(args) => private::accept(user_ctx, args).await,
+        Command::Forget { name } => private::forget(user_ctx, name).await,
+        Command::RecoveryKey(args) => private::new_recovery_key(user_ctx, args).await,
+        Command::Recover { file } => private::recover(user_ctx, file).await,
     }
 }
 
-async fn create(desk: &Desk, Create { name, home, faults, private, recovery_key }: &Create) -> Result<()> {
+async fn create(
+    user_ctx: &UserCtx,
+    Create { name, home, faults, private, recovery_key }: &Create,
+) -> Result<()> {
     recovery_key.as_deref().map_or(Ok(()), private::require_unused)?;
-    let client = desk.user.client();
+    let client = user_ctx.user.client();
     // The site may have joined since this profile last read the layout.
     if home.as_ref().is_some_and(|name| client.directory().site_named(name).is_none()) {
         client.refresh_layout().await?;
@@ -93,9 +96,9 @@ async fn create(desk: &Desk, Create { name, home, faults, private, recovery_key 
     let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
     let faults = faults.unwrap_or(directory.usual_faults(home));
     let created = if *private {
-        desk.user.create_private_project(name, home, faults).await
+        user_ctx.user.create_private_project(name, home, faults).await
     } else {
-        desk.user.create_project(name, home, faults).await
+        user_ctx.user.create_project(name, home, faults).await
     };
     let project = match created {
         Err(Error::Refused(Refusal::Denied)) => {
@@ -107,20 +110,23 @@ async fn create(desk: &Desk, Create { name, home, faults, private, recovery_key 
     let mut text =
         format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
     if *private {
-        text = format!("{text}\n{}", private::after_creation(desk, &project, recovery_key.as_deref()).await?);
+        text = format!(
+            "{text}\n{}",
+            private::after_creation(user_ctx, &project, recovery_key.as_deref()).await?
+        );
     }
-    desk.show([Line { text, ..line(desk, &project, "you") }])
+    user_ctx.show([Line { text, ..line(user_ctx, &project, "you") }])
 }
 
-pub async fn list(desk: &Desk) -> Result<()> {
-    let projects = desk.user.client().projects(desk.recency).await?;
-    let founders = desk.user.identities(projects.iter().map(|project| project.owner)).await;
-    let founder = |key| if key == desk.user.key() { "you".into() } else { founders[&key].to_string() };
-    desk.show(projects.iter().map(|project| line(desk, project, &founder(project.owner))))
+pub async fn list(user_ctx: &UserCtx) -> Result<()> {
+    let projects = user_ctx.user.client().projects(user_ctx.recency).await?;
+    let founders = user_ctx.user.identities(projects.iter().map(|project| project.owner)).await;
+    let founder = |key| if key == user_ctx.user.key() { "you".into() } else { founders[&key].to_string() };
+    user_ctx.show(projects.iter().map(|project| line(user_ctx, project, &founder(project.owner))))
 }
 
-fn line(desk: &Desk, Project { id, name, home, faults, owner, .. }: &Project, founder: &str) -> Line {
-    let home = desk.user.client().directory().site_name(*home);
+fn line(user_ctx: &UserCtx, Project { id, name, home, faults, owner, .. }: &Project, founder: &str) -> Line {
+    let home = user_ctx.user.client().directory().site_name(*home);
     let remark = if id.is_private() { ", private" } else { "" };
     Line {
         text: format!("{name:<24} home {home:<12} f = {faults}  created by {founder}{remark}"),

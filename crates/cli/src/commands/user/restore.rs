@@ -10,10 +10,10 @@ use serde_json::json;
 
 use super::address::Address;
 use super::batch::Batch;
-use super::desk::{Desk, not_found};
 use super::exit::usage;
 use super::rm;
 use super::show::{self, Line};
+use super::user_ctx::{UserCtx, not_found};
 
 /// Bring back a deleted file, an old version, or a folder as it was. Each is saved as a new version.
 #[derive(clap::Args)]
@@ -50,19 +50,19 @@ struct Step {
     latest: VersionNumber,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
-    let (mut batch, folder) = (Batch::new(desk), args.address.join(""));
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
+    let (mut batch, folder) = (Batch::new(user_ctx), args.address.join(""));
     let steps = match (args.recursive, args.at) {
-        (false, _) => vec![plan_file(desk, args).await?],
-        (true, None) => plan_deleted(desk, &folder).await?,
-        (true, Some(moment)) => plan_folder(desk, &folder, moment, args.delete, &mut batch).await?,
+        (false, _) => vec![plan_file(user_ctx, args).await?],
+        (true, None) => plan_deleted(user_ctx, &folder).await?,
+        (true, Some(moment)) => plan_folder(user_ctx, &folder, moment, args.delete, &mut batch).await?,
     };
     let (restores, deletes): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.old.is_some());
-    carry_out(desk, &restores, "restored", args.dry_run, &mut batch).await?;
+    carry_out(user_ctx, &restores, "restored", args.dry_run, &mut batch).await?;
     // A file that was moved since that time may be the only copy of a file that did not come back.
     if !batch.has_errors() {
-        carry_out(desk, &deletes, "deleted", args.dry_run, &mut batch).await?;
-    } else if !deletes.is_empty() && !desk.json {
+        carry_out(user_ctx, &deletes, "deleted", args.dry_run, &mut batch).await?;
+    } else if !deletes.is_empty() && !user_ctx.json {
         eprintln!("keel: nothing is deleted, because not every file can be brought back");
     }
     batch.finish()
@@ -70,28 +70,32 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
 
 /// `did` is the verb of the summary.
 async fn carry_out(
-    desk: &Desk,
+    user_ctx: &UserCtx,
     steps: &[Step],
     did: &str,
     dry_run: bool,
     batch: &mut Batch<'_>,
 ) -> Result<()> {
     if dry_run {
-        return desk.show(steps.iter().map(Step::describe));
+        return user_ctx.show(steps.iter().map(Step::describe));
     }
-    let jobs = steps.iter().map(|step| (step.old.as_ref().map_or(0, Version::size), step.apply(desk)));
+    let jobs = steps.iter().map(|step| (step.old.as_ref().map_or(0, Version::size), step.apply(user_ctx)));
     batch.run(jobs.collect()).await;
     batch.summarize(did)
 }
 
-async fn plan_file(desk: &Desk, Args { address, version, at, .. }: &Args) -> Result<Step> {
-    let key = desk.key(address).await?;
-    let latest =
-        desk.user.stat(&key, Pick::Latest, desk.recency).await.with_context(|| address.to_string())?.value;
+async fn plan_file(user_ctx: &UserCtx, Args { address, version, at, .. }: &Args) -> Result<Step> {
+    let key = user_ctx.key(address).await?;
+    let latest = user_ctx
+        .user
+        .stat(&key, Pick::Latest, user_ctx.recency)
+        .await
+        .with_context(|| address.to_string())?
+        .value;
     let latest = latest.ok_or_else(|| not_found(address, "there is no such file; -r restores a folder"))?;
     let old = match (version, at) {
-        (Some(_), _) => desk.find(address, *version).await?.1.value,
-        (None, Some(moment)) => match desk.user.file_at(&key, &latest, *moment).await? {
+        (Some(_), _) => user_ctx.find(address, *version).await?.1.value,
+        (None, Some(moment)) => match user_ctx.user.file_at(&key, &latest, *moment).await? {
             Earlier::Live(old) => Some(*old),
             Earlier::Absent => return Err(not_found(address, "there was no such file at that time")),
             Earlier::Unknown => return Err(no_longer_known(address)),
@@ -99,16 +103,17 @@ async fn plan_file(desk: &Desk, Args { address, version, at, .. }: &Args) -> Res
         (None, None) if latest.content.is_some() => {
             return usage(format!("{address} is not deleted; choose a --version from `keel log`"));
         }
-        (None, None) => desk.user.last_kept(&key, &latest).await?,
+        (None, None) => user_ctx.user.last_kept(&key, &latest).await?,
     };
     let old = old.ok_or_else(|| not_found(address, "all its versions have expired or been erased"))?;
     Ok(Step { address: address.clone(), old: Some(old), latest: latest.number })
 }
 
-async fn plan_deleted(desk: &Desk, folder: &Address) -> Result<Vec<Step>> {
-    let (prefix, mut steps, mut from) = (desk.key(folder).await?, Vec::new(), Some(String::new()));
+async fn plan_deleted(user_ctx: &UserCtx, folder: &Address) -> Result<Vec<Step>> {
+    let (prefix, mut steps, mut from) = (user_ctx.key(folder).await?, Vec::new(), Some(String::new()));
     while let Some(start) = from {
-        let DeletedPage { files, next } = desk.user.deleted_files(&prefix, &start, desk.recency).await?;
+        let DeletedPage { files, next } =
+            user_ctx.user.deleted_files(&prefix, &start, user_ctx.recency).await?;
         for file in files.into_iter().filter(|file| file.last_kept.is_some()) {
             steps.push(Step {
                 address: folder.with_path(file.path),
@@ -123,22 +128,22 @@ async fn plan_deleted(desk: &Desk, folder: &Address) -> Result<Vec<Step>> {
 
 /// A file whose version of that moment is no longer known is left alone, and counts as a failure in `batch`.
 async fn plan_folder(
-    desk: &Desk,
+    user_ctx: &UserCtx,
     folder: &Address,
     moment: Time,
     delete: bool,
     batch: &mut Batch<'_>,
 ) -> Result<Vec<Step>> {
-    if !desk.json {
+    if !user_ctx.json {
         // An age such as 2h would mean another moment in a second run.
         let exact = humantime::format_rfc3339_micros(UNIX_EPOCH + moment.since(Time(0)));
         eprintln!("keel: going back to {exact}");
     }
-    let (prefix, mut from) = (desk.key(folder).await?, Some(String::new()));
+    let (prefix, mut from) = (user_ctx.key(folder).await?, Some(String::new()));
     let (mut steps, mut newer) = (Vec::new(), 0);
     while let Some(start) = from {
         let ChangesPage { changes, next } =
-            desk.user.changes_since(&prefix, moment, &start, desk.recency).await?;
+            user_ctx.user.changes_since(&prefix, moment, &start, user_ctx.recency).await?;
         for Change { path, latest, earlier } in changes {
             let (address, latest) = (folder.with_path(path), latest.number);
             match earlier {
@@ -150,7 +155,7 @@ async fn plan_folder(
         }
         from = next;
     }
-    if newer > 0 && !desk.json {
+    if newer > 0 && !user_ctx.json {
         eprintln!(
             "keel: files that were not there at that time stay ({newer} of them); --delete deletes them"
         );
@@ -172,12 +177,12 @@ impl Step {
         Line { text, json: json!({ "url": address.url(), "outcome": outcome, "restored": number }) }
     }
 
-    async fn apply(&self, desk: &Desk) -> Result<Line> {
+    async fn apply(&self, user_ctx: &UserCtx) -> Result<Line> {
         let Self { address, old, latest } = self;
-        let Some(old) = old else { return rm::delete(desk, address, Condition::Version(*latest)).await };
-        let outcome = desk.user.restore(&desk.key(address).await?, old, *latest).await;
+        let Some(old) = old else { return rm::delete(user_ctx, address, Condition::Version(*latest)).await };
+        let outcome = user_ctx.user.restore(&user_ctx.key(address).await?, old, *latest).await;
         let line =
-            outcome.and_then(|it| show::update(&desk.user.client().directory(), "saved", address, &it));
+            outcome.and_then(|it| show::update(&user_ctx.user.client().directory(), "saved", address, &it));
         let mut line = line.with_context(|| address.to_string())?;
         line.json["restored"] = old.number.0.into();
         Ok(Line { text: format!("brought back version {}: {}", old.number, line.text), ..line })

@@ -6,9 +6,9 @@ use serde_json::json;
 
 use super::address::Address;
 use super::batch;
-use super::desk::{Desk, not_found};
 use super::exit::usage;
 use super::show::{self, Line};
+use super::user_ctx::{UserCtx, not_found};
 
 /// Delete files. A delete is a version, so the older ones can be read until they expire.
 #[derive(clap::Args)]
@@ -31,13 +31,13 @@ pub struct Args {
     erase_version: Option<u64>,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let (asked, mut files) =
         (args.if_version.map(VersionNumber).map_or(Condition::Always, Condition::Version), Vec::new());
     for address in &args.addresses {
         if args.recursive {
             // A file that is saved after the listing is newer than the command, and stays.
-            let listed = desk.files_in(address).await?;
+            let listed = user_ctx.files_in(address).await?;
             files.extend(listed.into_iter().map(|file| (file.address, Condition::Version(file.number))));
         } else if address.path.is_empty() {
             return usage(format!("{address} is a whole project; -r deletes all its files"));
@@ -47,25 +47,29 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     }
     if let Some(number) = args.erase_version.map(VersionNumber) {
         return batch::run(
-            desk,
+            user_ctx,
             "erased",
-            files.iter().map(|(file, _)| (0, erase(desk, file, number))).collect(),
+            files.iter().map(|(file, _)| (0, erase(user_ctx, file, number))).collect(),
         )
         .await;
     }
-    let jobs = files.iter().map(|(file, condition)| (0, delete(desk, file, *condition)));
-    batch::run(desk, "deleted", jobs.collect()).await
+    let jobs = files.iter().map(|(file, condition)| (0, delete(user_ctx, file, *condition)));
+    batch::run(user_ctx, "deleted", jobs.collect()).await
 }
 
-pub async fn delete(desk: &Desk, address: &Address, condition: Condition) -> Result<Line> {
-    let outcome = desk.user.delete(&desk.key(address).await?, condition).await;
-    let line = outcome.and_then(|it| show::update(&desk.user.client().directory(), "deleted", address, &it));
+pub async fn delete(user_ctx: &UserCtx, address: &Address, condition: Condition) -> Result<Line> {
+    let outcome = user_ctx.user.delete(&user_ctx.key(address).await?, condition).await;
+    let line =
+        outcome.and_then(|it| show::update(&user_ctx.user.client().directory(), "deleted", address, &it));
     line.with_context(|| address.to_string())
 }
 
-async fn erase(desk: &Desk, address: &Address, number: VersionNumber) -> Result<Line> {
-    let outcome =
-        desk.user.erase(&desk.key(address).await?, number).await.with_context(|| address.to_string())?;
+async fn erase(user_ctx: &UserCtx, address: &Address, number: VersionNumber) -> Result<Line> {
+    let outcome = user_ctx
+        .user
+        .erase(&user_ctx.key(address).await?, number)
+        .await
+        .with_context(|| address.to_string())?;
     if let Outcome::Absent(_) = outcome.value {
         return Err(not_found(address, format!("no version {number} is kept")));
     }

@@ -9,9 +9,9 @@ use keel_proof::{Ledger, ProjectId, Refusal, Setting, Settings, Takeover, Versio
 use serde_json::json;
 
 use super::address::project_name;
-use super::desk::Desk;
 use super::exit::usage;
 use super::show::{self, Line};
+use super::user_ctx::UserCtx;
 
 /// A number, or `None` for no limit.
 #[derive(Clone, Copy)]
@@ -57,16 +57,16 @@ pub struct Remove {
     erase_history: bool,
 }
 
-pub async fn show(desk: &Desk, name: &str) -> Result<()> {
-    let project = desk.user.client().project(name).await?.id;
-    report(desk, name, project, desk.recency).await
+pub async fn show(user_ctx: &UserCtx, name: &str) -> Result<()> {
+    let project = user_ctx.user.client().project(name).await?.id;
+    report(user_ctx, name, project, user_ctx.recency).await
 }
 
-async fn report(desk: &Desk, name: &str, project: ProjectId, recency: Recency) -> Result<()> {
+async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Recency) -> Result<()> {
     let (parts, takeovers) =
-        tokio::try_join!(desk.user.ledgers(project, recency), desk.user.takeovers(project, recency))?;
+        tokio::try_join!(user_ctx.user.ledgers(project, recency), user_ctx.user.takeovers(project, recency))?;
     let mut line = line(name, &parts);
-    let owners = desk.user.identities(takeovers.iter().map(|takeover| takeover.owner)).await;
+    let owners = user_ctx.user.identities(takeovers.iter().map(|takeover| takeover.owner)).await;
     let describe = |Takeover { owner, time, .. }: &Takeover| {
         let who = &owners[owner];
         let row = ("takeover", format!("the administrators made {who} an owner at {}", show::date(*time)));
@@ -77,31 +77,32 @@ async fn report(desk: &Desk, name: &str, project: ProjectId, recency: Recency) -
     line.json["takeovers"] = objects.into();
     line.json["private"] = project.is_private().into();
     if project.is_private() {
-        super::private::describe(desk, name, project, &mut line).await?;
+        super::private::describe(user_ctx, name, project, &mut line).await?;
     }
-    desk.show([line])
+    user_ctx.show([line])
 }
 
-pub async fn set(desk: &Desk, args: &Set) -> Result<()> {
-    let project = desk.user.client().project(&args.name).await?.id;
+pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
+    let project = user_ctx.user.client().project(&args.name).await?.id;
     let changes = [
         args.keep_for.map(|Limit(seconds)| Setting::KeepSeconds(seconds)),
         args.keep_versions.map(|Limit(count)| Setting::KeepVersions(count)),
         args.quota.map(|Limit(bytes)| Setting::Quota(bytes)),
     ];
-    desk.user.configure(project, changes.into_iter().flatten().collect()).await?.saved()?;
-    report(desk, &args.name, project, Recency::Fresh).await
+    user_ctx.user.configure(project, changes.into_iter().flatten().collect()).await?.saved()?;
+    report(user_ctx, &args.name, project, Recency::Fresh).await
 }
 
-pub async fn remove(desk: &Desk, Remove { name, erase_history }: &Remove) -> Result<()> {
+pub async fn remove(user_ctx: &UserCtx, Remove { name, erase_history }: &Remove) -> Result<()> {
     let history = if *erase_history { History::Erase } else { History::MustBeEmpty };
-    match desk.user.remove_project(name, history).await {
+    match user_ctx.user.remove_project(name, history).await {
         Err(Error::Refused(Refusal::HasHistory)) => {
             return usage(format!("{name} still keeps old versions; --erase-history removes them too"));
         }
         removed => removed?,
     }
-    desk.show([Line { text: format!("removed {name}"), json: json!({ "name": name, "outcome": "removed" }) }])
+    user_ctx
+        .show([Line { text: format!("removed {name}"), json: json!({ "name": name, "outcome": "removed" }) }])
 }
 
 /// `parts` has a ledger for each of the project's rings.

@@ -6,10 +6,10 @@ use keel_proof::{Refusal, Right};
 use serde_json::json;
 
 use super::address::project_name;
-use super::desk::Desk;
 use super::exit::usage;
 use super::private;
 use super::show::{self, Line, printable};
+use super::user_ctx::UserCtx;
 
 /// Give a person or a group a right in a project that you own, or change the one they have.
 #[derive(clap::Args)]
@@ -50,21 +50,21 @@ enum Level {
     Owner,
 }
 
-pub async fn share(desk: &Desk, args: &Share) -> Result<()> {
+pub async fn share(user_ctx: &UserCtx, args: &Share) -> Result<()> {
     let (right, may) = match args.right {
         Level::Read => (Right::Read, "read"),
         Level::Write => (Right::Write, "write"),
         Level::Owner => (Right::Own, "write and share"),
     };
-    grant(desk, &args.target, Some(right), &format!("may {may}")).await
+    grant(user_ctx, &args.target, Some(right), &format!("may {may}")).await
 }
 
-pub async fn unshare(desk: &Desk, args: &Unshare) -> Result<()> {
-    grant(desk, &args.target, None, "may no longer use").await
+pub async fn unshare(user_ctx: &UserCtx, args: &Unshare) -> Result<()> {
+    grant(user_ctx, &args.target, None, "may no longer use").await
 }
 
-async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str) -> Result<()> {
-    let project = desk.user.client().project(&target.project).await?;
+async fn grant(user_ctx: &UserCtx, target: &Target, right: Option<Right>, effect: &str) -> Result<()> {
+    let project = user_ctx.user.client().project(&target.project).await?;
     if target.user.starts_with('@') && right == Some(Right::Own) {
         return usage("a group may read or write, but only a person may be an owner");
     }
@@ -73,24 +73,25 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
             "a private project cannot be shared with a group, whose manager could add any reader; share it with each person",
         );
     }
-    let key = desk.user.key_named(&target.user).await?;
+    let key = user_ctx.user.key_named(&target.user).await?;
     let is_private = project.id.is_private();
     if is_private {
-        private::check_target(desk, &project, &target.user, key, right).await?;
+        private::check_target(user_ctx, &project, &target.user, key, right).await?;
     }
-    let outcome = desk.user.share(project.id, vec![(key, right)]).await.and_then(|it| it.saved().map(|_| it));
+    let outcome =
+        user_ctx.user.share(project.id, vec![(key, right)]).await.and_then(|it| it.saved().map(|_| it));
     let outcome = outcome.map_err(|error| explain(error, is_private && right.is_some()))?;
     let json = json!({
         "project": project.name,
         "user": key.to_string(),
         "right": right.map(|right| format!("{right:?}").to_lowercase()),
-        "certificate": show::certificate(&desk.user.client().directory(), &outcome),
+        "certificate": show::certificate(&user_ctx.user.client().directory(), &outcome),
     });
     let mut line =
         Line { text: format!("{} {effect} keel://{}", printable(&target.user), project.name), json };
     if is_private {
-        private::after_grant(desk, &project, right, &mut line).await?;
-    } else if let Ok(Some(kept)) = desk.user.right_of(key, project.id, Recency::NEVER_BACKWARD).await
+        private::after_grant(user_ctx, &project, right, &mut line).await?;
+    } else if let Ok(Some(kept)) = user_ctx.user.right_of(key, project.id, Recency::NEVER_BACKWARD).await
         && Some(kept) > right
     {
         let (user, kept) = (printable(&target.user), format!("{kept:?}").to_lowercase());
@@ -101,7 +102,7 @@ async fn grant(desk: &Desk, target: &Target, right: Option<Right>, effect: &str)
         );
         line.json["right_through_group"] = kept.into();
     }
-    desk.show([line])
+    user_ctx.show([line])
 }
 
 /// A request that carries a wrapped key gives it to the servers, whatever the ring then decides.
@@ -120,8 +121,8 @@ fn explain(error: Error, carried_the_key: bool) -> anyhow::Error {
     error
 }
 
-pub async fn members(desk: &Desk, name: &str) -> Result<()> {
-    let project = desk.user.client().project(name).await?.id;
+pub async fn members(user_ctx: &UserCtx, name: &str) -> Result<()> {
+    let project = user_ctx.user.client().project(name).await?.id;
     let line = |access: &Access| {
         let Access { who, right, in_step, .. } = access;
         let (key, right) = (who.key.to_string(), right.map(|right| format!("{right:?}").to_lowercase()));
@@ -137,5 +138,5 @@ pub async fn members(desk: &Desk, name: &str) -> Result<()> {
             json: json!({ "user": key, "name": who.name(), "right": right, "revoked": who.is_revoked(), "in_step": in_step }),
         }
     };
-    desk.show(desk.user.access(project, desk.recency).await?.iter().map(line))
+    user_ctx.show(user_ctx.user.access(project, user_ctx.recency).await?.iter().map(line))
 }

@@ -37,12 +37,12 @@ pub fn table(rows: &[(&str, String)]) -> String {
 }
 
 pub fn certificate<T>(directory: &Directory, evidence: &Certified<T>) -> Value {
-    let head = &evidence.certificate.head;
+    let header = &evidence.certificate.header;
     json!({
-        "ring": head.ring.to_string(),
-        "epoch": head.epoch.0,
-        "height": head.height.0,
-        "time": date(head.time),
+        "ring": header.ring.to_string(),
+        "epoch": header.epoch.0,
+        "height": header.height.0,
+        "time": date(header.time),
         "signers": signers(directory, evidence),
     })
 }

@@ -4,9 +4,9 @@ use anyhow::Result;
 use keel_client::Recency;
 
 use super::address::Address;
-use super::desk::Desk;
 use super::folder::{Kind, link_target};
 use super::show::{self, Line, printable};
+use super::user_ctx::UserCtx;
 
 /// Show a file's version, size and author, and who vouches for them.
 #[derive(clap::Args)]
@@ -21,13 +21,13 @@ pub struct Args {
     version: Option<u64>,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
-    let (file, found) = desk.find(&args.address, args.version).await?;
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
+    let (file, found) = user_ctx.find(&args.address, args.version).await?;
     let version = found.as_ref().expect("it was found");
-    let (directory, head) = (desk.user.client().directory(), &found.certificate.head);
+    let (directory, header) = (user_ctx.user.client().directory(), &found.certificate.header);
     let age = found.age.as_secs_f64();
     let kind = file.attributes().kind;
-    let author = &desk.user.identities([version.author]).await[&version.author];
+    let author = &user_ctx.user.identities([version.author]).await[&version.author];
     let mut rows = vec![
         (kind.name(), file.address.to_string()),
         ("version", file.number.to_string()),
@@ -36,10 +36,14 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         ("saved", show::date(version.time)),
         ("author", author.to_string()),
         ("signed by", show::signers(&directory, &found).join(", ")),
-        ("head", format!("ring {}, epoch {}, height {}", head.ring, head.epoch, head.height)),
+        ("head", format!("ring {}, epoch {}, height {}", header.ring, header.epoch, header.height)),
         (
             "answer",
-            if desk.recency == Recency::Fresh { "fresh".into() } else { format!("at most {age:.1} s old") },
+            if user_ctx.recency == Recency::Fresh {
+                "fresh".into()
+            } else {
+                format!("at most {age:.1} s old")
+            },
         ),
     ];
     let label =
@@ -48,12 +52,12 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
 
     let mut json = show::version(&file.address, version);
     if kind == Kind::Link {
-        let target = link_target(desk, &file).await?.to_string_lossy().into_owned();
+        let target = link_target(user_ctx, &file).await?.to_string_lossy().into_owned();
         rows.insert(1, ("target", printable(&target)));
         json["target"] = target.into();
     }
     json["author_name"] = author.name().into();
     json["age_s"] = age.into();
     json["certificate"] = show::certificate(&directory, &found);
-    desk.show([Line { text: show::table(&rows), json }])
+    user_ctx.show([Line { text: show::table(&rows), json }])
 }

@@ -5,17 +5,18 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::json;
 
-use super::desk::Desk;
 use super::show::{self, Line, printable};
+use super::user_ctx::UserCtx;
 
 /// Only the name needs the cluster, and the rest is wanted most when that is out of reach.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn run(desk: &Desk) -> Result<()> {
-    let (client, key) = (desk.user.client(), desk.user.key().to_string());
+pub async fn run(user_ctx: &UserCtx) -> Result<()> {
+    let (client, key) = (user_ctx.user.client(), user_ctx.user.key().to_string());
     let directory = client.directory();
-    let (site, folder) = (directory.site_name(client.site()), desk.profile.folder().display().to_string());
-    let (name, standing) = match desk.user.with_patience(PATIENCE).enrolment(desk.recency).await {
+    let (site, folder) =
+        (directory.site_name(client.site()), user_ctx.profile.folder().display().to_string());
+    let (name, standing) = match user_ctx.user.with_patience(PATIENCE).enrolment(user_ctx.recency).await {
         Ok(Some(user)) => (Some(user.name), if user.revoked { "revoked" } else { "enrolled" }),
         Ok(None) => (None, "not enrolled"),
         Err(_) => (None, "unknown: the catalog did not answer"),
@@ -29,5 +30,5 @@ pub async fn run(desk: &Desk) -> Result<()> {
     ]);
     let cluster = directory.cluster.to_string();
     let json = json!({ "name": name, "standing": standing, "key": key, "site": site, "cluster": cluster, "profile": folder });
-    desk.show([Line { text, json }])
+    user_ctx.show([Line { text, json }])
 }

@@ -31,7 +31,7 @@ pub struct Terminal<'a> {
     pub profile: &'a Profile,
     /// The working folder.
     pub folder: PathBuf,
-    dice: Hash,
+    rng: Hash,
     /// How long the last whole command took. Kills are spread over that time, however busy the machine is.
     pub pace: Duration,
     kill_after: Option<Duration>,
@@ -45,9 +45,9 @@ impl<'a> Recorder<'a> {
     pub fn terminal(&'a self, profile: &'a Profile) -> Terminal<'a> {
         let terminals = self.cluster.folder().join("terminals");
         let number = fs::read_dir(&terminals).map_or(0, Iterator::count) as u64;
-        let (folder, dice) = (terminals.join(number.to_string()), Hash::of("dice", &(self.seed, number)));
+        let (folder, rng) = (terminals.join(number.to_string()), Hash::of("dice", &(self.seed, number)));
         fs::create_dir_all(&folder).unwrap();
-        Terminal { recorder: self, profile, folder, dice, pace: Duration::ZERO, kill_after: None }
+        Terminal { recorder: self, profile, folder, rng, pace: Duration::ZERO, kill_after: None }
     }
 
     pub fn unique(&self) -> u64 {
@@ -61,8 +61,8 @@ impl<'a> Recorder<'a> {
 
 impl Terminal<'_> {
     pub fn below(&mut self, limit: u64) -> u64 {
-        self.dice = Hash::of("dice", &self.dice);
-        u64::from_le_bytes(self.dice.0[..8].try_into().unwrap()) % limit
+        self.rng = Hash::of("dice", &self.rng);
+        u64::from_le_bytes(self.rng.0[..8].try_into().unwrap()) % limit
     }
 
     pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {

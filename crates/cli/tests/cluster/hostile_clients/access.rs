@@ -37,8 +37,9 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
     ];
     for server in attacker.directory.servers.values() {
         for query in &queries {
-            let read = attacker
-                .read(attacker.pass(user), "", |read| (read.query, read.floor) = (query.clone(), floor));
+            let read = attacker.read(attacker.delegation(user), "", |read| {
+                (read.query, read.floor) = (query.clone(), floor)
+            });
             let reply = attacker.ask(server, &read).await;
             assert!(matches!(reply, Reply::Denied { .. } | Reply::Declined(_)), "{query:?}: {reply:?}");
             assert!(!shows_the_secret(&encode(&reply)), "{query:?}");
@@ -58,7 +59,7 @@ async fn cannot_write(attacker: &Attacker, user: &SecretKey) {
 
 async fn share(owner: &User, project: ProjectId, user: &SecretKey, right: Option<Right>) -> Height {
     let shared = owner.share(project, vec![(user.public(), right)]).await.unwrap();
-    shared.saved().map(|_| shared.certificate.head.height).unwrap()
+    shared.saved().map(|_| shared.certificate.header.height).unwrap()
 }
 
 /// As `keel admin revoke` does. Gives the height from which the demo project's ring knows.
@@ -70,7 +71,7 @@ async fn revoke(cluster: &Cluster, attacker: &Attacker, user: &SecretKey) -> Hei
     attacker.owner.order(order.signed_by(&administrator)).await.unwrap().saved().unwrap();
     let fact = attacker.owner.prove(record.key(), Recency::Fresh).await.unwrap();
     attacker.owner.import(fact, &keel_proof::KeyRange::born_in(attacker.project.born_in())).await.unwrap();
-    attacker.owner.ledger(attacker.project, Recency::Fresh).await.unwrap().certificate.head.height
+    attacker.owner.ledger(attacker.project, Recency::Fresh).await.unwrap().certificate.header.height
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -8,12 +8,12 @@ use keel_client::{Pick, Recency, User};
 use keel_net::{Dialled, Endpoint, LinkEvent, random_key};
 use keel_proof::content::Content;
 use keel_proof::{
-    Blob, Committee, Condition, Directory, Entry, Epoch, Height, Key, Metadata, Op, Pass, ProjectId,
+    Blob, Committee, Condition, Delegation, Directory, Entry, Epoch, Height, Key, Metadata, Op, ProjectId,
 };
 use keel_proof::{Query, Request, Right, SecretKey, Server, Time};
+use keel_wire::consensus::{Intent, ReplyTo, ToConsensus, Update};
+use keel_wire::reads::{Read, Span, ToReads};
 use keel_wire::reply::Reply;
-use keel_wire::ring::{Asker, Intent, ToRing, Update};
-use keel_wire::tree::{Read, Span, ToTree};
 use keel_wire::{Lane, Message, Tag};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -78,8 +78,8 @@ impl Attacker {
         }
     }
 
-    pub fn asker(&self) -> Asker {
-        Asker {
+    pub fn reply_to(&self) -> ReplyTo {
+        ReplyTo {
             tag: Tag(self.nonces.fetch_add(1, Ordering::Relaxed)),
             ring: self.committee.ring,
             epoch: Epoch(0),
@@ -87,19 +87,19 @@ impl Attacker {
     }
 
     pub fn submit(&self, update: Update) -> Message {
-        Message::Ring(ToRing::Submit { asker: self.asker(), update, intent: Intent::Order })
+        Message::Consensus(ToConsensus::Submit { reply_to: self.reply_to(), update, intent: Intent::Order })
     }
 
-    pub fn pass(&self, user: &SecretKey) -> Pass {
-        Pass::new(user, self.directory.cluster, &self.endpoint.key())
+    pub fn delegation(&self, user: &SecretKey) -> Delegation {
+        Delegation::new(user, self.directory.cluster, &self.endpoint.key())
     }
 
-    pub fn read(&self, pass: Pass, path: &str, doctor: impl FnOnce(&mut Read)) -> Message {
-        let Asker { tag, ring, epoch } = self.asker();
+    pub fn read(&self, delegation: Delegation, path: &str, doctor: impl FnOnce(&mut Read)) -> Message {
+        let ReplyTo { tag, ring, epoch } = self.reply_to();
         let (query, span) = (Query::Latest(self.key(path)), Some(Span { start: 0, end: u64::MAX }));
         let mut read = Read {
             tag,
-            pass,
+            delegation,
             ring,
             epoch,
             floor: Height(0),
@@ -111,7 +111,7 @@ impl Attacker {
             held: Default::default(),
         };
         doctor(&mut read);
-        Message::Tree(ToTree::Read(Box::new(read)))
+        Message::Reads(ToReads::Read(Box::new(read)))
     }
 
     /// The latest version's number, by an honest fresh read.

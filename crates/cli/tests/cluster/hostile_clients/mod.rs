@@ -10,12 +10,12 @@ use std::time::Duration;
 use keel_net::{Dialled, entropy, random_key};
 use keel_proof::content::{Content, split};
 use keel_proof::{
-    ClusterId, Condition, Found, Height, Op, Outcome, Pass, Query, Refusal, Request, RequestId, RequestKey,
-    Role, Server, Verifier, VersionNumber, encode,
+    ClusterId, Condition, Delegation, Found, Height, Op, Outcome, Query, Refusal, Request, RequestId,
+    RequestKey, Role, Server, Verifier, VersionNumber, encode,
 };
 use keel_wire::Message;
+use keel_wire::consensus::{ToConsensus, Update};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{ToRing, Update};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
@@ -89,11 +89,11 @@ async fn a_stranger_gets_a_certified_refusal_and_no_bytes(attacker: &Attacker) {
     assert_eq!(outcome(attacker, home, &update).await, Outcome::Refused(Refusal::Denied));
     assert_eq!(attacker.version_of("trespass").await, 0);
 
-    let for_another_link = Pass::new(&attacker.writer, attacker.directory.cluster, &stranger.public());
-    let in_anothers_name = Pass { user: attacker.writer.public(), ..attacker.pass(&stranger) };
-    for pass in [attacker.pass(&stranger), for_another_link, in_anothers_name] {
+    let for_another_link = Delegation::new(&attacker.writer, attacker.directory.cluster, &stranger.public());
+    let in_anothers_name = Delegation { user: attacker.writer.public(), ..attacker.delegation(&stranger) };
+    for delegation in [attacker.delegation(&stranger), for_another_link, in_anothers_name] {
         for server in attacker.directory.servers.values() {
-            let reply = attacker.ask(server, &attacker.read(pass, "hello.txt", |_| {})).await;
+            let reply = attacker.ask(server, &attacker.read(delegation, "hello.txt", |_| {})).await;
             assert!(matches!(reply, Reply::Denied { .. } | Reply::Declined(_)), "{reply:?}");
             assert!(!encode(&reply).windows(9).any(|bytes| bytes == b"hello.txt"), "a name leaked");
         }
@@ -143,17 +143,19 @@ fn floods_and_deaf_connections_stall_nobody_and_take_bounded_memory() {
         |attacker| {
             let request =
                 RequestKey { expires: keel_net::now() + Duration::from_secs(100), id: RequestId(entropy()) };
-            Message::Ring(ToRing::Await { asker: attacker.asker(), request, early: true })
+            Message::Consensus(ToConsensus::Await { reply_to: attacker.reply_to(), request, early: true })
         },
     ];
     let to_holders: [Flood; 3] = [
         // Unread, these answers would come to 20 GB.
-        |attacker| attacker.read(attacker.pass(&attacker.writer), "large", |_| {}),
+        |attacker| attacker.read(attacker.delegation(&attacker.writer), "large", |_| {}),
         |attacker| {
-            attacker.read(attacker.pass(&attacker.writer), "large", |read| read.floor = Height(u64::MAX))
+            attacker
+                .read(attacker.delegation(&attacker.writer), "large", |read| read.floor = Height(u64::MAX))
         },
         |attacker| {
-            attacker.read(attacker.pass(&attacker.writer), "absent", |read| read.nonce = Some(entropy()))
+            attacker
+                .read(attacker.delegation(&attacker.writer), "absent", |read| read.nonce = Some(entropy()))
         },
     ];
     let cluster = beside_honest_writers(|runtime, attacker, writers| {

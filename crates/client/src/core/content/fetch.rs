@@ -5,13 +5,13 @@ use std::time::Duration;
 use keel_proof::content::{ChunkId, Need, Slice};
 use keel_proof::{Blob, Hash, Invalid, Key, ProjectId, PublicKey, RingId, ServerId};
 use keel_wire::Message;
+use keel_wire::reads::{Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
-use keel_wire::tree::{Span, ToTree};
 
-use crate::core::errand::Turn;
-use crate::core::search::{Question, Search};
+use crate::core::read::hedged_request::{HedgedRequest, Question};
+use crate::core::task::Ctx;
 use crate::core::{Done, Session};
-use crate::{Error, Trouble};
+use crate::{Error, ServerError};
 
 /// A hedge moves the bytes twice, so a server gets time to dial its source, and for the bytes ahead
 /// in the queue to move at 2 MB a second.
@@ -27,17 +27,17 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
-    pub fn search(
-        turn: &Turn,
+    pub fn hedged_request(
+        ctx: &Ctx,
         session: Session,
         key: &Key,
         need: Need,
         queued: u64,
-    ) -> Result<Search<Self>, Error> {
-        let ring = turn.knowledge.ring_of(key)?;
+    ) -> Result<HedgedRequest<Self>, Error> {
+        let ring = ctx.cluster_view.ring_of(key)?;
         let allowance = DIAL_TIME + Duration::from_nanos(queued.saturating_mul(BYTE_NANOS));
         let fetch = Self { session, ring, project: key.project, need };
-        Ok(Search::new(fetch, ring, false).allowing(allowance.min(LONGEST_ALLOWANCE)))
+        Ok(HedgedRequest::new(fetch, ring, false).allowing(allowance.min(LONGEST_ALLOWANCE)))
     }
 
     fn verify(&self, slice: Slice) -> Result<Blob, Invalid> {
@@ -54,21 +54,22 @@ impl Question for Fetch {
         self.session.user()
     }
 
-    fn message(&self, turn: &Turn, _: Duration) -> Message {
+    fn message(&self, ctx: &Ctx, _: Duration) -> Message {
         let (hash, span) = match &self.need {
             Need::Index(hash) => (*hash, Span { start: 0, end: u64::MAX }),
             Need::Data(piece) => (piece.hash, Span { start: piece.range.start, end: piece.range.end }),
         };
-        let (tag, pass, chunk) = (turn.tag, self.session.pass(), ChunkId { project: self.project, hash });
-        Message::Tree(ToTree::ReadChunk { tag, pass, ring: self.ring, chunk, span })
+        let (tag, delegation, chunk) =
+            (ctx.tag, self.session.delegation(), ChunkId { project: self.project, hash });
+        Message::Reads(ToReads::ReadChunk { tag, delegation, ring: self.ring, chunk, span })
     }
 
-    fn judge(&self, turn: &mut Turn, _: ServerId, reply: Reply) -> Result<Result<Done, Error>, Trouble> {
+    fn judge(&self, ctx: &mut Ctx, _: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError> {
         match reply {
             Reply::Slice(slice) => Ok(Ok(Done::Fetched(self.verify(slice)?))),
-            Reply::Declined(declined) => Err(turn.declined(self.ring, declined)),
+            Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
             // The right was proved when the version was read. This server may not have heard of it.
-            Reply::Denied { .. } => Err(Trouble::Declined(Declined::NoContent)),
+            Reply::Denied { .. } => Err(ServerError::Declined(Declined::NoContent)),
             _ => Err(Invalid::Malformed("it is no reply to a read").into()),
         }
     }

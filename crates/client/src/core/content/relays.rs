@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use keel_proof::{Committee, Member, ServerId, SiteId};
-use keel_wire::depot::Relay;
+use keel_wire::chunks::Relay;
 
 use super::detours::Hop;
 

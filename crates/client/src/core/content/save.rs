@@ -8,48 +8,48 @@ use keel_proof::ServerId;
 use keel_proof::content::Content;
 use keel_wire::reply::{Declined, Reply};
 
-use super::Claim;
+use super::GetReceipts;
 use crate::Error;
-use crate::core::errand::{Errand, Step, Turn};
-use crate::core::update::Update;
-use crate::core::{Done, Prepared, Session};
+use crate::core::save::update::Update;
+use crate::core::task::{Ctx, Step, Task};
+use crate::core::{Done, Session, SignedUpdate};
 
 /// After this many, the receipts are not what the ring objects to.
 const RENEWALS: u32 = 3;
 
 pub(crate) struct Save {
     session: Session,
-    prepared: Prepared,
+    prepared: SignedUpdate,
     content: Content,
-    phase: Box<dyn Errand>,
+    phase: Box<dyn Task>,
     claiming: bool,
     renewals: u32,
 }
 
 impl Save {
     pub fn new(
-        turn: &mut Turn,
+        ctx: &mut Ctx,
         session: Session,
-        prepared: Prepared,
+        prepared: SignedUpdate,
         content: Content,
     ) -> Result<Self, Error> {
         let claiming = !prepared.has_receipts();
-        let phase = phase(turn, &session, &prepared, content, claiming)?;
+        let phase = phase(ctx, &session, &prepared, content, claiming)?;
         Ok(Self { session, prepared, content, phase, claiming, renewals: 0 })
     }
 
-    fn follow(&mut self, turn: &mut Turn, step: Step) -> Step {
+    fn follow(&mut self, ctx: &mut Ctx, step: Step) -> Step {
         match step? {
             Ok(Done::Claimed(receipts)) => self.prepared.set_receipts(receipts),
             Err(_) if !self.claiming && self.renewals < RENEWALS => self.renewals += 1,
             result => return Some(result.map_err(|error| self.doubt(error))),
         }
         self.claiming = !self.claiming;
-        match phase(turn, &self.session, &self.prepared, self.content, self.claiming) {
+        match phase(ctx, &self.session, &self.prepared, self.content, self.claiming) {
             Ok(next) => self.phase = next,
             Err(error) => return Some(Err(error)),
         }
-        self.advance(turn)
+        self.advance(ctx)
     }
 
     /// A request that once had receipts may have reached the ring.
@@ -64,17 +64,17 @@ impl Save {
 }
 
 fn phase(
-    turn: &mut Turn,
+    ctx: &mut Ctx,
     session: &Session,
-    prepared: &Prepared,
+    prepared: &SignedUpdate,
     content: Content,
     claiming: bool,
-) -> Result<Box<dyn Errand>, Error> {
+) -> Result<Box<dyn Task>, Error> {
     Ok(if claiming {
-        Box::new(Claim::new(turn, session.clone(), &prepared.request().key, content, prepared.chunk())?)
+        Box::new(GetReceipts::new(ctx, session.clone(), &prepared.request().key, content, prepared.chunk())?)
     } else {
-        let ring = turn.knowledge.ring_of(&prepared.request().key)?;
-        Box::new(Update::new(turn, session.clone(), prepared.clone(), ring))
+        let ring = ctx.cluster_view.ring_of(&prepared.request().key)?;
+        Box::new(Update::new(ctx, session.clone(), prepared.clone(), ring))
     })
 }
 
@@ -82,35 +82,37 @@ fn phase(
 fn is_of_a_depot(reply: &Reply) -> bool {
     matches!(
         reply,
-        Reply::Stock { .. } | Reply::Receipt(_) | Reply::Declined(Declined::NoContent | Declined::NotWriter)
+        Reply::HeldChunks { .. }
+            | Reply::Receipt(_)
+            | Reply::Declined(Declined::NoContent | Declined::NotWriter)
     )
 }
 
-impl Errand for Save {
-    fn advance(&mut self, turn: &mut Turn) -> Step {
-        let step = self.phase.advance(turn);
-        self.follow(turn, step)
+impl Task for Save {
+    fn advance(&mut self, ctx: &mut Ctx) -> Step {
+        let step = self.phase.advance(ctx);
+        self.follow(ctx, step)
     }
 
-    fn hear(&mut self, turn: &mut Turn, from: ServerId, reply: Reply) -> Step {
+    fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
         if !self.claiming && is_of_a_depot(&reply) {
             return None;
         }
-        let step = self.phase.hear(turn, from, reply);
-        self.follow(turn, step)
+        let step = self.phase.hear(ctx, from, reply);
+        self.follow(ctx, step)
     }
 
-    fn lost(&mut self, turn: &mut Turn, server: ServerId) -> Step {
-        let step = self.phase.lost(turn, server);
-        self.follow(turn, step)
+    fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        let step = self.phase.lost(ctx, server);
+        self.follow(ctx, step)
     }
 
     fn wake(&self) -> Instant {
         self.phase.wake()
     }
 
-    fn give_up(&mut self, turn: &mut Turn) -> Error {
-        let error = self.phase.give_up(turn);
+    fn give_up(&mut self, ctx: &mut Ctx) -> Error {
+        let error = self.phase.give_up(ctx);
         self.doubt(error)
     }
 }

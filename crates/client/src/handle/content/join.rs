@@ -39,7 +39,7 @@ impl User {
     }
 
     pub(super) fn shares_chunks(&self, from: &Key, to: &Key) -> bool {
-        let ring = |key| self.client.driver().knowledge(|knowledge| knowledge.ring_of(key).ok());
+        let ring = |key| self.client.driver().cluster_view(|cluster_view| cluster_view.ring_of(key).ok());
         from.project == to.project && ring(from) == ring(to)
     }
 

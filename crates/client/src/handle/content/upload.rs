@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::core::{Done, Operation};
 use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
-use crate::{Account, Error, Md5, Prepared, PrivacyError, Recency, Trouble, User, WHOLE};
+use crate::{Account, Error, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE};
 
 /// A member that fell behind in an upload may have all of it still to fetch, at 5 MB a second.
 const BYTES_A_SECOND: u64 = 5_000_000;
@@ -63,7 +63,7 @@ impl User {
         bytes: Bytes,
         condition: Condition,
         metadata: Metadata,
-    ) -> Result<Prepared, Error> {
+    ) -> Result<SignedUpdate, Error> {
         let staged = if bytes.len() as u64 <= Encoder::chunk_bytes(key.project) {
             self.stage_chunk(key, bytes).await?
         } else {
@@ -78,13 +78,18 @@ impl User {
         staged: Staged,
         condition: Condition,
         metadata: Metadata,
-    ) -> Result<Prepared, Error> {
+    ) -> Result<SignedUpdate, Error> {
         let metadata = self.seal(key.project, Some(staged.roots()), metadata).await?;
         self.sign_staged(key.clone(), Op::Save { condition, content: staged.stored, metadata }, staged)
     }
 
     /// `op` names the staged content.
-    pub(in crate::handle) fn sign_staged(&self, key: Key, op: Op, staged: Staged) -> Result<Prepared, Error> {
+    pub(in crate::handle) fn sign_staged(
+        &self,
+        key: Key,
+        op: Op,
+        staged: Staged,
+    ) -> Result<SignedUpdate, Error> {
         let Staged { project, bytes, receipts, .. } = staged;
         if project != key.project && (project.is_private() || key.project.is_private()) {
             return Err(PrivacyError::Bypassed.into());
@@ -193,14 +198,14 @@ impl User {
 
     pub(super) async fn stock_chunk(&self, key: &Key, chunk: Outgoing) -> Result<(u64, Duration), Error> {
         let (bytes, chunk, began) = (chunk.size(), chunk.into_chunk(), Instant::now());
-        self.persist(key, Operation::Stock { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
+        self.persist(key, Operation::PutChunk { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
         Ok((bytes, began.elapsed()))
     }
 
     pub(super) async fn claim(&self, key: &Key, roots: Roots) -> Result<Staged, Error> {
         let content = roots.stored;
         let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
-        match self.persist(key, Operation::Claim { key: key.clone(), content }, patience).await {
+        match self.persist(key, Operation::GetReceipts { key: key.clone(), content }, patience).await {
             Ok(Done::Claimed(receipts)) => Ok(Staged::new(key.project, roots, Blob::default(), receipts)),
             Ok(_) => unreachable!("a claim ends in receipts"),
             Err(error) => Err(self.explain(key, error).await),
@@ -230,8 +235,10 @@ impl User {
     /// Members' word that the user may not write is no refusal until a certificate bears it out.
     pub(in crate::handle) async fn explain(&self, key: &Key, error: Error) -> Error {
         let Error::NotStored(account) = &error else { return error };
-        let said =
-            account.witnesses.iter().any(|said| said.trouble == Trouble::Declined(Declined::NotWriter));
+        let said = account
+            .witnesses
+            .iter()
+            .any(|said| said.server_error == ServerError::Declined(Declined::NotWriter));
         if said && self.right(key.project, Recency::Fresh).await.is_ok_and(|right| right < Some(Right::Write))
         {
             return Error::Refused(Refusal::Denied);
@@ -242,7 +249,10 @@ impl User {
 
 fn are_mostly_just_late(account: &Account) -> bool {
     let late = account.witnesses.iter().filter(|said| {
-        matches!(said.trouble, Trouble::Silent | Trouble::Declined(Declined::NoContent | Declined::Busy))
+        matches!(
+            said.server_error,
+            ServerError::Silent | ServerError::Declined(Declined::NoContent | Declined::Busy)
+        )
     });
     2 * late.count() > account.witnesses.len()
 }

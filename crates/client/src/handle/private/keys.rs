@@ -161,7 +161,7 @@ impl User {
                 return Err(PrivacyError::KeyringRolledBack.into());
             }
             let stamp =
-                if recency == Recency::Fresh { began } else { evidence.certificate.head.time.min(began) };
+                if recency == Recency::Fresh { began } else { evidence.certificate.header.time.min(began) };
             let as_of = *first_stamp.get_or_insert(stamp);
             for entry in entries {
                 keyring.apply(&verifier, position, &entry);

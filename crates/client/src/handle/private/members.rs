@@ -114,7 +114,7 @@ impl User {
             }
             self.copy_grants(project, &decided, &grants).await?;
             if decided.saved().is_ok() && changes.values().any(Option::is_none) {
-                outlast_leases(decided.certificate.head.time).await;
+                outlast_leases(decided.certificate.header.time).await;
             }
             return Ok(decided);
         }
@@ -156,7 +156,7 @@ impl User {
     }
 }
 
-/// Every lease on the old key rests on a head that was stamped by `changed`, or on a fresh read that began before now.
+/// Every lease on the old key rests on a header that was stamped by `changed`, or on a fresh read that began before now.
 async fn outlast_leases(changed: Time) {
     tokio::time::sleep((LEASE + changed.since(keel_net::now())).min(LONGEST_WAIT)).await;
 }

@@ -52,12 +52,12 @@ pub enum FloodKind {
     Attests,
     Follows,
     Fetches,
-    Pulses,
+    Heartbeats,
     Inquiries,
     Forwards,
     Proposals,
     ForgedEvidence,
-    ForgedStandings,
+    ForgedSyncInfos,
 }
 
 impl Flood {

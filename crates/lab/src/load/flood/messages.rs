@@ -8,9 +8,11 @@ use keel_net::entropy;
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Content};
 use keel_proof::limits::{BATCH_ENTRIES, INLINE_BYTES, PAGE_ITEMS};
 use keel_proof::*;
-use keel_wire::depot::{Relay, Step, ToDepot, Uploader};
-use keel_wire::ring::{Asker, Echo, Intent, Parcel, Progress, Standing, ToMember, ToRing, Update};
-use keel_wire::tree::{Purpose, Read, Span, ToHolder, ToTree};
+use keel_wire::chunks::{Relay, Step, ToChunks, Uploader};
+use keel_wire::consensus::{
+    Echo, FullBlock, Intent, Progress, ReplyTo, SyncInfo, ToConsensus, ToMember, Update,
+};
+use keel_wire::reads::{Purpose, Read, Span, ToMirror, ToReads};
 use keel_wire::{Message, Tag};
 
 use crate::formats::workload::FloodKind;
@@ -38,7 +40,7 @@ pub struct Messages {
     readable: ProjectId,
     large: (Blob, Hash),
     /// Making signatures costs the attacker as much as checking them costs a server, so these are made once.
-    seal: Seal,
+    batch_signature: BatchSignature,
     nonce: u64,
 }
 
@@ -48,7 +50,10 @@ impl Messages {
         Self {
             readable: if may_read { project } else { ProjectId::CATALOG },
             large: (large_content(), Hash::of_bytes(&large_content())),
-            seal: Seal::alone(&author, &ring.statement(Claim::ViewChange { view: View(0), lock: None })),
+            batch_signature: BatchSignature::alone(
+                &author,
+                &ring.statement(Claim::ViewChange { view: View(0), lock: None }),
+            ),
             nonce: 0,
             guests: BTreeMap::new(),
             next_guests: VecDeque::new(),
@@ -65,42 +70,46 @@ impl Messages {
     }
 
     /// For a new connection.
-    pub fn pass(&mut self, link_key: &PublicKey) -> Pass {
+    pub fn delegation(&mut self, link_key: &PublicKey) -> Delegation {
         let guest = self.next_guests.pop_front();
         self.next_guests.extend(guest);
         let user = guest.map_or(&self.author, |guest| &self.guests[&guest]);
-        Pass::new(user, self.directory.cluster, link_key)
+        Delegation::new(user, self.directory.cluster, link_key)
     }
 
     /// As an honest client's, so that a user is not taken for a stranger.
-    pub fn introduction(&mut self, pass: Pass) -> Message {
+    pub fn introduction(&mut self, delegation: Delegation) -> Message {
         let project = if self.guests.is_empty() { ProjectId::CATALOG } else { self.project };
-        self.read(pass, project, Query::Right(project, pass.user), None)
+        self.read(delegation, project, Query::Right(project, delegation.user), None)
     }
 
     /// `me` is the server that the attacker speaks as.
-    pub fn next(&mut self, kind: FloodKind, pass: Pass, me: ServerId) -> Message {
-        if let Some(guest) = self.guests.get(&pass.user) {
+    pub fn next(&mut self, kind: FloodKind, delegation: Delegation, me: ServerId) -> Message {
+        if let Some(guest) = self.guests.get(&delegation.user) {
             self.author = guest.clone();
         }
         let (ring, large) = (self.ring.ring, Key::new(self.readable, LARGE_FILE));
         match kind {
             FloodKind::UnfinishedFrames | FloodKind::Handshakes | FloodKind::Surveys => {
-                Message::Ring(ToRing::Survey(self.tag()))
+                Message::Consensus(ToConsensus::GetStatus(self.tag()))
             }
             FloodKind::Awaits => {
                 let request = RequestKey { expires: expiry(), id: RequestId(self.unique()) };
-                Message::Ring(ToRing::Await { asker: self.asker(self.any_ring()), request, early: true })
+                Message::Consensus(ToConsensus::Await {
+                    reply_to: self.reply_to(self.any_ring()),
+                    request,
+                    early: true,
+                })
             }
             FloodKind::Listings => {
                 let (prefix, from) = (Key::new(ProjectId::CATALOG, ""), String::new());
                 let list = Query::List { prefix, from, delimiter: None, deleted: true, limit: PAGE_ITEMS };
-                self.read(pass, ProjectId::CATALOG, list, None)
+                self.read(delegation, ProjectId::CATALOG, list, None)
             }
-            FloodKind::Reads => self.read(pass, self.readable, Query::Latest(large), None),
+            FloodKind::Reads => self.read(delegation, self.readable, Query::Latest(large), None),
             FloodKind::FreshReads => {
                 let (absent, nonce) = (Key::new(self.readable, "absent"), self.unique());
-                self.read(pass, self.readable, Query::Latest(absent), Some(nonce))
+                self.read(delegation, self.readable, Query::Latest(absent), Some(nonce))
             }
             FloodKind::Saves => self.submit(|it| it.save(0)),
             FloodKind::LargeSaves => self.submit(|it| it.save(INLINE_BYTES as usize)),
@@ -121,51 +130,54 @@ impl Messages {
             }),
             FloodKind::Uploads => {
                 let uploader =
-                    Uploader { tag: self.tag(), pass, ring, epoch: Epoch(0), project: self.project };
+                    Uploader { tag: self.tag(), delegation, ring, epoch: Epoch(0), project: self.project };
                 let from = self.ring.members[0].server;
                 let relays = self.ring.servers().map(|to| Relay { from, to }).collect();
-                Message::Depot(ToDepot::Upload(uploader, Step::Put { relays, bytes: self.large.0.clone() }))
+                Message::Chunks(ToChunks::Upload(uploader, Step::Put { relays, bytes: self.large.0.clone() }))
             }
-            FloodKind::Attests => Message::Ring(ToRing::Attest { ring, nonce: self.unique() }),
+            FloodKind::Attests => Message::Consensus(ToConsensus::Attest { ring, nonce: self.unique() }),
             FloodKind::Follows => {
                 let message =
-                    ToHolder::Follow { held: Some(Height(self.tag().0 % 1000)), mend: true, idle: true };
+                    ToMirror::Follow { held: Some(Height(self.tag().0 % 1000)), mend: true, idle: true };
                 let ring = if self.directory.servers[&me].role == Role::Primary {
                     RingId::CATALOG
                 } else {
                     self.any_ring()
                 };
-                Message::Tree(ToTree::Holder { ring, message })
+                Message::Reads(ToReads::Mirror { ring, message })
             }
             FloodKind::Fetches => {
                 let chunks = vec![ChunkId { project: self.project, hash: self.large.1 }; 64];
-                Message::Tree(ToTree::Holder {
+                Message::Reads(ToReads::Mirror {
                     ring,
-                    message: ToHolder::FetchChunks(Purpose::Stream, chunks),
+                    message: ToMirror::FetchChunks(Purpose::Stream, chunks),
                 })
             }
-            FloodKind::Pulses => self.pulse(4000),
-            FloodKind::Inquiries => to_member(ring, ToMember::Inquire { nonce: self.unique() }),
+            FloodKind::Heartbeats => self.heartbeat(4000),
+            FloodKind::Inquiries => to_member(ring, ToMember::GetSyncInfo { nonce: self.unique() }),
             FloodKind::Forwards => {
                 to_member(ring, ToMember::Forward { update: self.forged_epoch(), guaranteed: true })
             }
             FloodKind::Proposals => self.proposal(me),
             FloodKind::ForgedEvidence => {
-                let ballot = |head| Ballot { position: Position::default(), head };
-                let claims =
-                    [(); 2].map(|()| (Claim::Vote(Phase::Commit, ballot(self.unique())), self.seal.clone()));
+                let vote_target = |header| VoteTarget { position: Position::default(), header };
+                let claims = [(); 2].map(|()| {
+                    (Claim::Vote(Phase::Commit, vote_target(self.unique())), self.batch_signature.clone())
+                });
                 let evidence =
                     Evidence { ring, epoch: Epoch(0), culprit: self.ring.members[0].server, claims };
                 to_member(ring, ToMember::Evidence(Box::new(evidence)))
             }
-            // A server inquires of a primary whose pulses claim to be ahead, and then takes its answers.
-            FloodKind::ForgedStandings if self.tag().0 % 100 < 2 => self.pulse(self.directory.rings.len()),
-            FloodKind::ForgedStandings => {
-                let (nonce, successions, certificate, your_votes, your_view_change) = Default::default();
+            // A server inquires of a primary whose heartbeats claim to be ahead, and then takes its answers.
+            FloodKind::ForgedSyncInfos if self.tag().0 % 100 < 2 => {
+                self.heartbeat(self.directory.rings.len())
+            }
+            FloodKind::ForgedSyncInfos => {
+                let (nonce, epoch_changes, certificate, your_votes, your_view_change) = Default::default();
                 let lock = Some(self.forged_quorum(&Arc::clone(&self.ring)));
-                let standing =
-                    Standing { nonce, successions, certificate, lock, your_votes, your_view_change };
-                to_member(ring, ToMember::Standing(Box::new(standing)))
+                let sync_info =
+                    SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change };
+                to_member(ring, ToMember::SyncInfo(Box::new(sync_info)))
             }
         }
     }
@@ -184,16 +196,22 @@ impl Messages {
         *rings.keys().nth(self.nonce as usize % rings.len()).expect("there is a catalog")
     }
 
-    fn asker(&mut self, ring: RingId) -> Asker {
-        Asker { tag: self.tag(), ring, epoch: Epoch(0) }
+    fn reply_to(&mut self, ring: RingId) -> ReplyTo {
+        ReplyTo { tag: self.tag(), ring, epoch: Epoch(0) }
     }
 
-    fn read(&mut self, pass: Pass, project: ProjectId, query: Query, nonce: Option<Hash>) -> Message {
-        let Asker { tag, ring, epoch } = self.asker(project.born_in());
+    fn read(
+        &mut self,
+        delegation: Delegation,
+        project: ProjectId,
+        query: Query,
+        nonce: Option<Hash>,
+    ) -> Message {
+        let ReplyTo { tag, ring, epoch } = self.reply_to(project.born_in());
         let (floor, not_before, span) = (Height(0), Time(0), Some(Span { start: 0, end: u64::MAX }));
         let read = Read {
             tag,
-            pass,
+            delegation,
             ring,
             epoch,
             floor,
@@ -204,13 +222,13 @@ impl Messages {
             patience_ms: u16::MAX,
             held: Default::default(),
         };
-        Message::Tree(ToTree::Read(Box::new(read)))
+        Message::Reads(ToReads::Read(Box::new(read)))
     }
 
     fn submit(&mut self, make: impl FnOnce(&mut Self) -> Update) -> Message {
-        Message::Ring(ToRing::Submit {
+        Message::Consensus(ToConsensus::Submit {
             update: make(self),
-            asker: self.asker(self.ring.ring),
+            reply_to: self.reply_to(self.ring.ring),
             intent: Intent::Order,
         })
     }
@@ -234,10 +252,10 @@ impl Messages {
         self.update(&path, op, bytes)
     }
 
-    fn head(&mut self, committee: &Committee) -> Head {
+    fn header(&mut self, committee: &Committee) -> Header {
         let Committee { cluster, ring, epoch, ref range, .. } = *committee;
         let (hash, height, time) = (self.unique(), Height(u64::MAX / 2), keel_net::now());
-        Head {
+        Header {
             cluster,
             ring,
             range: range.clone(),
@@ -253,21 +271,22 @@ impl Messages {
     }
 
     /// It is refused only after a check of every member's signature, which no memory spares.
-    fn forged_quorum(&mut self, committee: &Committee) -> Arc<Quorum> {
-        let mut votes = Vec::from_iter(committee.servers().map(|server| (server, self.seal.clone())));
+    fn forged_quorum(&mut self, committee: &Committee) -> Arc<QuorumCert> {
+        let mut votes =
+            Vec::from_iter(committee.servers().map(|server| (server, self.batch_signature.clone())));
         votes.sort_by_key(|(server, _)| *server);
-        Arc::new(Quorum { phase: Phase::Commit, view: View(0), head: self.head(committee), votes })
+        Arc::new(QuorumCert { phase: Phase::Commit, view: View(0), header: self.header(committee), votes })
     }
 
     fn forged_epoch(&mut self) -> Update {
         let certificate =
             Certificate(self.forged_quorum(&Arc::clone(&self.directory.rings[&RingId::CATALOG])));
-        let handover = Succession::Handover { certificate, successors: Vec::new(), split: None };
+        let handover = EpochChange::Handover { certificate, successors: Vec::new(), split: None };
         self.update("", Op::FollowCatalog(vec![handover]), Blob::default())
     }
 
     /// Claims to be far ahead in every ring.
-    fn pulse(&self, length: usize) -> Message {
+    fn heartbeat(&self, length: usize) -> Message {
         let (epoch, view, certified) = (Epoch(0), View(0), Height(u64::MAX / 2));
         let boast = |&ring| Progress {
             ring,
@@ -281,7 +300,7 @@ impl Messages {
             stocked: None,
         };
         let rings = self.directory.rings.keys().cycle().take(length).map(boast).collect();
-        Message::Ring(ToRing::Pulse(rings, Echo::default()))
+        Message::Consensus(ToConsensus::Heartbeat(rings, Echo::default()))
     }
 
     /// A full block of new, well signed requests, for a view that the attacker would lead.
@@ -289,9 +308,12 @@ impl Messages {
         let leads = |view: &View| self.ring.leader(*view).server == me;
         let view = (1000..1100).map(View).find(leads).unwrap_or_default();
         let entries = (0..BATCH_ENTRIES).map(|_| self.save(0).entry).collect();
-        let head = Head { parent: entropy(), ..self.head(&Arc::clone(&self.ring)) };
-        let block = Arc::new(Block { head, batch: Batch { view, entries } });
-        to_member(self.ring.ring, ToMember::Propose { view, parcel: Parcel { block, contents: Vec::new() } })
+        let header = Header { parent: entropy(), ..self.header(&Arc::clone(&self.ring)) };
+        let block = Arc::new(Block { header, batch: Batch { view, entries } });
+        to_member(
+            self.ring.ring,
+            ToMember::Propose { view, full_block: FullBlock { block, contents: Vec::new() } },
+        )
     }
 }
 
@@ -300,5 +322,5 @@ fn expiry() -> Time {
 }
 
 fn to_member(ring: RingId, message: ToMember) -> Message {
-    Message::Ring(ToRing::Member { ring, epoch: Epoch(0), message })
+    Message::Consensus(ToConsensus::Member { ring, epoch: Epoch(0), message })
 }

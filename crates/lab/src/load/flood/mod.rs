@@ -12,7 +12,7 @@ use keel_machine::Instant;
 use keel_machine::flow::RateLimit;
 use keel_net::{Dialled, Endpoint, Frame, random_key};
 use keel_proof::{
-    Condition, Key, Pass, ProjectId, Right, Role, SecretKey, Server, ServerId, SiteId, catalog, encode,
+    Condition, Delegation, Key, ProjectId, Right, Role, SecretKey, Server, ServerId, SiteId, catalog, encode,
 };
 use keel_wire::{FRAME_BYTES, Lane, Message};
 
@@ -54,7 +54,7 @@ struct Target {
 
 struct Connection {
     link: Dialled,
-    pass: Pass,
+    delegation: Delegation,
     writes: usize,
 }
 
@@ -195,16 +195,18 @@ impl Attacker {
             ),
             None => Endpoint::client(cluster, &random_key(), self.site),
         };
-        let (pass, link) = (self.messages.pass(&endpoint.key()), endpoint.link(to, Lane::Votes, drop));
+        let (delegation, link) =
+            (self.messages.delegation(&endpoint.key()), endpoint.link(to, Lane::Votes, drop));
         if self.flood.by == Flooder::User {
-            link.send(&self.messages.introduction(pass));
+            link.send(&self.messages.introduction(delegation));
         }
         link.warm();
-        Connection { link, pass, writes: 0 }
+        Connection { link, delegation, writes: 0 }
     }
 
     fn bytes(&mut self, target: &Target, link: usize) -> Vec<u8> {
-        let (pass, me) = (target.links[link].pass, self.stolen.map_or(ServerId(0), |seat| seat.id));
+        let (delegation, me) =
+            (target.links[link].delegation, self.stolen.map_or(ServerId(0), |seat| seat.id));
         if self.kind == FloodKind::UnfinishedFrames {
             let takes_large = self.stolen.is_some() || target.server.role == Role::Primary;
             let length = if takes_large { FRAME_BYTES } else { SECONDARY_FRAME_BYTES };
@@ -212,9 +214,9 @@ impl Attacker {
             let sent = if target.links.len() % 8 == 1 { length - 1 } else { length / 400 };
             return [&(length as u32).to_le_bytes()[..], &vec![0; sent]].concat();
         }
-        let mut bytes = framed(&self.messages.next(self.kind, pass, me));
+        let mut bytes = framed(&self.messages.next(self.kind, delegation, me));
         while bytes.len() < WRITE_BYTES && self.kind != FloodKind::Handshakes {
-            bytes.extend(framed(&self.messages.next(self.kind, pass, me)));
+            bytes.extend(framed(&self.messages.next(self.kind, delegation, me)));
         }
         bytes
     }

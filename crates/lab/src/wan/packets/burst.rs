@@ -85,38 +85,38 @@ impl Burst {
         packets.len() * (self.payload_at - IP) + self.payload_range(packets).len()
     }
 
-    /// What to write to a device: `head`, which this fills, followed by the bytes returned.
+    /// What to write to a device: `header`, which this fills, followed by the bytes returned.
     ///
     /// The transport checksum stays unfinished, as the sender's kernel left it. The receiver's kernel does not
     /// check a packet that is marked so.
-    pub fn encode(&self, head: &mut Vec<u8>) -> &[u8] {
-        head.clear();
+    pub fn encode(&self, header: &mut Vec<u8>) -> &[u8] {
+        header.clear();
         let payload = self.payload_range(self.packets());
         let (skipped, is_last) = (payload.start - self.payload_at, payload.end == self.bytes.len());
         if skipped == 0 && is_last {
             return &self.bytes;
         }
-        head.extend_from_slice(&self.bytes[..self.payload_at]);
-        let transport = transport_at(head);
-        put_u16(head, IP_LENGTH, self.payload_at - IP + payload.len());
-        put_u16(head, IP_CHECKSUM, 0);
-        let checksum = !tun_rs::checksum(&head[IP..transport], 0);
-        put_u16(head, IP_CHECKSUM, checksum.into());
-        if head[GSO_TYPE] == GSO_UDP {
-            put_u16(head, transport + UDP_LENGTH, UDP_HEADER_BYTES + payload.len());
+        header.extend_from_slice(&self.bytes[..self.payload_at]);
+        let transport = transport_at(header);
+        put_u16(header, IP_LENGTH, self.payload_at - IP + payload.len());
+        put_u16(header, IP_CHECKSUM, 0);
+        let checksum = !tun_rs::checksum(&header[IP..transport], 0);
+        put_u16(header, IP_CHECKSUM, checksum.into());
+        if header[GSO_TYPE] == GSO_UDP {
+            put_u16(header, transport + UDP_LENGTH, UDP_HEADER_BYTES + payload.len());
         } else {
             let sequence =
-                head[transport + TCP_SEQUENCE..].first_chunk_mut().expect("a TCP header has 20 bytes");
+                header[transport + TCP_SEQUENCE..].first_chunk_mut().expect("a TCP header has 20 bytes");
             *sequence = u32::from_be_bytes(*sequence).wrapping_add(skipped as u32).to_be_bytes();
             if skipped > 0 {
-                head[transport + TCP_FLAGS] &= !CWR;
+                header[transport + TCP_FLAGS] &= !CWR;
             }
             if !is_last {
-                head[transport + TCP_FLAGS] &= !FIN_AND_PSH;
+                header[transport + TCP_FLAGS] &= !FIN_AND_PSH;
             }
         }
         if self.packets.len() == 1 {
-            head[GSO_TYPE] = GSO_NONE;
+            header[GSO_TYPE] = GSO_NONE;
         }
         &self.bytes[payload]
     }
@@ -139,14 +139,14 @@ fn put_u16(bytes: &mut [u8], at: usize, value: usize) {
 impl Burst {
     /// TCP with 40 bytes of headers and segments of 1,460, from sequence number 2^32 - 1, with CWR, PSH and FIN set.
     pub fn tcp(to: Ipv4Addr, payload: &[u8]) -> Self {
-        let mut head = [0; IP + 40];
-        (head[GSO_TYPE], head[IP]) = (GSO_TCP, 0x45);
-        head[GSO_SIZE..][..2].copy_from_slice(&1460u16.to_ne_bytes());
-        head[IP_DESTINATION..][..4].copy_from_slice(&to.octets());
-        let tcp = &mut head[IP + 20..];
+        let mut header = [0; IP + 40];
+        (header[GSO_TYPE], header[IP]) = (GSO_TCP, 0x45);
+        header[GSO_SIZE..][..2].copy_from_slice(&1460u16.to_ne_bytes());
+        header[IP_DESTINATION..][..4].copy_from_slice(&to.octets());
+        let tcp = &mut header[IP + 20..];
         tcp[TCP_SEQUENCE..][..4].fill(0xff);
         (tcp[TCP_HEADER_WORDS], tcp[TCP_FLAGS]) = (0x50, CWR | FIN_AND_PSH);
-        Self::parse([&head, payload].concat().into()).unwrap()
+        Self::parse([&header, payload].concat().into()).unwrap()
     }
 }
 
@@ -164,9 +164,9 @@ mod tests {
             (1..3, 1460..4380, 1459, 0),
             (3..4, 4380..5000, 4379, FIN_AND_PSH),
         ] {
-            let (part, mut head) = (burst.part(packets), Vec::new());
-            assert_eq!(part.encode(&mut head), &payload[bytes.clone()]);
-            let (ip, tcp) = head[IP..].split_at(20);
+            let (part, mut header) = (burst.part(packets), Vec::new());
+            assert_eq!(part.encode(&mut header), &payload[bytes.clone()]);
+            let (ip, tcp) = header[IP..].split_at(20);
             assert_eq!(ip[2..4], (40 + bytes.len() as u16).to_be_bytes());
             assert_eq!(tun_rs::checksum(ip, 0), 0xffff);
             assert_eq!((&tcp[4..8], tcp[TCP_FLAGS]), (&sequence.to_be_bytes()[..], flags));

@@ -73,7 +73,7 @@ impl Worker {
     }
 
     fn run_until_stopped(&mut self, state: &Mutex<State>) -> Result<()> {
-        let (mut head, mut deadline) = (Vec::new(), Duration::ZERO);
+        let (mut header, mut deadline) = (Vec::new(), Duration::ZERO);
         while !self.shared.is_stopping.load(Ordering::Relaxed) {
             let idle = self.wait_for_packets(deadline)?;
             self.devices.values_mut().for_each(|device| device.empty_at += idle);
@@ -81,7 +81,7 @@ impl Worker {
             let mut state = state.lock();
             self.read(&mut state.site)?;
             self.inbox.try_iter().for_each(|(at, transit)| state.site.accept(at, transit));
-            self.forward(&mut state, &mut head)?;
+            self.forward(&mut state, &mut header)?;
             deadline = state.site.deadline().unwrap_or(Duration::MAX).min(began + LONGEST_SLEEP);
             drop(state);
             thread::sleep((began + SHORTEST_ROUND).saturating_sub(self.now()));
@@ -118,7 +118,7 @@ impl Worker {
         Ok(())
     }
 
-    fn forward(&self, state: &mut State, head: &mut Vec<u8>) -> Result<()> {
+    fn forward(&self, state: &mut State, header: &mut Vec<u8>) -> Result<()> {
         let (now, run_us) = (self.now(), self.shared.clock.get().map_or(BEFORE_THE_RUN, Clock::now));
         while let Some(output) = state.site.next(now, run_us) {
             match output {
@@ -129,8 +129,8 @@ impl Worker {
                 Output::Deliver(due, Transit { burst, to, unread, .. }) => {
                     let Some(device) = self.devices.get(&to) else { continue };
                     state.lateness.count(unread + (self.now() - due), burst.packets().len());
-                    let rest = burst.encode(head);
-                    let written = device.tun.send_vectored(&[IoSlice::new(head), IoSlice::new(rest)]);
+                    let rest = burst.encode(header);
+                    let written = device.tun.send_vectored(&[IoSlice::new(header), IoSlice::new(rest)]);
                     written.context("cannot deliver a packet")?;
                 }
             }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use keel_wire::Message;
 
 use super::piece::{Piece, Visitor};
-use crate::{Dice, Node};
+use crate::{Node, SeededRng};
 
 /// How many different pieces of one type are kept from one sender.
 const SHELF: usize = 16;
@@ -18,7 +18,7 @@ pub struct Archive(BTreeMap<(&'static str, Node), Box<dyn Any>>);
 struct Collector<'a> {
     archive: &'a mut Archive,
     sender: Node,
-    dice: &'a mut Dice,
+    rng: &'a mut SeededRng,
 }
 
 struct Splicer<'a> {
@@ -26,28 +26,28 @@ struct Splicer<'a> {
     victim: Node,
     /// The chance that each piece is replaced.
     percent: u64,
-    dice: &'a mut Dice,
+    rng: &'a mut SeededRng,
 }
 
 impl Archive {
-    pub fn collect(&mut self, sender: Node, message: &mut Message, dice: &mut Dice) {
-        message.visit_parts(&mut Collector { archive: self, sender, dice });
+    pub fn collect(&mut self, sender: Node, message: &mut Message, rng: &mut SeededRng) {
+        message.visit_parts(&mut Collector { archive: self, sender, rng });
     }
 
     /// Replaces about this percentage of a message's pieces. The message stays of its kind.
-    pub fn splice(&self, message: &mut Message, victim: Node, percent: u64, dice: &mut Dice) {
-        message.visit_parts(&mut Splicer { archive: self, victim, percent, dice });
+    pub fn splice(&self, message: &mut Message, victim: Node, percent: u64, rng: &mut SeededRng) {
+        message.visit_parts(&mut Splicer { archive: self, victim, percent, rng });
     }
 
     /// Half the time a piece that the victim itself sent, since a party trusts its own words most.
-    fn draw<T: Piece>(&self, victim: Node, dice: &mut Dice) -> Option<T> {
+    fn draw<T: Piece>(&self, victim: Node, rng: &mut SeededRng) -> Option<T> {
         let name = type_name::<T>();
-        let of_victim = self.0.get(&(name, victim)).filter(|_| dice.percent(50));
+        let of_victim = self.0.get(&(name, victim)).filter(|_| rng.percent(50));
         let shelf = of_victim.or_else(|| {
             let shelves = self.0.range((name, Node::FIRST)..).take_while(|((kept, _), _)| *kept == name);
-            dice.shuffled(shelves.map(|(_, shelf)| shelf).collect()).pop()
+            rng.shuffled(shelves.map(|(_, shelf)| shelf).collect()).pop()
         })?;
-        Some(dice.pick(shelf.downcast_ref::<Vec<T>>()?))
+        Some(rng.pick(shelf.downcast_ref::<Vec<T>>()?))
     }
 }
 
@@ -60,7 +60,7 @@ impl Visitor for Collector<'_> {
             let shelf = shelf.downcast_mut::<Vec<T>>().expect("a shelf holds the type that its key names");
             if !shelf.contains(piece) {
                 if shelf.len() == SHELF {
-                    shelf.remove(SHELF / 4 + self.dice.below(SHELF - SHELF / 4));
+                    shelf.remove(SHELF / 4 + self.rng.below(SHELF - SHELF / 4));
                 }
                 shelf.push(piece.clone());
             }
@@ -72,14 +72,14 @@ impl Visitor for Collector<'_> {
 impl Visitor for Splicer<'_> {
     /// A piece is replaced whole, or else built anew from parts.
     fn visit<T: Piece>(&mut self, piece: &mut T) {
-        if T::NAMES_A_KIND || !self.dice.percent(self.percent) {
+        if T::NAMES_A_KIND || !self.rng.percent(self.percent) {
             return piece.visit_parts(self);
         }
-        let is_whole = !T::HAS_PARTS || self.dice.percent(25);
-        if let Some(genuine) = is_whole.then(|| self.archive.draw(self.victim, self.dice)).flatten() {
+        let is_whole = !T::HAS_PARTS || self.rng.percent(25);
+        if let Some(genuine) = is_whole.then(|| self.archive.draw(self.victim, self.rng)).flatten() {
             *piece = genuine;
         } else {
-            piece.refill(self.dice.below(4));
+            piece.refill(self.rng.below(4));
             let percent = std::mem::replace(&mut self.percent, 100);
             piece.visit_parts(self);
             self.percent = percent;

@@ -14,12 +14,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_machine::{Link, Peer};
-use keel_proof::{Pass, ServerId};
+use keel_proof::{Delegation, ServerId};
 use keel_wire::Message;
 
 use super::traffic::Envelope;
 use super::{Detail, Happening, Node, Sim};
-use crate::{Dice, key};
+use crate::{SeededRng, key};
 use archive::Archive;
 use kind::{BLANKS, Kind, Subject};
 use piece::{Piece, Visitor, count_pieces};
@@ -51,30 +51,24 @@ pub struct Forger {
     archive: Archive,
     overheard: BTreeMap<(Node, Subject), u64>,
     sent: BTreeSet<(Guise, Kind)>,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 #[derive(Clone, Copy)]
 struct Sender {
     guise: Guise,
     peer: Peer,
-    pass: Option<Pass>,
+    delegation: Option<Delegation>,
 }
 
 /// Puts the forger's own pass in the place of any other, which is good only on its owner's connection.
-struct OwnPass(Pass);
+struct OwnDelegation(Delegation);
 
 impl Sim {
     /// From now on, genuine pieces are collected for [`Self::forge_as`].
     pub fn overhear(&mut self) {
         let (senders, archive, overheard, sent) = Default::default();
-        self.forger.get_or_insert_with(|| Forger {
-            senders,
-            archive,
-            overheard,
-            sent,
-            dice: self.dice.fork(),
-        });
+        self.forger.get_or_insert_with(|| Forger { senders, archive, overheard, sent, rng: self.rng.fork() });
     }
 
     /// From now on, forgeries come in these guises too.
@@ -100,11 +94,10 @@ impl Sim {
         let mut message = genuine.message.clone();
         let count = forger.overheard.entry((self.node(genuine.to), Subject::of(&mut message))).or_default();
         *count += 1;
-        let forgeries = (FORGERIES * count_pieces(&mut message).min(MOST_PIECES)
-            + forger.dice.within(0..*count))
-            / *count;
+        let forgeries =
+            (FORGERIES * count_pieces(&mut message).min(MOST_PIECES) + forger.rng.within(0..*count)) / *count;
         if forgeries > 0 {
-            forger.archive.collect(self.node(genuine.from), &mut message, &mut forger.dice);
+            forger.archive.collect(self.node(genuine.from), &mut message, &mut forger.rng);
         }
         let is_for_a_liar = matches!(genuine.to, Peer::Server(server) if self.is_liar(server));
         for _ in 0..if forger.senders.is_empty() || is_for_a_liar { 0 } else { forgeries } {
@@ -115,21 +108,21 @@ impl Sim {
                 format_args!("{} => {} {message:?}", self.node(*from), self.node(*to)),
             );
             if from != to {
-                self.agenda.after(forger.dice.up_to(HASTE), Happening::Arrival(forgery));
+                self.agenda.after(forger.rng.up_to(HASTE), Happening::Arrival(forgery));
             }
         }
         self.forger = Some(forger);
     }
 
     fn forgery(&self, forger: &mut Forger, genuine: &Envelope) -> Envelope {
-        let Forger { senders, archive, sent, dice, .. } = forger;
-        let is_from_scratch = dice.percent(25);
+        let Forger { senders, archive, sent, rng, .. } = forger;
+        let is_from_scratch = rng.percent(25);
         let (mut message, percent) = match is_from_scratch {
-            true => (dice.pick(&BLANKS), 100),
-            false => (genuine.message.clone(), dice.pick(&[10, 30, 30, 50])),
+            true => (rng.pick(&BLANKS), 100),
+            false => (genuine.message.clone(), rng.pick(&[10, 30, 30, 50])),
         };
-        let to = match dice.below(10) {
-            0 => Peer::Server(dice.pick(&self.shape.servers())),
+        let to = match rng.below(10) {
+            0 => Peer::Server(rng.pick(&self.shape.servers())),
             1 => genuine.from,
             _ => genuine.to,
         };
@@ -137,18 +130,18 @@ impl Sim {
             Peer::Server(server) => self.directory.servers.get(&server).map(|server| server.role),
             Peer::Client(_) => None,
         };
-        let mut candidates = dice.shuffled(senders.iter().collect()).into_iter();
+        let mut candidates = rng.shuffled(senders.iter().collect()).into_iter();
         let in_its_role = candidates.clone().find(|sender| role(sender.peer) == role(genuine.from));
-        let sender = in_its_role.filter(|_| !is_from_scratch && dice.percent(80)).or(candidates.next());
-        let Sender { guise, peer: from, pass } = *sender.expect("the forger has a guise");
+        let sender = in_its_role.filter(|_| !is_from_scratch && rng.percent(80)).or(candidates.next());
+        let Sender { guise, peer: from, delegation } = *sender.expect("the forger has a guise");
         if is_from_scratch {
             // Forgeries grow rare as a run goes on, so chance alone may never reach the last kind.
             let is_new = |blank: &&Message| !sent.contains(&(guise, Subject::of(&mut (*blank).clone()).kind));
             message = BLANKS.iter().find(is_new).cloned().unwrap_or(message);
         }
-        archive.splice(&mut message, self.node(to), percent, dice);
-        if let Some(pass) = pass.filter(|_| dice.percent(80)) {
-            message.visit_parts(&mut OwnPass(pass));
+        archive.splice(&mut message, self.node(to), percent, rng);
+        if let Some(delegation) = delegation.filter(|_| rng.percent(80)) {
+            message.visit_parts(&mut OwnDelegation(delegation));
         }
         sent.insert((guise, Subject::of(&mut message).kind));
         Envelope { from, side: None, to, message }
@@ -156,7 +149,7 @@ impl Sim {
 
     fn sender(&self, guise: Guise) -> Sender {
         let (user, nth) = match guise {
-            Guise::Server(server) => return Sender { guise, peer: Peer::Server(server), pass: None },
+            Guise::Server(server) => return Sender { guise, peer: Peer::Server(server), delegation: None },
             Guise::Writer => (key("user", 1), 0),
             Guise::Stranger => (key("stranger", 0), 1),
         };
@@ -164,7 +157,7 @@ impl Sim {
         Sender {
             guise,
             peer: Peer::Client(link),
-            pass: Some(Pass::new(&user, self.directory.cluster, &link.key)),
+            delegation: Some(Delegation::new(&user, self.directory.cluster, &link.key)),
         }
     }
 }
@@ -173,10 +166,10 @@ pub fn is_forgers(peer: Peer) -> bool {
     matches!(peer, Peer::Client(link) if link.number >= FIRST_LINK)
 }
 
-impl Visitor for OwnPass {
+impl Visitor for OwnDelegation {
     fn visit<T: Piece>(&mut self, piece: &mut T) {
         match (piece as &mut dyn std::any::Any).downcast_mut() {
-            Some(pass) => *pass = self.0,
+            Some(delegation) => *delegation = self.0,
             None => piece.visit_parts(self),
         }
     }

@@ -7,20 +7,22 @@ use borsh::BorshDeserialize;
 use keel_proof::content::{ChunkId, Content, Slice};
 use keel_proof::map::NodeId;
 use keel_proof::{
-    Answer, Attestation, Blob, Block, Certificate, Entry, Epoch, Evidence, Freshness, Hash, Head,
+    Answer, Attestation, Blob, Block, Certificate, Entry, Epoch, Evidence, Freshness, Hash, Header,
 };
 use keel_proof::{
-    Height, Mandate, Pass, ProjectId, Proof, PublicKey, Query, Quorum, Receipt, RequestKey, RingId, Seal,
+    BatchSignature, Delegation, Height, ProjectId, Proof, ProvenOrder, PublicKey, Query, QuorumCert, Receipt,
+    RequestKey, RingId,
 };
-use keel_proof::{ServerId, SignedRequest, Succession, Time, View};
+use keel_proof::{EpochChange, ServerId, SignedRequest, Time, View};
 use keel_wire::admin::{Holdings, Instruction, Report};
-use keel_wire::depot::{Challenge, Relay, Response, Step, ToDepot, Transfer, Uploader};
-use keel_wire::outcomes::Outcomes;
-use keel_wire::reply::{Declined, Reply};
-use keel_wire::ring::{
-    Asker, Echo, Intent, NewView, Parcel, Progress, Standing, ToMember, ToRing, Update, ViewChange, Vote,
+use keel_wire::chunks::{Challenge, Relay, Response, Step, ToChunks, Transfer, Uploader};
+use keel_wire::consensus::{
+    Echo, FullBlock, Intent, NewView, Progress, ReplyTo, SyncInfo, ToConsensus, ToMember, Update, ViewChange,
+    Vote,
 };
-use keel_wire::tree::{Held, Purpose, Push, Read, Span, Tip, ToHolder, ToTree};
+use keel_wire::outcomes::Outcomes;
+use keel_wire::reads::{Held, Purpose, Push, Read, Span, Tip, ToMirror, ToReads};
+use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 /// Of a longer list, only this many items are visited.
@@ -107,43 +109,43 @@ macro_rules! wholes {
 }
 
 kinds! {
-    Message { Ring(message), Tree(message), Depot(message), Reply(tag, reply) }
-    ToRing {
-        Submit { asker, update, intent },
-        Offer { asker, request, author },
-        Await { asker, request, early },
+    Message { Consensus(message), Reads(message), Chunks(message), Reply(tag, reply) }
+    ToConsensus {
+        Submit { reply_to, update, intent },
+        Offer { reply_to, request, author },
+        Await { reply_to, request, early },
         Attest { ring, nonce },
         Member { ring, epoch, message },
-        Pulse(rings, echo),
-        Survey(tag),
-        Obey(tag, instruction),
+        Heartbeat(rings, echo),
+        GetStatus(tag),
+        AdminOrder(tag, instruction),
     }
     ToMember {
-        Propose { view, parcel },
+        Propose { view, full_block },
         Vote(vote),
         Forward { update, guaranteed },
         Complain(view),
         ViewChange { signed, lock },
         NewView(new_view),
-        Fetch { head, above },
-        Fetched { head, parcels },
-        Inquire { nonce },
-        Standing(standing),
-        Hearsay(votes),
-        Holding(requests),
+        Fetch { header, above },
+        Fetched { header, full_blocks },
+        GetSyncInfo { nonce },
+        SyncInfo(sync_info),
+        RelayedVotes(votes),
+        Have(requests),
         Wanted(requests),
         FetchRange { above, up_to },
-        Range { above, parcels, certificate },
+        Range { above, full_blocks, certificate },
         Evidence(evidence),
     }
-    ToTree {
+    ToReads {
         Read(read),
-        ReadChunk { tag, pass, ring, chunk, span },
+        ReadChunk { tag, delegation, ring, chunk, span },
         Attested { ring, epoch, nonce, attestation },
-        Holder { ring, message },
-        Survey(tag),
+        Mirror { ring, message },
+        GetStatus(tag),
     }
-    ToHolder {
+    ToMirror {
         Follow { held, mend, idle },
         Push(push),
         Compare(epoch),
@@ -157,21 +159,21 @@ kinds! {
         Hurry(height),
         Farewell,
     }
-    ToDepot {
+    ToChunks {
         Upload(uploader, step),
         Member { ring, chunk, message },
         Challenge(tag, challenge),
         Response(tag, response),
     }
-    Step { Offer { hashes, source }, Put { relays, bytes }, Claim { content, source } }
+    Step { Offer { hashes, source }, Put { relays, bytes }, GetReceipt { content, source } }
     Transfer { Push { bytes, relays }, Want { wait }, Here(bytes), Lack, Coming, Take, Taken }
     Response { Slice(slice), Lack(height), NotYet }
     Reply {
         Answer { answer, freshness, slice },
-        Vote { view, head, seal, proof },
+        Vote { view, header, batch_signature, proof },
         Denied { answer, freshness },
         Slice(slice),
-        Stock { held, lacking },
+        HeldChunks { held, lacking },
         Receipt(receipt),
         Declined(why),
         Report(report),
@@ -180,33 +182,33 @@ kinds! {
         Crowded(ring),
         Outcomes(outcomes),
     }
-    Declined { Busy, Lacking, LeaderIsBusy, Behind(time), NoQuorum, NotHere(successions), NoContent, Full, NotWriter, Invalid(epoch, why) }
+    Declined { Busy, Lacking, LeaderIsBusy, Behind(time), NoQuorum, NotHere(epoch_changes), NoContent, Full, NotWriter, Invalid(epoch, why) }
 }
 
 structures! {
-    Answer { successions, certificate, proof }
-    Asker { tag, ring, epoch }
+    Answer { epoch_changes, certificate, proof }
+    ReplyTo { tag, ring, epoch }
     Challenge { ring, chunk, offset, saved }
     Entry { signed, receipts }
-    Held { head, nodes }
-    Instruction { ring, mandate, successions, prepared }
+    Held { header, nodes }
+    Instruction { ring, proven_order, epoch_changes, prepared }
     NewView { view, changes, base }
     Outcomes { certificate, nodes, proofs }
-    Parcel { block, contents }
+    FullBlock { block, contents }
     Progress { ring, epoch, view, certified, fit, busy, link_is_full, delay_ms, stocked }
     Push { blocks, tip, more }
-    Read { tag, pass, ring, epoch, floor, not_before, nonce, query, span, patience_ms, held }
+    Read { tag, delegation, ring, epoch, floor, not_before, nonce, query, span, patience_ms, held }
     Relay { from, to }
-    Standing { nonce, successions, certificate, lock, your_votes, your_view_change }
-    Tip { successions, certificate }
+    SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change }
+    Tip { epoch_changes, certificate }
     Update { entry, content }
-    Uploader { tag, pass, ring, epoch, project }
+    Uploader { tag, delegation, ring, epoch, project }
 }
 
 wholes! {
-    bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Head,
-    Height, Holdings, Mandate, NodeId, Pass, ProjectId, Proof, Purpose, Query, Quorum, Receipt, Report, RequestKey, RingId,
-    Seal, ServerId, SignedRequest, Slice, Span, Succession, Tag, Time, View, ViewChange, Vote,
+    bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Header,
+    Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
+    BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }
 
 /// So that a lock can pass for a certificate, and a certificate for a lock.

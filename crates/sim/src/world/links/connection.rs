@@ -16,9 +16,9 @@ const FIRST_WINDOW_BYTES: u64 = 10 * PAYLOAD_BYTES;
 /// A padded window reaches about half of the 1.5 MiB of padding.
 const PADDED_WINDOW_BYTES: u64 = 768 << 10;
 
-/// These three are those of `keel_net`. The strands of the bulk lane are one connection here, with all their windows.
+/// These three are those of `keel_net`. The stripes of the bulk lane are one connection here, with all their windows.
 const WINDOW_BYTES: u64 = 8 << 20;
-const BULK_STRANDS: u64 = 8;
+const BULK_STRIPES: u64 = 8;
 const OUTBOX_BYTES: u64 = 64 << 20;
 
 pub struct Connection<T> {
@@ -87,7 +87,7 @@ impl<T> Connection<T> {
     /// As in Linux, the window grows to at most twice what has been used of it.
     pub fn acknowledge(&mut self, bytes: u64) {
         self.acknowledged += bytes;
-        let most = WINDOW_BYTES * if self.route.lane == Lane::Bulk { BULK_STRANDS } else { 1 };
+        let most = WINDOW_BYTES * if self.route.lane == Lane::Bulk { BULK_STRIPES } else { 1 };
         self.window = (self.window + bytes).min(2 * self.most_in_flight).min(most).max(self.window);
     }
 }

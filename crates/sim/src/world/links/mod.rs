@@ -17,7 +17,7 @@ use keel_proof::SiteId;
 use keel_wire::Lane;
 
 use super::Node;
-use crate::Dice;
+use crate::SeededRng;
 use connection::Connection;
 
 /// Of an ordinary packet, with an MTU of 1,500 bytes.
@@ -111,7 +111,7 @@ pub struct Links<T> {
     connections: BTreeMap<ConnectionId, Connection<T>>,
     opened: u64,
     links: BTreeMap<LinkId, Link>,
-    dice: Dice,
+    rng: SeededRng,
 }
 
 #[derive(Default)]
@@ -142,9 +142,9 @@ impl Capacity {
 }
 
 impl<T> Links<T> {
-    pub fn new(capacity: Capacity, dice: Dice) -> Self {
+    pub fn new(capacity: Capacity, rng: SeededRng) -> Self {
         let (degraded, routes, connections, links) = Default::default();
-        Self { capacity, degraded, routes, connections, opened: 0, links, dice }
+        Self { capacity, degraded, routes, connections, opened: 0, links, rng }
     }
 
     /// With `None`, the site's link is as it was at first.
@@ -295,7 +295,7 @@ impl<T> Links<T> {
         let [here, there] = [route.from.site, route.to.site].map(|site| self.site_link(site).loss_percent);
         let loss_percent = if route.from.site == route.to.site { 0.0 } else { here.max(there) };
         let mut losses =
-            |_| std::iter::repeat_with(|| self.dice.rarely(loss_percent)).take_while(|lost| *lost).count();
+            |_| std::iter::repeat_with(|| self.rng.rarely(loss_percent)).take_while(|lost| *lost).count();
         let most_losses = (0..bytes.div_ceil(PAYLOAD_BYTES)).map(&mut losses).max().unwrap_or(0);
         let Some(Connection { in_order_at, has_overflowed, .. }) = self.connections.get_mut(&id) else {
             return Duration::ZERO;

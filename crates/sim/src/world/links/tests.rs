@@ -17,7 +17,7 @@ struct Bench {
 impl Bench {
     fn new(primary_mbit_s: Option<u64>, loss_percent: f64) -> Self {
         let site = SiteLink { mbit_s: None, loss_percent };
-        let links = Links::new(Capacity { primary_mbit_s, site, ..Capacity::default() }, Dice::new(0));
+        let links = Links::new(Capacity { primary_mbit_s, site, ..Capacity::default() }, SeededRng::new(0));
         Self { links, agenda: Agenda::new(), arrived: Vec::new() }
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_machine::admission::Account;
-use keel_machine::{Backlog, GroupTurns, Input, Instant, Next};
+use keel_machine::{Backlog, GroupFairQueue, Input, Instant, Next};
 use keel_wire::Lane;
 
 use super::Letter;
@@ -36,7 +36,7 @@ pub struct Mailbox {
 struct Lines {
     lines: BTreeMap<Line, Backlog<Letter>>,
     /// Each line once, but for the one that is being handled.
-    turns: GroupTurns<Line, Line, ()>,
+    turns: GroupFairQueue<Line, Line, ()>,
     messages: usize,
     /// What is left of the present run.
     budget: Budget,

@@ -10,7 +10,7 @@ mod mailbox;
 use std::time::Duration;
 
 use keel_machine::admission::{Account, Admission};
-use keel_machine::{Action, Input, Instant, Machine, Now, Part, Peer, Turns};
+use keel_machine::{Action, FairQueue, Input, Instant, Machine, Now, Part, Peer};
 use keel_proof::{Verifier, Work};
 use keel_wire::Message;
 
@@ -34,8 +34,8 @@ pub struct Letter {
 /// The threads of the network, taken together.
 #[derive(Default)]
 pub struct NetworkThreads {
-    from_servers: Turns<Line, (Part, Letter)>,
-    from_clients: Turns<Line, (Part, Letter)>,
+    from_servers: FairQueue<Line, (Part, Letter)>,
+    from_clients: FairQueue<Line, (Part, Letter)>,
     /// How many messages are left of the servers' turn. The clients' turn follows it.
     servers_turn: usize,
     clients_turn_ends: Instant,
@@ -77,7 +77,7 @@ impl NetworkThreads {
     ) -> Option<Duration> {
         let next = self.next_to_read(now.instant)?;
         let (_, Letter { from, account, message }) = self.reading.insert(next);
-        let work = Work::of(|| _ = verifier.foresee(message.users_entries()));
+        let work = Work::of(|| _ = verifier.preverify(message.users_entries()));
         admission.charge(now.instant, (*from, *account), processors.time_for(work));
         let time = processors.on_the_network(work, 1, size_of(message));
         self.occupy(now, time);
@@ -147,7 +147,7 @@ impl PartThread {
 #[cfg(test)]
 mod tests {
     use keel_proof::{Hash, RingId, ServerId};
-    use keel_wire::ring::ToRing;
+    use keel_wire::consensus::ToConsensus;
 
     use super::*;
 
@@ -156,12 +156,12 @@ mod tests {
         let letter = |account| Letter {
             from: Peer::Server(ServerId(0)),
             account,
-            message: Message::Ring(ToRing::Attest { ring: RingId(0), nonce: Hash::default() }),
+            message: Message::Consensus(ToConsensus::Attest { ring: RingId(0), nonce: Hash::default() }),
         };
         let (mut threads, server) = (NetworkThreads::default(), Account::Server(ServerId(0)));
-        (0..1000).for_each(|_| _ = threads.receive(Part::Ring, letter(Account::Strangers)));
+        (0..1000).for_each(|_| _ = threads.receive(Part::Consensus, letter(Account::Strangers)));
         threads.next_to_read(Instant::default());
-        threads.receive(Part::Ring, letter(server));
+        threads.receive(Part::Consensus, letter(server));
         let mut times = (1..).map(|read| read * Duration::from_micros(100));
         let waited = times.find(|time| threads.next_to_read(Instant(*time)).unwrap().1.account == server);
         assert_eq!(waited, Some(CLIENTS_TURN));

@@ -24,17 +24,19 @@ pub fn liars(snapshot: &Snapshot, links: Links) -> Markup {
 }
 
 fn liar(snapshot: &Snapshot, id: ServerId, links: Links) -> Markup {
-    let exhibits = Vec::from_iter(snapshot.exhibits.iter().filter(|exhibit| exhibit.evidence.culprit == id));
+    let evidence_files = Vec::from_iter(
+        snapshot.evidence_files.iter().filter(|evidence_file| evidence_file.evidence.culprit == id),
+    );
     let false_answers = snapshot.servers[&id].false_answers;
     html! {
         section.card.accusation {
             div {
                 h2 { (icon(Icon::Warning)) (printable(&snapshot.directory.server_name(id))) " was caught lying" }
-                @if let Some(exhibit) = exhibits.first() {
+                @if let Some(evidence_file) = evidence_files.first() {
                     p { "It signed two statements that contradict each other, which no honest server does." }
-                    p.faint { (printable(&words::charge(&snapshot.directory, &exhibit.evidence))) "." }
+                    p.faint { (printable(&words::charge(&snapshot.directory, &evidence_file.evidence))) "." }
                     p.faint {
-                        @if exhibits.len() > 1 { "There is such evidence in " (exhibits.len()) " rings. " }
+                        @if evidence_files.len() > 1 { "There is such evidence in " (evidence_files.len()) " rings. " }
                         "Anyone can check it, with no network: "
                         code { "keel admin evidence check FILE" }
                     }
@@ -45,15 +47,15 @@ fn liar(snapshot: &Snapshot, id: ServerId, links: Links) -> Markup {
                         (count(false_answers, "answer"))
                         " that failed verification. Keel threw that away, and asked elsewhere."
                     }
-                    @if exhibits.is_empty() {
+                    @if evidence_files.is_empty() {
                         p.faint {
                             "A false answer bears no signature of its sender, so it proves nothing to anyone else."
                         }
                     }
                 }
             }
-            @if let Some(exhibit) = exhibits.first() {
-                a.button href=(links.evidence(exhibit.evidence.ring, id)) { (icon(Icon::Download)) "Evidence" }
+            @if let Some(evidence_file) = evidence_files.first() {
+                a.button href=(links.evidence(evidence_file.evidence.ring, id)) { (icon(Icon::Download)) "Evidence" }
             }
         }
     }

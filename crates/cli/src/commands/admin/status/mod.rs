@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use keel_admin::status::{FULL_PERCENT, Severity, Status};
 
-use super::console::{Console, Signing};
+use super::admin_ctx::{AdminCtx, Signing};
 use crate::commands::user::Options;
 use crate::commands::user::show::Line;
 
@@ -30,12 +30,12 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
-    let (mut console, mut status) = look(args, options).await?;
+    let (mut admin_ctx, mut status) = look(args, options).await?;
     if status.verdict == Severity::Degraded && status.servers.iter().all(|server| server.answers) {
         tokio::time::sleep(HANDOVER).await;
-        (console, status) = look(args, options).await?;
+        (admin_ctx, status) = look(args, options).await?;
     }
-    console.desk.show([Line { text: screen::draw(&status), json: serde_json::to_value(&status)? }])?;
+    admin_ctx.user_ctx.show([Line { text: screen::draw(&status), json: serde_json::to_value(&status)? }])?;
     Ok(ExitCode::from(match status.verdict {
         Severity::Fine => 0,
         Severity::Degraded => NEEDS_ATTENTION,
@@ -43,13 +43,13 @@ pub async fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     }))
 }
 
-async fn look(args: &Args, options: &Options) -> Result<(Console, Status)> {
-    let console = Console::open(options, &Signing::default()).await?;
-    let (operator, directory) = (&console.operator, console.directory());
+async fn look(args: &Args, options: &Options) -> Result<(AdminCtx, Status)> {
+    let admin_ctx = AdminCtx::open(options, &Signing::default()).await?;
+    let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let servers = Vec::from_iter(directory.servers.keys().copied());
     let first = operator.survey().await;
     let watched = operator.watch(&first, &Vec::from_iter(first.rings.keys().copied()), &[]).await;
     let status = Status::of(operator, &watched, &operator.holdings(&servers).await, args.full);
     let status = status.with_balancing(operator).await;
-    Ok((console, status))
+    Ok((admin_ctx, status))
 }

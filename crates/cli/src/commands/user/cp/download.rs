@@ -8,36 +8,36 @@ use keel_client::WHOLE;
 use serde_json::json;
 
 use super::Copied;
-use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::folder::{
     Attributes, Expect, Kind, LocalEntry, LocalPath, State, link_target, on_disk,
 };
 use crate::commands::user::show::{Line, printable};
+use crate::commands::user::user_ctx::{Stored, UserCtx};
 
 /// Nothing appears at `path` until all of it is verified and synced. If a large download is cut short,
 /// the next one goes on from where it stopped.
-pub async fn download(desk: &Desk, file: &Stored, path: LocalPath, expect: Expect) -> Result<Copied> {
+pub async fn download(user_ctx: &UserCtx, file: &Stored, path: LocalPath, expect: Expect) -> Result<Copied> {
     let line = wrote(file, &path.to_path());
-    let written = write(desk, file, path.clone(), expect).await;
+    let written = write(user_ctx, file, path.clone(), expect).await;
     let written = written.with_context(|| format!("{} to {path}", file.address))?;
     let source = State { attributes: file.attributes(), content: file.content, stamp: None };
     Ok(Copied { line, source, destination: written.state(file.content) })
 }
 
-async fn write(desk: &Desk, file: &Stored, path: LocalPath, expect: Expect) -> Result<LocalEntry> {
+async fn write(user_ctx: &UserCtx, file: &Stored, path: LocalPath, expect: Expect) -> Result<LocalEntry> {
     let stored = file.attributes();
     let attributes = Attributes { modified: stored.modified.or(Some(file.time.into())), ..stored };
     if attributes.kind == Kind::Link {
-        let target = link_target(desk, file).await?;
+        let target = link_target(user_ctx, file).await?;
         return on_disk(move || path.write_link(&target, attributes, expect)).await;
     }
     // One chunk has nothing to resume, and thousands may be on their way, so it holds no file open.
     if file.content.depth == 0 {
-        let bytes = desk.user.fetch(&file.key, file.content, WHOLE).await?;
+        let bytes = user_ctx.user.fetch(&file.key, file.content, WHOLE).await?;
         return on_disk(move || write_whole(&path, &bytes, attributes, expect)).await;
     }
     let draft = path.open_draft(attributes)?;
-    desk.user.download_draft(&file.key, file.content, &draft).await?;
+    user_ctx.user.download_draft(&file.key, file.content, &draft).await?;
     on_disk(move || path.publish(draft, attributes, expect)).await
 }
 
@@ -54,11 +54,11 @@ fn write_whole(path: &LocalPath, bytes: &[u8], attributes: Attributes, expect: E
 }
 
 /// Writes to a device or a pipe that the user named.
-pub async fn to_stream(desk: &Desk, file: &Stored, path: &Path) -> Result<Line> {
+pub async fn to_stream(user_ctx: &UserCtx, file: &Stored, path: &Path) -> Result<Line> {
     ensure!(file.attributes().kind == Kind::File, "{} is a link, and Keel follows no links", file.address);
     let stream = tokio::fs::File::options().write(true).truncate(true).open(path).await;
     let stream = stream.with_context(|| format!("cannot write {}", path.display()))?;
-    let written = desk.user.download(&file.key, file.content, WHOLE, stream).await;
+    let written = user_ctx.user.download(&file.key, file.content, WHOLE, stream).await;
     written.with_context(|| file.address.to_string())?;
     Ok(wrote(file, path))
 }

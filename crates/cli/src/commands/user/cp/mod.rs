@@ -10,10 +10,10 @@ use keel_proof::{Condition, VersionNumber};
 use super::address::Place;
 use super::batch::Batch;
 use super::cat::{Bytes, write_out};
-use super::desk::Desk;
 use super::exit::usage;
 use super::folder::{Excludes, Expect, State};
 use super::show::Line;
+use super::user_ctx::UserCtx;
 use plan::{Copy, Plan};
 
 pub use download::{download, local_line};
@@ -56,23 +56,23 @@ pub struct Args {
     if_absent: bool,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     args.check()?;
     if args.writes_out() {
         for source in &args.sources {
             let Place::Keel(address) = source else { unreachable!("one side is in Keel") };
-            write_out(desk, address, args.version, Bytes::ALL).await?;
+            write_out(user_ctx, address, args.version, Bytes::ALL).await?;
         }
         return Ok(());
     }
-    let Plan { copies, mut local_folders, failures } = Plan::make(desk, args).await?;
-    let mut batch = Batch::new(desk);
+    let Plan { copies, mut local_folders, failures } = Plan::make(user_ctx, args).await?;
+    let mut batch = Batch::new(user_ctx);
     failures.into_iter().for_each(|error| batch.add(Err(error)));
     local_folders.retain(|(path, attributes)| {
         let prepared = path.prepare_folder(*attributes).with_context(|| format!("cannot create {path}"));
         prepared.map_err(|error| batch.add_error(error)).is_ok()
     });
-    batch.run(copies.into_iter().map(|copy| (copy.size(), run_one(desk, copy))).collect()).await;
+    batch.run(copies.into_iter().map(|copy| (copy.size(), run_one(user_ctx, copy))).collect()).await;
     for (path, attributes) in local_folders.iter().rev().filter(|(_, it)| it.mode.is_some()) {
         let finished = path.finish_folder(*attributes).with_context(|| format!("cannot change {path}"));
         batch.add(finished.map(|_| local_line("made", path, attributes.kind)));
@@ -81,13 +81,13 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
     batch.finish()
 }
 
-async fn run_one(desk: &Desk, copy: Copy) -> Result<Line> {
+async fn run_one(user_ctx: &UserCtx, copy: Copy) -> Result<Line> {
     match copy {
         Copy::Upload(source, to, condition) => {
-            save(desk, &source, &to, condition).await.with_context(|| to.to_string())
+            save(user_ctx, &source, &to, condition).await.with_context(|| to.to_string())
         }
-        Copy::Download(file, path) => Ok(download(desk, &file, path, Expect::Anything).await?.line),
-        Copy::Stream(file, path) => download::to_stream(desk, &file, &path).await,
+        Copy::Download(file, path) => Ok(download(user_ctx, &file, path, Expect::Anything).await?.line),
+        Copy::Stream(file, path) => download::to_stream(user_ctx, &file, &path).await,
     }
 }
 

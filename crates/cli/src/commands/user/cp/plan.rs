@@ -12,10 +12,10 @@ use keel_proof::Condition;
 
 use super::{Args, Source};
 use crate::commands::user::address::{Address, Place};
-use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::exit::usage;
 use crate::commands::user::folder::{Attributes, Entry, Kind, Listing, LocalPath};
 use crate::commands::user::show::printable;
+use crate::commands::user::user_ctx::{Stored, UserCtx};
 
 /// The folders whose links the system makes, to a process's own streams.
 const STREAM_FOLDERS: [&str; 3] = ["/dev", "/dev/fd", "/proc/self/fd"];
@@ -63,10 +63,10 @@ impl Copy {
 }
 
 impl Plan {
-    pub async fn make(desk: &Desk, args: &Args) -> Result<Self> {
+    pub async fn make(user_ctx: &UserCtx, args: &Args) -> Result<Self> {
         let mut sources = Sources::default();
         for source in &args.sources {
-            sources.gather(desk, args, source).await?;
+            sources.gather(user_ctx, args, source).await?;
         }
         let from_folder = !sources.folders.is_empty();
         let to_folder = from_folder || names_a_folder(&args.destination)?;
@@ -80,7 +80,7 @@ impl Plan {
         match &args.destination {
             Place::Keel(to) => {
                 // Looked up once here, and not by a thousand copies at once.
-                desk.key(to).await?;
+                user_ctx.key(to).await?;
                 plan.add_markers(sources.folders, to, args.condition());
                 for (name, source) in sources.files {
                     let to = if to_folder { to.join(&name) } else { to.clone() };
@@ -140,15 +140,15 @@ impl Plan {
 }
 
 impl Sources {
-    async fn gather(&mut self, desk: &Desk, args: &Args, source: &Place) -> Result<()> {
+    async fn gather(&mut self, user_ctx: &UserCtx, args: &Args, source: &Place) -> Result<()> {
         match (source, &args.destination) {
             (Place::Standard, _) => self.add_file(String::new(), Source::Standard),
             (Place::Keel(folder), _) if args.recursive => {
-                self.add_folder(Listing::of_keel(desk, folder, &args.excludes).await?)
+                self.add_folder(Listing::of_keel(user_ctx, folder, &args.excludes).await?)
             }
             (Place::Keel(folder), _) if folder.is_folder() => usage(format!("{folder} is a folder; use -r")),
             (Place::Keel(address), _) => {
-                let file = desk.find(address, args.version).await?.0;
+                let file = user_ctx.find(address, args.version).await?.0;
                 self.add_file(address.file_name().into(), Source::Keel(file))
             }
             (Place::Local(path), Place::Keel(to)) if path.is_dir() && args.recursive => {

@@ -11,10 +11,10 @@ use serde_json::json;
 
 use super::Copied;
 use crate::commands::user::address::Address;
-use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::folder::{Attributes, Entry, Kind, LocalEntry, State, Timestamp, on_disk};
 use crate::commands::user::pipes;
 use crate::commands::user::show::{self, Line};
+use crate::commands::user::user_ctx::{Stored, UserCtx};
 
 const CHANGED: &str = "it changed while it was being read, so it was not saved; try again";
 
@@ -50,20 +50,20 @@ impl Source {
     }
 
     /// Reads the source to its end, and tells what it held. Nothing is saved yet.
-    async fn stage(&self, desk: &Desk, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
+    async fn stage(&self, user_ctx: &UserCtx, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
         let (staged, attributes) = match self {
-            Self::Local(listed) => return stage_local(desk, key, listed, md5).await,
+            Self::Local(listed) => return stage_local(user_ctx, key, listed, md5).await,
             Self::Typed { path, .. } => {
                 let before = attributes_of(path);
-                let staged = desk.user.stage_file(key, path, md5).await?;
+                let staged = user_ctx.user.stage_file(key, path, md5).await?;
                 ensure!(attributes_of(path) == before, CHANGED);
                 (staged, before)
             }
             Self::Standard => {
-                (desk.user.stage(key, md5.watch(pipes::input())).await?, Attributes::bare(Kind::File))
+                (user_ctx.user.stage(key, md5.watch(pipes::input())).await?, Attributes::bare(Kind::File))
             }
             Self::Keel(file) => {
-                (desk.user.stage_copy(&file.key, file.content, key).await?, file.attributes())
+                (user_ctx.user.stage_copy(&file.key, file.content, key).await?, file.attributes())
             }
         };
         let content = if let Self::Keel(file) = self { file.content } else { staged.content };
@@ -79,14 +79,19 @@ impl Source {
     }
 }
 
-pub async fn save(desk: &Desk, source: &Source, to: &Address, condition: Condition) -> Result<Line> {
-    Ok(upload(desk, source, to, condition).await?.line)
+pub async fn save(user_ctx: &UserCtx, source: &Source, to: &Address, condition: Condition) -> Result<Line> {
+    Ok(upload(user_ctx, source, to, condition).await?.line)
 }
 
 /// As [`save`], but also tells what was saved.
-pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condition) -> Result<Copied> {
-    let (key, mut md5) = (desk.key(to).await?, Md5::default());
-    let (staged, state) = source.stage(desk, &key, &mut md5).await?;
+pub async fn upload(
+    user_ctx: &UserCtx,
+    source: &Source,
+    to: &Address,
+    condition: Condition,
+) -> Result<Copied> {
+    let (key, mut md5) = (user_ctx.key(to).await?, Md5::default());
+    let (staged, state) = source.stage(user_ctx, &key, &mut md5).await?;
     let destination = State { content: staged.content, stamp: None, ..state };
     let copied = |line| Copied { line, source: state, destination };
     let exists =
@@ -98,17 +103,22 @@ pub async fn upload(desk: &Desk, source: &Source, to: &Address, condition: Condi
     }
     let metadata = source.metadata(state.attributes, md5).await;
     let outcome =
-        desk.user.submit(&desk.user.prepare_staged(&key, staged, condition, metadata).await?).await?;
+        user_ctx.user.submit(&user_ctx.user.prepare_staged(&key, staged, condition, metadata).await?).await?;
     Ok(copied(match outcome.value {
         // Two writers who make one folder have nothing to disagree about.
         Outcome::Conflict { live: true, .. } if is_folder => exists(),
-        _ => show::update(&desk.user.client().directory(), "saved", to, &outcome)?,
+        _ => show::update(&user_ctx.user.client().directory(), "saved", to, &outcome)?,
     }))
 }
 
 /// The listing may be hours old, so the file is looked at again before it is read. A second look afterwards
 /// shows that the bytes go with the attributes, and were not read through a link that took the file's place.
-async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry, md5: &mut Md5) -> Result<(Staged, State)> {
+async fn stage_local(
+    user_ctx: &UserCtx,
+    key: &Key,
+    listed: &LocalEntry,
+    md5: &mut Md5,
+) -> Result<(Staged, State)> {
     let look = async || {
         let path = listed.path.clone();
         let entry = on_disk(move || LocalEntry::at(&path)).await;
@@ -116,12 +126,12 @@ async fn stage_local(desk: &Desk, key: &Key, listed: &LocalEntry, md5: &mut Md5)
         entry.filter(|entry| entry.attributes.kind == listed.attributes.kind).context(CHANGED)
     };
     let (entry, staged) = match listed.attributes.kind {
-        Kind::Folder => (listed.clone(), desk.user.stage(key, tokio::io::empty()).await?),
+        Kind::Folder => (listed.clone(), user_ctx.user.stage(key, tokio::io::empty()).await?),
         kind => {
             let before = look().await?;
             let staged = match kind {
-                Kind::Link => desk.user.stage(key, md5.watch(&before.read_link()?[..])).await?,
-                _ => desk.user.stage_file(key, &before.path.to_path(), md5).await?,
+                Kind::Link => user_ctx.user.stage(key, md5.watch(&before.read_link()?[..])).await?,
+                _ => user_ctx.user.stage_file(key, &before.path.to_path(), md5).await?,
             };
             ensure!(look().await?.stamp == before.stamp, CHANGED);
             (before, staged)

@@ -15,7 +15,7 @@ use rustix::fs::{AtFlags, FileType, Stat};
 use rustix::io::Errno;
 
 use super::{Attributes, Kind, LocalPath, Timestamp, on_disk};
-use crate::commands::user::desk::{Desk, Stored};
+use crate::commands::user::user_ctx::{Stored, UserCtx};
 
 /// Linux takes no longer target for a link.
 const LINK_BYTES: u64 = 4095;
@@ -113,30 +113,30 @@ impl Entry {
     /// have expired. So a file that was joined from S3 parts counts as changed once its stamp has changed.
     ///
     /// `project` is the one whose content the state names.
-    pub async fn still_holds(&self, earlier: &State, desk: &Desk, project: ProjectId) -> Result<bool> {
+    pub async fn still_holds(&self, earlier: &State, user_ctx: &UserCtx, project: ProjectId) -> Result<bool> {
         match self {
             _ if self.looks_like(earlier) => Ok(true),
             Self::Local(local) if local.could_hold(earlier.attributes.kind, earlier.content) => {
-                local.saves_as(earlier.content, desk, project).await
+                local.saves_as(earlier.content, user_ctx, project).await
             }
             _ => Ok(false),
         }
     }
 
     /// The content that two entries share, if they are of one kind and have the same bytes.
-    pub async fn shared_content(&self, other: &Self, desk: &Desk) -> Result<Option<Content>> {
+    pub async fn shared_content(&self, other: &Self, user_ctx: &UserCtx) -> Result<Option<Content>> {
         if self.attributes().kind != other.attributes().kind {
             return Ok(None);
         }
         Ok(match (self, other) {
             _ if self.is_folder() => Some(Content::of_chunk(&[])),
-            (Self::Keel(a), Self::Keel(b)) => desk
+            (Self::Keel(a), Self::Keel(b)) => user_ctx
                 .user
                 .have_same_bytes((&a.key, a.content), (&b.key, b.content))
                 .await?
                 .then_some(a.content),
             (Self::Keel(file), Self::Local(local)) | (Self::Local(local), Self::Keel(file)) => {
-                local.has_bytes_of(file, desk).await?.then_some(file.content)
+                local.has_bytes_of(file, user_ctx).await?.then_some(file.content)
             }
             _ => unreachable!("one side is in Keel"),
         })
@@ -150,9 +150,9 @@ impl Stored {
 }
 
 /// Fetches the target of a link in Keel.
-pub async fn link_target(desk: &Desk, link: &Stored) -> Result<OsString> {
+pub async fn link_target(user_ctx: &UserCtx, link: &Stored) -> Result<OsString> {
     ensure!(link.content.size <= LINK_BYTES, "it is marked as a link, but is too long to be one");
-    Ok(OsString::from_vec(desk.user.fetch(&link.key, link.content, WHOLE).await?.into()))
+    Ok(OsString::from_vec(user_ctx.user.fetch(&link.key, link.content, WHOLE).await?.into()))
 }
 
 impl LocalEntry {
@@ -209,19 +209,19 @@ impl LocalEntry {
         self.attributes.kind == kind && self.stamp.size == content.size
     }
 
-    async fn has_bytes_of(&self, file: &Stored, desk: &Desk) -> Result<bool> {
+    async fn has_bytes_of(&self, file: &Stored, user_ctx: &UserCtx) -> Result<bool> {
         if !self.could_hold(file.attributes().kind, file.content) {
             Ok(false)
         } else if self.attributes.kind == Kind::Link {
-            self.saves_as(file.content, desk, file.key.project).await
+            self.saves_as(file.content, user_ctx, file.key.project).await
         } else {
-            Ok(desk.user.matches_file(&file.key, file.content, &self.path.to_path()).await?)
+            Ok(user_ctx.user.matches_file(&file.key, file.content, &self.path.to_path()).await?)
         }
     }
 
     /// Whether an upload of this file or link to this project would have had this content.
-    async fn saves_as(&self, content: Content, desk: &Desk, project: ProjectId) -> Result<bool> {
-        let (entry, user) = (self.clone(), desk.user.clone());
+    async fn saves_as(&self, content: Content, user_ctx: &UserCtx, project: ProjectId) -> Result<bool> {
+        let (entry, user) = (self.clone(), user_ctx.user.clone());
         let compare = move || match entry.attributes.kind {
             Kind::Link => Ok(user.is_content_of(project, content, io::Cursor::new(entry.read_link()?))?),
             _ => Ok(user.is_content_of(project, content, File::open(entry.path.to_path())?)?),

@@ -14,7 +14,7 @@ use rustix::fs::{Access, AtFlags, Dir};
 
 use super::{Entry, Excludes, Kind, LocalEntry, LocalPath};
 use crate::commands::user::address::Address;
-use crate::commands::user::desk::Desk;
+use crate::commands::user::user_ctx::UserCtx;
 
 /// A name is a path from the top of the folder. A folder's name ends in a slash, so it sorts just before
 /// all that the folder holds, and the name of the top is empty.
@@ -38,9 +38,9 @@ pub struct Unstorable {
 }
 
 impl Listing {
-    pub async fn of_keel(desk: &Desk, folder: &Address, excludes: &Excludes) -> Result<Self> {
+    pub async fn of_keel(user_ctx: &UserCtx, folder: &Address, excludes: &Excludes) -> Result<Self> {
         let (mut entries, mut excluded) = (BTreeMap::from([(String::new(), Entry::Implied)]), Vec::new());
-        for file in desk.files_in(folder).await? {
+        for file in user_ctx.files_in(folder).await? {
             let name = file.address.name_in(folder).to_owned();
             if excludes.cover(&name) {
                 excluded.push(name);

@@ -15,13 +15,13 @@ use super::record::{Agreed, Record};
 use crate::commands::user::address::{Address, Place};
 use crate::commands::user::batch::Batch;
 use crate::commands::user::cp::{Copied, Source, download, local_line, upload};
-use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::folder::{Entry, Expect, Kind, LocalPath, folders_above, on_disk};
 use crate::commands::user::rm;
 use crate::commands::user::show::{Line, printable};
+use crate::commands::user::user_ctx::{Stored, UserCtx};
 
 pub struct Applier<'a> {
-    pub desk: &'a Desk,
+    pub user_ctx: &'a UserCtx,
     pub args: &'a Args,
     pub record: &'a RefCell<Record>,
 }
@@ -127,10 +127,12 @@ impl Applier<'_> {
             // The old version's content is saved again, so a large file's bytes need not move.
             let mut metadata = old.metadata.clone();
             metadata.extend(source.attributes().to_labels());
-            let saved = upload(self.desk, &Source::Keel(Stored { metadata, ..old }), to, condition).await?;
+            let saved =
+                upload(self.user_ctx, &Source::Keel(Stored { metadata, ..old }), to, condition).await?;
             return Ok(Copied { source: source.state(content), ..saved });
         }
-        upload(self.desk, &Source::of_entry(source).context("there is nothing to copy")?, to, condition).await
+        upload(self.user_ctx, &Source::of_entry(source).context("there is nothing to copy")?, to, condition)
+            .await
     }
 
     async fn update_local(&self, Update { name, source, old, action }: Update) -> Result<Copied> {
@@ -138,7 +140,7 @@ impl Applier<'_> {
         let (attributes, expect) = (file.attributes(), self.expect(old.as_ref()));
         let path = self.local_path(&name, attributes.kind).with_context(|| file.address.to_string())?;
         let (Action::SetAttributes(content), Kind::File) = (action, attributes.kind) else {
-            return download(self.desk, file, path, expect).await;
+            return download(self.user_ctx, file, path, expect).await;
         };
         // Even a forced sync checks the stamp here, since the record will vouch for bytes that it has not written.
         let expect = expect_as_listed(old.as_ref());
@@ -187,7 +189,7 @@ impl Applier<'_> {
     async fn remove_file(&self, entry: Entry) -> Result<Line> {
         let (condition, expect) = (self.condition(Some(&entry)), self.expect(Some(&entry)));
         match entry {
-            Entry::Keel(file) => rm::delete(self.desk, &file.address, condition).await,
+            Entry::Keel(file) => rm::delete(self.user_ctx, &file.address, condition).await,
             Entry::Local(local) => {
                 let (line, shown) = (local_line("deleted", &local.path, Kind::File), local.path.to_string());
                 on_disk(move || local.path.remove(expect)).await.context(shown).map(|()| line)

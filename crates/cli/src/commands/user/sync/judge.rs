@@ -5,8 +5,8 @@ use keel_proof::ProjectId;
 use keel_proof::content::Content;
 
 use super::record::Agreed;
-use crate::commands::user::desk::Desk;
 use crate::commands::user::folder::{Attributes, Conflict, Entry, Kind, State, Timestamp};
+use crate::commands::user::user_ctx::UserCtx;
 
 /// A download that is under way, or was killed, has given the owner these rights to a folder.
 const OWNER_ALL: u32 = 0o700;
@@ -20,7 +20,7 @@ pub enum Action {
 }
 
 pub struct Judge<'a> {
-    pub desk: &'a Desk,
+    pub user_ctx: &'a UserCtx,
     /// The project of a side that is in Keel. If the other side is local, the record names that project's content.
     pub project: ProjectId,
     pub force: bool,
@@ -43,7 +43,7 @@ impl Judge<'_> {
             Some(last) if source.looks_like(&last.source) && old.looks_like(&last.destination) => {
                 Some(if source.stored().is_some() { last.source.content } else { last.destination.content })
             }
-            _ => source.shared_content(old, self.desk).await?,
+            _ => source.shared_content(old, self.user_ctx).await?,
         };
         if let Some(agreed) = shared.and_then(|content| agreement(source, old, content, last)) {
             return Ok(Action::Keep(agreed.into()));
@@ -54,7 +54,7 @@ impl Judge<'_> {
             (Some(content), _) => return Ok(Action::SetAttributes(content)),
             _ if self.force => {}
             (None, Some(last)) => self.protect(
-                !old.still_holds(&last.destination, self.desk, self.project).await?,
+                !old.still_holds(&last.destination, self.user_ctx, self.project).await?,
                 Conflict::Changed,
             )?,
             (None, None) => self.protect(latest_time(old) > earliest_time(source), Conflict::Newer)?,
@@ -67,7 +67,7 @@ impl Judge<'_> {
         match last {
             _ if self.force => Ok(()),
             Some(Agreed { destination, .. }) => {
-                let is_unchanged = stray.still_holds(&destination, self.desk, self.project).await?
+                let is_unchanged = stray.still_holds(&destination, self.user_ctx, self.project).await?
                     && !has_other_mode(stray, &destination);
                 self.protect(!is_unchanged, Conflict::Changed)
             }

@@ -14,10 +14,10 @@ use serde_json::json;
 
 use super::address::Place;
 use super::batch::Batch;
-use super::desk::Desk;
 use super::exit::usage;
 use super::folder::Excludes;
 use super::show::{Line, printable};
+use super::user_ctx::UserCtx;
 use apply::Applier;
 use judge::Action;
 use plan::{Plan, Update};
@@ -58,7 +58,7 @@ pub struct Args {
     checksum: bool,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     match (&args.source, &args.destination) {
         (Place::Keel(from), Place::Keel(to)) if from.overlaps(to) => {
             return usage("neither folder may be inside the other");
@@ -66,26 +66,28 @@ pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
         (Place::Keel(_) | Place::Local(_), Place::Keel(_)) | (Place::Keel(_), Place::Local(_)) => {}
         _ => return usage("a sync is between two folders, of which one is a keel://project/folder"),
     }
-    let record = Record::open(desk, &args.source, &args.destination).await?;
-    let mut plan = Plan::make(desk, args, &record).await?;
+    let record = Record::open(user_ctx, &args.source, &args.destination).await?;
+    let mut plan = Plan::make(user_ctx, args, &record).await?;
     let (errors, is_idle) = (std::mem::take(&mut plan.errors), plan.is_idle(&record));
     if is_idle && errors.is_empty() {
         let unchanged = plan.updates.iter().filter(|update| !update.source.is_folder()).count();
         let text = format!("nothing to do: {unchanged} files are the same");
-        desk.show([Line { text, json: json!({ "unchanged": unchanged }) }])?;
+        user_ctx.show([Line { text, json: json!({ "unchanged": unchanged }) }])?;
     }
-    let mut batch = Batch::new(desk);
+    let mut batch = Batch::new(user_ctx);
     if !args.dry_run {
-        carry_out(desk, args, plan, record, &mut batch).await.unwrap_or_else(|error| batch.add_error(error));
+        carry_out(user_ctx, args, plan, record, &mut batch)
+            .await
+            .unwrap_or_else(|error| batch.add_error(error));
     } else if !is_idle {
-        desk.show(intentions(&plan))?;
+        user_ctx.show(intentions(&plan))?;
     }
     errors.into_iter().for_each(|error| batch.add_error(error));
     batch.finish()
 }
 
 async fn carry_out(
-    desk: &Desk,
+    user_ctx: &UserCtx,
     args: &Args,
     plan: Plan,
     mut record: Record,
@@ -105,7 +107,7 @@ async fn carry_out(
         return Ok(());
     }
     let record = RefCell::new(record);
-    let applier = Applier { desk, args, record: &record };
+    let applier = Applier { user_ctx, args, record: &record };
     let keep_flushing = async {
         loop {
             tokio::time::sleep(FLUSH_EVERY).await;

@@ -10,9 +10,9 @@ use super::Args;
 use super::judge::{Action, Judge, earliest_time};
 use super::record::{Agreed, Record};
 use crate::commands::user::address::Place;
-use crate::commands::user::desk::Desk;
 use crate::commands::user::folder::{Conflict, Entry, Listing, LocalPath, folders_above};
 use crate::commands::user::show::printable;
+use crate::commands::user::user_ctx::UserCtx;
 
 const AT_ONCE: usize = 64;
 
@@ -51,9 +51,9 @@ pub struct Removal {
 pub struct Subtrees(BTreeSet<String>);
 
 impl Plan {
-    pub async fn make(desk: &Desk, args: &Args, record: &Record) -> Result<Self> {
+    pub async fn make(user_ctx: &UserCtx, args: &Args, record: &Record) -> Result<Self> {
         let (source, destination) =
-            tokio::join!(list(desk, args, &args.source), list_destination(desk, args));
+            tokio::join!(list(user_ctx, args, &args.source), list_destination(user_ctx, args));
         // A source that is missing is an error, never a reason to delete everything.
         let (mut source, destination) = (source?, destination?);
         let source_time =
@@ -63,8 +63,8 @@ impl Plan {
             unreachable!("one side of a sync is in Keel")
         };
         let judge = Judge {
-            desk,
-            project: desk.key(in_keel).await?.project,
+            user_ctx,
+            project: user_ctx.key(in_keel).await?.project,
             force: args.force,
             respects_deletes: destination.is_some() && matches!(args.destination, Place::Keel(_)),
             first_sync_source_time: source_time.filter(|_| record.is_first_sync()),
@@ -219,9 +219,9 @@ impl Subtrees {
     }
 }
 
-async fn list(desk: &Desk, args: &Args, place: &Place) -> Result<Listing> {
+async fn list(user_ctx: &UserCtx, args: &Args, place: &Place) -> Result<Listing> {
     match (place, &args.source, &args.destination) {
-        (Place::Keel(folder), ..) => Listing::of_keel(desk, folder, &args.excludes).await,
+        (Place::Keel(folder), ..) => Listing::of_keel(user_ctx, folder, &args.excludes).await,
         (Place::Local(top), Place::Keel(other), _) | (Place::Local(top), _, Place::Keel(other)) => {
             Listing::of_local(top, other, &args.excludes)
         }
@@ -231,13 +231,13 @@ async fn list(desk: &Desk, args: &Args, place: &Place) -> Result<Listing> {
 
 /// `None` if the folder is missing. A project that was removed is an error instead, since its name may now
 /// mean someone else's project.
-async fn list_destination(desk: &Desk, args: &Args) -> Result<Option<Listing>> {
+async fn list_destination(user_ctx: &UserCtx, args: &Args) -> Result<Option<Listing>> {
     let project = async || match &args.destination {
-        Place::Keel(folder) => desk.key(folder).await.map(|key| Some(key.project)),
+        Place::Keel(folder) => user_ctx.key(folder).await.map(|key| Some(key.project)),
         _ => Ok(None),
     };
     let known = project().await?;
-    match list(desk, args, &args.destination).await {
+    match list(user_ctx, args, &args.destination).await {
         Err(error)
             if matches!(error.downcast_ref(), Some(Error::NotFound(_))) && project().await? == known =>
         {

@@ -14,8 +14,8 @@ use anyhow::{Context, Result};
 use keel_proof::{Hash, encode};
 
 use crate::commands::user::address::Place;
-use crate::commands::user::desk::Desk;
 use crate::commands::user::folder::{State, folders_above};
+use crate::commands::user::user_ctx::UserCtx;
 
 /// In the profile. The name of a record changes with its format, so a record in another format is not found.
 const FOLDER: &str = "syncs";
@@ -54,11 +54,11 @@ pub struct Record {
 
 impl Record {
     /// Waits until no other sync of this profile is at work on these two folders.
-    pub async fn open(desk: &Desk, source: &Place, destination: &Place) -> Result<Self> {
-        let mut sides = [identity(desk, source).await?, identity(desk, destination).await?];
+    pub async fn open(user_ctx: &UserCtx, source: &Place, destination: &Place) -> Result<Self> {
+        let mut sides = [identity(user_ctx, source).await?, identity(user_ctx, destination).await?];
         let is_reversed = sides[0] > sides[1];
         sides.sort();
-        let path = desk.profile.folder().join(FOLDER).join(Hash::of(NAME_DOMAIN, &sides).to_string());
+        let path = user_ctx.profile.folder().join(FOLDER).join(Hash::of(NAME_DOMAIN, &sides).to_string());
         let local_destination = if let Place::Local(top) = destination { Some(top.clone()) } else { None };
         let record = Self::load(path.clone(), is_reversed, local_destination);
         record.with_context(|| format!("cannot use {}", path.display()))
@@ -175,9 +175,9 @@ fn ignore_unsupported(error: io::Error) -> io::Result<()> {
 }
 
 /// The same for every way to spell a folder, and another for a new project with an old name.
-async fn identity(desk: &Desk, place: &Place) -> Result<Vec<u8>> {
+async fn identity(user_ctx: &UserCtx, place: &Place) -> Result<Vec<u8>> {
     Ok(match place {
-        Place::Keel(folder) => encode(&("keel", desk.key(&folder.join("")).await?)),
+        Place::Keel(folder) => encode(&("keel", user_ctx.key(&folder.join("")).await?)),
         Place::Local(top) => local_identity(top, &fs::read(MACHINE_ID).unwrap_or_default())?,
         Place::Standard => unreachable!("a sync is between folders"),
     })

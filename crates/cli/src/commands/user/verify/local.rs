@@ -6,8 +6,8 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 
 use super::AT_ONCE;
-use crate::commands::user::desk::{Desk, Stored};
 use crate::commands::user::folder::{Entry, Kind, Listing, LocalEntry, LocalPath, Unstorable};
+use crate::commands::user::user_ctx::{Stored, UserCtx};
 
 const EXECUTABLE: u32 = 0o111;
 
@@ -17,23 +17,24 @@ pub struct Unsaved {
 }
 
 /// Compares the bytes of one file that the user named.
-pub async fn check_file(desk: &Desk, path: &Path, saved: &Stored) -> Result<Option<Unsaved>> {
+pub async fn check_file(user_ctx: &UserCtx, path: &Path, saved: &Stored) -> Result<Option<Unsaved>> {
     let is_same = if saved.attributes().kind == Kind::Link {
         let link = LocalEntry::at(&LocalPath::typed(path)?)?.map(Entry::Local);
         match link {
-            Some(link) => link.shared_content(&Entry::Keel(saved.clone()), desk).await?.is_some(),
+            Some(link) => link.shared_content(&Entry::Keel(saved.clone()), user_ctx).await?.is_some(),
             None => false,
         }
     } else {
-        desk.user.matches_file(&saved.key, saved.content, path).await?
+        user_ctx.user.matches_file(&saved.key, saved.content, path).await?
     };
     Ok((!is_same).then(|| Unsaved { path: LocalPath::top(path), why: "Keel holds something else".into() }))
 }
 
-pub async fn check_folder(desk: &Desk, local: Listing, saved: &Listing) -> Result<Vec<Unsaved>> {
+pub async fn check_folder(user_ctx: &UserCtx, local: Listing, saved: &Listing) -> Result<Vec<Unsaved>> {
     let unstorable = |Unstorable { path, why, .. }| Unsaved { path, why: format!("cannot be stored: {why}") };
     let mut unsaved: Vec<_> = local.unstorable.into_iter().map(unstorable).collect();
-    let check = async |(name, entry): (String, Entry)| (difference(desk, &name, &entry, saved).await, entry);
+    let check =
+        async |(name, entry): (String, Entry)| (difference(user_ctx, &name, &entry, saved).await, entry);
     let mut checks = stream::iter(local.entries).map(check).buffered(AT_ONCE);
     while let Some((why, entry)) = checks.next().await {
         if let (Some(why), Entry::Local(local)) = (why?, entry) {
@@ -45,7 +46,12 @@ pub async fn check_folder(desk: &Desk, local: Listing, saved: &Listing) -> Resul
 
 /// How a download of `name` would differ from `local`. Folders' times are not compared, since any
 /// temporary file moves them, and neither are the top's permissions, which a download may leave alone.
-async fn difference(desk: &Desk, name: &str, local: &Entry, saved: &Listing) -> Result<Option<&'static str>> {
+async fn difference(
+    user_ctx: &UserCtx,
+    name: &str,
+    local: &Entry,
+    saved: &Listing,
+) -> Result<Option<&'static str>> {
     if name.is_empty() {
         return Ok(None);
     }
@@ -55,7 +61,7 @@ async fn difference(desk: &Desk, name: &str, local: &Entry, saved: &Listing) -> 
     let is_program = here.kind == Kind::File && here.mode.is_some_and(|mode| mode & EXECUTABLE != 0);
     Ok(if saved.entries.contains_key(&other_kind) {
         Some("Keel holds both a file and a folder of this name, and only one can come back")
-    } else if local.shared_content(in_keel, desk).await?.is_none() {
+    } else if local.shared_content(in_keel, user_ctx).await?.is_none() {
         Some("Keel holds something else")
     } else if here.mode_differs(there) || is_program && there.mode.is_none() {
         Some("Keel has other permissions for it")

@@ -11,10 +11,10 @@ use keel_proof::Version;
 use serde_json::json;
 
 use super::address::Address;
-use super::desk::{Desk, Stored};
 use super::exit::{mismatch, usage};
 use super::folder::{Entry, Excludes, Kind, Listing};
 use super::show::{self, Line};
+use super::user_ctx::{Stored, UserCtx};
 use local::Unsaved;
 
 const AT_ONCE: usize = 32;
@@ -45,60 +45,60 @@ pub struct Args {
     read: bool,
 }
 
-pub async fn run(desk: &Desk, args: &Args) -> Result<()> {
+pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     let address = &args.address;
-    if desk.recency != Recency::Fresh {
+    if user_ctx.recency != Recency::Fresh {
         return usage("verify needs a fresh answer, so it does not take --max-stale");
     }
     args.excludes.check(args.recursive)?;
     let listing = match args.recursive {
-        true => Some(Listing::of_keel(desk, address, &args.excludes).await?),
+        true => Some(Listing::of_keel(user_ctx, address, &args.excludes).await?),
         false if address.is_folder() => return usage(format!("{address} is a folder; use -r")),
         false => None,
     };
     let files = match &listing {
         Some(listing) => listing.entries.values().filter_map(Entry::stored).cloned().collect(),
-        None => vec![desk.find(address, None).await?.0],
+        None => vec![user_ctx.find(address, None).await?.0],
     };
     if args.read {
-        let read = |file| read(desk, file);
+        let read = |file| read(user_ctx, file);
         stream::iter(&files).map(read).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
     }
     let unsaved = match (&args.local, &listing) {
         (Some(top), Some(saved)) => {
-            local::check_folder(desk, Listing::of_local(top, address, &args.excludes)?, saved).await?
+            local::check_folder(user_ctx, Listing::of_local(top, address, &args.excludes)?, saved).await?
         }
-        (Some(path), None) => Vec::from_iter(local::check_file(desk, path, &files[0]).await?),
+        (Some(path), None) => Vec::from_iter(local::check_file(user_ctx, path, &files[0]).await?),
         (None, _) => Vec::new(),
     };
-    desk.show([report(desk, args, &files, evidence(desk, &files).await?, &unsaved)])?;
+    user_ctx.show([report(user_ctx, args, &files, evidence(user_ctx, &files).await?, &unsaved)])?;
     if unsaved.is_empty() { Ok(()) } else { mismatch(format!("{} local files are not saved", unsaved.len())) }
 }
 
-/// A fresh head of each ring that holds some of these files, which are in order.
-async fn evidence(desk: &Desk, files: &[Stored]) -> Result<Vec<Certified<Option<Version>>>> {
-    let mut heads = Vec::<Certified<_>>::new();
+/// A fresh header of each ring that holds some of these files, which are in order.
+async fn evidence(user_ctx: &UserCtx, files: &[Stored]) -> Result<Vec<Certified<Option<Version>>>> {
+    let mut headers = Vec::<Certified<_>>::new();
     for Stored { key, .. } in files {
-        if heads.last().is_none_or(|last| !last.certificate.head.range.contains(key)) {
-            heads.push(desk.user.stat(key, Pick::Latest, Recency::Fresh).await?);
+        if headers.last().is_none_or(|last| !last.certificate.header.range.contains(key)) {
+            headers.push(user_ctx.user.stat(key, Pick::Latest, Recency::Fresh).await?);
         }
     }
-    Ok(heads)
+    Ok(headers)
 }
 
-async fn read(desk: &Desk, file: &Stored) -> Result<()> {
-    let read = desk.user.download(&file.key, file.content, WHOLE, tokio::io::sink()).await;
+async fn read(user_ctx: &UserCtx, file: &Stored) -> Result<()> {
+    let read = user_ctx.user.download(&file.key, file.content, WHOLE, tokio::io::sink()).await;
     read.with_context(|| file.address.to_string())
 }
 
 fn report(
-    desk: &Desk,
+    user_ctx: &UserCtx,
     args: &Args,
     files: &[Stored],
-    heads: Vec<Certified<Option<Version>>>,
+    headers: Vec<Certified<Option<Version>>>,
     unsaved: &[Unsaved],
 ) -> Line {
-    let directory = desk.user.client().directory();
+    let directory = user_ctx.user.client().directory();
     let bytes = files.iter().map(|file| file.content.size).fold(0, u64::saturating_add);
     let count = files.iter().filter(|file| file.attributes().kind != Kind::Folder).count();
     let what = match files {
@@ -106,13 +106,13 @@ fn report(
         _ => format!("{count} files in {}", args.address),
     };
     let (mut rows, mut rings) = (vec![("saved", format!("{what}, {}", show::size(bytes)))], Vec::new());
-    for evidence in &heads {
-        let (head, signers) = (&evidence.certificate.head, show::signers(&directory, evidence));
-        let committee = desk.user.client().committee(head.ring);
+    for evidence in &headers {
+        let (header, signers) = (&evidence.certificate.header, show::signers(&directory, evidence));
+        let committee = user_ctx.user.client().committee(header.ring);
         let members: Vec<_> = committee.members.iter().map(|it| directory.site_name(it.site)).collect();
         let faults = committee.faults();
         rows.push(("ring", members.join(", ")));
-        rows.push(("signed by", format!("{}, at {}", signers.join(", "), show::date(head.time))));
+        rows.push(("signed by", format!("{}, at {}", signers.join(", "), show::date(header.time))));
         rows.push((
             "survives",
             format!("any {faults} of those servers failing or lying, and the loss of a site"),

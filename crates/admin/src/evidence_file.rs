@@ -1,0 +1,36 @@
+//! Evidence as a file, which anyone who has the cluster's directory file can check with no network.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{Directory, Document, EpochChange, Evidence, Invalid, Verified, Verifier};
+
+use crate::Survey;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EvidenceFile {
+    /// From the ring's founding, to show whose key the culprit's was.
+    epoch_changes: Vec<EpochChange>,
+    pub evidence: Evidence,
+}
+
+impl Document for EvidenceFile {
+    const KIND: &'static str = "evidence";
+    const FORMAT: u32 = 1;
+}
+
+impl EvidenceFile {
+    pub fn check(&self, directory: &Directory) -> Result<Verified<Evidence>, Invalid> {
+        let verifier = Verifier::default();
+        let epoch_chain = directory.trace(&verifier, self.evidence.ring, &self.epoch_changes)?;
+        verifier.evidence(&epoch_chain, self.evidence.clone())
+    }
+}
+
+impl Survey {
+    /// One for each ring and each member that was caught in it.
+    pub fn evidence_files(&self) -> impl Iterator<Item = EvidenceFile> {
+        self.rings.values().flat_map(|ring| {
+            let evidence_file = |evidence| EvidenceFile { epoch_changes: ring.epoch_changes(), evidence };
+            ring.evidence.values().cloned().map(Verified::into_inner).map(evidence_file)
+        })
+    }
+}

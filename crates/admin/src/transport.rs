@@ -1,0 +1,47 @@
+//! All that a job needs of the world.
+
+use std::time::Duration;
+
+use keel_proof::{Key, Op, ServerId, Time};
+use keel_wire::admin::Instruction;
+use keel_wire::consensus::ToConsensus;
+use keel_wire::reads::ToReads;
+use keel_wire::reply::Reply;
+use keel_wire::{Message, Tag};
+
+pub trait Transport {
+    fn now(&self) -> Time;
+
+    /// Asks all at once. Gives the replies in the same order, with `None` for those that did not come soon.
+    fn ask(&self, questions: Vec<(ServerId, Question)>) -> impl Future<Output = Vec<Option<Heard>>>;
+
+    /// Has the catalog carry out an operation that anyone may submit.
+    fn submit(&self, op: Op) -> impl Future<Output = Result<(), keel_client::Error>>;
+
+    /// Whether the ring that holds this key certifies some outcome for this operation within [`crate::STOPPED_AFTER`].
+    fn is_decided(&self, key: Key, op: Op) -> impl Future<Output = bool>;
+
+    fn pause(&self, time: Duration) -> impl Future<Output = ()>;
+}
+
+#[derive(Clone)]
+pub enum Question {
+    Seats,
+    Holdings,
+    AdminOrder(Box<Instruction>),
+}
+
+pub struct Heard {
+    pub reply: Reply,
+    pub took: Duration,
+}
+
+impl Question {
+    pub fn into_message(self, tag: Tag) -> Message {
+        match self {
+            Self::Seats => Message::Consensus(ToConsensus::GetStatus(tag)),
+            Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
+            Self::AdminOrder(instruction) => Message::Consensus(ToConsensus::AdminOrder(tag, instruction)),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Filling in the content of saves that were certified on other members' receipts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Lease, Snapshot};
+use keel_proof::content::{Content, Visited};
+use keel_proof::{Block, ProjectId, RingId, Time};
+
+use crate::ctx::Ctx;
+use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+
+const QUEUED: usize = 64 * 1024;
+/// Most saves need one tick, so this allows for 6,400 large saves a second.
+const AT_ONCE: usize = 128;
+const TICK: Duration = Duration::from_millis(20);
+/// In each tick, for one save and for all together.
+const STEPS: usize = 64;
+const STEPS_IN_ALL: usize = 16 * STEPS;
+
+/// The upload may still be on its way to us.
+const GRACE: Duration = Duration::from_millis(250);
+
+/// Gatherings of one ring that begin within such a period of its time skip each other's chunks. It is well
+/// under a receipt's lifetime, so the first one's lease still covers the last one's save.
+const SHARING_PERIOD: Duration = Duration::from_secs(60);
+
+/// A ring, and the number of a sharing period.
+type Group = (RingId, u64);
+
+#[derive(Default)]
+pub struct Backfill {
+    queued: VecDeque<(RingId, ProjectId, Content)>,
+    gatherings: Vec<(Group, Gathering)>,
+    visited: BTreeMap<Group, Visited>,
+    next_tick: Instant,
+}
+
+impl Backfill {
+    /// False if there was no room for all of it.
+    pub fn queue(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
+        let entries = blocks.iter().flat_map(|block| &block.batch.entries);
+        for request in entries.map(|entry| &entry.signed.request) {
+            let Some(content) = request.large_content() else { continue };
+            // An outcome too old to be remembered may have been a save.
+            let outcome = snapshot.state.outcome(&request.request_key());
+            if matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
+                continue;
+            }
+            if self.queued.len() == QUEUED {
+                return false;
+            }
+            self.queued.push_back((snapshot.ring(), request.key.project, content));
+        }
+        true
+    }
+
+    /// The rings in which something could not be had.
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) -> Vec<RingId> {
+        let mut failed = Vec::new();
+        if self.deadline().is_none_or(|at| now < at) {
+            return failed;
+        }
+        self.next_tick = now + TICK;
+        while self.gatherings.len() < AT_ONCE
+            && let Some((ring, project, content)) = self.queued.pop_front()
+        {
+            // The lease guards against a census that passed this version's place before it was saved.
+            let until = ctx.receipt_end(ring);
+            let terms = Terms { lease: Some(Lease::Saved(until)), source: None, fetch_from: now + GRACE };
+            let group = group_of(ring, ctx);
+            self.gatherings.extend(Gathering::new(ring, project, content, terms).map(|it| (group, it)));
+        }
+        let steps = STEPS.min(STEPS_IN_ALL / self.gatherings.len().max(1));
+        self.gatherings.retain_mut(|(group, gathering)| {
+            let visited = self.visited.entry(*group).or_default();
+            match gathering.advance(now, &mut Shift::of(steps), visited, ctx, out) {
+                Ok(progress) => progress != Progress::Complete,
+                Err(Failure::Malformed(_)) => false,
+                Err(_) => {
+                    failed.push(gathering.ring);
+                    false
+                }
+            }
+        });
+        self.forget_idle_groups(ctx);
+        failed
+    }
+
+    /// Keeps the groups that a gathering is in, and those that a queued save may yet join.
+    fn forget_idle_groups(&mut self, ctx: &Ctx) {
+        self.visited.retain(|group, _| {
+            let is_open = !self.queued.is_empty() && *group == group_of(group.0, ctx);
+            is_open || self.gatherings.iter().any(|(of, _)| of == group)
+        });
+    }
+
+    pub fn is_filling(&self, ring: RingId) -> bool {
+        self.gatherings.iter().any(|(_, it)| it.ring == ring)
+            || self.queued.iter().any(|(of, ..)| *of == ring)
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.queued.is_empty() || !self.gatherings.is_empty()).then_some(self.next_tick)
+    }
+}
+
+fn group_of(ring: RingId, ctx: &Ctx) -> Group {
+    (ring, ctx.receipt_end(ring).since(Time(0)).as_secs() / SHARING_PERIOD.as_secs())
+}

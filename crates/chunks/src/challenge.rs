@@ -1,0 +1,234 @@
+//! Asking the other members for random bytes of what they must keep, so that one which dropped data is found.
+//!
+//! - A challenge names one byte of a version that has had time to spread. The answer is checked against the
+//!   chunk's hash.
+//! - A member that lacks the chunk has failed only if the version is still kept at the member's own header.
+//! - One that is behind, or still taking stock, says so. That is no failure, and nor is silence, but a long
+//!   run of either is reported too.
+//! - A verdict is our own word. It goes to the operator, and changes nothing in the ring.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Notice, Part, Peer, Snapshot};
+use keel_proof::content::{ChunkId, Need, Piece, Slice, Walk};
+use keel_proof::state::SampleVersion;
+use keel_proof::{Hash, Height, RingId, ServerId};
+use keel_wire::admin::Doubt;
+use keel_wire::chunks::{Challenge, Response, ToChunks};
+use keel_wire::{Message, Tag};
+
+use crate::Periods;
+use crate::ctx::Ctx;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Most of a map's sections hold no versions, so it takes several draws to find one.
+const DRAWS: usize = 16;
+
+/// A member's failures are forgotten once it has passed this many challenges in a row.
+const REDEEMED_AFTER: u64 = 100;
+/// A member is doubted once it has left this many in a row unanswered.
+const EVASIVE_AFTER: u64 = 20;
+
+pub struct Challenger {
+    open: BTreeMap<Tag, Open>,
+    records: BTreeMap<ServerId, Record>,
+    /// What the ring part was last told.
+    doubts: Vec<Doubt>,
+    rng: SeededRng,
+    next_tick: Instant,
+    periods: Periods,
+}
+
+struct Open {
+    ring: RingId,
+    member: ServerId,
+    sample_version: SampleVersion,
+    piece: Piece,
+    /// The header at which the member said that it lacks the chunk.
+    lacked_at: Option<Height>,
+    until: Instant,
+}
+
+#[derive(Default)]
+struct Record {
+    failed: u64,
+    passed_since: u64,
+    unanswered: u64,
+}
+
+enum Verdict {
+    Passed,
+    Failed,
+    Unanswered,
+    /// The member need not keep the chunk any more.
+    Moot,
+}
+
+/// Its seed is secret, so no member knows what it will be asked.
+struct SeededRng(Hash);
+
+impl Challenger {
+    pub fn new(now: Instant, seed: Hash, periods: Periods) -> Self {
+        let (open, records, doubts) = Default::default();
+        Self { open, records, doubts, rng: SeededRng(seed), next_tick: now + periods.challenge, periods }
+    }
+
+    pub fn on_response(&mut self, from: ServerId, tag: Tag, response: Response, out: &mut Vec<Action>) {
+        let Some(open) = self.open.get_mut(&tag).filter(|open| open.member == from) else { return };
+        let Piece { hash, size, range, .. } = &open.piece;
+        let verdict = match response {
+            Response::Slice(slice) if slice.verify(*hash, *size, range.clone()).is_ok() => Verdict::Passed,
+            Response::Slice(_) => Verdict::Failed,
+            Response::NotYet => Verdict::Unanswered,
+            Response::Lack(height) => return open.lacked_at = Some(height),
+        };
+        self.close(tag, verdict, out);
+    }
+
+    pub fn poll(&mut self, now: Instant, ctx: &Ctx, out: &mut Vec<Action>) {
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = now + self.periods.challenge;
+        let judged = self.open.iter().filter_map(|(tag, open)| Some((*tag, open.verdict(now, ctx)?)));
+        for (tag, verdict) in judged.collect::<Vec<_>>() {
+            self.close(tag, verdict, out);
+        }
+        if let Some(open) = (0..DRAWS).find_map(|_| self.choose(now, ctx)) {
+            let tag = Tag(self.rng.below(u64::MAX));
+            let SampleVersion { project, saved, .. } = open.sample_version;
+            let (chunk, offset) = (ChunkId { project, hash: open.piece.hash }, open.piece.range.start);
+            let challenge = Challenge { ring: open.ring, chunk, offset, saved };
+            out.push(send(open.member, ToChunks::Challenge(tag, challenge)));
+            self.open.insert(tag, open);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_tick
+    }
+
+    /// `None` if the dice fell on nothing that is fit for a challenge.
+    fn choose(&mut self, now: Instant, ctx: &Ctx) -> Option<Open> {
+        let ring = self.rng.pick(ctx.seats.rings().collect())?;
+        let Snapshot { epoch_chain, certificate, state } = ctx.seats.get(ring)?;
+        let range = &epoch_chain.committee().range;
+        let sample_version =
+            state.sample_version(range, |choices| self.rng.below(choices as u64) as usize).ok()??;
+        if certificate.header.time.since(sample_version.saved) < self.periods.spread {
+            return None;
+        }
+        let (member, _) = self.rng.pick(ctx.seats.others(ring, None))?;
+        let piece = piece_at(&sample_version, self.rng.below(sample_version.content.size), ctx)?;
+        Some(Open { ring, member, sample_version, piece, lacked_at: None, until: now + PATIENCE })
+    }
+
+    fn close(&mut self, tag: Tag, verdict: Verdict, out: &mut Vec<Action>) {
+        let Open { ring, member, .. } = self.open.remove(&tag).expect("a verdict is on an open challenge");
+        let record = self.records.entry(member).or_default();
+        match verdict {
+            Verdict::Passed => {
+                (record.passed_since, record.unanswered) = (record.passed_since + 1, 0);
+                if record.passed_since >= REDEEMED_AFTER {
+                    record.failed = 0;
+                }
+            }
+            Verdict::Failed => {
+                *record = Record { failed: record.failed + 1, ..Record::default() };
+                out.push(Action::Notice(Notice::FailedChallenge(ring, member)));
+            }
+            Verdict::Unanswered => record.unanswered += 1,
+            Verdict::Moot => {}
+        }
+        let doubts = Vec::from_iter(self.records.iter().filter_map(|(server, it)| it.doubt(*server)));
+        if doubts != self.doubts {
+            self.doubts.clone_from(&doubts);
+            out.push(Action::Tell(Part::Consensus, Event::Doubts(doubts)));
+        }
+    }
+}
+
+/// Answers a fellow member. True if we lack the chunk. It is then for a census to say whether we need it: on a
+/// challenger's word, we would bring back chunks that have expired.
+///
+/// `stocked` says that we believe that we have all the ring's content, as of our header.
+pub fn respond(
+    now: Instant,
+    (from, tag): (ServerId, Tag),
+    Challenge { ring, chunk, offset, saved }: Challenge,
+    stocked: impl FnOnce() -> bool,
+    ctx: &mut Ctx,
+    out: &mut Vec<Action>,
+) -> bool {
+    let snapshot = ctx.seats.get(ring).filter(|_| ctx.seats.shares(from, ring, chunk.project));
+    let Some(header) = snapshot.map(|snapshot| &snapshot.certificate.header) else { return false };
+    // A copy in the cache does not count.
+    let listed = ctx.local_chunks.kept(&chunk);
+    let response = match listed.and_then(|_| ctx.local_chunks.read(&chunk)) {
+        Some(bytes) => Response::Slice(Slice::cut(&bytes, offset..offset.saturating_add(1))),
+        None if saved < header.time && stocked() => Response::Lack(header.height),
+        None => Response::NotYet,
+    };
+    let lost = matches!(response, Response::Lack(_));
+    if listed.is_some() && !matches!(response, Response::Slice(_)) {
+        ctx.mend(now, ring, chunk);
+    }
+    out.push(send(from, ToChunks::Response(tag, response)));
+    lost
+}
+
+impl Open {
+    /// For one that has had no answer, or the answer that the member lacks the chunk.
+    fn verdict(&self, now: Instant, ctx: &Ctx) -> Option<Verdict> {
+        let sits = ctx.seats.shares(self.member, self.ring, self.sample_version.project);
+        let Some(Snapshot { epoch_chain, certificate, state }) = ctx.seats.get(self.ring).filter(|_| sits)
+        else {
+            return Some(Verdict::Moot);
+        };
+        if self.lacked_at.is_none_or(|theirs| certificate.header.height < theirs) {
+            return (self.until <= now).then_some(Verdict::Unanswered);
+        }
+        let kept = state.still_keeps(&epoch_chain.committee().range, &self.sample_version);
+        Some(if kept == Ok(true) { Verdict::Failed } else { Verdict::Moot })
+    }
+}
+
+impl Record {
+    fn doubt(&self, server: ServerId) -> Option<Doubt> {
+        let evasive = self.unanswered >= EVASIVE_AFTER;
+        (self.failed > 0 || evasive).then_some(Doubt { server, failed: self.failed, evasive })
+    }
+}
+
+impl SeededRng {
+    /// 0 if there is no choice.
+    fn below(&mut self, choices: u64) -> u64 {
+        self.0 = Hash::of("keel/challenge/1", &self.0);
+        u64::from_le_bytes(*self.0.0.first_chunk().expect("a hash has 32 bytes")) % choices.max(1)
+    }
+
+    fn pick<T>(&mut self, choices: Vec<T>) -> Option<T> {
+        let at = self.below(choices.len() as u64);
+        choices.into_iter().nth(at as usize)
+    }
+}
+
+/// The chunk with this byte of the version, if we have it ourselves, and so know that it can be had.
+fn piece_at(SampleVersion { project, content, .. }: &SampleVersion, offset: u64, ctx: &Ctx) -> Option<Piece> {
+    let id = |hash| ChunkId { project: *project, hash };
+    let mut walk = Walk::range(*content, offset..offset + 1).ok()?;
+    loop {
+        match walk.need()? {
+            Need::Index(hash) => walk.open(&ctx.local_chunks.read(&id(hash))?).ok()?,
+            Need::Data(piece) => {
+                return (ctx.local_chunks.kept(&id(piece.hash))?.size == piece.size).then_some(piece);
+            }
+        }
+    }
+}
+
+fn send(to: ServerId, message: ToChunks) -> Action {
+    Action::Send(Peer::Server(to), Message::Chunks(message))
+}

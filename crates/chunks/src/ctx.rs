@@ -1,0 +1,175 @@
+//! What all the depot's work shares, and how chunks pass between members.
+//!
+//! A chunk is kept only after its hash is checked, and only if it was asked for or is pushed by a fellow member.
+
+use std::time::Duration;
+
+use keel_machine::{Action, Context, Instant, Lease, Notice, Peer};
+use keel_proof::content::{CHUNK_BYTES, ChunkId};
+use keel_proof::limits::RING_MEMBERS;
+use keel_proof::{Blob, Hash, Invalid, RingId, ServerId, Time};
+use keel_wire::Message;
+use keel_wire::chunks::{Relay, ToChunks, Transfer};
+
+use crate::fetch::Fetcher;
+use crate::local_chunks::LocalChunks;
+use crate::seats::Seats;
+
+/// Well over a request's lifetime. The chunks of a version that expires sooner stay this long all the same.
+pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(300);
+
+pub struct Ctx {
+    pub seats: Seats,
+    pub local_chunks: LocalChunks,
+    pub fetcher: Fetcher,
+    lease: Duration,
+}
+
+pub fn transfer(to: ServerId, ring: RingId, chunk: ChunkId, message: Transfer) -> Action {
+    Action::Send(Peer::Server(to), Message::Chunks(ToChunks::Member { ring, chunk, message }))
+}
+
+impl Ctx {
+    pub fn new(context: Context, lease: Duration) -> Self {
+        let local_chunks = LocalChunks::new(context.disk.clone());
+        Self { seats: Seats::new(context), local_chunks, fetcher: Fetcher::default(), lease }
+    }
+
+    pub fn upload_lease(&self, ring: RingId) -> Lease {
+        Lease::Upload(self.seats.time(ring).unwrap_or_default() + self.lease)
+    }
+
+    /// When a receipt ends, if it is given now.
+    pub fn receipt_end(&self, ring: RingId) -> Time {
+        self.seats.time(ring).unwrap_or_default() + RECEIPT_LIFETIME
+    }
+
+    /// Fetches a chunk, from `source` if it will, unless it has come by `at`. False if too many are wanted.
+    pub fn want(&mut self, at: Instant, ring: RingId, chunk: ChunkId, source: Option<ServerId>) -> bool {
+        let sources = [self.seats.others(ring, source), self.seats.leavers(ring, self.lease)].concat();
+        self.fetcher.want(at, ring, chunk, sources, source.is_some())
+    }
+
+    /// If this fails, the next census finds the chunk missing.
+    pub fn mend(&mut self, now: Instant, ring: RingId, chunk: ChunkId) {
+        if !self.local_chunks.disk.keeps(&chunk) {
+            self.want(now, ring, chunk, None);
+        }
+    }
+
+    /// Keeps a chunk whose hash is checked, and passes it to those who wait for it.
+    pub fn keep(&mut self, now: Instant, ring: RingId, chunk: ChunkId, bytes: Blob, out: &mut Vec<Action>) {
+        self.fetcher.arrived(chunk, &bytes, out);
+        self.local_chunks.put(now, chunk, bytes, self.upload_lease(ring), out);
+    }
+
+    /// Each relay is made once, and none into us is passed on, so a hostile plan cannot loop or multiply.
+    pub fn push(&self, ring: RingId, chunk: ChunkId, bytes: &Blob, relays: &[Relay], out: &mut Vec<Action>) {
+        let me = self.seats.me;
+        let mut onward: Vec<_> = relays.iter().take(RING_MEMBERS).filter(|r| r.to != me).copied().collect();
+        onward.sort_by_key(|relay| relay.to);
+        onward.dedup_by_key(|relay| relay.to);
+        for (to, _) in self.seats.others(ring, None).into_iter().rev() {
+            if onward.contains(&Relay { from: me, to }) {
+                let relays = onward.iter().filter(|relay| relay.from != me).copied().collect();
+                out.push(transfer(to, ring, chunk, Transfer::Push { bytes: bytes.clone(), relays }));
+            }
+        }
+    }
+
+    pub fn on_transfer(
+        &mut self,
+        now: Instant,
+        from: ServerId,
+        ring: RingId,
+        chunk: ChunkId,
+        message: Transfer,
+        out: &mut Vec<Action>,
+    ) {
+        match message {
+            Transfer::Want { wait } if self.seats.keeps(ring, chunk.project) => {
+                self.serve(now, from, ring, chunk, wait, out);
+            }
+            Transfer::Want { .. } => out.push(transfer(from, ring, chunk, Transfer::Lack)),
+            _ if !self.seats.keeps(ring, chunk.project) => {}
+            Transfer::Push { .. } if !self.seats.shares(from, ring, chunk.project) => {}
+            Transfer::Lack => self.fetcher.refused(now, from, chunk, out),
+            Transfer::Coming => self.fetcher.on_coming(now, from, chunk),
+            Transfer::Here(bytes) | Transfer::Push { bytes, .. } if !is_genuine(chunk, &bytes) => {
+                let (peer, why) = (Peer::Server(from), Invalid::Content);
+                out.push(Action::Notice(Notice::Misbehaved { peer, why }));
+                self.fetcher.shun(now, from, out);
+            }
+            Transfer::Here(bytes) if self.fetcher.wants(&chunk) => {
+                self.fetcher.delivered(now, from, chunk);
+                self.keep(now, ring, chunk, bytes, out);
+            }
+            Transfer::Here(_) | Transfer::Taken => {}
+            Transfer::Take => self.take_over(now, from, ring, chunk, out),
+            Transfer::Push { bytes, relays } => {
+                self.push(ring, chunk, &bytes, &relays, out);
+                // A push that trails its save would lease the chunk anew, for an upload that is over.
+                if !self.local_chunks.disk.nearly_full() && self.local_chunks.kept(&chunk).is_none() {
+                    self.keep(now, ring, chunk, bytes, out);
+                }
+            }
+        }
+    }
+
+    /// A leaver repeats its request until it is told that we have the chunk.
+    fn take_over(
+        &mut self,
+        now: Instant,
+        from: ServerId,
+        ring: RingId,
+        chunk: ChunkId,
+        out: &mut Vec<Action>,
+    ) {
+        let leaver =
+            self.seats.recent_leavers(ring, self.lease).into_iter().find(|(server, _)| *server == from);
+        let Some(leaver) = leaver else { return };
+        if self.local_chunks.kept(&chunk).is_some() {
+            out.push(transfer(from, ring, chunk, Transfer::Taken));
+        } else if self.fetcher.has_room_to_spare() && !self.local_chunks.disk.nearly_full() {
+            self.fetcher.want(
+                now,
+                ring,
+                chunk,
+                [vec![leaver], self.seats.others(ring, None)].concat(),
+                false,
+            );
+        }
+    }
+
+    pub fn serve_as_leaver(&self, to: ServerId, ring: RingId, chunk: ChunkId, out: &mut Vec<Action>) {
+        let bytes = self.local_chunks.read(&chunk);
+        out.extend(bytes.is_some().then(|| transfer(to, ring, chunk, Transfer::Coming)));
+        out.push(transfer(to, ring, chunk, bytes.map_or(Transfer::Lack, Transfer::Here)));
+    }
+
+    fn serve(
+        &mut self,
+        now: Instant,
+        to: ServerId,
+        ring: RingId,
+        chunk: ChunkId,
+        wait: bool,
+        out: &mut Vec<Action>,
+    ) {
+        let listed = self.local_chunks.kept(&chunk).is_some();
+        let bytes = self.local_chunks.read(&chunk);
+        if bytes.is_some() || wait && self.fetcher.promise(chunk, to) {
+            out.push(transfer(to, ring, chunk, Transfer::Coming));
+            out.extend(bytes.map(|bytes| transfer(to, ring, chunk, Transfer::Here(bytes))));
+        } else {
+            out.push(transfer(to, ring, chunk, Transfer::Lack));
+            if listed {
+                self.mend(now, ring, chunk);
+            }
+        }
+    }
+}
+
+fn is_genuine(chunk: ChunkId, bytes: &Blob) -> bool {
+    bytes.len() as u64 <= CHUNK_BYTES && Hash::of_bytes(bytes) == chunk.hash
+}

@@ -1,0 +1,234 @@
+//! Getting chunks from the other members.
+//!
+//! - A chunk is asked of one member at a time, and of the next if that one lacks it, lies or is silent.
+//! - Each member is asked for a [`Window`] of chunks. That is all the flow control there is.
+//! - After two rounds of the members a chunk is no longer wanted, which tells whoever wanted it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use keel_machine::flow::BanList;
+use keel_machine::{Action, Instant, Notice, RareEvent};
+use keel_proof::content::ChunkId;
+use keel_proof::{Blob, RingId, ServerId};
+use keel_wire::chunks::Transfer;
+
+use crate::ctx::transfer;
+use crate::window::Window;
+
+const MAX_WANTS: usize = 32 * 1024;
+const ROUNDS: usize = 2;
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(300);
+
+/// A member that delivers nothing for this long, and two round trips, is silent.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A member that delivers other chunks has dropped this one.
+const DROPPED: Duration = Duration::from_secs(10);
+const SHUNNED_FOR: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Fetcher {
+    wants: BTreeMap<ChunkId, Want>,
+    sources: BTreeMap<ServerId, Source>,
+    /// The sources that are asked last.
+    shunned: BanList,
+    /// The wants that rest, by when they are asked for next.
+    resting: BTreeSet<(Instant, ChunkId)>,
+    /// The chunks that arrived or were given up on, since this was last taken.
+    pub settled: Vec<ChunkId>,
+}
+
+struct Want {
+    ring: RingId,
+    sources: Vec<ServerId>,
+    /// How many times a source has failed it.
+    failures: usize,
+    /// Whether a client said that the first source is getting it.
+    relayed: bool,
+    /// The members that get it from us as soon as it comes.
+    promised: BTreeSet<ServerId>,
+    rests_until: Option<Instant>,
+}
+
+struct Source {
+    round_trip: Duration,
+    window: Window,
+    queued: VecDeque<ChunkId>,
+    asked: BTreeMap<ChunkId, Instant>,
+    /// Its last delivery, or when it was first asked after being idle.
+    heard: Instant,
+    /// A member that was only held up is forgiven when it delivers again, but not over and over.
+    forgivable_from: Instant,
+}
+
+impl Want {
+    fn source(&self) -> ServerId {
+        self.sources[self.failures % self.sources.len()]
+    }
+}
+
+impl Source {
+    fn new(round_trip: Duration) -> Self {
+        let (never, queued, asked) = (Instant::default(), VecDeque::new(), BTreeMap::new());
+        Self { round_trip, window: Window::default(), queued, asked, heard: never, forgivable_from: never }
+    }
+
+    fn silent_at(&self) -> Instant {
+        self.heard + SILENCE + self.round_trip * 2
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.asked.values().min().map(|oldest| self.silent_at().min(*oldest + DROPPED))
+    }
+}
+
+impl Fetcher {
+    pub fn wants(&self, chunk: &ChunkId) -> bool {
+        self.wants.contains_key(chunk)
+    }
+
+    /// Whether more can be wanted at another server's bidding, without crowding out uploads and repairs.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.wants.len() < MAX_WANTS / 8
+    }
+
+    /// Starts asking at `at`. False if the chunk cannot be wanted now.
+    pub fn want(
+        &mut self,
+        at: Instant,
+        ring: RingId,
+        chunk: ChunkId,
+        sources: Vec<(ServerId, Duration)>,
+        relayed: bool,
+    ) -> bool {
+        if self.wants(&chunk) || self.wants.len() >= MAX_WANTS || sources.is_empty() {
+            return self.wants(&chunk);
+        }
+        for (server, round_trip) in &sources {
+            self.sources.entry(*server).or_insert_with(|| Source::new(*round_trip));
+        }
+        let mut sources: Vec<_> = sources.into_iter().map(|(server, _)| server).collect();
+        let is_shunned = |server: &ServerId| self.shunned.contains(at, *server);
+        // Waiting for any other than the source that was planned could close a circle of members that wait.
+        let relayed = relayed && !is_shunned(&sources[0]);
+        sources.sort_by_key(is_shunned);
+        let promised = BTreeSet::new();
+        self.wants
+            .insert(chunk, Want { ring, sources, failures: 0, relayed, promised, rests_until: Some(at) });
+        self.resting.insert((at, chunk));
+        true
+    }
+
+    /// Undertakes to pass a chunk on, if it is on its way to us.
+    pub fn promise(&mut self, chunk: ChunkId, to: ServerId) -> bool {
+        let want = self.wants.get_mut(&chunk).filter(|want| want.failures == 0 && want.source() != to);
+        want.map(|want| want.promised.insert(to)).is_some()
+    }
+
+    pub fn on_coming(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
+        let Some(source) = self.sources.get_mut(&from) else { return };
+        let Some(asked) = source.asked.get(&chunk) else { return };
+        source.window.on_echo(now, now.since(*asked));
+    }
+
+    pub fn delivered(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
+        let Some(source) = self.sources.get_mut(&from) else { return };
+        if source.forgivable_from <= now && self.shunned.contains(now, from) {
+            self.shunned.lift(from);
+            source.forgivable_from = now + SHUNNED_FOR;
+        }
+        let Some(asked) = source.asked.get(&chunk) else { return };
+        source.window.on_chunk(now.since(*asked), source.asked.len());
+        source.heard = now;
+    }
+
+    /// However it came.
+    pub fn arrived(&mut self, chunk: ChunkId, bytes: &Blob, out: &mut Vec<Action>) {
+        let Some(want) = self.wants.remove(&chunk) else { return };
+        if let Some(at) = want.rests_until {
+            self.resting.remove(&(at, chunk));
+        } else if self.source(want.source()).asked.remove(&chunk).is_none() {
+            self.source(want.source()).queued.retain(|queued| *queued != chunk);
+        }
+        let here = |to| transfer(to, want.ring, chunk, Transfer::Here(bytes.clone()));
+        out.extend(want.promised.iter().copied().map(here));
+        self.settled.push(chunk);
+    }
+
+    pub fn refused(&mut self, now: Instant, from: ServerId, chunk: ChunkId, out: &mut Vec<Action>) {
+        if self.sources.get_mut(&from).is_some_and(|source| source.asked.remove(&chunk).is_some()) {
+            self.try_next(now, chunk, out);
+        }
+    }
+
+    /// Asks others for all that this member owes, and asks it last for a while.
+    pub fn shun(&mut self, now: Instant, server: ServerId, out: &mut Vec<Action>) {
+        let Some(source) = self.sources.get_mut(&server) else { return };
+        self.shunned.ban(now, server, SHUNNED_FOR);
+        source.window.close();
+        let owed = std::mem::take(&mut source.asked).into_keys().chain(std::mem::take(&mut source.queued));
+        owed.for_each(|chunk| self.try_next(now, chunk, out));
+    }
+
+    pub fn give_up_on_silence(&mut self, now: Instant, out: &mut Vec<Action>) {
+        let late = self.sources.iter().filter(|(_, source)| source.deadline().is_some_and(|at| at <= now));
+        for server in late.map(|(server, _)| *server).collect::<Vec<_>>() {
+            let source = &self.sources[&server];
+            let ring = source.asked.keys().next().map(|chunk| self.wants[chunk].ring);
+            out.extend(ring.map(|ring| Action::Notice(Notice::Rare(ring, RareEvent::ChunkOverdue))));
+            self.shun(now, server, out);
+        }
+    }
+
+    /// Fills each source's window.
+    pub fn ask(&mut self, now: Instant, out: &mut Vec<Action>) {
+        while let Some(&(at, chunk)) = self.resting.first()
+            && at <= now
+        {
+            self.resting.pop_first();
+            let want = self.wants.get_mut(&chunk).expect("what rests is wanted");
+            want.rests_until = None;
+            let server = want.source();
+            self.source(server).queued.push_back(chunk);
+        }
+        for (server, source) in &mut self.sources {
+            if source.asked.is_empty() {
+                source.heard = now;
+            }
+            while source.asked.len() < source.window.chunks()
+                && let Some(chunk) = source.queued.pop_front()
+            {
+                let want = &self.wants[&chunk];
+                let wait = want.relayed && want.failures == 0;
+                out.push(transfer(*server, want.ring, chunk, Transfer::Want { wait }));
+                source.asked.insert(chunk, now);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let resting = self.resting.first().map(|(at, _)| *at);
+        self.sources.values().filter_map(Source::deadline).chain(resting).min()
+    }
+
+    /// The chunk must be in no source's queue or window.
+    fn try_next(&mut self, now: Instant, chunk: ChunkId, out: &mut Vec<Action>) {
+        let want = self.wants.get_mut(&chunk).expect("what was asked for is wanted");
+        let broken = std::mem::take(&mut want.promised);
+        out.extend(broken.into_iter().map(|to| transfer(to, want.ring, chunk, Transfer::Lack)));
+        want.failures += 1;
+        if want.failures == ROUNDS * want.sources.len() {
+            self.wants.remove(&chunk);
+            self.settled.push(chunk);
+        } else {
+            let at =
+                if want.failures.is_multiple_of(want.sources.len()) { now + BETWEEN_ROUNDS } else { now };
+            want.rests_until = Some(at);
+            self.resting.insert((at, chunk));
+        }
+    }
+
+    fn source(&mut self, server: ServerId) -> &mut Source {
+        self.sources.get_mut(&server).expect("a want's sources are known")
+    }
+}

@@ -1,0 +1,151 @@
+//! Making sure that every chunk of some content is on the shelf, a bounded piece of work at a time.
+
+use keel_machine::{Action, Instant, Lease};
+use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
+use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId};
+
+use crate::ctx::Ctx;
+
+/// The most chunks that one gathering waits for.
+const MISSING: usize = 64;
+
+pub struct Gathering {
+    pub ring: RingId,
+    walk: DistinctWalk,
+    terms: Terms,
+    /// The chunks being fetched, each with the size that it must have. An index has none.
+    missing: Vec<(Hash, Option<u64>)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    /// For every chunk. `None` for a version that was saved long ago.
+    pub lease: Option<Lease>,
+    pub source: Option<ServerId>,
+    /// Nothing is fetched earlier, since it may be on its way.
+    pub fetch_from: Instant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Complete,
+    /// For the fetcher.
+    Waiting,
+    OutOfSteps,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// No member gave us one of the chunks.
+    Unavailable,
+    Busy,
+    Full,
+    /// Its author's fault, and for good.
+    Malformed(Invalid),
+}
+
+/// The work that may still be done in this turn, and what it has met.
+pub struct Shift {
+    pub steps: usize,
+    pub met: Vec<ChunkId>,
+}
+
+impl Shift {
+    pub fn of(steps: usize) -> Self {
+        Self { steps, met: Vec::new() }
+    }
+}
+
+impl Gathering {
+    pub fn new(ring: RingId, project: ProjectId, content: Content, terms: Terms) -> Result<Self, Invalid> {
+        Ok(Self { ring, walk: DistinctWalk::new(project, content)?, terms, missing: Vec::new() })
+    }
+
+    /// What is below the `visited` indexes is left to the gatherings that reached them, unless one fails.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        shift: &mut Shift,
+        visited: &mut Visited,
+        ctx: &mut Ctx,
+        out: &mut Vec<Action>,
+    ) -> Result<Progress, Failure> {
+        self.walk_on(now, shift, visited, ctx, out).inspect_err(|_| visited.clear())
+    }
+
+    fn walk_on(
+        &mut self,
+        now: Instant,
+        shift: &mut Shift,
+        visited: &mut Visited,
+        ctx: &mut Ctx,
+        out: &mut Vec<Action>,
+    ) -> Result<Progress, Failure> {
+        // Whatever was fetched has been leased as an upload is.
+        let fetched = self.terms.lease.or(Some(Lease::Saved(ctx.receipt_end(self.ring))));
+        for (hash, size) in std::mem::take(&mut self.missing) {
+            if ctx.fetcher.wants(&self.id(hash)) {
+                self.missing.push((hash, size));
+            } else if !self.secure(hash, size, fetched, ctx, out)? {
+                return Err(Failure::Unavailable);
+            }
+        }
+        while self.missing.len() < MISSING && !self.waits_for_index() {
+            if shift.steps == 0 {
+                return Ok(Progress::OutOfSteps);
+            }
+            shift.steps -= 1;
+            let Some((ChunkId { hash, .. }, size)) = self.walk.need(visited) else { break };
+            shift.met.push(self.id(hash));
+            if !(self.secure(hash, size, self.terms.lease, ctx, out)?
+                && (size.is_some() || self.open(hash, ctx)?))
+            {
+                self.fetch(now, hash, size, ctx)?;
+            }
+        }
+        Ok(if self.missing.is_empty() { Progress::Complete } else { Progress::Waiting })
+    }
+
+    /// Whether the chunk is here. If so, it is leased.
+    fn secure(
+        &self,
+        hash: Hash,
+        size: Option<u64>,
+        lease: Option<Lease>,
+        ctx: &Ctx,
+        out: &mut Vec<Action>,
+    ) -> Result<bool, Failure> {
+        let found = match lease {
+            Some(lease) => ctx.local_chunks.lease(self.id(hash), lease, out),
+            None => ctx.local_chunks.size(&self.id(hash)),
+        };
+        // Otherwise a reader would blame honest servers for slices that cannot verify.
+        if found.zip(size).is_some_and(|(found, size)| found != size) {
+            return Err(Failure::Malformed(Invalid::Malformed("a chunk is not of the size that is claimed")));
+        }
+        Ok(found.is_some())
+    }
+
+    /// False if the index turns out to be damaged.
+    fn open(&mut self, hash: Hash, ctx: &Ctx) -> Result<bool, Failure> {
+        let Some(index) = ctx.local_chunks.read(&self.id(hash)) else { return Ok(false) };
+        self.walk.open(&index).map(|()| true).map_err(Failure::Malformed)
+    }
+
+    fn fetch(&mut self, now: Instant, hash: Hash, size: Option<u64>, ctx: &mut Ctx) -> Result<(), Failure> {
+        if ctx.local_chunks.disk.nearly_full() {
+            return Err(Failure::Full);
+        }
+        self.missing.push((hash, size));
+        let wanted = ctx.want(now.max(self.terms.fetch_from), self.ring, self.id(hash), self.terms.source);
+        if wanted { Ok(()) } else { Err(Failure::Busy) }
+    }
+
+    fn waits_for_index(&self) -> bool {
+        self.missing.last().is_some_and(|(_, size)| size.is_none())
+    }
+
+    fn id(&self, hash: Hash) -> ChunkId {
+        ChunkId { project: self.walk.project(), hash }
+    }
+}

@@ -1,0 +1,265 @@
+//! Uploads: the chunks that clients offer and put, and the receipts that they claim.
+//!
+//! ⚠ A receipt is asked of the ring part only after every chunk, and a lease on each that lasts as long
+//! as the receipt, is synced.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Lease, Link, Notice, Part, Peer, Ticket};
+use keel_proof::content::{CHUNK_BYTES, ChunkId, Content, Visited};
+use keel_proof::{Blob, Hash, Invalid, PublicKey, RingId, ServerId};
+use keel_wire::chunks::{OFFER_HASHES, Relay, Step, Uploader};
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::{Message, Tag};
+
+use crate::ctx::Ctx;
+use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+
+const CLAIMS: Quota = Quota { each: 128, all: 1024 };
+const WATCHES: Quota = Quota { each: 2048, all: 16 * 1024 };
+
+/// For all claims in one poll. The users who have claims get equal shares.
+const POLL_STEPS: usize = 2 * CLAIMS.all;
+
+/// How long a file of one chunk is left to be pushed, before it is fetched.
+const PUSH_TIME: Duration = Duration::from_millis(800);
+
+/// How much may be waiting for one user, and for all together.
+struct Quota {
+    each: usize,
+    all: usize,
+}
+
+#[derive(Default)]
+pub struct Intake {
+    claims: BTreeMap<Client, Claim>,
+    claims_begun: u64,
+    /// Whether some claim can get further without waiting.
+    stirred: bool,
+    /// The clients to tell when an offered chunk has been fetched.
+    watches: BTreeMap<ChunkId, BTreeMap<Client, PublicKey>>,
+    watches_by_user: BTreeMap<PublicKey, usize>,
+    unsynced: VecDeque<(Ticket, Event)>,
+}
+
+/// Where an upload's replies go.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Client(Link, Tag);
+
+/// An upload whose writer has been checked.
+struct Upload {
+    client: Client,
+    user: PublicKey,
+    uploader: Uploader,
+}
+
+struct Claim {
+    user: PublicKey,
+    /// A user's share of the steps goes to files of one index or none first, and then to the oldest claim. So only
+    /// one of the user's `visited` sets is growing at a time.
+    rank: (bool, u64),
+    gathering: Gathering,
+    visited: Visited,
+    stored: Event,
+}
+
+impl Client {
+    fn reply(self, reply: Reply) -> Action {
+        Action::Send(Peer::Client(self.0), Message::Reply(self.1, reply))
+    }
+}
+
+impl Upload {
+    fn chunk(&self, hash: Hash) -> ChunkId {
+        ChunkId { project: self.uploader.project, hash }
+    }
+}
+
+impl Intake {
+    pub fn on_step(
+        &mut self,
+        now: Instant,
+        link: Link,
+        uploader: Uploader,
+        step: Step,
+        ctx: &mut Ctx,
+        out: &mut Vec<Action>,
+    ) {
+        let client = Client(link, uploader.tag);
+        let result = ctx.seats.writer(link, &uploader).and_then(|user| {
+            out.push(Action::Notice(Notice::Recognised { link, user }));
+            let upload = Upload { client, user: user.key, uploader };
+            match step {
+                Step::Offer { hashes, source } => self.offer(now, &upload, hashes, source, ctx, out),
+                Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, ctx, out),
+                Step::GetReceipt { content, source } => self.claim(now, &upload, content, source, ctx),
+            }
+        });
+        out.extend(result.err().map(|why| client.reply(Reply::Declined(why))));
+    }
+
+    fn offer(
+        &mut self,
+        now: Instant,
+        upload: &Upload,
+        hashes: Vec<Hash>,
+        source: Option<ServerId>,
+        ctx: &mut Ctx,
+        out: &mut Vec<Action>,
+    ) -> Result<(), Declined> {
+        let ring = upload.uploader.ring;
+        if hashes.len() > OFFER_HASHES {
+            return Err(ctx.seats.invalid(ring, &Invalid::Malformed("an offer is too long")));
+        }
+        let lease = ctx.upload_lease(ring);
+        let is_held = |hash: &Hash| ctx.local_chunks.lease(upload.chunk(*hash), lease, out).is_some();
+        let (held, lacking): (Vec<_>, Vec<_>) = hashes.into_iter().partition(is_held);
+        if !lacking.is_empty() && ctx.local_chunks.disk.nearly_full() {
+            return Err(Declined::Full);
+        }
+        let wanted = if source.is_some() { lacking.clone() } else { Vec::new() };
+        out.push(upload.client.reply(Reply::HeldChunks { held, lacking }));
+        let mut all: usize = self.watches_by_user.values().sum();
+        for chunk in wanted.into_iter().map(|hash| upload.chunk(hash)) {
+            let mine = self.watches_by_user.get(&upload.user).copied().unwrap_or(0);
+            if mine >= WATCHES.each || all >= WATCHES.all || !ctx.want(now, ring, chunk, source) {
+                return Err(Declined::Busy);
+            }
+            if let Entry::Vacant(watch) = self.watches.entry(chunk).or_default().entry(upload.client) {
+                watch.insert(upload.user);
+                self.watches_by_user.insert(upload.user, mine + 1);
+                all += 1;
+            }
+        }
+        Ok(())
+    }
+
+    fn claim(
+        &mut self,
+        now: Instant,
+        upload: &Upload,
+        content: Content,
+        source: Option<ServerId>,
+        ctx: &Ctx,
+    ) -> Result<(), Declined> {
+        if self.claims.contains_key(&upload.client) {
+            return Ok(());
+        }
+        let mine = self.claims.values().filter(|claim| claim.user == upload.user).count();
+        if mine >= CLAIMS.each || self.claims.len() + self.unsynced.len() >= CLAIMS.all {
+            return Err(Declined::Busy);
+        }
+        let Uploader { tag, ring, project, .. } = upload.uploader;
+        let expires = ctx.receipt_end(ring);
+        let fetch_from = if content.depth == 0 { now + PUSH_TIME } else { now };
+        let gathering = Gathering::new(
+            ring,
+            project,
+            content,
+            Terms { lease: Some(Lease::Firm(expires)), source, fetch_from },
+        )
+        .map_err(|why| ctx.seats.invalid(ring, &why))?;
+        let stored =
+            Event::Stored { to: Peer::Client(upload.client.0), tag, ring, project, content, expires };
+        self.claims_begun += 1;
+        let (rank, visited) = ((content.depth > 1, self.claims_begun), Visited::default());
+        self.claims.insert(upload.client, Claim { user: upload.user, rank, gathering, visited, stored });
+        self.stirred = true;
+        Ok(())
+    }
+
+    pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
+        while let Some((_, stored)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
+            out.push(Action::Tell(Part::Consensus, stored));
+        }
+    }
+
+    /// What is being synced for this ring is about to be deleted, so it earns no receipt.
+    pub fn leave(&mut self, left: RingId) {
+        self.unsynced.retain(|(_, stored)| !matches!(stored, Event::Stored { ring, .. } if *ring == left));
+    }
+
+    pub fn on_gone(&mut self, link: Link) {
+        self.claims.retain(|client, _| client.0 != link);
+    }
+
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        for chunk in std::mem::take(&mut ctx.fetcher.settled) {
+            self.tell_watchers(chunk, ctx, out);
+            self.stirred = true;
+        }
+        if std::mem::take(&mut self.stirred) {
+            self.advance_claims(now, ctx, out);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.stirred.then(Instant::default)
+    }
+
+    fn tell_watchers(&mut self, chunk: ChunkId, ctx: &Ctx, out: &mut Vec<Action>) {
+        for (client, user) in self.watches.remove(&chunk).unwrap_or_default() {
+            if let Some(count) = self.watches_by_user.remove(&user).filter(|count| *count > 1) {
+                self.watches_by_user.insert(user, count - 1);
+            }
+            out.push(client.reply(match ctx.local_chunks.kept(&chunk) {
+                Some(_) => Reply::HeldChunks { held: vec![chunk.hash], lacking: Vec::new() },
+                None => Reply::Declined(Declined::NoContent),
+            }));
+        }
+    }
+
+    fn advance_claims(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        let mut order = Vec::from_iter(self.claims.iter().map(|(client, claim)| (claim.rank, *client)));
+        order.sort_unstable();
+        let users = BTreeSet::from_iter(self.claims.values().map(|claim| claim.user)).len();
+        let (mut shares, mut complete) = (BTreeMap::new(), Vec::new());
+        for (_, client) in order {
+            let claim = self.claims.get_mut(&client).expect("it was just listed");
+            let share = shares.entry(claim.user).or_insert_with(|| Shift::of(POLL_STEPS / users));
+            let progress = claim.gathering.advance(now, share, &mut claim.visited, ctx, out);
+            match &progress {
+                Ok(Progress::Waiting) => {}
+                Ok(Progress::OutOfSteps) => self.stirred = true,
+                Ok(Progress::Complete) => complete.push(claim.stored.clone()),
+                Err(failure) => out.push(client.reply(Reply::Declined(match failure {
+                    Failure::Unavailable => Declined::NoContent,
+                    Failure::Busy => Declined::Busy,
+                    Failure::Full => Declined::Full,
+                    Failure::Malformed(why) => ctx.seats.invalid(claim.gathering.ring, why),
+                }))),
+            }
+            if !matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps)) {
+                self.claims.remove(&client);
+            }
+        }
+        if !complete.is_empty() {
+            let ticket = ctx.local_chunks.sync(out);
+            self.unsynced.extend(complete.into_iter().map(|stored| (ticket, stored)));
+        }
+    }
+}
+
+fn put(
+    now: Instant,
+    upload: &Upload,
+    bytes: Blob,
+    relays: &[Relay],
+    ctx: &mut Ctx,
+    out: &mut Vec<Action>,
+) -> Result<(), Declined> {
+    let ring = upload.uploader.ring;
+    if bytes.len() as u64 > CHUNK_BYTES {
+        return Err(ctx.seats.invalid(ring, &Invalid::Malformed("a chunk is too large")));
+    }
+    if ctx.local_chunks.disk.nearly_full() {
+        return Err(Declined::Full);
+    }
+    let chunk = upload.chunk(Hash::of_bytes(&bytes));
+    ctx.push(ring, chunk, &bytes, relays, out);
+    ctx.keep(now, ring, chunk, bytes, out);
+    out.push(upload.client.reply(Reply::HeldChunks { held: vec![chunk.hash], lacking: Vec::new() }));
+    Ok(())
+}

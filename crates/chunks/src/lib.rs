@@ -1,0 +1,199 @@
+//! The part of a primary that takes in large content, and keeps a member's content whole.
+//!
+//! Content too large to ride in a batch goes ahead of its update, so it never holds up agreement:
+//!
+//! 1. The client sends each chunk to one member, and names the way on to the others (`intake`).
+//! 2. A file of one chunk is pushed along that way, which is quickest. The chunks of a larger file are
+//!    pulled along it, so each member sets its own pace. Whatever does not come is asked of the other
+//!    members in turn (`fetch`).
+//! 3. A member that has every chunk (`gather`) leases and syncs them, and the ring part signs a receipt.
+//!
+//! In the background, a member fetches what was certified without it (`backfill`), compares its chunks with
+//! the versions that need them and collects the rest (`reconciler`), reads them back (`scrub`), checks that the
+//! other members still have theirs (`challenge`), and deletes those of a ring that it has left (`purge`).
+//! Before that, it passes the ring's unfinished uploads to the members (`handoff`).
+
+#![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
+
+mod backfill;
+mod challenge;
+mod ctx;
+mod fetch;
+mod gather;
+mod handoff;
+mod intake;
+mod local_chunks;
+mod purge;
+mod reconcile;
+mod scrub;
+mod seats;
+mod window;
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer};
+use keel_proof::Hash;
+use keel_wire::Message;
+use keel_wire::chunks::{ToChunks, Transfer};
+
+use backfill::Backfill;
+use challenge::Challenger;
+use ctx::Ctx;
+use intake::Intake;
+use purge::Purge;
+use reconcile::Reconciler;
+use scrub::Scrub;
+
+pub struct ChunkServer {
+    ctx: Ctx,
+    intake: Intake,
+    backfill: Backfill,
+    reconciler: Reconciler,
+    scrub: Scrub,
+    challenger: Challenger,
+    purge: Purge,
+}
+
+/// How long things last. The simulator shortens them.
+#[derive(Clone, Copy, Debug)]
+pub struct Periods {
+    /// By the ring's time, for a chunk that is not saved yet: an upload may take, or be resumed within, this long.
+    pub lease: Duration,
+    /// The rest after a census of a ring, and after a scrub of the disk.
+    pub rest: Duration,
+    /// By the ring's time: how long a block's content outlasts its checkpoint, for members that catch up.
+    pub grace: Duration,
+    /// Between two steps of a census of an idle ring. The default comes to 8,000 versions a second.
+    pub tick: Duration,
+    /// The default goes through 40 TB of large files in a month.
+    pub scrub_bytes_per_second: NonZero<u64>,
+    /// Between two challenges, to all other members together.
+    pub challenge: Duration,
+    /// By the ring's time: how long a version has to reach every member, before any is challenged for it.
+    pub spread: Duration,
+}
+
+impl Default for Periods {
+    fn default() -> Self {
+        Self {
+            lease: Duration::from_secs(48 * 3600),
+            rest: Duration::from_secs(3600),
+            grace: Duration::from_secs(20),
+            tick: Duration::from_millis(10),
+            scrub_bytes_per_second: NonZero::new(16 << 20).expect("it is not zero"),
+            challenge: Duration::from_secs(1),
+            spread: Duration::from_secs(600),
+        }
+    }
+}
+
+impl ChunkServer {
+    pub fn new(context: Context, now: Now, periods: Periods) -> Self {
+        Self {
+            intake: Intake::default(),
+            backfill: Backfill::default(),
+            reconciler: Reconciler::new(Hash::of("keel/census/1", &context.entropy), periods),
+            scrub: Scrub::new(now.instant, &*context.disk, periods),
+            challenger: Challenger::new(
+                now.instant,
+                Hash::of("keel/challenger/1", &context.entropy),
+                periods,
+            ),
+            purge: Purge::default(),
+            ctx: Ctx::new(context, periods.lease),
+        }
+    }
+
+    fn on_event(&mut self, now: Instant, event: Event, out: &mut Vec<Action>) {
+        match event {
+            Event::Certified { snapshot, blocks } => {
+                let ring = snapshot.ring();
+                let queued = self.backfill.queue(&snapshot, &blocks);
+                self.reconciler.take_in(&snapshot, &blocks);
+                let unbroken = self.ctx.seats.advance(snapshot, &blocks);
+                if !(queued && unbroken) {
+                    self.purge.cancel(ring);
+                    self.reconciler.start_over(now, ring, out);
+                }
+            }
+            Event::Checkpointed(ring, time) => self.reconciler.on_checkpoint(now, ring, time, &self.ctx, out),
+            Event::Lacking(ring, chunk) => self.ctx.mend(now, ring, chunk),
+            Event::Directory(directory) => self.ctx.seats.directory = directory,
+            Event::Behind { epoch_chain, .. } => self.purge.cancel(epoch_chain.committee().ring),
+            Event::Left(epoch_chain) => {
+                self.ctx.seats.leave(epoch_chain.committee().ring);
+                self.intake.leave(epoch_chain.committee().ring);
+                self.purge.begin(epoch_chain.committee());
+                self.reconciler.on_left(now, epoch_chain.committee(), &self.ctx);
+            }
+            Event::Copied(_) | Event::Stored { .. } | Event::Counted(..) | Event::Stop => {}
+            Event::Doubts(_) | Event::Damaged(_) => {}
+        }
+    }
+}
+
+impl Machine for ChunkServer {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
+        let now = now.instant;
+        match input {
+            Input::Message(Peer::Client(link), Message::Chunks(ToChunks::Upload(uploader, step))) => {
+                self.intake.on_step(now, link, uploader, step, &mut self.ctx, out);
+            }
+            Input::Message(
+                Peer::Server(from),
+                Message::Chunks(ToChunks::Member { ring, chunk, message }),
+            ) => match message {
+                Transfer::Taken => self.purge.on_taken(from, ring, chunk),
+                Transfer::Want { .. } if self.purge.covers(ring, &chunk) => {
+                    self.ctx.serve_as_leaver(from, ring, chunk, out);
+                }
+                message => self.ctx.on_transfer(now, from, ring, chunk, message, out),
+            },
+            Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {
+                let stocked =
+                    || self.reconciler.has_counted(asked.ring) && !self.backfill.is_filling(asked.ring);
+                if challenge::respond(now, (from, tag), asked, stocked, &mut self.ctx, out) {
+                    self.reconciler.hasten(now, asked.ring);
+                    self.scrub.hasten(now);
+                }
+            }
+            Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Response(tag, response))) => {
+                self.challenger.on_response(from, tag, response, out);
+            }
+            Input::Event(event) => self.on_event(now, event, out),
+            Input::Synced(ticket) => {
+                self.intake.on_synced(ticket, out);
+                self.reconciler.on_synced(ticket, out);
+            }
+            Input::Computed(_) => {}
+            Input::Gone(link) => self.intake.on_gone(link),
+            Input::Message(..) | Input::Checkpointed(_) | Input::Prefetched(_) | Input::Signed(_) => {}
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
+        let (clocks, now, ctx) = (now, now.instant, &mut self.ctx);
+        ctx.local_chunks.count_discards(out);
+        ctx.fetcher.give_up_on_silence(now, out);
+        self.intake.poll(now, ctx, out);
+        for ring in self.backfill.poll(now, ctx, out) {
+            self.reconciler.retry(now, ring, out);
+        }
+        self.scrub.poll(now, ctx, out);
+        self.challenger.poll(now, ctx, out);
+        // After all that reads the shelf, which shows a discard only once it has been carried out.
+        self.reconciler.poll(now, ctx, out);
+        self.purge.poll(clocks, ctx, out);
+        ctx.fetcher.ask(now, out);
+        ctx.local_chunks.tidy(now, out);
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        let checks = self.scrub.deadline().min(self.challenger.deadline());
+        let background = [self.backfill.deadline(), self.reconciler.deadline(), Some(checks)];
+        let foreground =
+            [self.intake.deadline(), self.ctx.fetcher.deadline(), self.ctx.local_chunks.deadline()];
+        foreground.into_iter().chain(background).chain([self.purge.deadline()]).flatten().min()
+    }
+}

@@ -1,0 +1,117 @@
+//! Deleting the content of the rings that this server has left. The chunks of unfinished uploads are first
+//! [handed off](crate::handoff) to the members.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Notice, Now, RareEvent, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::{Committee, Hash, RingId, ServerId, Time};
+
+use crate::ctx::{Ctx, RECEIPT_LIFETIME};
+use crate::handoff::Handoff;
+
+/// About 5,000 chunks a second.
+const TICK: Duration = Duration::from_millis(50);
+const STEPS: usize = 256;
+
+/// The disk refuses to discard its newest chunks until it has indexed them, which it begins when the ring is left.
+/// So a scan that left chunks behind is repeated after a pause, up to this many times.
+const RESCANS: u32 = 3;
+const RESCAN_PAUSE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Purge {
+    rings: BTreeMap<RingId, LeftRing>,
+    /// The rings take turns.
+    polled_last: RingId,
+    next_tick: Instant,
+}
+
+struct LeftRing {
+    /// The newest that was known when this server left.
+    committee: Arc<Committee>,
+    /// The last chunk that was looked at. `None` once all have been.
+    after: Option<ChunkId>,
+    handoff: Handoff,
+    /// Offered to the disk in the last poll.
+    discarded: Vec<ChunkId>,
+    has_leftovers: bool,
+    rescans: u32,
+    scans_from: Instant,
+}
+
+impl Purge {
+    pub fn begin(&mut self, committee: &Arc<Committee>) {
+        self.rings.insert(committee.ring, LeftRing::new(Arc::clone(committee), 0, Instant::default()));
+    }
+
+    /// For a ring that we are joining again.
+    pub fn cancel(&mut self, ring: RingId) {
+        self.rings.remove(&ring);
+    }
+
+    /// Whether this chunk is of a ring that is being cleared. Its members may still fetch what is left.
+    pub fn covers(&self, ring: RingId, chunk: &ChunkId) -> bool {
+        self.rings.get(&ring).is_some_and(|left| left.committee.range.meets(chunk.project))
+    }
+
+    pub fn on_taken(&mut self, member: ServerId, ring: RingId, chunk: ChunkId) {
+        self.rings.entry(ring).and_modify(|left| left.handoff.on_taken(member, chunk));
+    }
+
+    pub fn poll(&mut self, now: Now, ctx: &Ctx, out: &mut Vec<Action>) {
+        let next = self.rings.iter_mut().min_by_key(|(ring, _)| **ring <= self.polled_last);
+        let Some((&ring, left)) = next.filter(|_| self.next_tick <= now.instant) else { return };
+        (self.polled_last, self.next_tick) = (ring, now.instant + TICK);
+        left.has_leftovers |= left.discarded.drain(..).any(|chunk| ctx.local_chunks.disk.keeps(&chunk));
+        let may_scan = left.handoff.has_room() && left.scans_from <= now.instant;
+        let mut spent = if may_scan { left.scan(now, ctx) } else { Vec::new() };
+        let announced = ctx.seats.directory.announcements.get(&ring).map(|it| &it.committee);
+        let newest = announced.filter(|it| it.epoch > left.committee.epoch).unwrap_or(&left.committee);
+        spent.extend(left.handoff.poll(now.instant, newest, out));
+        // A project that goes on in another ring of ours is left to that ring's census.
+        spent.retain(|chunk| ctx.seats.collector(chunk.project).is_none());
+        out.extend(spent.iter().map(|chunk| Action::Write(Write::Discard(*chunk, Time(u64::MAX)))));
+        left.discarded = spent;
+        if left.after.is_some() || !left.handoff.is_idle() || !left.discarded.is_empty() {
+            return;
+        }
+        if left.has_leftovers && left.rescans < RESCANS {
+            *left = LeftRing::new(Arc::clone(&left.committee), left.rescans + 1, now.instant + RESCAN_PAUSE);
+        } else {
+            self.rings.remove(&ring);
+            out.push(Action::Notice(Notice::Rare(ring, RareEvent::DeletedRingContent)));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.rings.is_empty()).then_some(self.next_tick)
+    }
+}
+
+impl LeftRing {
+    fn new(committee: Arc<Committee>, rescans: u32, scans_from: Instant) -> Self {
+        let after = Some(ChunkId { project: committee.range.start.project, hash: Hash::default() });
+        let (handoff, discarded, has_leftovers) = Default::default();
+        Self { committee, after, handoff, discarded, has_leftovers, rescans, scans_from }
+    }
+
+    /// Looks at the next chunks on the disk. Hands off those of uploads, and gives the rest.
+    fn scan(&mut self, now: Now, ctx: &Ctx) -> Vec<ChunkId> {
+        let Some(after) = self.after else { return Vec::new() };
+        let (range, page) = (&self.committee.range, ctx.local_chunks.disk.kept_after(Some(after), STEPS));
+        self.after = page.last().map(|(last, _)| *last).filter(|last| range.meets(last.project));
+        let mut rest = Vec::new();
+        for (chunk, kept) in page.into_iter().filter(|(chunk, _)| range.meets(chunk.project)) {
+            // Only an upload's lease outlasts a receipt. We no longer hear the ring's time, so our clock must do.
+            if kept.lease > Some(now.time + RECEIPT_LIFETIME) {
+                self.handoff.add(now.instant, chunk);
+            } else {
+                rest.push(chunk);
+            }
+        }
+        rest
+    }
+}

@@ -1,0 +1,428 @@
+//! Comparing a ring's chunks with its versions: fetch what is missing, then collect what nothing needs.
+//!
+//! A ring that drops many versions gets further passes, which only collect. They look up no file of one chunk, which
+//! is most of what a census costs.
+//!
+//! ⚠ A chunk is discarded only if nothing can need it. Our own clock plays no part in any of these:
+//!
+//! - A version that lasts through the census is met by it, since a version only moves forward in its order.
+//! - A moved file may land behind the walk, and its old name may lose the content before the walk gets there. So the
+//!   content that moves during a walk is met at its end. A later move can only move content that is safe already.
+//! - A save that rests on our receipt is stamped no later than the lease's end. So if the lease ended before
+//!   the header at which the census began, the save is in that header's state.
+//! - A block's own content is pinned from before it is written until after we were told of the block, or of
+//!   a later header that rules it out. The blocks that we are told of during a census count as met.
+//! - While a state is being copied, all of the ring's chunks are pinned.
+//! - The rings of a project that has split share its chunks. One of them collects for all that we hold, and
+//!   meets their versions too. A ring that we sit in and have not been told of has pinned all its chunks.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Kept, Part, Snapshot, Ticket, Write};
+use keel_proof::content::{ChunkId, Content, Visited};
+use keel_proof::state::Bookmark;
+use keel_proof::{Block, Committee, Hash, Height, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
+use keel_wire::admin::Inventory;
+
+use crate::Periods;
+use crate::ctx::Ctx;
+use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+
+const STEPS: usize = 256;
+
+/// How many passes may be under way, so that a long one holds up no other ring. Each takes up to 16 MiB.
+const PASSES: usize = 4;
+
+/// A pass earns this many more steps for each update that its ring certifies meanwhile. It takes three steps for each
+/// version, so however busy the ring, the pass ends before a tenth of the versions have been replaced.
+const STEPS_PER_UPDATE: usize = 32;
+const MOST_EARNED: usize = 256 * STEPS;
+
+/// A pass that falls behind by more moved contents than this is given up, and tried again.
+const MOST_MOVED: usize = 256 * 1024;
+
+const SOON: Duration = Duration::from_secs(1);
+const AFTER_FAILURE: Duration = Duration::from_secs(30);
+
+/// A pass that only collects begins once the ring has dropped this fraction of what the last one counted.
+const RELEASED_ONE_IN: u64 = 8;
+
+pub struct Reconciler {
+    /// For each ring: the bytes that it had released when its last census began, and those that it counted.
+    last: BTreeMap<RingId, (u64, u64)>,
+    due: BTreeMap<RingId, Instant>,
+    /// The rings that are due for a pass that only collects, and since when.
+    wasteful: BTreeMap<RingId, Instant>,
+    /// No two are of rings that split from the same founded ring, and so share chunks.
+    passes: VecDeque<Pass>,
+    /// What passes found. It is told once what they fetched is synced.
+    unsynced: BTreeMap<RingId, (Ticket, (Inventory, Height))>,
+    /// The rings of which that was told, and not taken back.
+    counted: BTreeSet<RingId>,
+    salt: Hash,
+    periods: Periods,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    CheckAndCollect,
+    /// It cannot tell whether the ring lacks a chunk.
+    Collect,
+}
+
+struct Pass {
+    ring: RingId,
+    purpose: Purpose,
+    /// Of the certified header at which it began, or the earliest of the neighbours'.
+    time: Time,
+    /// The keys whose versions are still to be met: the ring's own, and then its neighbours'.
+    walks: VecDeque<(RingId, KeyRange)>,
+    /// Whether some chunks may not have been met, although the ring lacks none.
+    in_doubt: bool,
+    released: u64,
+    next_tick: Instant,
+    /// The steps that need not wait for a tick.
+    earned: usize,
+    /// In the first of the walks. `None` once all its versions have been met.
+    bookmark: Option<Bookmark>,
+    /// The content that has moved since the first of the walks began.
+    moved: BTreeSet<(ProjectId, Content)>,
+    gatherings: VecDeque<Gathering>,
+    visited: Visited,
+    needed: Needed,
+    /// If anything is lacking, `needed` may be short.
+    found: Inventory,
+    swept_to: Option<ChunkId>,
+}
+
+/// A set of chunks, as 2^27 bits. It may hold some that were never put in, which only spares them
+/// until a pass with another salt.
+struct Needed {
+    salt: Hash,
+    pages: BTreeMap<[u8; 2], [u8; 256]>,
+}
+
+impl Reconciler {
+    pub fn new(salt: Hash, periods: Periods) -> Self {
+        let (last, due, wasteful, unsynced, counted) = Default::default();
+        Self { last, due, wasteful, passes: VecDeque::new(), unsynced, counted, salt, periods }
+    }
+
+    /// For blocks that have become final. Their versions may lie behind a pass that is under way.
+    pub fn take_in(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
+        let ring = snapshot.ring();
+        let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring.founded() == ring.founded()) else {
+            return;
+        };
+        for request in blocks.iter().flat_map(|block| &block.batch.entries).map(|entry| &entry.signed.request)
+        {
+            pass.earned = (pass.earned + STEPS_PER_UPDATE).min(MOST_EARNED);
+            if let Some(content) = request.inline_content() {
+                pass.needed.insert(&ChunkId { project: request.key.project, hash: content.root });
+            }
+            pass.count_if_behind(snapshot, request);
+            if let Op::Move(moves) = &request.op {
+                pass.note_moves(snapshot, request, moves);
+            }
+        }
+    }
+
+    /// Releases the pins that have done their job, and sees whether a census would now be worth its cost.
+    pub fn on_checkpoint(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        time: Time,
+        ctx: &Ctx,
+        out: &mut Vec<Action>,
+    ) {
+        let Some(snapshot) = ctx.seats.get(ring) else { return };
+        out.push(Action::Write(Write::Unpin(
+            ring,
+            time.min(snapshot.certificate.header.time) - self.periods.grace,
+        )));
+        if let (Some((before, counted)), Ok(released)) =
+            (self.last.get(&ring), snapshot.state.released_bytes())
+            && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
+        {
+            self.wasteful.entry(ring).or_insert(now);
+            self.schedule_collectors(now, snapshot.epoch_chain.committee(), ctx);
+        }
+    }
+
+    /// What only that ring needed can go now.
+    pub fn on_left(&mut self, now: Instant, committee: &Committee, ctx: &Ctx) {
+        self.doubt(committee.ring);
+        self.schedule_collectors(now, committee, ctx);
+    }
+
+    fn schedule_collectors(&mut self, now: Instant, Committee { range, .. }: &Committee, ctx: &Ctx) {
+        let shared =
+            [range.start.project, range.end.project].into_iter().filter(|project| range.meets(*project));
+        for ring in shared.filter_map(|project| ctx.seats.collector(project)) {
+            self.wasteful.entry(ring).or_insert(now);
+        }
+    }
+
+    /// For a ring of which a neighbour's pass may have missed something.
+    fn doubt(&mut self, ring: RingId) {
+        let is_kin = |pass: &&mut Pass| pass.ring != ring && pass.ring.founded() == ring.founded();
+        self.passes.iter_mut().filter(is_kin).for_each(|pass| pass.in_doubt = true);
+    }
+
+    /// For a ring with versions that we were never told of: a pass under way may have gone past them.
+    pub fn start_over(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
+        self.retract(ring, out);
+        self.passes.retain(|pass| pass.ring != ring);
+        self.schedule(ring, now + SOON);
+    }
+
+    /// For a ring in which some content could not be had, nor so leased.
+    pub fn retry(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
+        self.retract(ring, out);
+        if let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring == ring) {
+            pass.found.lacking += 1;
+        }
+        self.hasten(now, ring);
+    }
+
+    /// For a ring of which a chunk was missing, since others may be.
+    pub fn hasten(&mut self, now: Instant, ring: RingId) {
+        self.schedule(ring, now + AFTER_FAILURE.min(self.periods.rest));
+    }
+
+    pub fn has_counted(&self, ring: RingId) -> bool {
+        self.counted.contains(&ring)
+    }
+
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        let Some(mut pass) = self.next_pass(now, ctx) else { return };
+        let Some(snapshot) = ctx.seats.get(pass.ring).cloned() else { return };
+        (pass.next_tick, pass.earned) = (now + self.periods.tick, pass.earned.saturating_sub(STEPS));
+        let was_counting = pass.is_counting();
+        pass.walk(now, ctx, out);
+        if was_counting && !pass.is_counting() {
+            if pass.purpose == Purpose::CheckAndCollect {
+                let height = snapshot.certificate.header.height;
+                self.unsynced.insert(pass.ring, (ctx.local_chunks.sync(out), (pass.found, height)));
+            }
+            self.last.insert(pass.ring, (pass.released, pass.found.bytes));
+        }
+        let whole = pass.found.lacking == 0 && !pass.in_doubt;
+        if pass.is_counting() || (whole && (!pass.walks.is_empty() || pass.sweep(&snapshot, ctx, out))) {
+            self.passes.push_back(pass);
+        } else if !whole {
+            self.hasten(now, pass.ring);
+        } else if pass.purpose == Purpose::CheckAndCollect {
+            self.schedule(pass.ring, now + self.periods.rest);
+        }
+    }
+
+    pub fn on_synced(&mut self, synced: Ticket, out: &mut Vec<Action>) {
+        for (ring, (_, found)) in self.unsynced.extract_if(.., |_, (ticket, _)| *ticket <= synced) {
+            self.counted.insert(ring);
+            out.push(Action::Tell(Part::Consensus, Event::Counted(ring, Some(found))));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.passes.iter().map(Pass::deadline).chain(self.next_due().map(|(due, _)| due)).min()
+    }
+
+    fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
+        self.doubt(ring);
+        self.unsynced.remove(&ring);
+        self.counted.remove(&ring);
+        out.push(Action::Tell(Part::Consensus, Event::Counted(ring, None)));
+    }
+
+    fn schedule(&mut self, ring: RingId, at: Instant) {
+        self.due.entry(ring).and_modify(|due| *due = at.min(*due)).or_insert(at);
+    }
+
+    /// The ring whose pass can begin soonest, and when.
+    fn next_due(&self) -> Option<(Instant, RingId)> {
+        let has_room = |ring: &RingId| {
+            self.passes.len() < PASSES && self.passes.iter().all(|pass| pass.ring.founded() != ring.founded())
+        };
+        self.due
+            .iter()
+            .chain(&self.wasteful)
+            .filter(|(ring, _)| has_room(ring))
+            .map(|(ring, due)| (*due, *ring))
+            .min()
+    }
+
+    /// A new pass, or else the one that has waited longest of those that may go on.
+    fn next_pass(&mut self, now: Instant, ctx: &Ctx) -> Option<Pass> {
+        match self.next_due().filter(|(due, _)| *due <= now) {
+            Some((_, ring)) => self.begin(now, ring, ctx),
+            None => self.passes.remove(self.passes.iter().position(|pass| pass.deadline() <= now)?),
+        }
+    }
+
+    fn begin(&mut self, now: Instant, ring: RingId, ctx: &Ctx) -> Option<Pass> {
+        let is_due = self.due.extract_if(ring..=ring, |_, due| *due <= now).next().is_some();
+        self.wasteful.remove(&ring);
+        self.last.remove(&ring);
+        self.salt = Hash::of("keel/census/1", &self.salt);
+        let committee = ctx.seats.get(ring)?.epoch_chain.committee();
+        let mut walks = VecDeque::from([(ring, committee.range.clone())]);
+        // The middle parts of a large project would each walk all the others for nothing.
+        let first = committee.range.start.project;
+        if committee.range.whole_projects() != KeyRange::of(first) || ctx.seats.collector(first) == Some(ring)
+        {
+            walks.extend(ctx.seats.neighbours(committee));
+        }
+        Some(Pass {
+            ring,
+            purpose: if is_due { Purpose::CheckAndCollect } else { Purpose::Collect },
+            time: walks.iter().filter_map(|(ring, _)| ctx.seats.time(*ring)).min()?,
+            walks,
+            in_doubt: false,
+            released: ctx.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
+            next_tick: Instant::default(),
+            earned: 0,
+            bookmark: Some(Bookmark::default()),
+            moved: BTreeSet::new(),
+            gatherings: VecDeque::new(),
+            visited: Visited::default(),
+            needed: Needed { salt: self.salt, pages: BTreeMap::new() },
+            found: Inventory { epoch: committee.epoch, ..Inventory::default() },
+            swept_to: None,
+        })
+    }
+}
+
+impl Pass {
+    fn deadline(&self) -> Instant {
+        if self.earned >= STEPS { Instant::default() } else { self.next_tick }
+    }
+
+    /// Whether it is still going through the ring's own versions.
+    fn is_counting(&self) -> bool {
+        self.walks.front().is_some_and(|(ring, _)| *ring == self.ring)
+    }
+
+    /// Adds the size of a save that the walk will not meet. An overwritten version may be met a second time in its
+    /// file's history, so the sum can be too high by what was overwritten during the pass.
+    fn count_if_behind(&mut self, snapshot: &Snapshot, request: &Request) {
+        let is_behind = self.ring == snapshot.ring()
+            && self.is_counting()
+            && self.bookmark.as_ref().is_none_or(|bookmark| bookmark.is_past(&request.key));
+        if let Some(content) = request.content().filter(|_| is_behind)
+            && matches!(snapshot.state.outcome(&request.request_key()), Ok(Some(outcome)) if outcome.is_applied())
+        {
+            self.found.bytes = self.found.bytes.saturating_add(content.size);
+        }
+    }
+
+    fn note_moves(&mut self, snapshot: &Snapshot, request: &Request, moves: &[Move]) {
+        let is_walking =
+            self.bookmark.is_some() && self.walks.front().is_some_and(|(ring, _)| *ring == snapshot.ring());
+        // A refused move may name content that does not exist. An outcome too old to be remembered may have been a move.
+        let outcome = snapshot.state.outcome(&request.request_key());
+        if !is_walking || matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
+            return;
+        }
+        if self.moved.len() < MOST_MOVED {
+            self.moved.extend(moves.iter().map(|moved| (request.key.project, moved.content)));
+        } else {
+            self.found.lacking += 1;
+        }
+    }
+
+    /// Gathers the next versions, if there are more.
+    fn walk(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        let Some((ring, range)) = self.walks.front().cloned() else { return };
+        let (mut bytes, mut lacking) = (0, 0);
+        let gather = |(project, content)| Gathering::new(ring, project, content, Terms::default()).ok();
+        if self.gatherings.is_empty() {
+            if let Some(bookmark) = self.bookmark.take() {
+                match ctx.seats.get(ring).and_then(|it| it.state.contents(&range, &bookmark, STEPS / 2).ok())
+                {
+                    Some((contents, next)) => {
+                        self.bookmark = next;
+                        bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
+                        for (project, content) in contents {
+                            if self.purpose == Purpose::Collect && content.depth == 0 {
+                                self.needed.insert(&ChunkId { project, hash: content.root });
+                            } else {
+                                self.gatherings.extend(gather((project, content)));
+                            }
+                        }
+                    }
+                    None => lacking += 1,
+                }
+            } else if !self.moved.is_empty() {
+                let moved = std::iter::from_fn(|| self.moved.pop_first()).take(STEPS / 2);
+                self.gatherings.extend(moved.filter_map(gather));
+            } else {
+                self.walks.pop_front();
+                self.bookmark = Some(Bookmark::default());
+                return;
+            }
+        }
+        let (mut shift, visited) = (Shift::of(STEPS), &mut self.visited);
+        self.gatherings.retain_mut(|gathering| {
+            match gathering.advance(now, &mut shift, visited, ctx, out) {
+                Ok(progress) => progress != Progress::Complete,
+                // Other versions may have left some of their chunks to this walk.
+                Err(Failure::Malformed(_)) => {
+                    self.in_doubt = true;
+                    false
+                }
+                Err(_) => {
+                    lacking += 1;
+                    false
+                }
+            }
+        });
+        shift.met.iter().for_each(|chunk| self.needed.insert(chunk));
+        if ring == self.ring {
+            self.found.bytes = self.found.bytes.saturating_add(bytes);
+            self.found.lacking += lacking;
+        } else {
+            self.in_doubt |= lacking > 0;
+        }
+    }
+
+    /// Looks at the next chunks on the disk. False once there are no more.
+    fn sweep(&mut self, snapshot: &Snapshot, ctx: &mut Ctx, out: &mut Vec<Action>) -> bool {
+        let range = &snapshot.epoch_chain.committee().range;
+        let start = ChunkId { project: range.start.project, hash: Hash::default() };
+        let page = ctx.local_chunks.disk.kept_after(self.swept_to.or(Some(start)), STEPS);
+        // Empty content is named by versions, but has no piece for a walk to meet.
+        let ours = page
+            .iter()
+            .filter(|(chunk, kept)| ctx.seats.collector(chunk.project) == Some(self.ring) && kept.size > 0);
+        for (chunk, kept) in ours.filter(|(chunk, _)| !self.needed.contains(chunk)) {
+            if kept.lease == Some(Kept::LOST_LEASE) {
+                out.push(Action::Write(Write::Lease(*chunk, ctx.upload_lease(self.ring))));
+            } else if kept.lease < Some(self.time) {
+                ctx.local_chunks.discard(self.ring, *chunk, self.time, out);
+            }
+        }
+        self.swept_to = page.last().map(|(chunk, _)| *chunk);
+        self.swept_to.is_some_and(|last| range.meets(last.project))
+    }
+}
+
+impl Needed {
+    fn insert(&mut self, chunk: &ChunkId) {
+        let (page, byte, bit) = self.place(chunk);
+        self.pages.entry(page).or_insert([0; 256])[byte] |= bit;
+    }
+
+    fn contains(&self, chunk: &ChunkId) -> bool {
+        let (page, byte, bit) = self.place(chunk);
+        self.pages.get(&page).is_some_and(|page| page[byte] & bit != 0)
+    }
+
+    fn place(&self, chunk: &ChunkId) -> ([u8; 2], usize, u8) {
+        let [a, b, byte, bit, ..] = Hash::of("keel/needed/1", &(self.salt, chunk)).0;
+        ([a, b], byte.into(), 1 << (bit % 8))
+    }
+}

@@ -1,0 +1,129 @@
+//! Reading back every kept chunk and then every ring's Merkle map, slowly, so that damage is mended before
+//! anyone needs the bytes.
+//!
+//! A round may take a month, so its place is noted on the disk, and it goes on from there after a restart.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_machine::{Action, Disk, Event, Instant, Notice, Part, RareEvent, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::state::Bookmark;
+use keel_proof::{RingId, encode};
+
+use crate::Periods;
+use crate::ctx::Ctx;
+
+/// A step stops at the first of these. A shorter one is paid for as if it had all the bytes.
+const STEP_BYTES: u64 = 16 * 1024 * 1024 / 20;
+const STEP_CHUNKS: usize = 16;
+const STEP_ENTRIES: usize = 256;
+
+/// A server that has just started has better things to do.
+const AFTER_START: Duration = Duration::from_secs(5);
+const NOTE_EVERY: Duration = Duration::from_secs(10);
+
+pub struct Scrub {
+    place: Place,
+    /// What the disk has, and when it may next be told.
+    noted: (Place, Instant),
+    next_step: Instant,
+    periods: Periods,
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Place {
+    /// After this chunk.
+    Chunks(Option<ChunkId>),
+    /// In this ring's map, or at the start of the next if we do not hold it.
+    Map(RingId, Bookmark),
+}
+
+const START: Place = Place::Chunks(None);
+
+impl Scrub {
+    pub fn new(now: Instant, disk: &dyn Disk, periods: Periods) -> Self {
+        let place = disk.scrubbed().and_then(|note| borsh::from_slice(&note).ok()).unwrap_or(START);
+        Self { noted: (place.clone(), now + NOTE_EVERY), place, next_step: now + AFTER_START, periods }
+    }
+
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        if now < self.next_step {
+            return;
+        }
+        let bytes;
+        (self.place, bytes) = match &self.place {
+            Place::Chunks(after) => read_chunks(now, *after, ctx, out),
+            Place::Map(ring, from) => read_map(*ring, from, ctx, out),
+        };
+        let pause = bytes.max(STEP_BYTES) as f64 / self.periods.scrub_bytes_per_second.get() as f64;
+        let finished = self.place == START;
+        self.next_step = now + if finished { self.periods.rest } else { Duration::from_secs_f64(pause) };
+        if self.place != self.noted.0 && (finished || self.noted.1 <= now) {
+            self.noted = (self.place.clone(), now + NOTE_EVERY);
+            out.push(Action::Write(Write::Scrubbed(encode(&self.place).into())));
+        }
+    }
+
+    /// Cuts the rest between two rounds short.
+    pub fn hasten(&mut self, now: Instant) {
+        if self.place == START {
+            self.next_step = self.next_step.min(now + AFTER_START);
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_step
+    }
+}
+
+/// Gives the next place, and the bytes read.
+fn read_chunks(now: Instant, after: Option<ChunkId>, ctx: &mut Ctx, out: &mut Vec<Action>) -> (Place, u64) {
+    let (mut next, mut bytes) = (Place::Map(RingId::CATALOG, Bookmark::default()), 0);
+    for (chunk, kept) in ctx.local_chunks.disk.kept_after(after, STEP_CHUNKS) {
+        if bytes >= STEP_BYTES {
+            break;
+        }
+        next = Place::Chunks(Some(chunk));
+        // Reading forgets a damaged chunk, so read none that we could not then ask anyone for.
+        let Some(ring) = ctx.seats.ring_of(chunk.project) else { continue };
+        bytes += kept.size;
+        if !ctx.local_chunks.disk.is_sound(&chunk) {
+            out.push(Action::Notice(Notice::Rare(ring, RareEvent::ChunkDamaged)));
+            ctx.mend(now, ring, chunk);
+        }
+    }
+    (next, bytes)
+}
+
+fn read_map(ring: RingId, from: &Bookmark, ctx: &Ctx, out: &mut Vec<Action>) -> (Place, u64) {
+    let later = ctx.seats.rings().find(|other| *other > ring);
+    let next_ring = later.map_or(START, |ring| Place::Map(ring, Bookmark::default()));
+    match ctx.seats.get(ring).map(|snapshot| snapshot.state.read_back(from, STEP_ENTRIES)) {
+        Some(Ok((bytes, rest))) => (rest.map_or(next_ring, |rest| Place::Map(ring, rest)), bytes as u64),
+        // The tree's copy checks the whole map.
+        Some(Err(_)) => {
+            out.push(Action::Tell(Part::Reads, Event::Damaged(ring)));
+            (next_ring, 0)
+        }
+        None => (next_ring, 0),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, raise the data folder's format with the bytes.
+    #[test]
+    fn the_bytes_of_a_note() {
+        let chunk = ChunkId { project: keel_proof::ProjectId(1), hash: keel_proof::Hash([2; 32]) };
+        for place in [Place::Chunks(Some(chunk)), Place::Map(RingId(3), Bookmark::default())] {
+            let pinned = match place {
+                Place::Chunks(_) => encode(&(0u8, 1u8, 1u128, [2u8; 32])),
+                Place::Map(..) => encode(&(1u8, 3u64, 0u32, 0u32)),
+            };
+            assert_eq!(encode(&place), pinned);
+        }
+    }
+}

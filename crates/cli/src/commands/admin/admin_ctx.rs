@@ -1,0 +1,98 @@
+//! What an operator's command works with: the profile, a line to the cluster, and the keys at hand.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use keel_admin::{Operator, Remote};
+use keel_proof::{Directory, PublicKey, ServerId};
+
+use super::keyring::Keyring;
+use crate::commands::user::Options;
+use crate::commands::user::exit::usage;
+use crate::commands::user::user_ctx::UserCtx;
+
+#[derive(clap::Args, Default)]
+#[command(next_help_heading = "Options for orders")]
+pub struct Signing {
+    /// Sign with this key file too, beside your profile's key. May be given several times.
+    #[arg(long = "key", global = true, value_name = "FILE")]
+    pub keys: Vec<PathBuf>,
+    /// Go ahead without asking.
+    #[arg(long, short, global = true)]
+    pub yes: bool,
+}
+
+pub struct AdminCtx {
+    pub user_ctx: UserCtx,
+    pub operator: Operator<Remote>,
+    pub keyring: Keyring,
+    yes: bool,
+}
+
+impl Signing {
+    pub fn confirm(&self, question: &str) -> Result<()> {
+        confirm(self.yes, question)
+    }
+}
+
+impl AdminCtx {
+    pub async fn open(options: &Options, signing: &Signing) -> Result<Self> {
+        let user_ctx = UserCtx::open(options)?;
+        // A recovery must work while the catalog is down too.
+        if user_ctx.user.client().refresh_layout().await.is_err() {
+            eprintln!("keel: the catalog does not answer; going on with the layout that was last read");
+        }
+        user_ctx.remember()?;
+        let keyring = Keyring::open(&user_ctx.profile, user_ctx.user.client().directory(), &signing.keys)?;
+        Ok(Self { operator: Operator::remote(user_ctx.user.clone()), user_ctx, keyring, yes: signing.yes })
+    }
+
+    pub fn directory(&self) -> &Directory {
+        self.operator.directory()
+    }
+
+    /// The key of an enrolled user's name, or a key in hex.
+    pub async fn person(&self, name: &str) -> Result<PublicKey> {
+        if name.starts_with('@') {
+            return usage(format!("{name} is a group; name a person"));
+        }
+        Ok(self.user_ctx.user.key_named(name).await?)
+    }
+
+    /// A site's name stands for all its servers.
+    pub fn servers(&self, names: &[String]) -> Result<Vec<ServerId>> {
+        let (directory, mut found) = (self.directory(), Vec::new());
+        for name in names {
+            let (site, before) = (directory.site_named(name), found.len());
+            let named = directory.servers.values().filter(|it| it.name == *name || Some(it.site) == site);
+            found.extend(named.map(|server| server.id));
+            if found.len() == before {
+                return usage(format!(
+                    "no server is named {name:?}, or is at a site of that name; see `keel status`"
+                ));
+            }
+        }
+        found.sort_unstable();
+        found.dedup();
+        Ok(found)
+    }
+
+    pub fn confirm(&self, question: &str) -> Result<()> {
+        confirm(self.yes, question)
+    }
+}
+
+fn confirm(yes: bool, question: &str) -> Result<()> {
+    if yes {
+        return Ok(());
+    }
+    print!("{question} [y/N] ");
+    io::stdout().flush()?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    if !matches!(answer.trim().to_lowercase().as_str(), "y" | "yes") {
+        bail!("nothing was changed; answer y, or add --yes, to go ahead");
+    }
+    Ok(())
+}

@@ -1,0 +1,178 @@
+//! What every user's command works with: the profile's user, and a way to show results.
+//!
+//! Nothing is shown until the headers behind it are durable in the profile. Otherwise a crash could let
+//! the next command show something older.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use keel_client::{Certified, Error, Page, Paging, Pick, Profile, Recency, User};
+use keel_proof::content::Content;
+use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SiteId, Time, Version, VersionNumber};
+
+use super::address::Address;
+use super::exit::usage;
+use super::show::{self, Line};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options for files and projects")]
+pub struct Options {
+    /// Print each result as one line of JSON.
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Take what the nearest server has, if it is at most this old (30, 30s, 5m). Reads are fresh without it.
+    #[arg(long, global = true, value_name = "TIME", value_parser = duration)]
+    max_stale: Option<Duration>,
+    /// Give up on a request after this long [default: 10s for a read, 30s for an update].
+    #[arg(long, global = true, value_name = "TIME", value_parser = duration)]
+    pub timeout: Option<Duration>,
+    /// Work from this site, rather than your profile's.
+    #[arg(long, global = true, env = "KEEL_SITE")]
+    pub site: Option<String>,
+}
+
+pub struct UserCtx {
+    pub profile: Profile,
+    pub user: User,
+    pub recency: Recency,
+    pub json: bool,
+}
+
+/// A version that is not a delete.
+#[derive(Clone)]
+pub struct Stored {
+    pub address: Address,
+    pub key: Key,
+    pub number: VersionNumber,
+    pub content: Content,
+    pub time: Time,
+    pub metadata: Metadata,
+}
+
+impl Stored {
+    pub fn of(address: Address, project: ProjectId, version: Version) -> Option<Self> {
+        let Version { number, time, content, metadata, .. } = version;
+        Some(Self {
+            key: Key::new(project, &address.path),
+            address,
+            number,
+            content: content?,
+            time,
+            metadata,
+        })
+    }
+}
+
+impl Options {
+    pub fn profile(&self) -> Result<Profile> {
+        let profile = Profile::open(Profile::usual_place()?)?;
+        let site =
+            self.site.as_ref().map_or(Ok(profile.site()), |name| site_named(profile.directory(), name))?;
+        Ok(profile.at(site))
+    }
+
+    pub fn recency(&self) -> Recency {
+        self.max_stale.map_or(Recency::Fresh, Recency::Within)
+    }
+}
+
+impl UserCtx {
+    pub fn open(options: &Options) -> Result<Self> {
+        let profile = options.profile()?;
+        let user = profile.connect()?;
+        let user = options.timeout.map_or(user.clone(), |patience| user.with_patience(patience));
+        Ok(Self { profile, user, recency: options.recency(), json: options.json })
+    }
+
+    pub async fn key(&self, address: &Address) -> Result<Key> {
+        Ok(Key::new(self.user.client().project(&address.project).await?.id, address.path.clone()))
+    }
+
+    /// The latest version of a file, or the one with this number. A delete is "not found".
+    pub async fn find(
+        &self,
+        address: &Address,
+        number: Option<u64>,
+    ) -> Result<(Stored, Certified<Option<Version>>)> {
+        let (key, pick) =
+            (self.key(address).await?, number.map(VersionNumber).map_or(Pick::Latest, Pick::Version));
+        let found = self.user.stat(&key, pick, self.recency).await.with_context(|| address.to_string())?;
+        self.remember()?;
+        if let Some(file) = found.value.clone().and_then(|it| Stored::of(address.clone(), key.project, it)) {
+            return Ok((file, found));
+        }
+        let why = match (&found.value, number) {
+            (Some(delete), _) => format!("deleted by version {}; `keel log` shows the others", delete.number),
+            (None, Some(number)) => format!("there is no version {number}"),
+            (None, None) => "there is no such file".into(),
+        };
+        Err(not_found(address, why))
+    }
+
+    /// Hands over each page of a listing, and tells how many items there were.
+    pub async fn list(
+        &self,
+        prefix: &Address,
+        delimiter: Option<&str>,
+        mut take: impl FnMut(Vec<Listed>) -> Result<()>,
+    ) -> Result<usize> {
+        let key = self.key(prefix).await?;
+        let (mut count, mut from, mut recency) = (0, Some(String::new()), self.recency);
+        while let Some(start) = from {
+            let page =
+                self.user.list(&key, Paging { delimiter, ..Paging::starting_at(&start) }, recency).await;
+            let page = page.with_context(|| prefix.to_string())?;
+            recency = page.next_recency(&key, self.recency);
+            let Page { items, next } = page.value;
+            (count, from) = (count + items.len(), next);
+            take(items)?;
+        }
+        Ok(count)
+    }
+
+    /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
+    pub async fn files_in(&self, folder: &Address) -> Result<Vec<Stored>> {
+        let (project, mut files) = (self.key(folder).await?.project, Vec::new());
+        let stored = |item| match item {
+            Listed::File { path, version } => Stored::of(folder.with_path(path), project, version),
+            Listed::Folder { .. } => None,
+        };
+        let keep = |items: Vec<Listed>| {
+            files.extend(items.into_iter().filter_map(stored));
+            Ok(())
+        };
+        if self.list(&folder.join(""), None, keep).await? == 0 && !folder.path.is_empty() {
+            return Err(not_found(folder, "there is no such folder"));
+        }
+        self.remember()?;
+        Ok(files)
+    }
+
+    pub fn remember(&self) -> Result<()> {
+        Ok(self.profile.remember(&self.user)?)
+    }
+
+    pub fn show(&self, lines: impl IntoIterator<Item = Line>) -> Result<()> {
+        self.remember()?;
+        show::print(lines, self.json)
+    }
+}
+
+pub fn not_found(address: &Address, why: impl Into<String>) -> anyhow::Error {
+    anyhow::Error::new(Error::NotFound(why.into())).context(address.to_string())
+}
+
+pub fn site_named(directory: &Directory, name: &str) -> Result<SiteId> {
+    let names: Vec<_> = directory.sites.values().map(|site| site.name.as_str()).collect();
+    directory
+        .site_named(name)
+        .map_or_else(|| usage(format!("no site is named {name:?}; there are {}", names.join(", "))), Ok)
+}
+
+/// A bare number is seconds.
+fn duration(text: &str) -> Result<Duration, String> {
+    match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),
+        Err(_) => humantime::parse_duration(text).map_err(|error| error.to_string()),
+    }
+}

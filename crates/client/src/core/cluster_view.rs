@@ -1,0 +1,407 @@
+//! What a client has learnt about rings and servers. All its users share it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::flow::BanList;
+use keel_machine::{Hedges, Instant};
+use keel_proof::catalog::Announcement;
+use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
+use keel_proof::{Cut, EpochChange, KeyRange, ProjectId, ServerId, SiteId, Verified, Verifier, View};
+
+use super::content::Detours;
+use super::lateness::Slack;
+use super::read::overtaken::Overtaken;
+use super::read::proof_cache::ProofCache;
+use super::read::route::Route;
+use super::save::window::UpdateWindow;
+use super::{Floor, Session};
+use crate::{Error, ServerError};
+
+/// How long a server that lied is asked only when nobody else is left.
+const SHUN: Duration = Duration::from_secs(60);
+
+pub struct ClusterView {
+    directory: Arc<Directory>,
+    site: SiteId,
+    verifier: Verifier,
+    entropy: Hash,
+    draws: u64,
+    rings: BTreeMap<RingId, Ring>,
+    /// Whether some keys may have gone to another ring since the core last looked.
+    pub(super) redrawn: bool,
+    /// The founded rings whose links are worth keeping open, with those of their child rings.
+    in_use: BTreeSet<RingId>,
+    /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
+    routes: BTreeMap<(RingId, bool), Route>,
+    pub(super) servers: Servers,
+    pub(super) proofs: ProofCache,
+    /// How much longer than the network a save may take before it is late.
+    pub(crate) save_slack: Slack,
+    pub(super) overtaken: Overtaken,
+    /// The members that lately held an upload up. They get chunks, and are given none to pass on.
+    pub(crate) poor_relays: BanList,
+    pub(crate) detours: BTreeMap<RingId, Detours>,
+    /// The rings whose gates may have someone to admit.
+    pub(super) stirred: Vec<RingId>,
+    /// The rings that have changed their view since the core last looked.
+    pub(super) new_leaders: Vec<RingId>,
+}
+
+pub(crate) struct Ring {
+    pub epoch_chain: EpochChain,
+    /// It split off by a handover that the catalog has since contradicted, and is sent nothing.
+    disowned: bool,
+    /// Where its recoveries cut it, those from before the epoch chain included.
+    cuts: Vec<Cut>,
+    /// Of the newest certificate seen in this epoch.
+    view: View,
+    /// What the network alone makes a save wait under this view's leader.
+    pub save_time: Duration,
+    pub update_window: UpdateWindow,
+    /// The members that have lately said "busy". They are offered an update before they are sent its content.
+    pub busy: BanList,
+    /// The members that have lately confirmed that the leader is busy.
+    pub say_leader_is_busy: BanList,
+    /// Until then each update has f witnesses, because an update was late.
+    pub wary_until: Instant,
+    /// The certificate verified last, and against whom. The next answer often carries the same.
+    checked: Option<(Arc<Committee>, Verified<Certificate>)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Servers {
+    pub hedges: Hedges,
+    down: BTreeSet<ServerId>,
+    /// How many lies each server was caught in.
+    lies: BTreeMap<ServerId, u64>,
+    shunned: BanList,
+}
+
+impl ClusterView {
+    pub(super) fn new(directory: Arc<Directory>, site: SiteId, verifier: Verifier, entropy: Hash) -> Self {
+        let mut cluster_view = Self {
+            directory: Arc::clone(&directory),
+            site,
+            verifier,
+            entropy,
+            draws: 0,
+            rings: BTreeMap::new(),
+            redrawn: false,
+            in_use: BTreeSet::from([RingId::CATALOG]),
+            routes: BTreeMap::new(),
+            servers: Servers::default(),
+            proofs: ProofCache::default(),
+            save_slack: Slack::for_saves(),
+            overtaken: Overtaken::default(),
+            poor_relays: BanList::default(),
+            detours: BTreeMap::new(),
+            stirred: Vec::new(),
+            new_leaders: Vec::new(),
+        };
+        cluster_view.amend(directory);
+        cluster_view
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    pub fn site(&self) -> SiteId {
+        self.site
+    }
+
+    /// Takes a newer directory of the same cluster.
+    pub fn amend(&mut self, directory: Arc<Directory>) {
+        self.rings.values_mut().for_each(|ring| ring.disowned = true);
+        let founded = directory.rings.values().map(|founders| (Arc::clone(founders), &[][..]));
+        let announced =
+            directory.announcements.values().map(|it| (Arc::new(it.committee.clone()), &it.cuts[..]));
+        for (root, cuts) in founded.chain(announced) {
+            let id = root.ring;
+            let ring = self
+                .rings
+                .entry(id)
+                .or_insert_with(|| Ring { cuts: cuts.to_vec(), ..Ring::new(EpochChain::new(root)) });
+            ring.disowned = false;
+            directory.announcements.get(&id).inspect(|announcement| ring.anchor(announcement));
+            ring.lead(View(0), &directory, self.site);
+        }
+        self.directory = directory;
+        self.routes.clear();
+        // The catalog may have disowned the signers of a cached certificate.
+        self.proofs = ProofCache::default();
+        for id in Vec::from_iter(self.rings.iter().filter(|(_, ring)| !ring.disowned).map(|(id, _)| *id)) {
+            self.adopt_child_rings(id, Epoch(0));
+        }
+        self.redrawn = true;
+    }
+
+    /// Learns of the rings that split off from this one, and of theirs.
+    fn adopt_child_rings(&mut self, parent: RingId, since: Epoch) {
+        let Ring { epoch_chain, cuts, .. } = &self.rings[&parent];
+        let (child_rings, cuts) = (Vec::from_iter(epoch_chain.child_rings(since)), cuts.clone());
+        for epoch_chain in child_rings {
+            let (id, first) = (epoch_chain.ring(), epoch_chain.committee());
+            let agrees =
+                |known: &Ring| known.epoch_chain.committee_at(first.epoch).is_some_and(|it| it == first);
+            if !self.rings.get(&id).is_some_and(|known| !known.disowned || agrees(known)) {
+                let cuts = cuts.iter().filter(|cut| cut.epoch < first.epoch).copied().collect();
+                let update_window =
+                    self.rings.remove(&id).map(|known| known.update_window).unwrap_or_default();
+                let (first_view, mut ring) =
+                    (first.first_view, Ring { cuts, update_window, ..Ring::new(epoch_chain) });
+                ring.lead(first_view, &self.directory, self.site);
+                self.rings.insert(id, ring);
+            }
+            self.ring(id).disowned = false;
+            self.redrawn = true;
+            self.adopt_child_rings(id, Epoch(0));
+        }
+    }
+
+    pub fn epoch_chains(&self) -> impl Iterator<Item = &EpochChain> {
+        self.rings.values().map(|ring| &ring.epoch_chain)
+    }
+
+    /// Follows a ring's handovers. Those before a bad one are kept.
+    pub fn follow(&mut self, id: RingId, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
+        let Some(ring) = self.rings.get_mut(&id) else { return Ok(()) };
+        let before = ring.committee().epoch;
+        let result = ring.epoch_chain.extend(&self.verifier, epoch_changes);
+        if ring.committee().epoch > before {
+            ring.cuts.extend(ring.epoch_chain.since(before).iter().filter_map(EpochChange::cut));
+            ring.view = View(0);
+            ring.lead(ring.committee().first_view, &self.directory, self.site);
+            self.routes.retain(|(ring, _), _| *ring != id);
+            self.adopt_child_rings(id, before);
+        }
+        result
+    }
+
+    /// How many lies each server has been caught in.
+    pub fn lies(&self) -> BTreeMap<ServerId, u64> {
+        self.servers.lies.clone()
+    }
+
+    pub fn expect_use_of(&mut self, project: ProjectId) {
+        self.in_use.insert(project.born_in());
+    }
+
+    /// The servers that the next save or read may need, in the rings that are in use.
+    pub fn likely_servers(&mut self) -> BTreeSet<ServerId> {
+        let mut servers = BTreeSet::new();
+        for ring in
+            Vec::from_iter(self.rings.keys().copied().filter(|it| self.in_use.contains(&it.founded())))
+        {
+            servers.extend(self.route(ring, false).0.nearest());
+            if ring != RingId::CATALOG {
+                servers.extend(self.committee(ring).servers());
+            }
+        }
+        servers
+    }
+
+    /// If we know of a split from one half alone, the two overlap, and the later epoch is right.
+    pub fn ring_of(&self, key: &Key) -> Result<RingId, Error> {
+        let founded = key.project.born_in();
+        let child_rings =
+            self.rings.range(RingId::FIRST_CHILD_RING..).filter(|(id, _)| id.founded() == founded);
+        let family = self.rings.get(&founded).into_iter().chain(child_rings.map(|(_, ring)| ring));
+        let holders =
+            family.filter(|ring| !ring.disowned).map(Ring::committee).filter(|it| it.range.contains(key));
+        holders.max_by_key(|it| it.epoch).map(|it| it.ring).ok_or(Error::NoRing)
+    }
+
+    /// Whether some of these keys are known to have gone to a ring of their own.
+    pub(crate) fn is_divided(&self, range: &KeyRange) -> bool {
+        let child_rings = self.rings.range(RingId::FIRST_CHILD_RING..).filter(|(_, ring)| !ring.disowned);
+        child_rings
+            .map(|(_, ring)| &ring.committee().range.start)
+            .any(|at| range.start < *at && *at < range.end)
+    }
+
+    pub(crate) fn knows(&self, ring: RingId) -> bool {
+        self.rings.contains_key(&ring)
+    }
+
+    pub(crate) fn ring(&mut self, id: RingId) -> &mut Ring {
+        self.rings.get_mut(&id).expect("errands run only in known rings")
+    }
+
+    pub(crate) fn committee(&self, id: RingId) -> &Arc<Committee> {
+        self.rings[&id].committee()
+    }
+
+    pub(crate) fn verifier(&self) -> &Verifier {
+        &self.verifier
+    }
+
+    /// Fresh reads are not spread, since they gain by sharing one secondary's rounds.
+    pub(crate) fn on_crowded(&mut self, now: Instant, ring: RingId, server: ServerId) {
+        self.routes.entry((ring, false)).and_modify(|route| route.on_crowded(now, server));
+    }
+
+    pub(crate) fn route(&mut self, ring: RingId, fresh: bool) -> (&mut Route, &Servers) {
+        let (directory, rings) = (&self.directory, &self.rings);
+        let plan = || Route::plan(directory, self.site, rings[&ring].committee(), fresh, self.entropy);
+        (self.routes.entry((ring, fresh)).or_insert_with(plan), &self.servers)
+    }
+
+    /// Verifies a certificate, and learns the leader from it. Of the epochs before `known`, only the
+    /// last header counts, which the epoch chain pins; of those that have ended since, nothing past it.
+    pub(crate) fn certificate(
+        &mut self,
+        id: RingId,
+        known: Epoch,
+        certificate: &Certificate,
+    ) -> Result<Verified<Certificate>, ServerError> {
+        let ring = self.rings.get_mut(&id).expect("errands run only in known rings");
+        let (header, expected) = (&certificate.header, ring.committee().epoch);
+        if header.epoch < ring.epoch_chain.first_epoch() {
+            return Err(ServerError::Retired);
+        }
+        let committee = ring.epoch_chain.committee_at(header.epoch);
+        let committee = committee.ok_or(Invalid::Epoch { expected, found: header.epoch })?;
+        let verified = match &ring.checked {
+            Some((by, checked)) if Arc::ptr_eq(by, committee) && **checked == *certificate => checked.clone(),
+            _ => {
+                let verified = self.verifier.certificate(committee, certificate.clone())?;
+                ring.checked.insert((Arc::clone(committee), verified)).1.clone()
+            }
+        };
+        match ring.epoch_chain.since(header.epoch).first().map(EpochChange::last_header) {
+            None if certificate.view > ring.view => {
+                ring.lead(certificate.view, &self.directory, self.site);
+                self.new_leaders.push(ring.committee().ring);
+            }
+            Some(last) if header != last && (header.epoch < known || header.height >= last.height) => {
+                return Err(ServerError::Retired);
+            }
+            _ => {}
+        }
+        Ok(verified)
+    }
+
+    /// Fails if a recovery went on from below a header that this user has seen. The ring will reach that
+    /// height again, with other contents.
+    pub(crate) fn check_kept(&self, ring: RingId, floor: Floor) -> Result<(), Error> {
+        let since = self.rings[&ring].cuts.iter().filter(|cut| cut.epoch > floor.epoch);
+        match since.map(|cut| cut.height).min() {
+            Some(kept) if kept < floor.height => Err(Error::Rewound { ring, seen: floor.height, kept }),
+            _ => Ok(()),
+        }
+    }
+
+    /// A user who has seen nothing of a child ring may have seen what its ancestors lost.
+    pub(crate) fn check_inherited(&self, ring: RingId, session: &Session) -> Result<(), Error> {
+        if ring == ring.founded() || session.floor(ring) != Floor::default() {
+            return Ok(());
+        }
+        let mut kin =
+            session.floors().into_iter().filter(|(of, _)| of.founded() == ring.founded() && self.knows(*of));
+        kin.try_for_each(|(of, floor)| self.check_kept(of, floor))
+    }
+
+    pub(crate) fn lacks_a_member(&self, ring: RingId) -> bool {
+        self.committee(ring).servers().any(|server| !self.directory.servers.contains_key(&server))
+    }
+
+    /// Whether this is news.
+    pub(super) fn set_link(&mut self, server: ServerId, up: bool) -> bool {
+        if up { self.servers.down.remove(&server) } else { self.servers.down.insert(server) }
+    }
+
+    pub(crate) fn is_down(&self, server: ServerId) -> bool {
+        self.servers.is_down(server)
+    }
+
+    pub(crate) fn is_usable(&self, now: Instant, server: ServerId) -> bool {
+        !self.servers.is_down(server) && !self.servers.is_shunned(now, server)
+    }
+
+    pub(crate) fn caught(&mut self, now: Instant, server: ServerId) {
+        *self.servers.lies.entry(server).or_default() += 1;
+        self.servers.shunned.ban(now, server, SHUN);
+    }
+
+    /// A value that nobody else can predict.
+    pub(crate) fn draw(&mut self) -> Hash {
+        self.draws += 1;
+        Hash::of("keel/client/draw", &(self.entropy, self.draws))
+    }
+
+    pub(crate) fn name(&self, id: ServerId) -> String {
+        let Some(server) = self.directory.servers.get(&id) else { return format!("server {id}") };
+        match self.directory.sites.get(&server.site) {
+            Some(site) if !server.name.contains(&site.name) => format!("{} at {}", server.name, site.name),
+            _ => server.name.clone(),
+        }
+    }
+}
+
+impl Ring {
+    fn new(epoch_chain: EpochChain) -> Self {
+        Self {
+            epoch_chain,
+            disowned: false,
+            cuts: Vec::new(),
+            view: View(0),
+            save_time: Duration::ZERO,
+            update_window: UpdateWindow::default(),
+            busy: BanList::default(),
+            say_leader_is_busy: BanList::default(),
+            wary_until: Instant::default(),
+            checked: None,
+        }
+    }
+
+    /// ⚠ The catalog's word outranks any chain of handovers, which the thief of old keys could have made.
+    fn anchor(&mut self, Announcement { committee, cuts }: &Announcement) {
+        let agreed =
+            self.epoch_chain.committee_at(committee.epoch).is_some_and(|known| **known == *committee);
+        if !agreed && committee.epoch >= self.epoch_chain.first_epoch() {
+            (self.epoch_chain, self.view) =
+                (EpochChain::new(Arc::new(committee.clone())), committee.first_view);
+            self.cuts.clone_from(cuts);
+        }
+    }
+
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.epoch_chain.committee()
+    }
+
+    pub fn leader(&self) -> ServerId {
+        self.committee().leader(self.view).server
+    }
+
+    /// It takes f+1 members, of which the leader is usually one. With fewer, liars could hold back our updates.
+    pub fn leader_is_known_to_be_busy(&self, now: Instant) -> bool {
+        let members = self.committee().servers();
+        members.filter(|member| self.say_leader_is_busy.contains(now, *member)).count()
+            > self.committee().faults()
+    }
+
+    fn lead(&mut self, view: View, directory: &Directory, site: SiteId) {
+        if view > self.view {
+            // What the last leader could take says nothing of this one.
+            self.view = view;
+            (self.busy, self.say_leader_is_busy) = Default::default();
+            self.update_window.widen();
+        }
+        let committee = self.epoch_chain.committee();
+        self.save_time =
+            directory.save_time(committee, committee.leader(self.view).site, site, committee.quorum());
+    }
+}
+
+impl Servers {
+    pub fn is_down(&self, server: ServerId) -> bool {
+        self.down.contains(&server)
+    }
+
+    pub fn is_shunned(&self, now: Instant, server: ServerId) -> bool {
+        self.shunned.contains(now, server)
+    }
+}

@@ -1,0 +1,189 @@
+//! Getting one chunk of a large file onto a quorum of the ring.
+//!
+//! It is offered to the entry member, and sent only if that member lacks it: so an upload resumes, and
+//! an edited file sends only what is new. The others are then told where to pull it from. The bytes are
+//! kept until 2f+1 members say that they hold them, since any f may have thrown them away.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::content::Chunk;
+use keel_proof::{Key, ServerId};
+use keel_wire::chunks;
+use keel_wire::reply::{Declined, Reply};
+
+use super::detours::Passage;
+use super::quorum_call::QuorumCall;
+use super::relays::Shape;
+use crate::Error;
+use crate::core::task::{Ctx, Step, Task};
+use crate::core::{Done, Session};
+
+/// For the entry member to answer an offer, on a link that may have to be dialled.
+const OFFER_TIME: Duration = Duration::from_millis(1500);
+
+/// For the bytes to move. Members work around a silent relay by themselves in less.
+const MOVE_TIME: Duration = Duration::from_secs(5);
+
+pub(crate) struct PutChunk {
+    quorum_call: QuorumCall,
+    chunk: Chunk,
+    stage: Stage,
+    began: Instant,
+    /// With when each said so.
+    holders: BTreeMap<ServerId, Instant>,
+    /// Those that were behind when it began to spread, or could get it from nobody, and will not fetch it unless asked again.
+    behind: BTreeSet<ServerId>,
+    /// Whether this round will have waited in vain for the bytes to move, and how many have.
+    waiting: bool,
+    overdue: u32,
+}
+
+#[derive(PartialEq, Eq)]
+enum Stage {
+    Offered,
+    Put,
+    Spreading,
+}
+
+impl PutChunk {
+    pub fn new(ctx: &mut Ctx, session: Session, key: &Key, chunk: Chunk) -> Result<Self, Error> {
+        let quorum_call = QuorumCall::new(ctx, session, key, Shape::Chain)?;
+        let ((holders, behind), began) = (Default::default(), ctx.now.instant);
+        Ok(Self {
+            quorum_call,
+            chunk,
+            stage: Stage::Offered,
+            began,
+            holders,
+            behind,
+            waiting: false,
+            overdue: 0,
+        })
+    }
+
+    fn offer(&self, ctx: &mut Ctx, to: ServerId) {
+        let source = self.quorum_call.way.source_of(to);
+        self.quorum_call.send(ctx, to, chunks::Step::Offer { hashes: vec![self.chunk.hash], source });
+    }
+
+    fn offer_to_the_rest(&self, ctx: &mut Ctx) {
+        let rest = self.quorum_call.way.relays.iter().filter(|relay| !self.holders.contains_key(&relay.to));
+        rest.for_each(|relay| self.offer(ctx, relay.to));
+    }
+
+    fn on_stock(&mut self, ctx: &mut Ctx, from: ServerId, held: bool) -> Step {
+        if held {
+            self.holders.entry(from).or_insert(ctx.now.instant);
+        }
+        let committee = &self.quorum_call.committee;
+        if committee.servers().filter(|server| self.holders.contains_key(server)).count()
+            >= committee.quorum()
+        {
+            self.note_passage(ctx, from);
+            return Some(Ok(Done::Stocked));
+        }
+        if from != self.quorum_call.way.entry {
+            return None;
+        }
+        if held && self.stage != Stage::Spreading {
+            self.stage = Stage::Spreading;
+            self.behind.clear();
+            self.offer_to_the_rest(ctx);
+        } else if self.stage == Stage::Offered {
+            self.stage = Stage::Put;
+            self.quorum_call.send(
+                ctx,
+                from,
+                chunks::Step::Put { bytes: self.chunk.bytes.clone(), relays: Vec::new() },
+            );
+        } else {
+            return None;
+        }
+        self.waiting = true;
+        self.quorum_call.wake = ctx.now.instant + MOVE_TIME * (1 + self.overdue);
+        if self.cannot_spread(ctx) {
+            self.hurry(ctx);
+        }
+        None
+    }
+
+    /// A chunk that needed more rounds has had its relays blamed already.
+    fn note_passage(&self, ctx: &mut Ctx, last: ServerId) {
+        let (QuorumCall { committee, way, rounds: 1, .. }, now) = (&self.quorum_call, ctx.now.instant) else {
+            return;
+        };
+        let reached = |server| self.holders.get(&server).unwrap_or(&now).since(self.began);
+        let (bytes, slowest) = (self.chunk.bytes.len() as u64, way.slowest_hop(last, reached));
+        let detours = ctx.cluster_view.detours.entry(committee.ring).or_default();
+        detours.note(now, committee.faults(), Passage { began: self.began, bytes, slowest });
+    }
+
+    /// Whether too many members are down or behind for this round to reach a quorum.
+    fn cannot_spread(&self, ctx: &Ctx) -> bool {
+        let committee = &self.quorum_call.committee;
+        let lacking = committee.servers().filter(|server| !self.holders.contains_key(server));
+        let absent =
+            lacking.filter(|server| self.behind.contains(server) || ctx.cluster_view.is_down(*server));
+        self.stage == Stage::Spreading && absent.count() > committee.faults()
+    }
+
+    fn hurry(&mut self, ctx: &mut Ctx) {
+        self.waiting = false;
+        self.quorum_call.wake = self.quorum_call.wake.min(self.quorum_call.after_a_pause(ctx));
+    }
+}
+
+impl Task for PutChunk {
+    fn advance(&mut self, ctx: &mut Ctx) -> Step {
+        if self.quorum_call.rounds > 0 && !self.quorum_call.is_outdated(ctx) {
+            self.quorum_call.blame(ctx, |server| self.holders.contains_key(&server));
+        }
+        self.overdue += u32::from(std::mem::take(&mut self.waiting));
+        // Whoever says that they hold it has had the chance to pass it on.
+        self.quorum_call.next_round(ctx, |server| self.holders.contains_key(&server));
+        self.stage = Stage::Offered;
+        self.offer(ctx, self.quorum_call.way.entry);
+        // One of f+1 holders is honest. With fewer, the rest would search in vain, and be waiting for a silent
+        // member when the chunk does arrive.
+        if self.holders.len() > self.quorum_call.committee.faults() {
+            self.offer_to_the_rest(ctx);
+        }
+        self.quorum_call.wake = ctx.now.instant + OFFER_TIME;
+        None
+    }
+
+    fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
+        match reply {
+            Reply::HeldChunks { held, .. } => {
+                return self.on_stock(ctx, from, held.contains(&self.chunk.hash));
+            }
+            Reply::Declined(why) => {
+                self.behind.extend(matches!(why, Declined::Behind(_) | Declined::NoContent).then_some(from));
+                self.quorum_call.declined(ctx, from, why);
+            }
+            _ => {}
+        }
+        let stuck = from == self.quorum_call.way.entry || self.cannot_spread(ctx);
+        if stuck || self.quorum_call.is_blocked() || self.quorum_call.is_outdated(ctx) {
+            self.hurry(ctx);
+        }
+        self.quorum_call.is_hopeless().then(|| Err(self.give_up(ctx)))
+    }
+
+    fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        if server == self.quorum_call.way.entry || self.cannot_spread(ctx) {
+            self.hurry(ctx);
+        }
+        None
+    }
+
+    fn wake(&self) -> Instant {
+        self.quorum_call.wake
+    }
+
+    fn give_up(&mut self, ctx: &mut Ctx) -> Error {
+        self.quorum_call.failure(ctx, |server| self.holders.contains_key(&server))
+    }
+}

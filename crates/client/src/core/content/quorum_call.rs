@@ -1,0 +1,139 @@
+//! Asking a ring's depots for something until a quorum has done it, in rounds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Committee, Key, ProjectId, ServerId};
+use keel_wire::Message;
+use keel_wire::chunks::{Step, ToChunks, Uploader};
+use keel_wire::reply::Declined;
+
+use super::relays::{Shape, Way};
+use crate::core::Session;
+use crate::core::task::{Ctx, ServerErrors};
+use crate::{Error, ServerError};
+
+/// How long a member that held an upload up is given no chunks to pass on.
+const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
+
+const FIRST_PAUSE: Duration = Duration::from_millis(400);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+/// A refusal is believed only when it lasts, since a member may not yet have heard of a new right.
+const ROUNDS_BEFORE_GIVING_UP: u32 = 3;
+
+pub(super) struct QuorumCall {
+    session: Session,
+    pub project: ProjectId,
+    pub committee: Arc<Committee>,
+    shape: Shape,
+    pub way: Way,
+    /// How many have begun.
+    pub rounds: u32,
+    pub wake: Instant,
+    /// The members that refused in this round, for a reason that time is unlikely to mend.
+    refusers: BTreeSet<ServerId>,
+    server_errors: ServerErrors,
+}
+
+impl QuorumCall {
+    pub fn new(ctx: &mut Ctx, session: Session, key: &Key, shape: Shape) -> Result<Self, Error> {
+        let committee = Arc::clone(ctx.cluster_view.committee(ctx.cluster_view.ring_of(key)?));
+        Ok(Self {
+            session,
+            project: key.project,
+            shape,
+            way: plan(ctx, shape, &committee, |_| false),
+            committee,
+            rounds: 0,
+            wake: ctx.now.instant,
+            refusers: BTreeSet::new(),
+            server_errors: ServerErrors::default(),
+        })
+    }
+
+    /// Plans around the members that held up the last round, and around those to be `passed_over`.
+    pub fn next_round(&mut self, ctx: &mut Ctx, passed_over: impl Fn(ServerId) -> bool) {
+        if self.rounds > 0 {
+            self.committee = Arc::clone(ctx.cluster_view.committee(self.committee.ring));
+            self.way = plan(ctx, self.shape, &self.committee, passed_over);
+        }
+        self.rounds += 1;
+        self.refusers.clear();
+    }
+
+    pub fn blame(&self, ctx: &mut Ctx, prompt: impl Fn(ServerId) -> bool) {
+        for server in self.way.suspects(self.committee.faults(), prompt) {
+            ctx.cluster_view.poor_relays.ban(ctx.now.instant, server, PASSED_OVER_FOR);
+        }
+    }
+
+    /// When a round that fails quickly may be followed by the next.
+    pub fn after_a_pause(&self, ctx: &mut Ctx) -> Instant {
+        ctx.back_off(FIRST_PAUSE, self.rounds.saturating_sub(1), LONGEST_PAUSE)
+    }
+
+    pub fn is_outdated(&self, ctx: &Ctx) -> bool {
+        ctx.cluster_view.committee(self.committee.ring).epoch > self.committee.epoch
+    }
+
+    pub fn send(&self, ctx: &mut Ctx, to: ServerId, step: Step) {
+        let (ring, epoch) = (self.committee.ring, self.committee.epoch);
+        let uploader = Uploader {
+            tag: ctx.tag,
+            delegation: self.session.delegation(),
+            ring,
+            epoch,
+            project: self.project,
+        };
+        ctx.send(to, Message::Chunks(ToChunks::Upload(uploader, step)));
+    }
+
+    pub fn note(&mut self, ctx: &mut Ctx, from: ServerId, server_error: ServerError) {
+        self.server_errors.note(ctx, from, server_error);
+    }
+
+    pub fn declined(&mut self, ctx: &mut Ctx, from: ServerId, why: Declined) {
+        let lasting = matches!(why, Declined::Full | Declined::NotWriter | Declined::Invalid(..));
+        if lasting && self.committee.member(from).is_ok() {
+            self.refusers.insert(from);
+        }
+        let server_error = ctx.declined(self.committee.ring, why);
+        self.note(ctx, from, server_error);
+    }
+
+    /// Whether too many refuse for a quorum to be left.
+    pub fn is_blocked(&self) -> bool {
+        self.refusers.len() > self.committee.faults()
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        self.rounds >= ROUNDS_BEFORE_GIVING_UP && self.is_blocked()
+    }
+
+    pub fn failure(&self, ctx: &Ctx, done: impl Fn(ServerId) -> bool) -> Error {
+        let awaited = self.committee.servers().filter(|server| !done(*server));
+        let mut account = self.server_errors.account(ctx.cluster_view, awaited);
+        account.witnesses.retain(|witness| !done(witness.server));
+        Error::NotStored(account)
+    }
+}
+
+fn plan(ctx: &mut Ctx, shape: Shape, committee: &Committee, passed_over: impl Fn(ServerId) -> bool) -> Way {
+    let now = ctx.now.instant;
+    let is_fit = |ctx: &Ctx, server| {
+        ctx.cluster_view.is_usable(now, server)
+            && !ctx.cluster_view.poor_relays.contains(now, server)
+            && !ctx.cluster_view.detours.get(&committee.ring).is_some_and(|it| it.avoids(now, server))
+            && !passed_over(server)
+    };
+    // Or the nearest member would be the entry whatever it did, and could get the rest blamed for ever.
+    if !committee.servers().any(|server| is_fit(ctx, server)) {
+        committee.servers().for_each(|server| ctx.cluster_view.poor_relays.lift(server));
+        ctx.cluster_view.detours.remove(&committee.ring);
+    }
+    let delay = |from, to| ctx.cluster_view.directory().delay(from, to);
+    Way::plan(shape, committee, ctx.cluster_view.site(), delay, |server| is_fit(ctx, server))
+}

@@ -1,0 +1,234 @@
+//! A task that puts one [`Question`] to the servers of a [`Route`](super::route::Route): one at a time, in rounds.
+//!
+//! A server that is late stays asked, so the first good answer wins, whoever sends it. What one read can cost is
+//! bounded, whatever is late and however many clients there are. In its 10 s it sends at most 22 requests, and at
+//! most 9 unless servers refuse it:
+//!
+//! | requests | when |
+//! |---|---|
+//! | 1 | at once |
+//! | 1 | at once, as a probe of a silent server that is not waited for |
+//! | 2 | past a late server, with tokens that answers have earned ([`Hedges`](keel_machine::Hedges)) |
+//! | 5 | past a late server, after a wait of 150 ms, and then waits that double from 600 ms |
+//! | 4 | at once, past a refusal, a lie or a broken link |
+//! | the rest | past further refusals, after pauses that double from 100 ms to 2 s, less up to half at random |
+
+use std::time::Duration;
+
+use keel_machine::{HedgeTimer, Instant};
+use keel_proof::{PublicKey, RingId, ServerId};
+use keel_wire::Message;
+use keel_wire::reply::{Declined, Reply};
+
+use super::overtaken::Debt;
+use super::route::Urgency;
+use crate::core::Done;
+use crate::core::task::{Ctx, ServerErrors, Step, Task};
+use crate::{Account, Error, ServerError};
+
+/// Between two rounds of the servers.
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How long a server may keep a read in its queue. By then the read has gone to another server, however busy the first is.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+/// Of that time and of the slack, which double with each late server.
+const MOST_DOUBLINGS: usize = 3;
+
+/// Enough to get past every server that a route has at the reader's own site.
+const PROMPT_RETRIES: u32 = 4;
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// What any one server can answer, since the answer proves itself.
+pub(crate) trait Question: Send {
+    fn user(&self) -> PublicKey;
+
+    /// `patience` is how long the message is worth keeping in a server's queue.
+    fn message(&self, ctx: &Ctx, patience: Duration) -> Message;
+
+    /// The result that a reply proves, or else what is wrong with it.
+    fn judge(&self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError>;
+
+    /// The deadline has passed.
+    fn unanswered(&self, _: &Ctx, account: Account) -> Error {
+        account.into_failed_read()
+    }
+}
+
+pub(crate) struct HedgedRequest<Q> {
+    question: Q,
+    ring: RingId,
+    fresh: bool,
+    round: u32,
+    /// It counts against these only if another answers in time. Otherwise a general slowdown would drive
+    /// a site's reads from its secondaries to its primary.
+    late: Vec<ServerId>,
+    /// In this round, with when.
+    asked: Vec<(ServerId, Instant)>,
+    /// The server asked last, until it is late or fails.
+    awaited: Option<ServerId>,
+    /// `None` until the first server is asked.
+    timer: Option<HedgeTimer>,
+    refusals: u32,
+    wake: Instant,
+    /// What each server may take beyond what a small read does.
+    allowance: Duration,
+    server_errors: ServerErrors,
+}
+
+impl<Q: Question> Task for HedgedRequest<Q> {
+    fn advance(&mut self, ctx: &mut Ctx) -> Step {
+        if let (Some(server), Some(timer)) = (self.awaited, &mut self.timer) {
+            if let Err(allowed_at) = ctx.cluster_view.servers.hedges.hedge(ctx.now.instant, timer) {
+                self.wake = allowed_at;
+                return None;
+            }
+            self.late.push(server);
+        }
+        self.ask_next(ctx);
+        None
+    }
+
+    fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
+        let server_error = match self.question.judge(ctx, from, reply) {
+            Ok(result) => {
+                self.found(ctx, from);
+                return Some(result);
+            }
+            Err(server_error) => server_error,
+        };
+        let idle = server_error == ServerError::Declined(Declined::Behind(None));
+        self.server_errors.note(ctx, from, server_error);
+        if self.awaited == Some(from) {
+            // One at our own site costs next to nothing to ask, and follows the ring only if it keeps being asked.
+            if idle && ctx.cluster_view.route(self.ring, self.fresh).0.is_local(from) {
+                self.awaited = None;
+            }
+            self.retry(ctx);
+        }
+        None
+    }
+
+    fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        if self.awaited == Some(server) {
+            self.retry(ctx);
+        }
+        None
+    }
+
+    fn wake(&self) -> Instant {
+        self.wake
+    }
+
+    fn give_up(&mut self, ctx: &mut Ctx) -> Error {
+        let tried = self.tried(ctx);
+        self.question.unanswered(ctx, self.server_errors.account(ctx.cluster_view, tried))
+    }
+}
+
+impl<Q: Question> HedgedRequest<Q> {
+    pub fn new(question: Q, ring: RingId, fresh: bool) -> Self {
+        let (round, late, asked, awaited, timer, refusals, wake, allowance, server_errors) =
+            Default::default();
+        Self {
+            question,
+            ring,
+            fresh,
+            round,
+            late,
+            asked,
+            awaited,
+            timer,
+            refusals,
+            wake,
+            allowance,
+            server_errors,
+        }
+    }
+
+    pub fn allowing(self, allowance: Duration) -> Self {
+        Self { allowance, ..self }
+    }
+
+    /// The server that was asked last has refused, lied or been cut off.
+    fn retry(&mut self, ctx: &mut Ctx) {
+        let now = ctx.now.instant;
+        match self.awaited.take() {
+            Some(server) if self.timer.is_some_and(|timer| timer.is_late(now)) => self.late.push(server),
+            Some(server) => ctx.cluster_view.route(self.ring, self.fresh).0.missed(now, server),
+            None => {}
+        }
+        match self.refusals.checked_sub(PROMPT_RETRIES) {
+            Some(pauses) => self.wake = ctx.back_off(FIRST_RETRY_PAUSE, pauses, LONGEST_RETRY_PAUSE),
+            None => self.ask_next(ctx),
+        }
+        self.refusals += 1;
+    }
+
+    fn ask_next(&mut self, ctx: &mut Ctx) {
+        let now = ctx.now.instant;
+        while let Some(debt) = ctx.cluster_view.overtaken.next_missed(now) {
+            ctx.cluster_view.route(debt.ring, debt.fresh).0.missed(now, debt.server);
+        }
+        let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
+        let urgency =
+            Urgency { late: self.late.len(), is_bulk: !self.allowance.is_zero(), user: self.question.user() };
+        let Some(choice) = route.choose(now, servers, urgency, |server| self.asked_at(server).is_some())
+        else {
+            self.asked.clear();
+            (self.awaited, self.wake) = (None, ctx.back_off(FIRST_PAUSE, self.round, LONGEST_PAUSE));
+            self.round += 1;
+            return;
+        };
+        let probe = self.timer.is_none().then(|| route.probe(now, servers, urgency, choice.server)).flatten();
+        for server in probe.into_iter().chain([choice.server]) {
+            self.asked.push((server, now));
+            ctx.send(server, self.question.message(ctx, FIRST_PATIENCE * self.patience()));
+        }
+        let (expected, slack) = (now + choice.network + self.allowance, choice.slack * self.patience());
+        let hedges = &mut ctx.cluster_view.servers.hedges;
+        let timer = self.timer.get_or_insert_with(|| hedges.begin());
+        if choice.has_poor_record {
+            hedges.set_token_aside(timer);
+        }
+        (self.awaited, self.wake) =
+            (Some(choice.server), hedges.asked(timer, choice.server, expected, slack));
+    }
+
+    fn found(&self, ctx: &mut Ctx, server: ServerId) {
+        let (Some(asked), Some(timer)) = (self.asked_at(server), &self.timer) else { return };
+        let (now, (route, _)) = (ctx.now.instant, ctx.cluster_view.route(self.ring, self.fresh));
+        let Some((excess, in_time)) = route.answered(server, asked, now.since(asked + self.allowance)) else {
+            return;
+        };
+        let (ring, fresh, by_member) = (self.ring, self.fresh, route.is_local_member(server));
+        ctx.cluster_view.servers.hedges.answered(timer, excess);
+        if !in_time {
+            return;
+        }
+        for &late in self.late.iter().filter(|late| **late != server) {
+            if by_member {
+                ctx.cluster_view.overtaken.note(now, Debt { tag: ctx.tag, server: late, ring, fresh });
+            } else {
+                ctx.cluster_view.route(ring, fresh).0.missed(now, late);
+            }
+        }
+    }
+
+    /// The servers that were asked, or would have been if they could be reached.
+    fn tried(&self, ctx: &mut Ctx) -> Vec<ServerId> {
+        let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
+        let tried = |server: &ServerId| {
+            self.round > 0 || servers.is_down(*server) || self.asked_at(*server).is_some()
+        };
+        route.servers().filter(tried).collect()
+    }
+
+    fn patience(&self) -> u32 {
+        1 << self.late.len().min(MOST_DOUBLINGS)
+    }
+
+    fn asked_at(&self, server: ServerId) -> Option<Instant> {
+        self.asked.iter().find(|(asked, _)| *asked == server).map(|(_, at)| *at)
+    }
+}

@@ -1,0 +1,8 @@
+//! A read, from the choice of a server to the verified answer. Start with [`query`].
+
+pub(crate) mod hedged_request;
+pub(crate) mod overtaken;
+pub(crate) mod proof_cache;
+pub(crate) mod query;
+pub(crate) mod route;
+pub(crate) mod spread;

@@ -1,0 +1,77 @@
+//! The parts of earlier answers that a server need not send again: a ring's last certificate, and nodes of its map.
+//!
+//! A read names what the client holds on the way to its file, and keeps those parts until it ends. So a server
+//! remembers nothing of a client, and a lost or late reply does no harm. A node is used only where a verified
+//! parent has its hash, so what is cached cannot change an answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keel_proof::map::{Node, NodeId};
+use keel_proof::{Certificate, Hash, ProjectId, Query, RingId, state};
+use keel_wire::reads::{Held, MOST_HELD_NODES};
+
+/// The cache holds at least this much of the most recently used nodes, and at most twice as much.
+const GENERATION_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct ProofCache {
+    certificates: BTreeMap<RingId, Certificate>,
+    /// The root under which each project was last read. The ring's newest root would lead to no cached node of a
+    /// project that has not been read since.
+    roots: BTreeMap<(RingId, ProjectId), Hash>,
+    /// When `nodes` is full, it replaces `earlier_nodes`.
+    nodes: BTreeMap<NodeId, Arc<Node>>,
+    earlier_nodes: BTreeMap<NodeId, Arc<Node>>,
+    bytes: usize,
+}
+
+/// What one read holds.
+#[derive(Default)]
+pub(crate) struct CachedParts {
+    pub certificate: Option<Certificate>,
+    pub nodes: Vec<Arc<Node>>,
+}
+
+impl ProofCache {
+    pub fn parts_for(&self, ring: RingId, query: &Query) -> CachedParts {
+        let Some(project) = query.project().filter(|_| query.is_of_one_version()) else {
+            return CachedParts::default();
+        };
+        let cached = |hash: &Hash| {
+            let id = NodeId::of(hash);
+            self.nodes.get(&id).or_else(|| self.earlier_nodes.get(&id)).cloned()
+        };
+        let root = self.roots.get(&(ring, project));
+        let mut nodes = root.map_or_else(Vec::new, |root| state::path_among(*root, query, cached));
+        nodes.truncate(MOST_HELD_NODES);
+        CachedParts { certificate: self.certificates.get(&ring).cloned(), nodes }
+    }
+
+    /// Keeps the certificate of a verified answer, and the nodes that its lookup visited.
+    pub fn keep(&mut self, query: &Query, certificate: &Certificate, visited: Vec<Arc<Node>>) {
+        let Some(project) = query.project().filter(|_| query.is_of_one_version()) else { return };
+        let header = &certificate.header;
+        self.certificates.insert(header.ring, certificate.clone());
+        self.roots.insert((header.ring, project), header.root);
+        for node in visited {
+            self.nodes.entry(NodeId::of(&node.hash())).or_insert_with(|| {
+                self.bytes += node.bytes().len();
+                // The nodes of a reply share one buffer, all of which a cached node would keep in memory uncounted.
+                Arc::new(node.copy())
+            });
+        }
+        if self.bytes >= GENERATION_BYTES {
+            (self.earlier_nodes, self.bytes) = (std::mem::take(&mut self.nodes), 0);
+        }
+    }
+}
+
+impl CachedParts {
+    pub fn names(&self) -> Held {
+        Held {
+            header: self.certificate.as_ref().map(|it| (it.header.epoch, it.header.height)),
+            nodes: self.nodes.iter().map(|node| NodeId::of(&node.hash())).collect(),
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! A read: what a [`HedgedRequest`] asks of each server, and the evidence that it takes for an answer.
+//!
+//! The floor, the oldest stamp and the nonce are fixed when the read begins. Servers are told all
+//! three, so an answer that falls short of one is a lie.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::content::Slice;
+use keel_proof::limits::OUTCOME_RETENTION;
+use keel_proof::map::Node;
+use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, PublicKey, Query};
+use keel_proof::{Proof, RingId, ServerId, Time, Version};
+use keel_wire::Message;
+use keel_wire::reads::{self, Span, ToReads};
+use keel_wire::reply::{Declined, Reply};
+
+use super::hedged_request::{HedgedRequest, Question};
+use super::proof_cache::CachedParts;
+use crate::core::task::Ctx;
+use crate::core::{Done, Floor, Reading, Recency, Session};
+use crate::{Account, Certified, Error, ServerError, Ticket};
+
+pub(crate) struct Read {
+    session: Session,
+    ring: RingId,
+    /// What picked the ring.
+    key: Key,
+    query: Query,
+    span: Option<Span>,
+    /// The newest epoch that the client or the user knew when the read began.
+    known: Epoch,
+    floor: Floor,
+    not_before: Time,
+    nonce: Option<Hash>,
+    cached: CachedParts,
+}
+
+impl Read {
+    pub fn hedged_request(
+        ctx: &mut Ctx,
+        session: Session,
+        key: Key,
+        query: Query,
+        span: Option<Span>,
+        recency: Recency,
+    ) -> Result<HedgedRequest<Self>, Error> {
+        let ring = ctx.cluster_view.ring_of(&key)?;
+        // ⚠ The user's floor for this key may be in a ring that we have not heard of.
+        let astray =
+            session.saw_child_ring(|it| it.founded() == ring.founded() && !ctx.cluster_view.knows(it));
+        let recency = if astray { Recency::Fresh } else { recency };
+        let (not_before, nonce) = match recency {
+            Recency::Fresh => (Time(0), Some(ctx.cluster_view.draw())),
+            Recency::Within(max_stale) => (ctx.now.time - max_stale, None),
+        };
+        let floor = session.floor(ring);
+        let known = ctx.cluster_view.committee(ring).epoch;
+        let cached = if nonce.is_none() {
+            ctx.cluster_view.proofs.parts_for(ring, &query)
+        } else {
+            CachedParts::default()
+        };
+        let read = Self { session, ring, key, query, span, known, floor, not_before, nonce, cached };
+        Ok(HedgedRequest::new(read, ring, nonce.is_some()))
+    }
+
+    fn verify(
+        &self,
+        ctx: &mut Ctx,
+        server: ServerId,
+        query: &Query,
+        answer: Answer,
+        freshness: Option<Freshness>,
+        left_out: &[Arc<Node>],
+    ) -> Result<Certified<Found>, ServerError> {
+        let certificate = ctx.certificate(self.ring, self.known, &answer)?;
+        let header = &certificate.header;
+        // Rule Q2.
+        if header.height < self.floor.height {
+            return Err(Invalid::Malformed("it is older than what you have seen").into());
+        }
+        if header.time < self.not_before {
+            return Err(Invalid::Malformed("it is older than you allow").into());
+        }
+        let committee = ctx.cluster_view.committee(self.ring);
+        if header.epoch < self.floor.epoch || (self.nonce.is_some() && header.epoch < committee.epoch) {
+            return Err(ServerError::Retired);
+        }
+        let mut age = ctx.now.time.since(header.time);
+        if let Some(nonce) = &self.nonce {
+            let freshness = freshness.ok_or(Invalid::NotFresh)?;
+            ctx.cluster_view.verifier().freshness(committee, &certificate, nonce, &freshness)?;
+            age = Duration::ZERO;
+        }
+        let (value, visited) = certificate.lookup_holding(query, &answer.proof, left_out)?;
+        // Rule S5. Both halves of a split hold outcomes and rights, but only the key's own half has the latest.
+        // ⚠ A header from before a split speaks for both halves, and the user may have seen more of the other.
+        if !header.range.contains(&self.key) || ctx.cluster_view.is_divided(&header.range) {
+            return Err(ServerError::Retired);
+        }
+        let proof = Proof(visited.iter().map(|node| node.bytes().clone()).collect());
+        ctx.cluster_view.proofs.keep(query, &certificate, visited);
+        Ok(Certified { value: value.into_inner(), certificate, proof, age, server })
+    }
+
+    fn finish(
+        &self,
+        ctx: &Ctx,
+        answer: Certified<Found>,
+        slice: Option<Slice>,
+    ) -> Result<Result<Done, Error>, ServerError> {
+        let (found, evidence) = answer.split();
+        let bytes = self.bytes(&found, slice)?;
+        Ok(self.witness(ctx, &evidence).and_then(|()| match self.query {
+            Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, evidence),
+            _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
+        }))
+    }
+
+    /// Raises the user's floor, unless the ring has lost what it stood on.
+    fn witness<T>(&self, ctx: &Ctx, answer: &Certified<T>) -> Result<(), Error> {
+        ctx.cluster_view.check_kept(self.ring, self.floor)?;
+        ctx.cluster_view.check_inherited(self.ring, &self.session)?;
+        self.session.saw(&answer.certificate.header);
+        Ok(())
+    }
+
+    fn bytes(&self, found: &Found, slice: Option<Slice>) -> Result<Option<Blob>, ServerError> {
+        let (Some(span), Found::Version(Some(Version { content: Some(content), .. }))) = (self.span, found)
+        else {
+            return Ok(None);
+        };
+        if span.start >= span.end.min(content.size) {
+            return Ok(Some(Blob::default()));
+        }
+        if content.depth > 0 {
+            return Ok(None);
+        }
+        let slice = slice.ok_or(ServerError::Declined(Declined::NoContent))?;
+        Ok(Some(slice.verify(content.root, content.size, span.start..span.end)?.into_inner()))
+    }
+}
+
+impl Question for Read {
+    fn user(&self) -> PublicKey {
+        self.session.user()
+    }
+
+    fn message(&self, ctx: &Ctx, patience: Duration) -> Message {
+        Message::Reads(ToReads::Read(Box::new(reads::Read {
+            tag: ctx.tag,
+            delegation: self.session.delegation(),
+            ring: self.ring,
+            epoch: ctx.cluster_view.committee(self.ring).epoch,
+            floor: self.floor.height,
+            not_before: self.not_before,
+            nonce: self.nonce,
+            query: self.query.clone(),
+            span: self.span,
+            patience_ms: patience.as_millis().try_into().unwrap_or(u16::MAX),
+            held: self.cached.names(),
+        })))
+    }
+
+    fn judge(&self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError> {
+        match reply {
+            Reply::Answer { answer, freshness, slice } => {
+                let answer = self.verify(ctx, from, &self.query, answer, freshness, &[])?;
+                self.finish(ctx, answer, slice)
+            }
+            Reply::Abridged { certificate, proof, slice } => {
+                let certificate = certificate.or_else(|| self.cached.certificate.clone());
+                let certificate = certificate.ok_or(Invalid::Malformed("it has no certificate"))?;
+                let answer = Answer { epoch_changes: Vec::new(), certificate, proof };
+                let answer = self.verify(ctx, from, &self.query, answer, None, &self.cached.nodes)?;
+                self.finish(ctx, answer, slice)
+            }
+            Reply::Denied { answer, freshness } => {
+                let project =
+                    self.query.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
+                // A server that has not heard of a new administrator is behind, and another server may answer.
+                let administrators = &ctx.cluster_view.directory().administrators;
+                if self.query.guarded_project(&self.session.user(), administrators).is_none() {
+                    return Err(ServerError::Declined(Declined::Behind(None)));
+                }
+                let right = Query::Right(project, self.session.user());
+                let denial = self.verify(ctx, from, &right, answer, freshness, &[])?;
+                if denial.value != Found::Right(None) {
+                    return Err(Invalid::Malformed("it denies a right that its proof shows").into());
+                }
+                Ok(self.witness(ctx, &denial).and(Err(Error::Denied)))
+            }
+            Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
+            _ => Err(Invalid::Malformed("it is no reply to a read").into()),
+        }
+    }
+
+    fn unanswered(&self, ctx: &Ctx, account: Account) -> Error {
+        match (ctx.cluster_view.check_kept(self.ring, self.floor), &self.query) {
+            (Err(loss), _) => loss,
+            (_, &Query::Outcome(request)) => {
+                Error::Unknown { request: Ticket::new(&self.key, request), account }
+            }
+            _ => account.into_failed_read(),
+        }
+    }
+}
+
+/// A missing outcome means "never" only after the request's expiry, and before outcomes are pruned.
+fn recalled(ticket: Ticket, found: &Found, evidence: Certified<()>) -> Result<Done, Error> {
+    let (request, time) = (ticket.request, evidence.certificate.header.time);
+    match found {
+        Found::Outcome(Some(outcome)) => Ok(Done::Updated(evidence.with(*outcome))),
+        _ if request.expires < time && time < request.expires + OUTCOME_RETENTION => Err(Error::Expired),
+        _ => Err(Error::Unknown { request: ticket, account: Account::default() }),
+    }
+}

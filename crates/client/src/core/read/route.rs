@@ -1,0 +1,280 @@
+//! Whom to ask for a ring's data, in what order, and how long to wait for each.
+//!
+//! The order is fixed by the layout, so that a site's readers meet at the same caches. A server in poor
+//! [`PeerHealth`] is passed over. The reads of a ring that crowds its first secondary are [`Spread`] over several.
+//!
+//! The site's member stands in for followers that fail, but only for a moment. Then the reads go to a spare
+//! secondary, which begins to follow the ring because of them.
+//!
+//! Where the site has no member, a late read goes straight to the nearest. Another secondary would take a round
+//! trip to that member too, and if it were slow as well, nobody would show either of them up.
+//!
+//! A read that two servers have kept waiting goes to members only, since one of any f+1 of them answers and any
+//! number of secondaries may be silent. So does a large chunk that the reader's own site cannot supply.
+
+use std::time::Duration;
+
+use keel_machine::{Instant, PeerHealth};
+use keel_proof::{Committee, Directory, Hash, Placement, PublicKey, RingId, ServerId, SiteId};
+
+use super::spread::Spread;
+use crate::core::cluster_view::Servers;
+use crate::core::lateness::Slack;
+
+/// A spare has to copy the ring, which a restart or a slow moment of the followers is not worth.
+const DESERTION: Duration = Duration::from_secs(2);
+/// How many of the followers at the reader's own site are tried before going further.
+const OWN_FOLLOWERS: usize = 2;
+
+pub(crate) struct Route {
+    stops: Vec<Stop>,
+    /// How many of the first stops are at the reader's site.
+    local: usize,
+    slack: Slack,
+    /// Since when no follower at the reader's site has been fit to ask.
+    deserted_since: Option<Instant>,
+    spread: Spread,
+}
+
+struct Stop {
+    server: ServerId,
+    duty: Duty,
+    /// What the network alone makes an answer take.
+    least: Duration,
+    /// What it adds if the server must first fetch the content.
+    fetch: Duration,
+    peer_health: PeerHealth,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    Follower,
+    Member,
+    Spare,
+}
+
+/// What the choice of a server depends on, of one read.
+#[derive(Clone, Copy)]
+pub(crate) struct Urgency {
+    /// How many servers have kept the read waiting.
+    pub late: usize,
+    /// Whether it is of a large chunk, which takes seconds to show that a server is of no use.
+    pub is_bulk: bool,
+    pub user: PublicKey,
+}
+
+/// The next server to ask, and what its answer may take.
+pub(crate) struct Choice {
+    pub server: ServerId,
+    pub has_poor_record: bool,
+    pub network: Duration,
+    pub slack: Duration,
+}
+
+impl Route {
+    pub fn plan(
+        directory: &Directory,
+        from: SiteId,
+        committee: &Committee,
+        fresh: bool,
+        entropy: Hash,
+    ) -> Self {
+        // Every secondary holds the catalog, so its readers spread over them. Fresh ones gain by sharing rounds.
+        let spreads = committee.ring == RingId::CATALOG && !fresh;
+        let skip = if spreads { Hash::of("keel/client/route", &entropy).0[0].into() } else { 0 };
+        let mut sites: Vec<SiteId> = directory.sites.keys().copied().collect();
+        sites.sort_by_key(|site| (*site != from, directory.delay(from, *site)));
+        let spread =
+            Spread::over(if spreads { &[] } else { directory.placement(from).ranked(committee.ring) });
+        let mut route = Self {
+            stops: Vec::new(),
+            local: 0,
+            slack: Slack::for_reads(fresh),
+            deserted_since: None,
+            spread,
+        };
+        for site in sites {
+            let mut to_members: Vec<_> =
+                committee.members.iter().map(|member| 2 * directory.delay(site, member.site)).collect();
+            to_members.sort_unstable();
+            let attest = if fresh { to_members[committee.quorum() - 1] } else { Duration::ZERO };
+            let least = 2 * directory.delay(from, site) + attest;
+            let stop = |(server, duty)| Stop {
+                server,
+                duty,
+                least,
+                fetch: to_members[0],
+                peer_health: PeerHealth::default(),
+            };
+            let mut servers = servers_at(site, directory.placement(site), committee, site == from, skip);
+            // Every server holds the catalog, which is how a client finds rings that have moved altogether.
+            if committee.ring == RingId::CATALOG {
+                let primaries = directory.primaries().filter(|server| server.site == site);
+                let spare = primaries.map(|server| server.id).find(|id| committee.member(*id).is_err());
+                servers.extend(spare.map(|server| (server, Duty::Spare)));
+            }
+            route.stops.extend(servers.into_iter().map(stop));
+            if site == from {
+                route.local = route.stops.len();
+            }
+        }
+        route
+    }
+
+    /// The servers at the reader's site, or else the nearest.
+    pub fn nearest(&self) -> impl Iterator<Item = ServerId> + '_ {
+        self.stops.iter().take(self.local.max(1)).map(|stop| stop.server)
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> + '_ {
+        self.stops.iter().map(|stop| stop.server)
+    }
+
+    /// The best server that is reachable and not yet `asked`.
+    pub fn choose(
+        &mut self,
+        now: Instant,
+        servers: &Servers,
+        urgency: Urgency,
+        asked: impl Fn(ServerId) -> bool,
+    ) -> Option<Choice> {
+        for stop in self.stops.iter_mut().filter(|stop| !asked(stop.server)) {
+            if servers.hedges.is_silent(now, stop.server) && !servers.is_down(stop.server) {
+                stop.peer_health.doubt(now);
+            }
+        }
+        let deserted = self.is_deserted(now, servers);
+        let open = (self.stops.iter().enumerate())
+            .filter(|(_, stop)| !asked(stop.server) && !servers.is_down(stop.server))
+            .map(|(index, stop)| {
+                let is_unfit = stop.peer_health.is_avoided(now) || stop.is_suspect(now, servers, urgency);
+                ((servers.is_shunned(now, stop.server), is_unfit, !self.suits(index, urgency)), index)
+            });
+        let (rank, best) = open.clone().min()?;
+        let is = |duty, index: usize| index < self.local && self.stops[index].duty == duty;
+        let spare = open.clone().filter(|_| deserted && is(Duty::Member, best));
+        let index = spare.filter(|(its_rank, index)| *its_rank <= rank && is(Duty::Spare, *index)).min();
+        let own = self.spread.choice_of(now, &urgency.user);
+        let own = open
+            .clone()
+            .find(|(its_rank, index)| *its_rank <= rank && Some(self.stops[*index].server) == own);
+        let stop = &mut self.stops[own.or(index).map_or(best, |(_, index)| index)];
+        stop.peer_health.asked(now);
+        Some(Choice {
+            server: stop.server,
+            has_poor_record: stop.peer_health.is_poor(),
+            network: stop.least + stop.fetch,
+            slack: self.slack.allowed(),
+        })
+    }
+
+    pub fn on_crowded(&mut self, now: Instant, server: ServerId) {
+        if let Some(next) = self.spread.on_crowded(now, server).filter(|next| !self.is_local(*next)) {
+            let Stop { least, fetch, .. } = self.stops[0];
+            let stop =
+                Stop { server: next, duty: Duty::Spare, least, fetch, peer_health: PeerHealth::default() };
+            self.stops.insert(self.local, stop);
+            self.local += 1;
+        }
+    }
+
+    fn suits(&self, index: usize, Urgency { late, is_bulk, .. }: Urgency) -> bool {
+        let (stop, is_local) = (&self.stops[index], index < self.local);
+        stop.duty == Duty::Member
+            || match late {
+                0 => is_local || !is_bulk || self.local == 0,
+                1 => is_local && stop.fetch.is_zero(),
+                _ => false,
+            }
+    }
+
+    /// A suspect that comes before the `chosen` server, and is due another chance. It is asked, but not waited for.
+    pub fn probe(
+        &mut self,
+        now: Instant,
+        servers: &Servers,
+        urgency: Urgency,
+        chosen: ServerId,
+    ) -> Option<ServerId> {
+        let stop = self.stops.iter_mut().take_while(|stop| stop.server != chosen).find(|stop| {
+            let is_usable = !servers.is_down(stop.server) && !servers.is_shunned(now, stop.server);
+            let is_due = stop.peer_health.is_doubted() && !stop.peer_health.is_avoided(now);
+            is_usable && is_due && stop.is_suspect(now, servers, urgency)
+        })?;
+        stop.peer_health.asked(now);
+        Some(stop.server)
+    }
+
+    fn is_deserted(&mut self, now: Instant, servers: &Servers) -> bool {
+        let mut followers = self.stops[..self.local].iter().filter(|stop| stop.duty == Duty::Follower);
+        let unfit = followers.all(|Stop { server, peer_health, .. }| {
+            peer_health.is_doubted() || servers.is_down(*server) || servers.is_shunned(now, *server)
+        });
+        self.deserted_since = unfit.then(|| self.deserted_since.unwrap_or(now));
+        self.deserted_since.is_some_and(|since| now.since(since) >= DESERTION)
+    }
+
+    pub fn is_local_member(&self, server: ServerId) -> bool {
+        self.stops[..self.local].iter().any(|stop| stop.server == server && stop.duty == Duty::Member)
+    }
+
+    pub fn is_local(&self, server: ServerId) -> bool {
+        self.stops[..self.local].iter().any(|stop| stop.server == server)
+    }
+
+    /// The server was late, or would not answer.
+    pub fn missed(&mut self, now: Instant, server: ServerId) {
+        if let Some(stop) = self.stop(server) {
+            stop.peer_health.missed(now);
+        }
+    }
+
+    /// The server gave a good answer, which `took` this long. Returns how much of that the network does not
+    /// explain, and whether it was in time.
+    pub fn answered(&mut self, server: ServerId, asked: Instant, took: Duration) -> Option<(Duration, bool)> {
+        let allowed = self.slack.allowed();
+        let stop = self.stop(server)?;
+        let excess = took.saturating_sub(stop.least + stop.fetch);
+        // A late answer pays off no debt, or a reader with few tokens would never leave a server that is always late.
+        if excess <= allowed {
+            stop.peer_health.answered(asked);
+        } else {
+            stop.peer_health.answered_late(asked);
+        }
+        self.slack.observe(excess);
+        Some((excess, excess <= allowed))
+    }
+
+    fn stop(&mut self, server: ServerId) -> Option<&mut Stop> {
+        self.stops.iter_mut().find(|stop| stop.server == server)
+    }
+}
+
+impl Stop {
+    /// Whether its answer is not worth waiting for. A server with a poor record is waited for only if the read
+    /// has a token with which to leave it again.
+    fn is_suspect(&self, now: Instant, servers: &Servers, urgency: Urgency) -> bool {
+        servers.hedges.is_silent(now, self.server)
+            || urgency.is_bulk && self.peer_health.is_doubted()
+            || self.peer_health.is_poor() && !servers.hedges.has_token()
+    }
+}
+
+/// The secondaries that follow the ring, the site's member, and a spare that follows once it is wanted.
+fn servers_at(
+    site: SiteId,
+    placement: &Placement,
+    committee: &Committee,
+    own: bool,
+    skip: usize,
+) -> Vec<(ServerId, Duty)> {
+    let (followers, spares) =
+        placement.ranked(committee.ring).split_at(placement.followers(committee.ring).len());
+    let member = committee.members.iter().find(|member| member.site == site);
+    let (following, spare) = if own { (OWN_FOLLOWERS, 1) } else { (1, 0) };
+    let followers = followers.iter().cycle().skip(skip).take(following.min(followers.len()));
+    (followers.map(|server| (*server, Duty::Follower)))
+        .chain(member.map(|member| (member.server, Duty::Member)))
+        .chain(spares.iter().take(spare).map(|server| (*server, Duty::Spare)))
+        .collect()
+}

@@ -1,0 +1,97 @@
+//! Tells a member whose connection this is, before the first update goes over it.
+//!
+//! A server gives all strangers one small allowance, and knows a user by a pass. Updates carry no pass, so the
+//! client also reads its user's own right in the project, which shows both the pass and the right.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Height, Query, RingId, ServerId, Time};
+use keel_wire::chunks::ToChunks;
+use keel_wire::consensus::ToConsensus;
+use keel_wire::reads::{Held, Read, ToReads};
+use keel_wire::reply::Reply;
+use keel_wire::{Message, Tag};
+
+use crate::core::{Call, Operation, Output};
+
+/// No task has this tag.
+pub const INTRODUCTION: Tag = Tag(0);
+
+/// When to repeat an introduction that has had no answer, or only its first.
+const RETRY: Duration = Duration::from_secs(2);
+/// Each further answer doubles the wait, up to this. The user may have had no right yet, as while founding a project,
+/// or may be only the first of several who share the connection.
+const REFRESH: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Introductions {
+    next: BTreeMap<(ServerId, RingId), Next>,
+}
+
+#[derive(Default)]
+struct Next {
+    due: Instant,
+    /// The wait that followed the last answer.
+    spacing: Duration,
+}
+
+impl Introductions {
+    /// The introduction that must go ahead of this output of this call, if one is due.
+    pub fn before(&mut self, now: Instant, call: &Call, output: &Output) -> Option<Output> {
+        let Output::Send(server, message) = output else { return None };
+        let (ring, epoch) = match message {
+            Message::Consensus(
+                ToConsensus::Submit { reply_to, .. }
+                | ToConsensus::Offer { reply_to, .. }
+                | ToConsensus::Await { reply_to, .. },
+            ) => (reply_to.ring, reply_to.epoch),
+            Message::Chunks(ToChunks::Upload(uploader, _)) => (uploader.ring, uploader.epoch),
+            _ => return None,
+        };
+        let project = match &call.operation {
+            Operation::Update(prepared) => prepared.request().key.project,
+            Operation::PutChunk { key, .. } | Operation::GetReceipts { key, .. } => key.project,
+            Operation::Read { .. } | Operation::Recall { .. } | Operation::Fetch { .. } => return None,
+        };
+        let due = &mut self.next.entry((*server, ring)).or_default().due;
+        if now < *due {
+            return None;
+        }
+        *due = now + RETRY;
+        let (tag, delegation, floor, not_before) =
+            (INTRODUCTION, call.session.delegation(), Height(0), Time(0));
+        let query = Query::Right(project, delegation.user);
+        let (patience_ms, held) = (RETRY.as_millis() as u16, Held::default());
+        let read = Read {
+            tag,
+            delegation,
+            ring,
+            epoch,
+            floor,
+            not_before,
+            nonce: None,
+            query,
+            span: None,
+            patience_ms,
+            held,
+        };
+        Some(Output::Send(*server, Message::Reads(ToReads::Read(Box::new(read)))))
+    }
+
+    /// The answer is not verified, since it only decides when to ask this same server again.
+    pub fn hear(&mut self, now: Instant, from: ServerId, reply: &Reply) {
+        if let Reply::Answer { answer, .. } = reply
+            && let Some(next) = self.next.get_mut(&(from, answer.certificate.header.ring))
+        {
+            next.spacing = (next.spacing * 2).clamp(RETRY, REFRESH);
+            next.due = now + next.spacing;
+        }
+    }
+
+    /// The server may have restarted.
+    pub fn forget(&mut self, server: ServerId) {
+        self.next.retain(|(known, _), _| *known != server);
+    }
+}

@@ -1,0 +1,352 @@
+//! An update: send it to the leader and to one witness, and try again at doubling intervals. Only a certificate ends it.
+//!
+//! The witness is a nearby member, which forwards the update only if the leader does not propose it in time. Each later
+//! try gives the update to one more member, and offers it by its id to the members that were told before. So a member
+//! is sent the content once, and again only if it asks.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Certificate, Epoch, Found, Invalid, Outcome, Proof, Query, RingId, ServerId, Verified};
+use keel_wire::Message;
+use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
+use keel_wire::reply::{Declined, Reply};
+
+use super::tally::{Tally, Vote};
+use crate::core::task::{Ctx, ServerErrors, Step, Task};
+use crate::core::{Done, Session, SignedUpdate};
+use crate::{Certified, Error, ServerError};
+
+/// The pause after the first retry, and the longest. Each is drawn from its upper half.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+
+/// For this long after a member has said "busy", it is offered each update that it is to order.
+const BUSY_FOR: Duration = Duration::from_secs(5);
+
+/// A member's word that the leader is busy counts for this long.
+const CONFIRMED_FOR: Duration = Duration::from_secs(1);
+
+/// For this long after an update was late, each has f witnesses: the nearest member may be the leader's accomplice.
+const WARY_FOR: Duration = Duration::from_secs(60);
+
+pub(crate) struct Update {
+    session: Session,
+    prepared: SignedUpdate,
+    ring: RingId,
+    /// The newest epoch known when the update began, and the epoch that it was last sent in.
+    known: Epoch,
+    sent_in: Option<Epoch>,
+    began: Instant,
+    /// What the network alone would make the update take.
+    network: Duration,
+    /// The members that were sent or offered the update.
+    told: BTreeSet<ServerId>,
+    /// The members that may ask for the content, once for each offer.
+    offered: BTreeSet<ServerId>,
+    next_try: Instant,
+    retries: u32,
+    tally: Tally,
+    server_errors: ServerErrors,
+}
+
+impl Update {
+    pub fn new(ctx: &mut Ctx, session: Session, prepared: SignedUpdate, ring: RingId) -> Self {
+        let (now, network) = (ctx.now.instant, ctx.cluster_view.ring(ring).save_time);
+        Self {
+            session,
+            prepared,
+            ring,
+            known: ctx.cluster_view.committee(ring).epoch,
+            sent_in: None,
+            began: now,
+            network,
+            told: BTreeSet::new(),
+            offered: BTreeSet::new(),
+            next_try: now + network + ctx.cluster_view.save_slack.allowed(),
+            retries: 0,
+            tally: Tally::default(),
+            server_errors: ServerErrors::default(),
+        }
+    }
+
+    fn begin(&mut self, ctx: &mut Ctx) {
+        let leader = ctx.cluster_view.ring(self.ring).leader();
+        self.told.clear();
+        self.tell(ctx, leader);
+        let can_reach_leader = ctx.cluster_view.is_usable(ctx.now.instant, leader);
+        let intent = if can_reach_leader { Intent::Witness(ctx.cluster_view.site()) } else { Intent::Order };
+        for witness in self.witnesses(ctx) {
+            self.told.insert(witness);
+            self.submit(ctx, witness, intent);
+        }
+        match self.neighbour(ctx) {
+            Some(neighbour) if neighbour == leader => {}
+            Some(neighbour) => self.watch(ctx, neighbour, false),
+            None => self.gather_votes(ctx),
+        }
+    }
+
+    /// If the leader lies, one of any f other members is honest.
+    fn witnesses(&self, ctx: &mut Ctx) -> Vec<ServerId> {
+        let (now, mut nearest) = (ctx.now.instant, self.untold(ctx));
+        let ring = ctx.cluster_view.ring(self.ring);
+        nearest.truncate(if now < ring.wary_until { ring.committee().faults() } else { 1 });
+        nearest
+    }
+
+    /// The members that have yet to hear of the update: those that we can use first, and the nearest first.
+    fn untold(&self, ctx: &Ctx) -> Vec<ServerId> {
+        let cluster_view = &*ctx.cluster_view;
+        let members = cluster_view.committee(self.ring).members.iter();
+        let mut untold = Vec::from_iter(members.filter(|member| !self.told.contains(&member.server)));
+        untold.sort_by_cached_key(|member| {
+            let delay = cluster_view.directory().delay(cluster_view.site(), member.site);
+            (!cluster_view.is_usable(ctx.now.instant, member.server), delay)
+        });
+        untold.into_iter().map(|member| member.server).collect()
+    }
+
+    fn retry(&mut self, ctx: &mut Ctx) {
+        let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
+        ring.wary_until = now + WARY_FOR;
+        let (leader, leader_is_busy) = (ring.leader(), ring.leader_is_known_to_be_busy(now));
+        if leader_is_busy && self.retries > 0 {
+            ring.update_window.narrow(now, self.began);
+        }
+        // If our own link or the leader's is what is slow, more copies make it slower. So f witnesses get a second
+        // try, and f+1 witnesses of a busy leader are enough.
+        let (witnesses, faults) = (self.told.len() - 1, ring.committee().faults());
+        let has_enough_witnesses =
+            self.retries == 0 && witnesses >= faults || leader_is_busy && witnesses > faults;
+        for member in self.told.clone() {
+            self.offer(ctx, member);
+        }
+        if !self.told.contains(&leader) {
+            self.tell(ctx, leader);
+        } else if !has_enough_witnesses {
+            self.tell_another(ctx);
+        }
+        self.next_try = ctx.back_off(FIRST_PAUSE, self.retries, LONGEST_PAUSE);
+        self.retries += 1;
+    }
+
+    fn tell_another(&mut self, ctx: &mut Ctx) {
+        if let Some(&member) = self.untold(ctx).first() {
+            self.tell(ctx, member);
+        }
+    }
+
+    fn tell(&mut self, ctx: &mut Ctx, member: ServerId) {
+        self.told.insert(member);
+        if ctx.cluster_view.ring(self.ring).busy.contains(ctx.now.instant, member) {
+            self.offer(ctx, member);
+        } else {
+            self.submit(ctx, member, Intent::Order);
+        }
+    }
+
+    /// The member at our own site, which is the first that could hand us the certificate.
+    fn neighbour(&self, ctx: &Ctx) -> Option<ServerId> {
+        let members = &ctx.cluster_view.committee(self.ring).members;
+        let server = members.iter().find(|member| member.site == ctx.cluster_view.site())?.server;
+        ctx.cluster_view.is_usable(ctx.now.instant, server).then_some(server)
+    }
+
+    fn gather_votes(&self, ctx: &mut Ctx) {
+        for server in Arc::clone(ctx.cluster_view.committee(self.ring)).servers() {
+            self.watch(ctx, server, true);
+        }
+    }
+
+    fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
+        let (reply_to, update) = (self.reply_to(ctx), self.prepared.update());
+        self.sent_in = Some(reply_to.epoch);
+        ctx.send(server, Message::Consensus(ToConsensus::Submit { reply_to, update, intent }));
+    }
+
+    fn offer(&mut self, ctx: &mut Ctx, server: ServerId) {
+        let (reply_to, request) = (self.reply_to(ctx), self.prepared.request_key());
+        self.sent_in = Some(reply_to.epoch);
+        self.offered.insert(server);
+        ctx.send(
+            server,
+            Message::Consensus(ToConsensus::Offer {
+                reply_to,
+                request,
+                author: self.prepared.request().author,
+            }),
+        );
+    }
+
+    fn watch(&self, ctx: &mut Ctx, server: ServerId, early: bool) {
+        let (reply_to, request) = (self.reply_to(ctx), self.prepared.request_key());
+        ctx.send(server, Message::Consensus(ToConsensus::Await { reply_to, request, early }));
+    }
+
+    fn reply_to(&self, ctx: &Ctx) -> ReplyTo {
+        ReplyTo { tag: ctx.tag, ring: self.ring, epoch: ctx.cluster_view.committee(self.ring).epoch }
+    }
+
+    fn judge(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        reply: Reply,
+    ) -> Result<Option<Certified<Outcome>>, ServerError> {
+        match reply {
+            Reply::Answer { answer, .. } => {
+                let certificate = ctx.certificate(self.ring, self.known, &answer)?;
+                Ok(Some(self.outcome(certificate, answer.proof, from)?))
+            }
+            Reply::Vote { view, header, batch_signature, proof } => {
+                self.count(ctx, from, Vote { view, header, batch_signature, proof })
+            }
+            Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
+            _ => Err(Invalid::Malformed("it is no reply to an update").into()),
+        }
+    }
+
+    fn count(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        vote: Vote,
+    ) -> Result<Option<Certified<Outcome>>, ServerError> {
+        let committee = ctx.cluster_view.committee(self.ring);
+        // A vote of another epoch is no lie. The answer that follows it brings the handover.
+        if vote.header.epoch != committee.epoch {
+            return Ok(None);
+        }
+        let Some(certificate) = self.tally.add(ctx.cluster_view.verifier(), committee, from, vote)? else {
+            return Ok(None);
+        };
+        // It fails only if it mixes in votes from before a handover, which is not this voter's fault.
+        let Ok(verified) = ctx.cluster_view.certificate(self.ring, self.known, &certificate) else {
+            return Ok(None);
+        };
+        for (server, proof) in self.tally.proofs(&certificate) {
+            match self.outcome(verified.clone(), proof.clone(), server) {
+                Ok(outcome) => return Ok(Some(outcome)),
+                Err(why) => self.server_errors.note(ctx, server, why.into()),
+            }
+        }
+        Ok(None)
+    }
+
+    fn outcome(
+        &self,
+        certificate: Verified<Certificate>,
+        proof: Proof,
+        server: ServerId,
+    ) -> Result<Certified<Outcome>, Invalid> {
+        match *certificate.lookup(&Query::Outcome(self.prepared.request_key()), &proof)? {
+            Found::Outcome(Some(value)) => {
+                Ok(Certified { value, certificate, proof, age: Duration::ZERO, server })
+            }
+            _ => Err(Invalid::Malformed("its head does not hold the request")),
+        }
+    }
+
+    fn finish(&self, ctx: &mut Ctx, outcome: Certified<Outcome>) -> Step {
+        let now = ctx.now.instant;
+        ctx.cluster_view.save_slack.observe(now.since(self.began + self.network));
+        let ring = ctx.cluster_view.ring(self.ring);
+        if !ring.leader_is_known_to_be_busy(now) {
+            ring.update_window.answered();
+        }
+        // A floor in the new epoch would hide a loss from this user's reads.
+        let kept = ctx.cluster_view.check_kept(self.ring, self.session.floor(self.ring));
+        if kept.and_then(|()| ctx.cluster_view.check_inherited(self.ring, &self.session)).is_ok() {
+            self.session.saw(&outcome.certificate.header);
+        }
+        Some(Ok(Done::Updated(outcome)))
+    }
+
+    fn work_around(&mut self, ctx: &mut Ctx, from: ServerId, server_error: ServerError) -> Step {
+        if server_error == ServerError::Declined(Declined::Lacking) {
+            if self.offered.remove(&from) {
+                self.submit(ctx, from, Intent::Order);
+            }
+            return None;
+        }
+        if server_error == ServerError::Declined(Declined::LeaderIsBusy) {
+            ctx.cluster_view.ring(self.ring).say_leader_is_busy.ban(ctx.now.instant, from, CONFIRMED_FOR);
+            return None;
+        }
+        let is_busy = server_error == ServerError::Declined(Declined::Busy);
+        let is_news =
+            self.server_errors.of(from).is_none_or(|known| *known == ServerError::Declined(Declined::Busy));
+        self.server_errors.note(ctx, from, server_error);
+        let committee = ctx.cluster_view.committee(self.ring);
+        let said = committee.servers().filter_map(|member| self.server_errors.of(member));
+        if said.filter(|server_error| rejects(server_error, committee.epoch)).count() >= committee.quorum() {
+            return Some(Err(self.give_up(ctx)));
+        }
+        if self.sent_in < Some(committee.epoch) {
+            self.begin(ctx);
+        } else if !self.told.contains(&from) {
+            // Any server can send us words, and any number of those outside the ring may lie.
+        } else if is_busy {
+            let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
+            ring.busy.ban(now, from, BUSY_FOR);
+            if from == ring.leader() {
+                ring.say_leader_is_busy.ban(now, from, CONFIRMED_FOR);
+            }
+        } else if is_news {
+            self.tell_another(ctx);
+        }
+        None
+    }
+}
+
+/// Once 2f+1 members say this, waiting is futile. It is still no outcome.
+fn rejects(server_error: &ServerError, epoch: Epoch) -> bool {
+    matches!(server_error, ServerError::Declined(Declined::Invalid(judged_in, _)) if *judged_in >= epoch)
+}
+
+impl Task for Update {
+    fn advance(&mut self, ctx: &mut Ctx) -> Step {
+        if self.sent_in.is_none() {
+            self.begin(ctx);
+        } else {
+            self.retry(ctx);
+        }
+        None
+    }
+
+    fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
+        match self.judge(ctx, from, reply) {
+            Ok(outcome) => self.finish(ctx, outcome?),
+            Err(server_error) => self.work_around(ctx, from, server_error),
+        }
+    }
+
+    fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        if self.retries == 0 && ctx.cluster_view.ring(self.ring).leader() == server {
+            self.tell_another(ctx);
+        }
+        None
+    }
+
+    /// A witness may have forwarded the update already, so the new leader is only offered it.
+    fn on_new_leader(&mut self, ctx: &mut Ctx) {
+        let leader = ctx.cluster_view.ring(self.ring).leader();
+        self.told.insert(leader);
+        self.offer(ctx, leader);
+    }
+
+    fn wake(&self) -> Instant {
+        self.next_try
+    }
+
+    fn give_up(&mut self, ctx: &mut Ctx) -> Error {
+        let committee = ctx.cluster_view.committee(self.ring);
+        let awaited = committee.servers().filter(|server| !self.tally.has_voted(*server));
+        let mut account = self.server_errors.account(ctx.cluster_view, awaited);
+        account.signatures = Some((self.tally.best(), committee.quorum())).filter(|(found, _)| *found > 0);
+        Error::Unknown { request: self.prepared.ticket(), account }
+    }
+}

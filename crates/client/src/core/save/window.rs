@@ -1,0 +1,98 @@
+//! How many updates a client has open with one ring. The rest wait here, and users take turns.
+//!
+//! The backlog of a bulk copy then stands here, where it costs nothing. The gate holds back only when f+1 members say
+//! that the leader is busy. Otherwise liars could throttle clients where no honest member can see it.
+
+use std::time::Duration;
+
+use keel_machine::{FairQueue, Instant};
+use keel_proof::{PublicKey, ServerId};
+use keel_wire::Tag;
+use keel_wire::reply::Reply;
+
+use crate::Error;
+use crate::core::SignedUpdate;
+use crate::core::task::{Ctx, ServerErrors, Step, Task};
+
+const FIRST_WIDTH: usize = 512;
+const LEAST_WIDTH: usize = 16;
+
+pub(crate) struct UpdateWindow {
+    open: usize,
+    width: usize,
+    narrowed: Option<Instant>,
+    waiting: FairQueue<PublicKey, Tag>,
+}
+
+impl Default for UpdateWindow {
+    fn default() -> Self {
+        let waiting = FairQueue::default();
+        Self { open: 0, width: FIRST_WIDTH, narrowed: None, waiting }
+    }
+}
+
+impl UpdateWindow {
+    pub fn queue(&mut self, user: PublicKey, tag: Tag) {
+        self.waiting.push(user, tag);
+    }
+
+    /// The next update that may go, which is open until it [`Self::left`].
+    pub fn admit(&mut self) -> Option<Tag> {
+        let (_, tag) = (self.open < self.width).then(|| self.waiting.pop())??;
+        self.open += 1;
+        Some(tag)
+    }
+
+    pub fn left(&mut self) {
+        self.open -= 1;
+    }
+
+    /// An update has its answer, and the leader is not known to be busy.
+    pub fn answered(&mut self) {
+        self.width += usize::from(self.open > self.width / 2);
+    }
+
+    /// An update that began then has waited long for a busy leader. As in TCP, only an update that began after the
+    /// last narrowing shows that the gate is still too wide.
+    pub fn narrow(&mut self, now: Instant, began: Instant) {
+        if self.narrowed.is_none_or(|at| at < began) {
+            self.narrowed = Some(now);
+            self.width = (self.open.min(self.width) / 2).max(LEAST_WIDTH);
+        }
+    }
+
+    pub fn widen(&mut self) {
+        self.width = self.width.max(FIRST_WIDTH);
+        self.narrowed = None;
+    }
+}
+
+/// Stands in for an update until the gate admits it.
+pub(crate) struct QueuedUpdate(pub SignedUpdate);
+
+impl Task for QueuedUpdate {
+    fn advance(&mut self, _: &mut Ctx) -> Step {
+        None
+    }
+
+    fn hear(&mut self, _: &mut Ctx, _: ServerId, _: Reply) -> Step {
+        None
+    }
+
+    fn lost(&mut self, _: &mut Ctx, _: ServerId) -> Step {
+        None
+    }
+
+    fn wake(&self) -> Instant {
+        Instant(Duration::MAX)
+    }
+
+    /// Still unknown, since an earlier try may have sent the same request.
+    fn give_up(&mut self, ctx: &mut Ctx) -> Error {
+        let ring = ctx.cluster_view.ring_of(&self.0.request().key).ok();
+        let members: Vec<_> =
+            ring.iter().flat_map(|ring| ctx.cluster_view.committee(*ring).servers()).collect();
+        let account = ServerErrors::default().account(ctx.cluster_view, members);
+        Error::Unknown { request: self.0.ticket(), account }
+    }
+}

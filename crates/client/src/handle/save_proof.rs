@@ -1,0 +1,61 @@
+//! Evidence to take away.
+
+use keel_proof::catalog::{Fact, announcement_key, project_key, ring_key};
+use keel_proof::{Answer, Epoch, EpochChain, Key, SaveProof, VersionNumber};
+
+use super::{Pick, User};
+use crate::{Error, Recency};
+
+/// The parts of a save proof are read one after another, and do not fit if the ring begins a new epoch in between.
+const ATTEMPTS: usize = 3;
+
+impl User {
+    /// Proof that this version was saved in the project of this name. It has been checked as a stranger would.
+    pub async fn save_proof(&self, name: &str, key: &Key, number: VersionNumber) -> Result<SaveProof, Error> {
+        let verifier = self.verifier();
+        let mut attempt = 1;
+        loop {
+            let save_proof = self.gather_save_proof(name, key, number).await?;
+            match verifier.save_proof(&save_proof) {
+                Ok(_) => return Ok(save_proof),
+                Err(why) if attempt == ATTEMPTS => return Err(Error::Invalid(why)),
+                Err(_) => attempt += 1,
+            }
+        }
+    }
+
+    async fn gather_save_proof(
+        &self,
+        name: &str,
+        key: &Key,
+        number: VersionNumber,
+    ) -> Result<SaveProof, Error> {
+        let project = self.prove(project_key(name), Recency::Fresh).await?;
+        let found = self.stat_stored(key, Pick::Version(number), Recency::Fresh).await?;
+        found.as_ref().ok_or_else(|| Error::NotFound(format!("there is no version {number}")))?;
+        let (certificate, proof) = found.evidence();
+        let epoch_chain =
+            self.client.driver().cluster_view(|it| it.ring(certificate.header.ring).epoch_chain.clone());
+        let (founding, ring) =
+            ((*self.client.directory().founding).clone(), self.prove_root(&epoch_chain).await?);
+        let answer = Answer { epoch_changes: epoch_chain.since(Epoch(0)).to_vec(), certificate, proof };
+        Ok(SaveProof { founding, project, ring, path: key.path.clone(), number, answer })
+    }
+
+    /// The catalog's record of some committee in this epoch chain, or `None` if the founding document has one.
+    ///
+    /// The ring's own record comes first. Its parent's may have gone on past the split, to another branch.
+    async fn prove_root(&self, epoch_chain: &EpochChain) -> Result<Option<Fact>, Error> {
+        let founded = epoch_chain.ring().founded();
+        let rings = [epoch_chain.ring()].into_iter().chain(epoch_chain.ancestors());
+        let announcements = rings.map(announcement_key).filter(|_| epoch_chain.first_epoch() > Epoch(0));
+        let is_founder = self.client.directory().founding.rings.iter().any(|plan| plan.ring == founded);
+        for key in announcements.chain((!is_founder).then(|| ring_key(founded))) {
+            let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?;
+            if found.is_some() {
+                return Ok(Some(self.fact(key, found)));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,267 @@
+//! The blocks that a member holds: the final header, the candidates above it, and the recent past.
+//!
+//! To hold a block is to have executed it and all its ancestors, and logged them with their content.
+//! Rule H4: a candidate is dropped only when a certificate has passed its height, since any prepared
+//! candidate may become the base of a view.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_execution::Executed;
+use keel_machine::Snapshot;
+use keel_proof::{Block, Certificate, Hash, Height, QuorumCert, Verified, View};
+
+use super::Tip;
+use super::orphans::bytes_with_content;
+
+/// How long final blocks are kept in memory. A member that is further behind must copy a whole state.
+pub(crate) const RECENT: Duration = Duration::from_secs(15);
+
+/// This many final blocks are kept however old they are, for a member that missed the last moments before an outage.
+pub(crate) const RECENT_BLOCKS: usize = 64;
+
+/// The most bytes of memory that one ring's recent blocks may take.
+const RECENT_WEIGHT: usize = 128 * 1024 * 1024;
+
+/// The most bytes that the recent blocks of all a server's rings may take, since one user can keep every ring busy.
+const ALL_RECENT_WEIGHT: usize = RECENT_WEIGHT * 3 / 2;
+
+/// The bytes of memory that an entry takes beyond its encoding. A block's own overhead counts as four entries, and its
+/// certificate as two.
+const ENTRY_OVERHEAD: usize = 1024;
+
+/// An executed block, with the state that it leads to.
+pub(crate) struct Held {
+    pub block: Arc<Block>,
+    pub executed: Executed,
+    /// The view in which we executed the block, if no quorum had voted for it by then. A leader may fill only so much
+    /// memory with such blocks.
+    pub on_trust: Option<View>,
+    /// About how many bytes of memory the block takes.
+    weight: usize,
+}
+
+impl Held {
+    pub fn new(block: Arc<Block>, executed: Executed, on_trust: Option<View>) -> Self {
+        let weight = block.held_bytes() + ENTRY_OVERHEAD * (4 + block.batch.entries.len());
+        Self { block, executed, on_trust, weight }
+    }
+}
+
+pub(crate) struct BlockTree {
+    last: Executed,
+    last_hash: Hash,
+    /// `None` at genesis.
+    certificate: Option<Verified<Certificate>>,
+    candidates: BTreeMap<Hash, Held>,
+    recent: BTreeMap<Hash, Arc<Block>>,
+    /// The hash and weight of each recent block, oldest first.
+    recent_order: VecDeque<(Hash, usize)>,
+    recent_weight: usize,
+    /// The certificates that made the recent blocks final.
+    recent_certificates: BTreeMap<Height, Verified<Certificate>>,
+}
+
+/// Drops recent blocks from whichever ring keeps the most, until all the rings fit in [`ALL_RECENT_WEIGHT`].
+pub(crate) fn trim_recent(mut chains: Vec<&mut BlockTree>) {
+    while chains.iter().map(|chain| chain.recent_weight).sum::<usize>() > ALL_RECENT_WEIGHT
+        && let Some(largest) = chains.iter_mut().max_by_key(|chain| chain.recent_weight)
+    {
+        largest.forget_oldest();
+    }
+}
+
+impl BlockTree {
+    pub fn new(genesis: Executed) -> Self {
+        Self {
+            last_hash: genesis.header.hash(),
+            last: genesis,
+            certificate: None,
+            candidates: BTreeMap::new(),
+            recent: BTreeMap::new(),
+            recent_order: VecDeque::new(),
+            recent_weight: 0,
+            recent_certificates: BTreeMap::new(),
+        }
+    }
+
+    /// The final header and its state.
+    pub fn last(&self) -> &Executed {
+        &self.last
+    }
+
+    pub fn height(&self) -> Height {
+        self.last.header.height
+    }
+
+    pub fn certificate(&self) -> Option<&Verified<Certificate>> {
+        self.certificate.as_ref()
+    }
+
+    /// The final header, or a candidate.
+    pub fn executed(&self, hash: &Hash) -> Option<&Executed> {
+        if *hash == self.last_hash {
+            Some(&self.last)
+        } else {
+            self.candidates.get(hash).map(|held| &held.executed)
+        }
+    }
+
+    pub fn holds(&self, hash: &Hash) -> bool {
+        self.executed(hash).is_some()
+    }
+
+    /// Whether a prepared header still has to be fetched: we do not hold it, and have no certificate at or past it.
+    pub fn lacks(&self, prepared: &QuorumCert) -> bool {
+        let superseded = self.certificate().is_some_and(|certificate| {
+            (certificate.header.epoch, certificate.position()) >= (prepared.header.epoch, prepared.position())
+        });
+        !superseded && !self.holds(&prepared.header.hash())
+    }
+
+    /// A candidate, or a block of the recent past.
+    pub fn block(&self, hash: &Hash) -> Option<&Arc<Block>> {
+        self.candidates.get(hash).map(|held| &held.block).or_else(|| self.recent.get(hash))
+    }
+
+    /// The recent blocks from just above this height up to the next certificate, oldest first. `None` if any is gone,
+    /// or if they come to more than `most_bytes` with their content.
+    pub fn final_run_above(
+        &self,
+        above: Height,
+        most_bytes: usize,
+    ) -> Option<(Vec<Arc<Block>>, &Verified<Certificate>)> {
+        let (height, certificate) = self.recent_certificates.range((Excluded(above), Unbounded)).next()?;
+        let (mut run, mut room, mut next) = (Vec::new(), most_bytes, certificate.header.hash());
+        for _ in above.0..height.0 {
+            let block = self.recent.get(&next)?;
+            (room, next) = (room.checked_sub(bytes_with_content(block))?, block.header.parent);
+            run.push(Arc::clone(block));
+        }
+        run.reverse();
+        Some((run, certificate))
+    }
+
+    pub fn candidates(&self) -> impl Iterator<Item = &Held> {
+        self.candidates.values()
+    }
+
+    /// The weight of the candidates that we executed in this view before any quorum had voted for them.
+    pub fn weight_on_trust(&self, view: View) -> usize {
+        self.candidates().filter(|held| held.on_trust == Some(view)).map(|held| held.weight).sum()
+    }
+
+    pub fn hold(&mut self, hash: Hash, held: Held) {
+        assert!(self.holds(&held.block.header.parent), "a block is held only above its parent");
+        self.candidates.insert(hash, held);
+    }
+
+    /// Whether `hash` is held, and is `ancestor` or descends from it.
+    pub fn descends(&self, mut hash: Hash, ancestor: Tip) -> bool {
+        while let Some(Executed { header, .. }) = self.executed(&hash) {
+            if header.height <= ancestor.height {
+                return hash == ancestor.hash;
+            }
+            if header.parent == ancestor.hash {
+                return true;
+            }
+            hash = header.parent;
+        }
+        false
+    }
+
+    /// Makes a certified candidate and its ancestors final, and returns them, oldest first. Returns
+    /// nothing if the certified header is not a candidate that descends from the final header.
+    pub fn finalize(&mut self, certificate: &Verified<Certificate>) -> Vec<Held> {
+        let target = certificate.header.hash();
+        let last = Tip { height: self.height(), hash: self.last_hash };
+        if target == last.hash || !self.descends(target, last) {
+            return Vec::new();
+        }
+        let mut path = Vec::new();
+        let mut hash = target;
+        while let Some(held) = self.candidates.remove(&hash) {
+            let parent = held.block.header.parent;
+            path.push((hash, held));
+            hash = parent;
+        }
+        self.move_to(path[0].1.executed.clone(), certificate);
+        self.recent_certificates.insert(certificate.header.height, certificate.clone());
+        path.into_iter().rev().map(|(hash, held)| self.remember(hash, held)).collect()
+    }
+
+    /// Takes a state from a checkpoint or a copy as final.
+    pub fn jump_to(&mut self, snapshot: &Snapshot) {
+        let (header, state) = (snapshot.certificate.header.clone(), snapshot.state.clone());
+        self.move_to(Executed::at(header, state), &snapshot.certificate);
+    }
+
+    /// Removes the candidates and returns their blocks, to be executed again. Their states rest on a state that is about
+    /// to be replaced.
+    pub fn take_candidates(&mut self) -> Vec<Arc<Block>> {
+        std::mem::take(&mut self.candidates).into_values().map(|held| held.block).collect()
+    }
+
+    fn move_to(&mut self, last: Executed, certificate: &Verified<Certificate>) {
+        self.candidates.retain(|_, held| held.block.header.height > last.header.height);
+        self.last_hash = last.header.hash();
+        self.last = last;
+        self.certificate = Some(certificate.clone());
+    }
+
+    fn remember(&mut self, hash: Hash, held: Held) -> Held {
+        if self.recent.insert(hash, Arc::clone(&held.block)).is_none() {
+            let weight = held.weight + 2 * ENTRY_OVERHEAD;
+            self.recent_weight += weight;
+            self.recent_order.push_back((hash, weight));
+        }
+        while self.recent_order.len() > RECENT_BLOCKS {
+            let (oldest, _) = self.recent_order[0];
+            let age = self.last.header.time.since(self.recent[&oldest].header.time);
+            if age <= RECENT && self.recent_weight <= RECENT_WEIGHT {
+                break;
+            }
+            self.forget_oldest();
+        }
+        held
+    }
+
+    fn forget_oldest(&mut self) {
+        if let Some((oldest, weight)) = self.recent_order.pop_front() {
+            self.recent_weight -= weight;
+            if let Some(block) = self.recent.remove(&oldest) {
+                self.recent_certificates.remove(&block.header.height);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::map::MemoryNodes;
+    use keel_proof::state::State;
+    use keel_proof::{ClusterId, Epoch, Header, KeyRange, RingId, Time};
+
+    use super::*;
+
+    fn with_recent_weight(mebibytes: u32) -> BlockTree {
+        let (cluster, ring, hash) = (ClusterId::default(), RingId(1), Hash::default());
+        let (range, epoch, height, time) = (KeyRange::born_in(ring), Epoch(0), Height(0), Time(0));
+        let (parent, batch, root, handover) = (hash, hash, hash, None);
+        let header =
+            Header { cluster, ring, range, epoch, height, parent, time, batch, root, handover, updates: 0 };
+        let mut chain = BlockTree::new(Executed::at(header, State::empty(Arc::new(MemoryNodes::default()))));
+        chain.recent_order.extend((0..mebibytes).map(|_| (hash, 1 << 20)));
+        chain.recent_weight = (mebibytes as usize) << 20;
+        chain
+    }
+
+    #[test]
+    fn the_busiest_rings_give_up_their_past_so_that_all_fit_in_one_bound() {
+        let mut chains = [128, 128, 2].map(with_recent_weight);
+        trim_recent(chains.iter_mut().collect());
+        assert_eq!(chains.map(|chain| chain.recent_weight >> 20), [95, 95, 2]);
+    }
+}

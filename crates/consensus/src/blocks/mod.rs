@@ -1,0 +1,24 @@
+//! The blocks that a member has: executed blocks in [`chain`], and blocks that wait for execution in [`orphans`].
+//! The blocks that it is fetching from far behind are in [`ranges`].
+
+pub(crate) mod block_tree;
+pub(crate) mod orphans;
+pub(crate) mod ranges;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{Hash, Header, Height};
+
+pub(crate) use block_tree::BlockTree;
+
+/// Names a block by its height and the hash of its header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tip {
+    pub height: Height,
+    pub hash: Hash,
+}
+
+impl From<&Header> for Tip {
+    fn from(header: &Header) -> Self {
+        Self { height: header.height, hash: header.hash() }
+    }
+}

@@ -1,0 +1,164 @@
+//! Which ranges of final blocks a member that is far behind has asked for, and which peer to ask next.
+//!
+//! A range is named by heights and ends in a certificate, so it can be checked without the blocks above it. Ranges are
+//! therefore fetched oldest first and several at once, and each becomes final as soon as it is executed. Memory is
+//! bounded by [`RANGES_AHEAD`], however far behind the member is.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Certificate, Height, ServerId, Verified};
+
+/// The most ranges that are asked for, or have arrived and are not yet final.
+pub(crate) const RANGES_AHEAD: usize = 16;
+
+/// A range is sized to hold about this many bytes.
+const RANGE_BYTES: usize = 2 * 1024 * 1024;
+
+/// A peer that owes us a range has failed once it has sent none for this long.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The leader counts as this many times slower than it is, since every proposal needs its link.
+const LEADER_PENALTY: u32 = 4;
+
+pub(crate) struct Ranges {
+    /// By the height that each range begins above.
+    ranges: BTreeMap<Height, Range>,
+    /// How many blocks to ask for at once.
+    blocks_a_range: u64,
+    sources: BTreeMap<ServerId, Source>,
+    final_height: Height,
+}
+
+struct Range {
+    up_to: Height,
+    from: ServerId,
+    asked: Instant,
+    /// `None` until the range has arrived.
+    certificate: Option<Verified<Certificate>>,
+}
+
+#[derive(Default)]
+struct Source {
+    /// How long its last range took, or [`PATIENCE`] after a failure.
+    took: Option<Duration>,
+    answered: Instant,
+    /// It is not asked again until another peer's range has become final.
+    has_failed: bool,
+}
+
+/// A live member that may be asked.
+pub(crate) struct Peer {
+    pub server: ServerId,
+    pub round_trip: Duration,
+    pub leads: bool,
+}
+
+impl Ranges {
+    /// The first ranges are sized by a sample of this many blocks, with this many bytes.
+    pub fn new(blocks: usize, bytes: usize) -> Self {
+        let (ranges, sources, final_height) = Default::default();
+        Self { ranges, blocks_a_range: blocks_a_range(blocks, bytes), sources, final_height }
+    }
+
+    /// Whether the range that is next to become final has been asked for.
+    pub fn can_advance(&self) -> bool {
+        self.ranges.first_key_value().is_some_and(|(above, _)| *above <= self.final_height)
+    }
+
+    /// Chooses the lowest range up to `top` that has not been asked for, and its peer. Gives the heights that the
+    /// range begins above and ends at.
+    pub fn ask(&mut self, now: Instant, top: Height, peers: &[Peer]) -> Option<(ServerId, Height, Height)> {
+        let (above, next) = self.first_gap().filter(|(above, _)| *above < top)?;
+        let up_to = Height(above.0 + self.blocks_a_range).min(top).min(next);
+        let from = peers.iter().filter_map(|peer| Some((self.expected_wait(peer)?, peer.server))).min()?.1;
+        self.ranges.insert(above, Range { up_to, from, asked: now, certificate: None });
+        Some((from, above, up_to))
+    }
+
+    /// The heights that the gap begins above and ends at. `None` if [`RANGES_AHEAD`] ranges come before it.
+    fn first_gap(&self) -> Option<(Height, Height)> {
+        let mut covered = self.final_height;
+        for (&above, range) in self.ranges.iter().take(RANGES_AHEAD) {
+            if above > covered {
+                return Some((covered, above));
+            }
+            covered = covered.max(range.up_to);
+        }
+        (self.ranges.len() < RANGES_AHEAD).then_some((covered, Height(u64::MAX)))
+    }
+
+    /// `None` for a peer that has failed.
+    fn expected_wait(&self, peer: &Peer) -> Option<Duration> {
+        let source = self.sources.get(&peer.server);
+        let took = source.and_then(|source| source.took).unwrap_or(peer.round_trip);
+        let owed = self.ranges.values().filter(|range| range.is_owed_by(peer.server)).count() as u32;
+        let penalty = if peer.leads { LEADER_PENALTY } else { 1 };
+        source.is_none_or(|source| !source.has_failed).then(|| took * (owed + 1) * penalty)
+    }
+
+    pub fn expects(&self, from: ServerId, above: Height) -> bool {
+        self.ranges.get(&above).is_some_and(|range| range.is_owed_by(from))
+    }
+
+    /// The range may end lower or higher than was asked, since it must end in a certificate that the peer has.
+    pub fn on_arrived(
+        &mut self,
+        now: Instant,
+        above: Height,
+        certificate: Verified<Certificate>,
+        bytes: usize,
+    ) {
+        let Some(range) = self.ranges.get_mut(&above) else { return };
+        range.up_to = certificate.header.height;
+        range.certificate = Some(certificate);
+        self.blocks_a_range = blocks_a_range((range.up_to.0 - above.0) as usize, bytes);
+        let source = self.sources.entry(range.from).or_default();
+        (source.took, source.answered) = (Some(now.since(range.asked)), now);
+    }
+
+    /// What the peer still owes is asked of others.
+    pub fn on_failed(&mut self, peer: ServerId) {
+        self.ranges.retain(|_, range| !range.is_owed_by(peer));
+        let source = self.sources.entry(peer).or_default();
+        (source.took, source.has_failed) = (Some(PATIENCE), true);
+    }
+
+    pub fn fail_silent_peers(&mut self, now: Instant) {
+        let answered = |peer| self.sources.get(&peer).map(|source| source.answered).unwrap_or_default();
+        let is_late = |range: &&Range| {
+            range.certificate.is_none() && now.since(range.asked.max(answered(range.from))) > PATIENCE
+        };
+        for peer in Vec::from_iter(self.ranges.values().filter(is_late).map(|range| range.from)) {
+            self.on_failed(peer);
+        }
+    }
+
+    /// The certificate of the range that is next to become final, if that range has arrived.
+    pub fn next_certificate(&self) -> Option<&Verified<Certificate>> {
+        self.ranges.values().next().filter(|_| self.can_advance())?.certificate.as_ref()
+    }
+
+    /// Removes the range of [`Self::next_certificate`], and gives the peer that sent it.
+    pub fn remove_next(&mut self) -> Option<ServerId> {
+        self.ranges.pop_first().map(|(_, range)| range.from)
+    }
+
+    pub fn on_finalized(&mut self, height: Height) {
+        if std::mem::replace(&mut self.final_height, height) < height {
+            self.ranges.retain(|_, range| range.up_to > height);
+            self.sources.values_mut().for_each(|source| source.has_failed = false);
+        }
+    }
+}
+
+impl Range {
+    fn is_owed_by(&self, peer: ServerId) -> bool {
+        self.from == peer && self.certificate.is_none()
+    }
+}
+
+fn blocks_a_range(blocks: usize, bytes: usize) -> u64 {
+    (RANGE_BYTES * blocks / bytes.max(1)).max(1) as u64
+}

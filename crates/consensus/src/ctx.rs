@@ -1,0 +1,163 @@
+//! What a replica has at hand while it handles one input: the time, the server, and the way out.
+
+use std::time::Duration;
+
+use keel_machine::flow::{BanList, LIAR_BAN};
+use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, RareEvent, Write};
+use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
+use keel_wire::consensus::Echo;
+use keel_wire::reply::Reply;
+use keel_wire::{Message, Tag};
+
+use crate::batch_interval::BatchInterval;
+use crate::fences::Fences;
+use crate::pacemaker::{MeasuredDelay, Throughput};
+use crate::pool::pacer::Pacer;
+use crate::replica::{OFFLOAD_WEIGHT, Prefetching};
+use crate::signer::batch_signer::BatchSigner;
+use crate::signer::keyring::Keyring;
+use crate::wal::record::{Record, ReplicaRecord};
+
+/// The delay to a server that our directory does not list yet.
+const UNKNOWN_DELAY: Duration = Duration::from_millis(60);
+
+pub(crate) struct Ctx<'a> {
+    pub now: Now,
+    pub context: &'a Context,
+    pub batch_signer: &'a mut BatchSigner,
+    pub fences: &'a mut Fences,
+    pub delay: &'a MeasuredDelay,
+    pub throughput: &'a mut Throughput,
+    pub liars: &'a mut BanList,
+    pub batch_interval: &'a mut BatchInterval,
+    pub prefetcher: &'a mut Prefetcher<Prefetching>,
+    pub offload_weight: usize,
+    pub pacer: &'a mut Pacer,
+    pub out: &'a mut Vec<Action>,
+}
+
+/// What all of a server's replicas share.
+pub(crate) struct Shared {
+    pub context: Context,
+    pub batch_signer: BatchSigner,
+    fences: Fences,
+    pub delay: MeasuredDelay,
+    throughput: Throughput,
+    liars: BanList,
+    pub batch_interval: BatchInterval,
+    pub prefetcher: Prefetcher<Prefetching>,
+    pub offload_weight: usize,
+    pacer: Pacer,
+}
+
+impl Shared {
+    pub fn new(context: Context, batch_signer: BatchSigner, fences: Fences) -> Self {
+        Self {
+            context,
+            batch_signer,
+            fences,
+            delay: MeasuredDelay::default(),
+            throughput: Throughput::default(),
+            liars: BanList::default(),
+            batch_interval: BatchInterval::default(),
+            prefetcher: Prefetcher::default(),
+            offload_weight: OFFLOAD_WEIGHT,
+            pacer: Pacer::default(),
+        }
+    }
+
+    pub fn ctx<'a>(&'a mut self, now: Now, out: &'a mut Vec<Action>) -> Ctx<'a> {
+        Ctx {
+            now,
+            context: &self.context,
+            batch_signer: &mut self.batch_signer,
+            fences: &mut self.fences,
+            delay: &self.delay,
+            throughput: &mut self.throughput,
+            liars: &mut self.liars,
+            batch_interval: &mut self.batch_interval,
+            prefetcher: &mut self.prefetcher,
+            offload_weight: self.offload_weight,
+            pacer: &mut self.pacer,
+            out,
+        }
+    }
+
+    pub fn time_echo(&mut self, now: Instant, from: ServerId, echo: Echo) {
+        if let Some(delay) = delay_to(&self.context, from) {
+            self.delay.hear(now, from, echo, delay * 2);
+        }
+    }
+
+    /// Notes how late a vote is that was pledged then, and should be sealed by now.
+    pub fn time_seal(&mut self, now: Instant, pledged: Instant) {
+        self.delay.lag(now, now.since(pledged + (self.context.sign_time + self.context.sync_time) * 2));
+    }
+}
+
+impl Ctx<'_> {
+    pub fn instant(&self) -> Instant {
+        self.now.instant
+    }
+
+    /// The configured delay to another server, one way.
+    pub fn delay_to(&self, server: ServerId) -> Duration {
+        delay_to(self.context, server).unwrap_or(UNKNOWN_DELAY)
+    }
+
+    pub fn log(&mut self, ring: RingId, record: ReplicaRecord) {
+        self.out.push(Action::Write(Write::Record(encode(&Record::Replica(ring, record)).into())));
+    }
+
+    pub fn log_key(&mut self) {
+        self.out
+            .push(Action::Write(Write::Record(encode(&Record::Key(self.batch_signer.keys.seeds())).into())));
+    }
+
+    pub fn log_fences(&mut self) {
+        if !self.fences.is_empty() {
+            self.out.push(Action::Write(Write::Record(encode(&Record::Fences(self.fences.clone())).into())));
+        }
+    }
+
+    /// Logs the keys that we have now, and has all earlier ones removed from the disk by the next checkpoints.
+    pub fn erase_old_keys(&mut self) {
+        self.out.push(Action::Write(Write::Shred));
+        self.log_key();
+    }
+
+    /// Changes the keyring. No new key is offered to a ring until this record is synced.
+    pub fn change_keys(&mut self, change: impl FnOnce(&mut Keyring, Hash)) {
+        change(&mut self.batch_signer.keys, self.context.entropy);
+        self.batch_signer.keys.drop_unused();
+        self.batch_signer.drop_pending_signatures_of_erased_keys();
+        self.erase_old_keys();
+        self.batch_signer.sync_key();
+    }
+
+    /// The key that we would bring to a later epoch of this ring.
+    pub fn offer(&self, ring: RingId) -> OfferedKey {
+        OfferedKey::new(self.batch_signer.keys.offer(ring), self.context.identity.public())
+    }
+
+    pub fn reply(&mut self, link: Link, tag: Tag, reply: Reply) {
+        self.out.push(Action::Send(Peer::Client(link), Message::Reply(tag, reply)));
+    }
+
+    pub fn rare(&mut self, ring: RingId, what: RareEvent) {
+        self.out.push(Action::Notice(Notice::Rare(ring, what)));
+    }
+
+    pub fn blame(&mut self, peer: Peer, why: Invalid) {
+        if let Peer::Server(server) = peer {
+            self.liars.ban(self.now.instant, server, LIAR_BAN);
+        }
+        self.out.push(Action::Notice(Notice::Misbehaved { peer, why }));
+    }
+}
+
+/// The configured delay from this server to another, one way.
+fn delay_to(Context { me, directory, .. }: &Context, other: ServerId) -> Option<Duration> {
+    let site = |server| directory.servers.get(server).map(|server| server.site);
+    Some(directory.delay(site(me)?, site(&other)?))
+}

@@ -1,0 +1,33 @@
+//! Rule F2: a fence also stops a server in the epoch that a handover of the fenced epoch begins.
+//!
+//! A liar may hold the certificate of a handover that the fenced members have only prepared. The recovery goes on from
+//! that handover and skips the epoch after it, so nothing may be saved in that epoch either.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{Epoch, EpochChain, EpochChange, RingId};
+
+/// Every epoch in which this server was fenced. All replicas share the list, because a handover may begin a new ring.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Fences(BTreeSet<(RingId, Epoch)>);
+
+impl Fences {
+    pub fn add(&mut self, ring: RingId, epoch: Epoch) {
+        self.0.insert((ring, epoch));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether the epoch chain's newest epoch began with a handover from an epoch in which this server was fenced.
+    pub fn carry_into(&self, epoch_chain: &EpochChain) -> bool {
+        match epoch_chain.since(Epoch(0)).last() {
+            Some(EpochChange::Handover { certificate, .. }) => {
+                self.0.contains(&(certificate.header.ring, certificate.header.epoch))
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Heartbeats: one message tells a fellow member how we stand in every ring that we share with it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::{Action, Peer};
+use keel_proof::{Epoch, Hash, ServerId};
+use keel_wire::Message;
+use keel_wire::consensus::{Progress, ToConsensus, ToMember};
+
+use crate::ctx::Ctx;
+use crate::replicas::Replicas;
+
+pub(crate) const SPACING: Duration = Duration::from_millis(100);
+
+pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas) {
+    let mut heartbeats = BTreeMap::<ServerId, Vec<Progress>>::new();
+    for replica in replicas.iter().filter(|replica| replica.is_member()) {
+        let progress = replica.progress(ctx);
+        replica
+            .audience(ctx.instant())
+            .for_each(|server| heartbeats.entry(server).or_default().push(progress));
+    }
+    for (server, rings) in heartbeats {
+        let heartbeat = ToConsensus::Heartbeat(rings, ctx.delay.echo_for(ctx.instant(), server));
+        ctx.out.push(Action::Send(Peer::Server(server), Message::Consensus(heartbeat)));
+    }
+}
+
+/// A heartbeat for a ring that we do not know of is how a wiped server finds its later replicas.
+pub(crate) fn hear(ctx: &mut Ctx, replicas: &mut Replicas, from: ServerId, rings: Vec<Progress>) {
+    let mut unknown = None;
+    for progress in rings {
+        match replicas.open(ctx, progress.ring) {
+            Some(replica) => replica.on_heartbeat(ctx, from, progress),
+            None => unknown = Some(progress.ring),
+        }
+    }
+    // The directory does not say how a child ring came to be, but its members do.
+    if let Some(ring) = unknown.filter(|ring| *ring != ring.founded()) {
+        let message = ToMember::GetSyncInfo { nonce: Hash::default() };
+        let inquiry = ToConsensus::Member { ring, epoch: Epoch(0), message };
+        ctx.out.push(Action::Send(Peer::Server(from), Message::Consensus(inquiry)));
+    }
+}

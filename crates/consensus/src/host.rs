@@ -1,0 +1,384 @@
+//! The machine: it hands each input to the right replica, and keeps the time for all of them.
+
+use std::time::Duration;
+
+use keel_machine::{
+    Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, RareEvent, Recovered, Write,
+};
+use keel_proof::{Attestation, BatchSignature, Claim, Epoch, Hash, OfferedKey, Receipt, RingId, VotingKeys};
+use keel_wire::Message;
+use keel_wire::admin::{Doubt, Instruction, Report};
+use keel_wire::consensus::{ReplyTo, ToConsensus, ToMember};
+use keel_wire::reads::ToReads;
+use keel_wire::reply::{Declined, Reply};
+
+use crate::ctx::{Ctx, Shared};
+use crate::heartbeat;
+use crate::replica::{Opens, Output, Prefetching, Replica, check_order};
+use crate::replicas::Replicas;
+use crate::signer::batch_signer::{Audience, BatchSigner, PendingSignature};
+use crate::signer::keyring::{Keyring, Seeds};
+use crate::wal::checkpoint::Checkpoints;
+use crate::wal::record::Log;
+
+/// How often the timers are looked at.
+const TICK: Duration = Duration::from_millis(50);
+
+/// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the measured delay.
+const OWN_STALL: Duration = Duration::from_millis(200);
+
+/// After stepping down, for the requests that came to us to be forwarded and answered.
+const LINGER: Duration = Duration::from_millis(700);
+
+const NOT_HERE: Reply = Reply::Declined(Declined::NotHere(Vec::new()));
+
+pub struct Consensus {
+    shared: Shared,
+    replicas: Replicas,
+    checkpoints: Checkpoints,
+    next_tick: Instant,
+    next_heartbeat: Instant,
+    /// How many of our rings had a backlog at the last poll.
+    busy_rings: usize,
+    /// A key was made at this start, and is not yet in the log.
+    key_is_new: bool,
+    /// Once the server is to stop: when it may, unless it is found to be needed before then.
+    stop_at: Option<Instant>,
+    /// Whether the log has been brought level with what was recovered.
+    started: bool,
+    /// What recovery pinned, until the first step passes it on.
+    pins: Vec<Action>,
+    /// The depot's, for our reports.
+    doubts: Vec<Doubt>,
+}
+
+impl Consensus {
+    pub fn new(context: Context, recovered: &Recovered, now: Now) -> Self {
+        let Log { keys, fences, replicas: logs } = Log::read(&recovered.records);
+        let key_is_new = keys.is_none();
+        let batch_signer =
+            BatchSigner::new(Keyring::new(keys.unwrap_or_else(|| Seeds::fresh(context.entropy))));
+        let mut checkpoints = Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]);
+        let mut shared = Shared::new(context, batch_signer, fences);
+        // Recovery only repeats what was done before, so its actions are dropped. Pins do not last, though.
+        let mut pins = Vec::new();
+        let replicas = Replicas::recover(
+            &mut shared.ctx(now, &mut pins),
+            &recovered.snapshots,
+            logs,
+            &mut checkpoints.newborn,
+        );
+        pins.retain(|action| matches!(action, Action::Write(Write::Pin(..))));
+        Self {
+            shared,
+            replicas,
+            checkpoints,
+            next_tick: now.instant,
+            next_heartbeat: now.instant,
+            busy_rings: 0,
+            key_is_new,
+            stop_at: None,
+            started: false,
+            pins,
+            doubts: Vec::new(),
+        }
+    }
+
+    /// Blocks of this weight or more are executed on worker threads. The default is [`crate::OFFLOAD_WEIGHT`].
+    pub fn offloading_from(mut self, weight: usize) -> Self {
+        self.shared.offload_weight = weight;
+        self
+    }
+
+    /// Handles a message, once what it needs is in memory.
+    fn prefetch_message(&mut self, now: Now, from: Peer, message: ToConsensus, out: &mut Vec<Action>) {
+        let ctx = &mut self.shared.ctx(now, out);
+        let lookups = match &message {
+            ToConsensus::Submit { reply_to: ReplyTo { ring, .. }, .. } | ToConsensus::Member { ring, .. }
+                if ctx.context.disk.is_cold() =>
+            {
+                self.replicas.get_mut(*ring).map_or(Vec::new(), |replica| replica.lookups_for(ctx, &message))
+            }
+            _ => Vec::new(),
+        };
+        if lookups.is_empty() {
+            return self.on_message(now, from, message, out);
+        }
+        let bytes = borsh::object_length(&message).unwrap_or(0);
+        let refused =
+            ctx.prefetcher.start(Prefetching::Message(from, message.into()), bytes, lookups, ctx.out);
+        self.resume(now, refused, out);
+    }
+
+    fn resume(&mut self, now: Now, work: Option<Prefetching>, out: &mut Vec<Action>) {
+        match work {
+            Some(Prefetching::Message(from, message)) => self.on_message(now, from, *message, out),
+            Some(Prefetching::Orphan(ring, hash)) => {
+                self.replicas.visit(ring, |replica| replica.on_orphan_prefetched(hash))
+            }
+            Some(Prefetching::Upkeep) | None => {}
+        }
+    }
+
+    fn on_message(&mut self, now: Now, from: Peer, message: ToConsensus, out: &mut Vec<Action>) {
+        let ctx = &mut self.shared.ctx(now, out);
+        match (from, message) {
+            (Peer::Client(link), ToConsensus::Submit { reply_to, update, intent }) => {
+                match self.replicas.get_mut(reply_to.ring) {
+                    Some(replica) => replica.on_submit(ctx, link, reply_to, update, intent),
+                    None => ctx.reply(link, reply_to.tag, NOT_HERE),
+                }
+            }
+            (Peer::Client(link), ToConsensus::Offer { reply_to, request, author }) => {
+                match self.replicas.get_mut(reply_to.ring) {
+                    Some(replica) => replica.on_offer(ctx, link, reply_to, request, author),
+                    None => ctx.reply(link, reply_to.tag, NOT_HERE),
+                }
+            }
+            (Peer::Client(link), ToConsensus::Await { reply_to, request, early }) => {
+                match self.replicas.get_mut(reply_to.ring) {
+                    Some(replica) => replica.on_await(ctx, link, reply_to, request, early),
+                    None => ctx.reply(link, reply_to.tag, NOT_HERE),
+                }
+            }
+            (Peer::Client(link), ToConsensus::GetStatus(tag)) => {
+                ctx.reply(link, tag, report(ctx, self.replicas.iter(), &self.doubts))
+            }
+            (Peer::Client(link), ToConsensus::AdminOrder(tag, instruction)) => {
+                let reply = apply_order(ctx, &mut self.replicas, *instruction, &self.doubts);
+                ctx.reply(link, tag, reply);
+            }
+            (Peer::Server(_), ToConsensus::Attest { ring, nonce }) => {
+                self.replicas.visit(ring, |replica| replica.attest(ctx, from, nonce));
+            }
+            (Peer::Server(server), ToConsensus::Member { ring, epoch, message }) => {
+                if let ToMember::SyncInfo(sync_info) = &message {
+                    self.replicas.open_child_ring(ctx, ring, &sync_info.epoch_changes);
+                }
+                self.replicas.visit(ring, |replica| replica.on_member(ctx, server, epoch, message));
+            }
+            (Peer::Server(server), ToConsensus::Heartbeat(rings, echo)) => {
+                heartbeat::hear(ctx, &mut self.replicas, server, rings);
+                self.shared.time_echo(now.instant, server, echo);
+            }
+            // Admission refuses every other pair.
+            _ => {}
+        }
+    }
+
+    fn on_event(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
+        if let Event::Directory(directory) = &event {
+            self.shared.context.directory = directory.clone();
+        }
+        let ctx = &mut self.shared.ctx(now, out);
+        match event {
+            Event::Directory(_) => self.replicas.open_founded(ctx),
+            Event::Copied(snapshot) => {
+                self.replicas.visit(snapshot.ring(), |replica| replica.on_copied(ctx, &snapshot));
+            }
+            Event::Stored { to, tag, ring, project, content, expires } => {
+                let claim = Claim::Receipt { project, content, expires };
+                self.replicas.visit(ring, |replica| replica.vouch(ctx, claim, to, tag));
+            }
+            Event::Counted(ring, counted) => {
+                self.replicas.visit(ring, |replica| replica.on_counted(counted));
+            }
+            Event::Doubts(doubts) => self.doubts = doubts,
+            Event::Stop => {
+                self.replicas.iter_mut().for_each(Replica::step_down);
+                self.stop_at = Some(now.instant + LINGER);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_sealed(
+        &mut self,
+        now: Now,
+        pending_signature: PendingSignature,
+        batch_signature: BatchSignature,
+        out: &mut Vec<Action>,
+    ) {
+        let ctx = &mut self.shared.ctx(now, out);
+        let (server, ring, epoch) =
+            (ctx.context.me, pending_signature.statement.ring, pending_signature.statement.epoch);
+        match (pending_signature.audience, pending_signature.statement.claim) {
+            (Audience::Members, claim) => {
+                self.replicas.visit(ring, |replica| replica.on_sealed(ctx, epoch, claim, batch_signature));
+            }
+            (Audience::ReplyTo(to, _), Claim::Fresh { nonce, position }) => {
+                let attestation = Attestation { server, position, batch_signature };
+                ctx.out.push(Action::Send(
+                    to,
+                    Message::Reads(ToReads::Attested { ring, epoch, nonce, attestation }),
+                ));
+            }
+            (Audience::ReplyTo(to, tag), Claim::Receipt { expires, .. }) => {
+                let receipt = Receipt { server, epoch, expires, batch_signature };
+                ctx.out.push(Action::Send(to, Message::Reply(tag, Reply::Receipt(receipt))));
+            }
+            (Audience::ReplyTo(..), claim) => unreachable!("{claim:?} is for the members"),
+        }
+    }
+
+    fn cast_signed_ahead(&mut self, now: Now, out: &mut Vec<Action>) {
+        for (pending_signature, batch_signature) in self.shared.batch_signer.release() {
+            self.on_sealed(now, pending_signature, batch_signature, out);
+        }
+    }
+
+    fn tick(&mut self, now: Now, out: &mut Vec<Action>) {
+        let Shared { context, batch_signer, delay, .. } = &mut self.shared;
+        let sync_due = batch_signer.unsynced_since().map(|since| since + context.sync_time * 2);
+        let lag = now.instant.since(sync_due.map_or(self.next_tick, |due| due.min(self.next_tick)));
+        delay.lag(now.instant, lag);
+        let ctx = &mut self.shared.ctx(now, out);
+        self.next_tick = now.instant + TICK;
+        for replica in self.replicas.iter_mut() {
+            replica.tick(ctx, lag > OWN_STALL);
+        }
+        self.replicas.hand_down(ctx, &mut self.checkpoints.newborn);
+        self.checkpoints.tick(ctx, &self.replicas);
+        self.replicas.trim_recent_blocks();
+        if self.replicas.have_retired(ctx) {
+            // The key could be stolen later, to make an old epoch pass as current.
+            ctx.rare(RingId::CATALOG, RareEvent::ErasedKeyOnRetiring);
+            ctx.change_keys(Keyring::replace_all);
+        }
+        if ctx.batch_signer.keys.drop_unused() {
+            ctx.erase_old_keys();
+        }
+        if self.stop_at.is_some() && self.replicas.iter().any(|replica| replica.is_needed(ctx)) {
+            self.stop_at = Some(now.instant + LINGER);
+        } else if self.stop_at.take_if(|at| *at <= now.instant).is_some() {
+            ctx.out.push(Action::Notice(Notice::SteppedDown));
+        }
+    }
+
+    /// A new backlog is announced at once, before the witnesses of the waiting requests forward them all.
+    fn send_heartbeats(&mut self, now: Now, out: &mut Vec<Action>) {
+        let busy_rings = self.replicas.iter().filter(|replica| replica.is_busy(now.instant)).count();
+        if std::mem::replace(&mut self.busy_rings, busy_rings) < busy_rings
+            || self.next_heartbeat <= now.instant
+        {
+            self.next_heartbeat = now.instant + heartbeat::SPACING;
+            heartbeat::send(&mut self.shared.ctx(now, out), &self.replicas);
+        }
+    }
+
+    fn start_child_rings(&mut self, now: Now, out: &mut Vec<Action>) {
+        let ctx = &mut self.shared.ctx(now, out);
+        self.replicas.hand_down(ctx, &mut self.checkpoints.newborn);
+        self.checkpoints.store_newborn(ctx);
+    }
+
+    fn start(&mut self, now: Now, out: &mut Vec<Action>) {
+        out.append(&mut self.pins);
+        if std::mem::replace(&mut self.started, true) {
+            return;
+        }
+        let ctx = &mut self.shared.ctx(now, out);
+        // The last run may have ended before it had erased one.
+        ctx.erase_old_keys();
+        if self.key_is_new {
+            ctx.batch_signer.sync_key();
+            ctx.rare(RingId::CATALOG, RareEvent::StartedWithoutVoteLog);
+        }
+        self.replicas.iter().for_each(|replica| replica.introduce(ctx));
+    }
+}
+
+impl Machine for Consensus {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
+        self.start(now, out);
+        match input {
+            Input::Message(from, Message::Consensus(message)) => {
+                self.prefetch_message(now, from, message, out)
+            }
+            Input::Message(..) => {}
+            Input::Gone(link) => {
+                let is_theirs =
+                    |work: &_| matches!(work, Prefetching::Message(from, _) if *from == Peer::Client(link));
+                self.shared.prefetcher.cancel(is_theirs);
+                self.replicas.iter_mut().for_each(|replica| replica.on_gone(link));
+            }
+            Input::Event(event) => self.on_event(now, event, out),
+            Input::Synced(ticket) => {
+                self.shared.batch_signer.synced(ticket);
+                self.cast_signed_ahead(now, out);
+            }
+            Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.ctx(now, out), ticket),
+            Input::Prefetched(ticket) => {
+                let work = self.shared.prefetcher.finish(ticket);
+                self.resume(now, work, out);
+            }
+            Input::Signed(signature) => {
+                let sealed = self.shared.batch_signer.signed(signature);
+                if let Some(pledged) =
+                    sealed.iter().map(|(pending_signature, _)| pending_signature.since).min()
+                {
+                    self.shared.time_seal(now.instant, pledged);
+                }
+                for (pending_signature, batch_signature) in sealed {
+                    self.on_sealed(now, pending_signature, batch_signature, out);
+                }
+                self.cast_signed_ahead(now, out);
+            }
+            Input::Computed(output) => {
+                if let Some((ring, output)) = output.take::<(RingId, Output)>() {
+                    let ctx = &mut self.shared.ctx(now, out);
+                    self.replicas.visit(ring, |replica| replica.on_computed(ctx, output));
+                }
+            }
+        }
+        self.start_child_rings(now, out);
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
+        self.start(now, out);
+        if self.next_tick <= now.instant {
+            self.tick(now, out);
+        }
+        for (pending_signature, batch_signature) in
+            self.shared.batch_signer.seal_in_catalog(&self.shared.context.verifier)
+        {
+            self.on_sealed(now, pending_signature, batch_signature, out);
+        }
+        let ctx = &mut self.shared.ctx(now, out);
+        for replica in self.replicas.iter_mut() {
+            replica.poll(ctx);
+        }
+        self.send_heartbeats(now, out);
+        self.start_child_rings(now, out);
+        self.shared.batch_signer.poll(now.instant, self.shared.batch_interval.sync_spacing(), out);
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        let replicas = self.replicas.iter().filter_map(Replica::deadline);
+        replicas.chain(self.shared.batch_signer.deadline()).chain([self.next_tick, self.next_heartbeat]).min()
+    }
+}
+
+fn apply_order(ctx: &mut Ctx, replicas: &mut Replicas, instruction: Instruction, doubts: &[Doubt]) -> Reply {
+    match check_order(ctx, &instruction) {
+        Err(why) => return Reply::Declined(Declined::Invalid(Epoch(0), why.to_string())),
+        Ok(Opens::Nothing) => {}
+        Ok(Opens::Replica) => {
+            replicas.open_child_ring(ctx, instruction.ring, &instruction.epoch_changes);
+            replicas.open(ctx, instruction.ring);
+        }
+    }
+    let Some(replica) = replicas.get_mut(instruction.ring) else { return NOT_HERE };
+    match replica.apply_order(ctx, instruction) {
+        Ok(()) => report(ctx, [&*replica], doubts),
+        Err(why) => Reply::Declined(Declined::Invalid(replica.progress(ctx).epoch, why.to_string())),
+    }
+}
+
+fn report<'a>(ctx: &Ctx, replicas: impl IntoIterator<Item = &'a Replica>, doubts: &[Doubt]) -> Reply {
+    let replicas = replicas.into_iter().map(|replica| replica.report(ctx)).collect();
+    let identity = ctx.context.identity.public();
+    let rings = OfferedKey::new(ctx.batch_signer.keys.newest(), identity);
+    let voting = VotingKeys { rings, catalog: ctx.offer(RingId::CATALOG) };
+    Reply::Report(Box::new(Report { voting, seats: replicas, doubts: doubts.to_vec() }))
+}

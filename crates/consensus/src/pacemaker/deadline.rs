@@ -1,0 +1,407 @@
+//! What a leader must do, and by when: rules L4 to L7 of `docs/leaders.md`.
+//!
+//! Every duty has the same deadline: when it began, plus what it costs on the configured network, plus [`SLACK`],
+//! plus our [measured delay](super::delay). A leader that is past a deadline spends its [`Grace`], and once that is
+//! gone we complain. The duties are
+//!
+//! - to send heartbeats;
+//! - to certify a block in a new view, and after that a block each second;
+//! - to certify each guaranteed request that we forward.
+//!
+//! Other requests have the same deadline, but a leader with a backlog may miss it, and may say "busy", for as long as
+//! it is [working hard](super::throughput).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keel_execution::Rules;
+use keel_machine::flow::RateLimit;
+use keel_machine::{Instant, RareEvent};
+use keel_proof::{RequestKey, Time};
+
+use super::grace::Grace;
+use super::peers::SILENCE;
+use super::{Ctx, Effect, HEARTBEAT, Pacemaker};
+use crate::heartbeat;
+use crate::pool::{Class, Pool};
+
+/// For batching, scheduling, and the queue that a leader's window allows. A liar can add this much to every save.
+pub(crate) const SLACK: Duration = Duration::from_millis(60);
+
+/// The slack of a leader that has more load than it can carry, and is working hard. Such a leader now and then sends
+/// too much and loses packets, which costs a round trip.
+const SLACK_UNDER_LOAD: Duration = Duration::from_millis(180);
+
+/// Any server now and then stops for a moment. A leader can be late for one part in 200 of the time, which stays out
+/// of the slowest 1% of saves.
+const HICCUP_GRACE: (Duration, u32) = (Duration::from_millis(160), 200);
+
+/// For a leader that has a backlog and is not yet working hard, as while its window and its connections warm up.
+const BACKLOG_GRACE: (Duration, u32) = (Duration::from_millis(2500), 20);
+
+/// Extra grace for a new leader, a step for every f+1 leaders that failed in a row: one of those was honest, so the
+/// fault is not theirs. It is capped low, because the next f leaders may be liars who each use all of it.
+const BACKOFFS: [Duration; 3] =
+    [Duration::from_millis(400), Duration::from_millis(1200), Duration::from_millis(2800)];
+
+/// The failures are forgotten once a leader has certified blocks for this long without being late.
+const PROVEN_AFTER: Duration = Duration::from_millis(750);
+
+/// A new leader cannot save its extra grace for later: it ends this long after the first certificate.
+const EXTRA_GRACE_LASTS: Duration = Duration::from_secs(2);
+
+/// Servers that start together do not start at the same instant.
+const START_GRACE: Duration = Duration::from_millis(1500);
+
+/// A leader can make its members' heartbeats so rare that a quorum never seems to be in touch at once. So once nothing has
+/// been certified for `BARREN`, a quorum that was heard within `LONG_SILENCE` will do. The two differ by more than a
+/// heartbeat, so a quorum that is really lost causes no complaint.
+const BARREN: Duration = Duration::from_secs(5);
+const LONG_SILENCE: Duration = Duration::from_secs(3);
+
+/// A relayed request costs two messages for each member, so a member relays only this many new requests a second,
+/// and as many overdue requests.
+const RELAYS_PER_SECOND: u64 = 5;
+
+/// How often a member names its waiting requests again, while one is overdue with no excuse.
+const REMINDERS_PER_SECOND: u64 = 2;
+
+/// The waiting requests, and what it takes to tell whether a leader must still take a request.
+pub(crate) struct Requests<'a> {
+    pub pool: &'a Pool,
+    pub rules: Rules,
+    pub time: Time,
+}
+
+pub(super) struct Clocks {
+    /// No duty began before this.
+    restarted: Instant,
+    /// A leader can cause our stalls, so they restart the clocks only twice at once, and once in 5 s after that.
+    restarts: RateLimit<5000>,
+    /// We have stalled or been cut off since the last look.
+    is_interrupted: bool,
+    /// `None` until a block is certified in this view.
+    last_certified: Option<Instant>,
+    first_certified: Option<Instant>,
+    view_entered: Instant,
+    /// When we forwarded each request, oldest first.
+    guaranteed: VecDeque<(Instant, RequestKey)>,
+    best_effort: VecDeque<(Instant, RequestKey)>,
+    samples: RateLimit<0>,
+    overdue_relays: RateLimit<0>,
+    reminders: RateLimit<0>,
+    /// The leader did not propose in time the last request that we were the witness of.
+    neglected_last: bool,
+    hiccup_grace: Grace,
+    backlog_grace: Grace,
+    failed_leaders: usize,
+    /// The first certificate since the leader was last late.
+    on_time_since: Option<Instant>,
+    /// When the leader's next deadline passes or its grace runs out, which may be between two ticks.
+    next_look: Option<Instant>,
+}
+
+impl Clocks {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            restarted: now,
+            restarts: RateLimit::default(),
+            is_interrupted: false,
+            last_certified: Some(now),
+            first_certified: None,
+            view_entered: now,
+            guaranteed: VecDeque::new(),
+            best_effort: VecDeque::new(),
+            samples: RateLimit::default(),
+            overdue_relays: RateLimit::default(),
+            reminders: RateLimit::default(),
+            neglected_last: false,
+            hiccup_grace: Grace::new(now, HICCUP_GRACE.0, HICCUP_GRACE.1),
+            backlog_grace: Grace::new(now, BACKLOG_GRACE.0, BACKLOG_GRACE.1),
+            failed_leaders: 0,
+            on_time_since: None,
+            next_look: None,
+        }
+    }
+
+    /// A quorum may be back in touch, and a member that keeps stalling may never see that at a tick.
+    pub fn on_heartbeat(&mut self, now: Instant) {
+        if self.is_interrupted {
+            self.next_look = Some(now);
+        }
+    }
+
+    pub fn on_caught_up(&mut self, now: Instant) {
+        self.restarted = now + START_GRACE;
+    }
+
+    /// The successor of a negligent leader may be its accomplice, so it gets no fresh grace for hiccups.
+    pub fn on_leader_failed(&mut self, faults: usize, was_negligent: bool) {
+        self.failed_leaders = self.failed_leaders.saturating_add(1);
+        let backoff = BACKOFFS.into_iter().take(self.failed_leaders / (faults + 1)).next_back();
+        if backoff.is_some() || !was_negligent {
+            self.hiccup_grace.refill();
+        }
+        self.hiccup_grace.take_back_extra();
+        self.hiccup_grace.add_extra(backoff.unwrap_or_default());
+    }
+
+    pub fn forget_failures(&mut self) {
+        self.failed_leaders = 0;
+        self.hiccup_grace.take_back_extra();
+    }
+
+    pub fn on_entered_view(&mut self, now: Instant) {
+        self.view_entered = now;
+        self.last_certified = None;
+        self.first_certified = None;
+        self.on_time_since = None;
+        self.backlog_grace.refill();
+        self.forget_requests();
+    }
+
+    /// The requests are about to be forwarded anew, to the leader of a new view or epoch.
+    pub fn forget_requests(&mut self) {
+        self.guaranteed.clear();
+        self.best_effort.clear();
+    }
+
+    pub fn on_finalized(&mut self, now: Instant) {
+        self.last_certified = Some(now);
+        if now.since(*self.on_time_since.get_or_insert(now)) >= PROVEN_AFTER {
+            self.forget_failures();
+        }
+        if now.since(*self.first_certified.get_or_insert(now)) >= EXTRA_GRACE_LASTS {
+            self.hiccup_grace.take_back_extra();
+        }
+    }
+
+    /// For how long we have watched this view without a break.
+    pub fn undisturbed_for(&self, now: Instant) -> Duration {
+        now.since(self.restarted.max(self.view_entered))
+    }
+
+    fn timed(&mut self, class: Class) -> &mut VecDeque<(Instant, RequestKey)> {
+        match class {
+            Class::Guaranteed => &mut self.guaranteed,
+            Class::BestEffort => &mut self.best_effort,
+        }
+    }
+}
+
+impl Pacemaker {
+    /// We have sent this request to the leader.
+    pub fn on_forwarded(&mut self, now: Instant, request: RequestKey, class: Class) {
+        self.clocks.timed(class).push_back((now, request));
+    }
+
+    /// We have learnt whether the leader proposed a request in time, as its witness or from its witness.
+    pub fn on_witnessed(&mut self, was_neglected: bool) {
+        self.clocks.neglected_last = was_neglected;
+    }
+
+    /// Whether to forward a request as soon as we are made its witness. A leader that is always a little late is found
+    /// out only by clocks that start when it gets the request.
+    pub fn leader_is_neglectful(&self) -> bool {
+        self.clocks.neglected_last
+    }
+
+    /// Has this request relayed, if the rate of samples allows.
+    pub fn offer_sample(&mut self, ctx: &mut Ctx, request: RequestKey) {
+        relay(ctx, &mut self.clocks.samples, request);
+    }
+
+    /// When to [`Self::look`] next, besides at each tick.
+    pub fn next_look(&self) -> Option<Instant> {
+        self.clocks.next_look
+    }
+
+    /// Checks the leader against its deadlines. `stalled` says that this server itself has just been unable to run.
+    pub fn look(&mut self, ctx: &mut Ctx, requests: &Requests, stalled: bool) {
+        self.clocks.next_look = None;
+        if !ctx.may_vote {
+            return self.clocks.forget_requests();
+        }
+        self.repeat_view_change(ctx);
+        if !self.can_judge(ctx, stalled) {
+            return;
+        }
+        if self.should_resign(ctx) {
+            ctx.effects.push(Effect::Rare(RareEvent::Resigned));
+            self.complain(ctx, self.view.next());
+        } else if let Some(grievance) = self.grievance(ctx, requests) {
+            if !self.is_complaining(ctx.now) {
+                ctx.effects.push(Effect::Rare(grievance));
+            }
+            self.complain(ctx, self.next_good_view(ctx));
+        } else if let Some(view) = self.view_for_strays(ctx).into_iter().chain(self.home_view(ctx)).min() {
+            self.complain(ctx, view);
+        }
+    }
+
+    /// No leader can do anything without a quorum, and a member that was not running cannot tell what it did.
+    fn can_judge(&mut self, ctx: &Ctx, stalled: bool) -> bool {
+        let now = ctx.now;
+        if self.is_changing_view_alone() {
+            self.clocks.view_entered = now;
+            return false;
+        }
+        let has_quorum = self.has_heard_a_quorum_within(now, SILENCE);
+        self.clocks.is_interrupted |= stalled || !has_quorum;
+        if has_quorum && std::mem::take(&mut self.clocks.is_interrupted) && self.clocks.restarts.is_open(now)
+        {
+            self.clocks.restarts.spend(now, 5, 1);
+            // If everyone was interrupted, the leader has a backlog and cold connections.
+            self.clocks.restarted = self.clocks.restarted.max(now + self.save_time(ctx));
+        }
+        let is_barren = now.since(self.clocks.last_certified.unwrap_or(self.clocks.view_entered)) > BARREN;
+        has_quorum || is_barren && self.has_heard_a_quorum_within(now, LONG_SILENCE)
+    }
+
+    fn has_heard_a_quorum_within(&self, now: Instant, period: Duration) -> bool {
+        let heard = self.others().filter(|member| self.peers.was_fit_within(now, *member, period));
+        1 + heard.count() >= self.committee.quorum()
+    }
+
+    /// A leader that is about to stop goes on proposing until the view has changed.
+    fn should_resign(&self, ctx: &Ctx) -> bool {
+        self.leader() == self.me && !self.is_changing_view && (!ctx.is_proposing || ctx.is_stopping)
+    }
+
+    /// Why the leader should go, if it should.
+    fn grievance(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
+        if self.leader_cheated || ctx.convicted.contains(&self.leader()) {
+            return Some(RareEvent::ComplainedLeaderCheated);
+        }
+        if self.leader_resigned {
+            return Some(RareEvent::ComplainedLeaderGone);
+        }
+        let missed_duty = self.missed_duty(ctx, requests);
+        let is_throttling = self.is_throttling(ctx, requests);
+        missed_duty.or(is_throttling.then_some(RareEvent::ComplainedLowThroughput))
+    }
+
+    /// The one formula.
+    fn deadline(&self, ctx: &Ctx, began: Instant, cost: Duration) -> Instant {
+        began.max(self.clocks.restarted)
+            + cost
+            + self.slack(ctx)
+            + ctx.delay.on_a_save(ctx.now, &self.committee)
+    }
+
+    fn slack(&self, ctx: &Ctx) -> Duration {
+        let is_overloaded = self.leader_is_busy() || self.peers.says_link_is_full(self.leader());
+        if is_overloaded && ctx.throughput.is_working_hard(ctx.now, self.leader()) {
+            SLACK_UNDER_LOAD
+        } else {
+            SLACK
+        }
+    }
+
+    fn missed_duty(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
+        let (now, save_time) = (ctx.now, self.save_time(ctx));
+        let last_heartbeat =
+            if self.leader() == self.me { Some(now) } else { self.peers.last_fit(self.leader()) };
+        let heartbeat = self.deadline(ctx, last_heartbeat.unwrap_or_default(), heartbeat::SPACING * 2);
+        let block = match self.clocks.last_certified {
+            Some(last) => self.deadline(ctx, last, HEARTBEAT + save_time),
+            // A view change adds two one-way delays to the four of a save.
+            None => self.deadline(ctx, self.clocks.view_entered, save_time * 3 / 2),
+        };
+        let request = self.oldest_deadline(ctx, requests, Class::Guaranteed);
+        let duties = [
+            (Some(heartbeat), RareEvent::ComplainedLeaderGone),
+            (Some(block), RareEvent::ComplainedNoProgress),
+            (request, RareEvent::ComplainedLeaderLate),
+        ];
+        let (deadline, grievance) = duties.into_iter().filter_map(|(at, why)| Some((at?, why))).min()?;
+
+        self.clocks.hiccup_grace.spend(now, now.since(deadline));
+        if deadline < now {
+            self.clocks.on_time_since = None;
+        }
+        let grace = self.clocks.hiccup_grace.left();
+        if deadline < now && grace.is_zero() {
+            return Some(grievance);
+        }
+        self.clocks.next_look =
+            Some(if deadline < now { now + grace } else { deadline } + Duration::from_millis(1));
+        None
+    }
+
+    /// Whether the leader has had a backlog for too long without working hard.
+    fn is_throttling(&mut self, ctx: &mut Ctx, requests: &Requests) -> bool {
+        let now = ctx.now;
+        let is_excused = ctx.throughput.is_working_hard(now, self.leader());
+        if is_excused {
+            self.clocks.backlog_grace.refill();
+            self.excuse_overdue(ctx);
+        }
+        let overdue_by = now.since(self.oldest_deadline(ctx, requests, Class::BestEffort).unwrap_or(now));
+        if !overdue_by.is_zero() && !self.leader_is_busy() {
+            self.remind_leader(ctx, requests.pool);
+        }
+        let behind_by = if self.leader_is_busy() { Duration::MAX } else { overdue_by };
+        self.clocks.backlog_grace.spend(now, if is_excused { Duration::ZERO } else { behind_by });
+        !behind_by.is_zero() && self.clocks.backlog_grace.left().is_zero()
+    }
+
+    /// The leader may have been busy when these requests were first named, and so have asked for none. Their client may
+    /// never retry, since a client that wants the leader deposed need not.
+    fn remind_leader(&mut self, ctx: &mut Ctx, pool: &Pool) {
+        if self.clocks.reminders.is_open(ctx.now) {
+            self.clocks.reminders.spend(ctx.now, 1, REMINDERS_PER_SECOND);
+            let timed = self.clocks.best_effort.iter().map(|(_, request)| *request);
+            ctx.effects.extend(timed.filter(|request| pool.get(request).is_some()).map(Effect::NameAgain));
+        }
+    }
+
+    /// Stops the clocks of the overdue requests that are not guaranteed. Their clients will offer them again.
+    fn excuse_overdue(&mut self, ctx: &mut Ctx) {
+        let cost = self.save_time(ctx);
+        while let Some(&(forwarded, request)) = self.clocks.best_effort.front()
+            && self.deadline(ctx, forwarded, cost) < ctx.now
+        {
+            self.clocks.best_effort.pop_front();
+            ctx.effects.push(Effect::StopTiming(request));
+        }
+    }
+
+    /// The deadline of the request of this class that the leader has owed for longest.
+    fn oldest_deadline(&mut self, ctx: &mut Ctx, requests: &Requests, class: Class) -> Option<Instant> {
+        let cost = self.save_time(ctx);
+        loop {
+            let &(forwarded, request) = self.clocks.timed(class).front()?;
+            // A copy with renewed receipts has a later clock of its own.
+            if let Some(pending) = requests.pool.get(&request).filter(|it| it.forwarded == Some(forwarded)) {
+                let deadline = self.deadline(ctx, forwarded, cost);
+                if ctx.now <= deadline {
+                    return Some(deadline);
+                }
+                if pending.is_owed(&requests.rules, requests.time) {
+                    relay(ctx, &mut self.clocks.overdue_relays, request);
+                    return Some(deadline);
+                }
+                ctx.effects.push(Effect::Forget(request));
+            }
+            self.clocks.timed(class).pop_front();
+        }
+    }
+
+    /// From our sending a request to our holding its certificate, if the f nearest members are silent.
+    /// Each of the two votes may wait for a sync and then needs its own, and likewise their one signature.
+    pub fn save_time(&self, ctx: &Ctx) -> Duration {
+        let (context, committee) = (ctx.context, &self.committee);
+        let leader = committee.leader(self.view).site;
+        let here = committee.member(self.me).map_or(leader, |member| member.site);
+        let network = context.directory.save_time(committee, leader, here, committee.members.len());
+        network + context.sync_time * 4 + context.sign_time * 2
+    }
+}
+
+fn relay(ctx: &mut Ctx, limit: &mut RateLimit<0>, request: RequestKey) {
+    if limit.is_open(ctx.now) {
+        limit.spend(ctx.now, 1, RELAYS_PER_SECOND);
+        ctx.effects.push(Effect::Relay(request));
+    }
+}

@@ -1,0 +1,208 @@
+//! The normal case: prepare and commit.
+//!
+//! - P1. In a view, a member prepares only descendants of its tip, which starts as the view's base and
+//!   moves to each header that the member prepares. So a member votes along one chain, and never for an ancestor.
+//! - P2. The tip may also move to a header at least as high that is already prepared in this view. All
+//!   such headers lie on one chain, so a member that was fed a fork can come back.
+//! - C1. A member commits a header that is prepared in its current view, and whose whole chain it holds.
+//! - C2. Its lock, synced first, is at or past every header that it commits.
+//!
+//! Nobody can show a vote until what it vouches for is synced: see [`crate::batch_signer`] and [`crate::veil`].
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use keel_machine::RareEvent;
+use keel_proof::limits::CLOCK_TOLERANCE;
+use keel_proof::{Block, Claim, Height, Invalid, Phase, Position, QuorumCert, ServerId, View, VoteTarget};
+use keel_wire::consensus::Vote;
+
+use super::{Ctx, Event, PIPELINE_DEPTH, Pbft, Record, VerifiedQuorumCert};
+use crate::blocks::Tip;
+
+impl Pbft {
+    /// PBFT's PRE-PREPARE, under rule H1. Returns whether the block is worth executing: it is the view's first proposal
+    /// for its height. A second proposal proves no lie, since a leader may have crashed before it synced the first.
+    pub fn on_proposal(
+        &mut self,
+        ctx: &Ctx,
+        from: ServerId,
+        view: View,
+        block: &Block,
+    ) -> Result<bool, Invalid> {
+        if self.committee.leader(view).server != from || block.batch.view != view {
+            return Err(Invalid::Malformed("a proposal from a member that does not lead its view"));
+        }
+        let header = &block.header;
+        if header.epoch != self.committee.epoch {
+            return Err(Invalid::Epoch { expected: self.committee.epoch, found: header.epoch });
+        }
+        if view != self.view()
+            || header.height <= ctx.chain.height()
+            || !self.is_within_reach(ctx, header.height)
+        {
+            return Ok(false);
+        }
+        Ok(self.note_proposal(header.into()))
+    }
+
+    /// Returns whether this is the view's first proposal for its height.
+    pub fn note_proposal(&mut self, proposal: Tip) -> bool {
+        *self.proposals.entry(proposal.height).or_insert(proposal.hash) == proposal.hash
+    }
+
+    /// Whether this height could be in flight, going by our newest certificate and our lock. The lock counts because a
+    /// series of views that prepare and never commit can build any distance past the last certificate.
+    fn is_within_reach(&self, ctx: &Ctx, height: Height) -> bool {
+        let locked = self.locked_at().map(|lock| lock.height).unwrap_or_default();
+        height.0 <= ctx.certified.max(locked).0.saturating_add(2 * PIPELINE_DEPTH)
+    }
+
+    /// Casts and counts the votes that waited for this block. The member has now executed the block and its ancestors,
+    /// and logged them with their content.
+    pub fn on_block_held(&mut self, ctx: &mut Ctx, block: Tip) {
+        if self.lock.as_ref().is_some_and(|lock| self.is_higher_and_held(ctx, lock)) {
+            self.held_lock.clone_from(&self.lock);
+        }
+        self.prepare(ctx);
+        // Votes may have come before their block.
+        for (view, phase) in self.tally.rounds_at(block.height) {
+            let position = Position { view, height: block.height };
+            self.count_votes(ctx, phase, VoteTarget { position, header: block.hash });
+        }
+    }
+
+    /// Prepares every proposal that rule P1 allows.
+    pub fn prepare(&mut self, ctx: &mut Ctx) {
+        if !self.may_vote(ctx) {
+            return;
+        }
+        self.prepare_handover_again(ctx);
+        while let Some(next) = self.state.tip.and_then(|tip| self.next_to_prepare(ctx, tip)) {
+            self.vote_to_prepare(ctx, next);
+        }
+    }
+
+    fn next_to_prepare(&self, ctx: &Ctx, tip: Tip) -> Option<Tip> {
+        let proposals = self.proposals.range((Bound::Excluded(tip.height), Bound::Unbounded));
+        proposals.map(|(&height, &hash)| Tip { height, hash }).find(|next| {
+            ctx.chain.block(&next.hash).is_some_and(|block| {
+                let (stamp, clock) = (block.header.time, ctx.time);
+                // The batch must name this view, because a handover's view becomes the next epoch's first. A fetched
+                // batch has not been checked for that yet. The test of the time is rule H3.
+                block.batch.view == self.view()
+                    && stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE
+                    && ctx.chain.descends(next.hash, tip)
+            })
+        })
+    }
+
+    /// Rule E2. Nothing may extend a handover, so a view whose base is a handover votes for the base, however old it is.
+    fn prepare_handover_again(&mut self, ctx: &mut Ctx) {
+        let Some(base) = self.state.tip else { return };
+        let has_voted_in_view = self.state.prepared.is_some_and(|prepared| prepared.view >= self.view());
+        let base_ends_epoch = ctx
+            .chain
+            .executed(&base.hash)
+            .is_some_and(|base| base.header.handover.is_some() && base.header.epoch == self.committee.epoch);
+        if base_ends_epoch && !has_voted_in_view {
+            ctx.effects.events.push(Event::Rare(RareEvent::VotedAgainForHandover));
+            self.vote_to_prepare(ctx, base);
+        }
+    }
+
+    fn vote_to_prepare(&mut self, ctx: &mut Ctx, header: Tip) {
+        let position = Position { view: self.view(), height: header.height };
+        assert!(self.state.prepared < Some(position), "a member prepares once at each position");
+        self.state.tip = Some(header);
+        self.state.prepared = Some(position);
+        self.persist(ctx);
+        self.sign(ctx, Claim::Vote(Phase::Prepare, VoteTarget { position, header: header.hash }));
+    }
+
+    pub fn on_vote(&mut self, ctx: &mut Ctx, from: ServerId, vote: Vote) {
+        self.tally.witness(from, &vote);
+        let (phase, vote_target) = (vote.phase, vote.vote_target);
+        let Position { view, height } = vote_target.position;
+        let is_nearby_view = view.0.abs_diff(self.view().0) <= self.committee.members.len() as u64;
+        if !is_nearby_view || !self.is_within_reach(ctx, height) {
+            return;
+        }
+        self.compare_with_other_vote(ctx, from, &vote);
+        self.tally.add(from, vote);
+        if height > ctx.chain.height() {
+            self.count_votes(ctx, phase, vote_target);
+        }
+    }
+
+    /// Rules C1 and C2.
+    fn count_votes(&mut self, ctx: &mut Ctx, phase: Phase, vote_target: VoteTarget) {
+        let held = ctx.chain.executed(&vote_target.header).map(|executed| &executed.header);
+        let Some(header) = held.filter(|header| header.height == vote_target.position.height) else { return };
+        let Some(quorum) = self.tally.quorum(ctx.verifier, &self.committee, phase, vote_target, header)
+        else {
+            return;
+        };
+        self.on_quorum_cert(ctx, &quorum);
+        if phase == Phase::Prepare && vote_target.position.view == self.view() && self.may_vote(ctx) {
+            assert!(self.locked_at() >= Some(vote_target.position), "a member locks before it commits");
+            self.sign(ctx, Claim::Vote(Phase::Commit, vote_target));
+        }
+    }
+
+    /// Takes in a quorum of this epoch or an earlier epoch, whether we counted its votes or a peer showed it.
+    pub fn on_quorum_cert(&mut self, ctx: &mut Ctx, quorum: &VerifiedQuorumCert) {
+        let mut is_logged = false;
+        if quorum.header.epoch == self.committee.epoch {
+            is_logged = self.raise_locks(ctx, quorum);
+            self.follow_prepared(ctx, quorum);
+        }
+        if let Some(certificate) = quorum.as_certificate() {
+            ctx.effects.certificates.push((certificate, is_logged));
+        }
+    }
+
+    /// Returns whether either lock rose.
+    fn raise_locks(&mut self, ctx: &mut Ctx, quorum: &VerifiedQuorumCert) -> bool {
+        let is_highest = Some(quorum.position()) > self.locked_at();
+        let is_highest_held = self.is_higher_and_held(ctx, quorum);
+        if is_highest {
+            self.lock = Some(quorum.clone());
+        }
+        if is_highest_held {
+            self.held_lock = Some(quorum.clone());
+        }
+        if is_highest || is_highest_held {
+            ctx.effects.records.push(Record::Lock(Arc::clone(quorum)));
+        }
+        is_highest || is_highest_held
+    }
+
+    fn is_higher_and_held(&self, ctx: &Ctx, quorum: &QuorumCert) -> bool {
+        Some(quorum.position()) > self.held_lock.as_ref().map(|held| held.position())
+            && ctx.chain.holds(&quorum.header.hash())
+    }
+
+    /// Rule P2. A header that is prepared in a view also shows that the view has begun, and descends from its base.
+    fn follow_prepared(&mut self, ctx: &mut Ctx, quorum: &QuorumCert) {
+        if quorum.view < self.view() {
+            return;
+        }
+        if quorum.view > self.view() {
+            ctx.effects.events.push(Event::Rare(RareEvent::JoinedViewByVotes));
+            self.leave_for(ctx, quorum.view);
+        }
+        let prepared = Tip::from(&quorum.header);
+        match self.state.tip {
+            None => {
+                self.relay_last_commits(ctx);
+                self.begin_view(ctx, prepared, false);
+            }
+            Some(tip) if tip.height <= prepared.height && tip != prepared => {
+                self.state.tip = Some(prepared);
+                self.prepare(ctx);
+            }
+            Some(_) => {}
+        }
+    }
+}

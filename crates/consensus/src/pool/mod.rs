@@ -1,0 +1,382 @@
+//! The valid requests that a member holds and has not yet seen certified.
+//!
+//! The leader takes them from a fair queue, so a flood delays only its own user. The pool is bounded, and when it is
+//! under pressure the users who hold most of it are turned away first. An owner can make any number of users, so the
+//! queue and its room are shared among [sponsors](KnownUser::sponsor) first.
+
+pub(crate) mod pacer;
+pub(crate) mod waiters;
+pub(crate) mod window;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use keel_execution::{ENTRY_WEIGHT, Rules, weight};
+use keel_machine::admission::KnownUser;
+use keel_machine::{GroupFairQueue, Instant};
+use keel_proof::limits::CLOCK_TOLERANCE;
+use keel_proof::{PublicKey, RequestKey, ServerId, Time};
+use keel_wire::consensus::Update;
+
+const POOL_BYTES: usize = 96 * 1024 * 1024;
+
+/// What a request costs in memory beside its encoding.
+const OVERHEAD_BYTES: usize = 2048;
+
+/// Requests waiting for the leader, beyond which it says "busy" to users above their share. A request that is turned
+/// away has cost its bytes and its signature for nothing, so the queue has room for the backlog of a short outage.
+const QUEUE: usize = 4096;
+
+/// A leader that gives up the lead sends its queue ahead only if the queue is shorter than this.
+const LONG_QUEUE: usize = 256;
+
+/// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
+const HEAVY: usize = 256 * ENTRY_WEIGHT;
+
+/// A member guarantees at most this many requests of one account at a time.
+const GUARANTEED_EACH: usize = 2;
+
+/// The weight of requests that can only be refused, beyond those that are guaranteed.
+const STRANGERS_WEIGHT: usize = 128 * ENTRY_WEIGHT;
+
+/// Whose share of the ring a request uses.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Account {
+    User(KnownUser),
+    /// All who carry a decision of the administrators that has yet to take effect here.
+    Administrators,
+    /// All who have no rights here and whose requests change nothing. Keys are free, so they have one share together.
+    Strangers,
+}
+
+/// How a member times the leader on a request that it forwards.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// Whatever the load. There are few of these, and the leader proposes them first.
+    Guaranteed,
+    /// Unless the leader is working hard.
+    BestEffort,
+}
+
+pub(crate) struct Pending {
+    pub update: Update,
+    pub account: Account,
+    pub weight: usize,
+    /// The size of the request and its content when encoded.
+    pub wire_bytes: usize,
+    /// Since when we have been timing the present leader on it.
+    pub forwarded: Option<Instant>,
+    /// Whether we have sent the present leader its content.
+    is_sent: bool,
+    /// The member that has guaranteed this request: we ourselves, or if we lead, a member that forwarded it.
+    guarantor: Option<ServerId>,
+    /// Whether it waits for us to propose it.
+    is_queued: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Pool {
+    requests: BTreeMap<RequestKey, Pending>,
+    bytes: usize,
+    /// By [group](Account::group).
+    weights: BTreeMap<Account, usize>,
+    /// The weight that each member has guaranteed, and how many guaranteed requests each account has.
+    guaranteed_by: BTreeMap<ServerId, usize>,
+    guaranteed_to: BTreeMap<Account, usize>,
+    /// What waits to be proposed, if we lead. A guaranteed request is in both queues.
+    queue: GroupFairQueue<Account, Account, RequestKey>,
+    urgent: VecDeque<RequestKey>,
+    /// The requests that we hold as their witness, and when to forward each unless it is proposed.
+    held: BTreeSet<(Instant, RequestKey)>,
+    /// The requests that we are about to name to the leader, in one message.
+    pub unannounced: Vec<RequestKey>,
+}
+
+impl Account {
+    fn group(self) -> Self {
+        match self {
+            Self::User(user) => Self::User(KnownUser::alone(user.sponsor)),
+            Self::Administrators | Self::Strangers => self,
+        }
+    }
+}
+
+impl Pending {
+    /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.
+    pub fn is_owed(&self, rules: &Rules, time: Time) -> bool {
+        let times = [time - CLOCK_TOLERANCE * 2, time + CLOCK_TOLERANCE];
+        times.iter().all(|at| rules.admit(&self.update.entry, *at).is_ok())
+    }
+
+    pub fn is_guaranteed(&self) -> bool {
+        self.guarantor.is_some()
+    }
+
+    fn bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.wire_bytes
+    }
+}
+
+impl Pool {
+    pub fn get(&self, request: &RequestKey) -> Option<&Pending> {
+        self.requests.get(request)
+    }
+
+    pub fn keys(&self) -> Vec<RequestKey> {
+        self.requests.keys().copied().collect()
+    }
+
+    /// A full queue still has room for a user who holds little of it, and beyond that for a group that holds little.
+    /// An eighth of the pool is kept for guaranteed requests.
+    pub fn has_room(&self, account: &Account, class: Class) -> bool {
+        if class == Class::Guaranteed {
+            return self.bytes < POOL_BYTES;
+        }
+        if *account == Account::Strangers {
+            return self.weight_of_group(account) < STRANGERS_WEIGHT && self.bytes < POOL_BYTES / 2;
+        }
+        let (queued, group_share) = (self.queue.len(), QUEUE / (2 * self.queue.groups().max(1)));
+        let group = self.queue.group(&account.group());
+        let is_light_user = group.is_none_or(|group| group.len_of(account) <= group_share / group.senders());
+        let is_light_group = group.is_none_or(|group| group.len() <= group_share);
+        (queued < QUEUE || is_light_user && queued < 2 * QUEUE) && self.bytes < POOL_BYTES * 3 / 4
+            || is_light_group && queued < 3 * QUEUE && self.bytes < POOL_BYTES * 7 / 8
+    }
+
+    /// The account of a user of whom we know only the key. It has its sponsor only if the user has something queued.
+    pub fn account_of_author(&self, author: PublicKey) -> Account {
+        let under = |sponsor| Account::User(KnownUser { key: author, sponsor });
+        let queued = self.queue.iter().find_map(|(group, users)| match group {
+            Account::User(group) => Some(under(group.sponsor)).filter(|account| users.len_of(account) > 0),
+            Account::Administrators | Account::Strangers => None,
+        });
+        queued.unwrap_or(under(author))
+    }
+
+    pub fn insert(&mut self, request: RequestKey, update: Update, account: Account) {
+        self.remove(&request);
+        let weight = weight(&update.entry);
+        let pending = Pending {
+            wire_bytes: borsh::object_length(&update).unwrap_or_default(),
+            update,
+            account,
+            weight,
+            forwarded: None,
+            is_sent: false,
+            guarantor: None,
+            is_queued: false,
+        };
+        self.bytes += pending.bytes();
+        *self.weights.entry(account.group()).or_default() += weight;
+        self.requests.insert(request, pending);
+    }
+
+    pub fn remove(&mut self, request: &RequestKey) {
+        let Some(pending) = self.requests.remove(request) else { return };
+        self.bytes -= pending.bytes();
+        subtract(&mut self.weights, pending.account.group(), pending.weight);
+        if let Some(guarantor) = pending.guarantor {
+            subtract(&mut self.guaranteed_by, guarantor, pending.weight);
+            subtract(&mut self.guaranteed_to, pending.account, 1);
+        }
+    }
+
+    pub fn drop_expired(&mut self, time: Time) {
+        while let Some((&request, _)) =
+            self.requests.first_key_value().filter(|(first, _)| first.expires < time)
+        {
+            self.remove(&request);
+        }
+    }
+
+    /// Forgets the queues and the guarantees, for a new leader.
+    pub fn reset(&mut self) {
+        for pending in self.requests.values_mut() {
+            pending.forwarded = None;
+            pending.is_sent = false;
+            pending.guarantor = None;
+            pending.is_queued = false;
+        }
+        self.guaranteed_by.clear();
+        self.guaranteed_to.clear();
+        self.queue = GroupFairQueue::default();
+        self.urgent.clear();
+        self.held.clear();
+        self.unannounced.clear();
+    }
+
+    pub fn mark_forwarded(&mut self, now: Instant, request: &RequestKey) {
+        self.requests.entry(*request).and_modify(|pending| pending.forwarded = Some(now));
+    }
+
+    /// The leader may have turned the request away, so its content may be sent again too.
+    pub fn mark_not_forwarded(&mut self, request: &RequestKey) {
+        if let Some(pending) = self.requests.get_mut(request).filter(|pending| !pending.is_guaranteed()) {
+            (pending.forwarded, pending.is_sent) = (None, false);
+        }
+    }
+
+    /// `None` if the request is gone, or was sent before.
+    pub fn mark_sent(&mut self, request: &RequestKey) -> Option<&Pending> {
+        let pending = self.requests.get_mut(request).filter(|pending| !pending.is_sent)?;
+        pending.is_sent = true;
+        Some(pending)
+    }
+
+    pub fn room_in_queue(&self) -> usize {
+        QUEUE.saturating_sub(self.queue.len())
+    }
+
+    pub fn weight_guaranteed_by(&self, member: ServerId) -> usize {
+        self.guaranteed_by.get(&member).copied().unwrap_or(0)
+    }
+
+    pub fn may_guarantee_to(&self, account: &Account) -> bool {
+        self.guaranteed_to.get(account).is_none_or(|count| *count < GUARANTEED_EACH)
+    }
+
+    /// Counts the request against this member's share until it is certified, and puts it first if it is queued.
+    pub fn guarantee(&mut self, request: RequestKey, member: ServerId) {
+        let Some(pending) = self.requests.get_mut(&request).filter(|it| it.guarantor.is_none()) else {
+            return;
+        };
+        pending.guarantor = Some(member);
+        *self.guaranteed_by.entry(member).or_default() += pending.weight;
+        *self.guaranteed_to.entry(pending.account).or_default() += 1;
+        if pending.is_queued {
+            self.urgent.push_back(request);
+        }
+    }
+
+    pub fn enqueue(&mut self, request: RequestKey) {
+        let pending = self.requests.get_mut(&request).expect("only a pooled request is queued");
+        pending.is_queued = true;
+        self.queue.push_costing(pending.account.group(), pending.account, request, pending.weight);
+    }
+
+    pub fn dequeue(&mut self, with_heavy: bool) -> Option<RequestKey> {
+        let is_eligible =
+            |group: &Account| with_heavy || self.weights.get(group).is_none_or(|weight| *weight < HEAVY);
+        loop {
+            let in_turn = || self.queue.pop_from(is_eligible).map(|(_, request)| request);
+            let request = self.urgent.pop_front().or_else(in_turn)?;
+            if self.requests.get_mut(&request).is_some_and(|pending| std::mem::take(&mut pending.is_queued)) {
+                return Some(request);
+            }
+        }
+    }
+
+    pub fn any_queued(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn any_light_queued(&self) -> bool {
+        self.queue.iter().any(|(group, _)| !self.is_heavy(group))
+    }
+
+    pub fn is_heavy(&self, account: &Account) -> bool {
+        self.weight_of_group(account) >= HEAVY
+    }
+
+    fn weight_of_group(&self, account: &Account) -> usize {
+        self.weights.get(&account.group()).copied().unwrap_or(0)
+    }
+
+    pub fn any_urgent(&self) -> bool {
+        !self.urgent.is_empty()
+    }
+
+    pub fn has_a_long_queue(&self) -> bool {
+        self.queue.len() >= LONG_QUEUE
+    }
+
+    pub fn hold(&mut self, request: RequestKey, until: Instant) {
+        self.held.insert((until, request));
+    }
+
+    pub fn next_release(&self) -> Option<Instant> {
+        self.held.first().map(|(until, _)| *until)
+    }
+
+    pub fn release(&mut self, now: Instant) -> Option<RequestKey> {
+        self.next_release().filter(|until| *until <= now)?;
+        self.held.pop_first().map(|(_, request)| request)
+    }
+}
+
+/// Leaves no zero behind, so that the map is no larger than the pool.
+fn subtract<Key: Ord>(totals: &mut BTreeMap<Key, usize>, key: Key, amount: usize) {
+    let total = totals.remove(&key).unwrap_or(amount) - amount;
+    if total > 0 {
+        totals.insert(key, total);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Blob, ClusterId, Condition, Entry, Hash, Key, Op, ProjectId, Request, SecretKey};
+
+    use super::*;
+
+    fn user(key: u32, sponsor: u8) -> Account {
+        Account::User(KnownUser {
+            key: PublicKey(Hash::of("user", &key).0),
+            sponsor: PublicKey([sponsor; 32]),
+        })
+    }
+
+    /// The pool checks no signature, so all requests carry the same.
+    fn update(op: Op) -> Update {
+        let (signer, key) = (SecretKey::from_seed([1; 32]), Key::new(ProjectId(1), "a"));
+        let (cluster, author) = (ClusterId::default(), signer.public());
+        let signed = Request { cluster, author, expires: Time(0), nonce: 0, key, op }.sign(&signer);
+        Update { entry: Entry { signed, receipts: Vec::new() }, content: Blob::default() }
+    }
+
+    /// Queues the update under a new nonce, if there is room.
+    fn submit(pool: &mut Pool, update: &mut Update, account: Account) -> Option<RequestKey> {
+        update.entry.signed.request.nonce += 1;
+        let request = update.entry.signed.request.request_key();
+        pool.has_room(&account, Class::BestEffort).then(|| {
+            pool.insert(request, update.clone(), account);
+            pool.enqueue(request);
+            request
+        })
+    }
+
+    #[test]
+    fn a_flood_under_many_keys_of_one_sponsor_neither_shuts_out_nor_delays_another_user() {
+        let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
+        (1..10_000).for_each(|guest| _ = submit(&mut pool, &mut delete, user(guest, 1)));
+        let request = submit(&mut pool, &mut delete, user(0, 2)).unwrap();
+        assert!((0..2).any(|_| pool.dequeue(true) == Some(request)));
+    }
+
+    #[test]
+    fn a_flood_under_one_key_neither_shuts_out_nor_delays_a_user_of_the_same_sponsor() {
+        let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
+        while submit(&mut pool, &mut delete, user(1, 1)).is_some() {}
+        let request = submit(&mut pool, &mut delete, user(0, 1)).unwrap();
+        assert!((0..2).any(|_| pool.dequeue(true) == Some(request)));
+    }
+
+    #[test]
+    fn strangers_have_room_for_fewer_costly_requests_than_cheap_ones() {
+        let grants = vec![(PublicKey([1; 32]), None); 100];
+        let [cheap, costly] = [Op::Delete { condition: Condition::Always }, Op::Share { grants }].map(|op| {
+            let (mut pool, mut update) = (Pool::default(), update(op));
+            std::iter::from_fn(|| submit(&mut pool, &mut update, Account::Strangers)).count()
+        });
+        assert!(cheap > 100 && costly < 10, "{cheap} and {costly}");
+    }
+
+    #[test]
+    fn a_light_user_goes_on_while_heavy_users_wait() {
+        let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
+        (1..300).for_each(|guest| _ = submit(&mut pool, &mut delete, user(guest, 1)));
+        (1..290).for_each(|_| _ = pool.dequeue(true));
+        assert!(!pool.any_light_queued());
+        let request = submit(&mut pool, &mut delete, user(0, 2));
+        assert_eq!([pool.dequeue(false), pool.dequeue(false)], [request, None]);
+        assert!(pool.dequeue(true).is_some());
+    }
+}

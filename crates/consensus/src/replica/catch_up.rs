@@ -1,0 +1,427 @@
+//! Getting what a member has missed, from any peer.
+//!
+//! Heartbeats say who is ahead, a `SyncInfo` proves it, and blocks are fetched by hash from the newest
+//! back, so that each is checked by its child before it takes any memory. A gap that one answer does not close
+//! is left to [`super::fetch_ranges`]. A member that is too far behind for either, or whose state is damaged, asks the tree for a copy of a whole state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot};
+use keel_proof::{
+    Certificate, Epoch, EpochChange, Hash, Height, Invalid, Phase, QuorumCert, ServerId, Time, Verified,
+};
+use keel_wire::consensus::{FullBlock, SyncInfo, ToMember};
+
+use super::Replica;
+use crate::blocks::Tip;
+use crate::blocks::block_tree::{BlockTree, RECENT, RECENT_BLOCKS};
+use crate::blocks::orphans::{Origin, full_block_bytes};
+use crate::blocks::ranges::Ranges;
+use crate::ctx::Ctx;
+
+/// An answer to a fetch stops once it has this much.
+pub(super) const FETCH_BYTES: usize = 2 * 1024 * 1024;
+
+/// Beyond the round trip.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What one peer may fetch from one ring, in bytes a microsecond, and how far it may run ahead of that.
+const SERVE_RATE: u64 = 64;
+const SERVE_BURST: Duration = Duration::from_millis(100);
+
+/// While proposals come at least this often, and trail the certificates by no more, the rest are on their
+/// way. Fetching them too would double the traffic just when it is heaviest.
+const FEEDING: Duration = Duration::from_millis(200);
+
+const INQUIRY_SPACING: Duration = Duration::from_millis(100);
+
+const COPY_REPEAT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// The certificate that we are fetching the chain of. It stays until reached, or we would never arrive.
+    goal: Option<Verified<Certificate>>,
+    best: Option<Verified<Certificate>>,
+    /// What was missing at the last tick. It may only have been on its way.
+    noticed: Option<Wanted>,
+    fetch: Option<Fetch>,
+    /// Set while the gap is fetched in ranges, and not by hash.
+    pub ranges: Option<Ranges>,
+    /// The ranges that peers have asked of us and not yet been sent, oldest first.
+    pub range_requests: Vec<(ServerId, Height, Height)>,
+    /// Picks the peer to ask.
+    turn: usize,
+    failures: usize,
+    inquiries: usize,
+    next_inquiry: Instant,
+    /// When to ask the tree again, while we wait for a copy.
+    copying: Option<Instant>,
+    damaged: bool,
+    served_until: BTreeMap<ServerId, Instant>,
+    /// When we last executed a proposal, and its stamp.
+    fed: Option<(Instant, Time)>,
+    /// A proposal came for a block that we held already.
+    pub revisit: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Wanted {
+    hash: Hash,
+    origin: Origin,
+}
+
+struct Fetch {
+    wanted: Wanted,
+    from: ServerId,
+    until: Instant,
+}
+
+impl CatchUp {
+    pub fn aim_for(&mut self, certificate: Verified<Certificate>) {
+        self.goal.get_or_insert_with(|| certificate.clone());
+        if self.best.as_ref().is_none_or(|best| best.header.height < certificate.header.height) {
+            self.best = Some(certificate);
+        }
+    }
+
+    /// For when a recovery cuts the chain here: whatever was certified above is lost.
+    pub fn give_up_above(&mut self, height: Height) {
+        self.ranges = None;
+        self.goal.take_if(|goal| goal.header.height > height);
+        self.best.take_if(|best| best.header.height > height);
+    }
+
+    pub fn best(&self) -> Option<&Verified<Certificate>> {
+        self.best.as_ref()
+    }
+
+    /// A certificate whose chain is now held.
+    pub fn take_reached(&mut self, chain: &BlockTree) -> Option<Verified<Certificate>> {
+        self.best.take_if(|best| best.header.height <= chain.height());
+        if self.goal.as_ref().is_none_or(|goal| goal.header.height <= chain.height()) {
+            self.goal = self.best.clone();
+        }
+        let held = |certificate: &mut Verified<Certificate>| chain.holds(&certificate.header.hash());
+        let reached = self.best.take_if(held).or_else(|| self.goal.take_if(held))?;
+        self.goal = None;
+        self.failures = 0;
+        Some(reached)
+    }
+
+    pub fn fed(&mut self, now: Instant, stamp: Time) {
+        self.fed = Some((now, stamp));
+    }
+
+    fn is_being_fed(&self, now: Instant) -> bool {
+        let trails = |stamp| self.best.as_ref().is_some_and(|best| best.header.time.since(stamp) > FEEDING);
+        // Proposals that went past our goal without reaching it are on a fork.
+        let forked = |stamp| self.goal.as_ref().is_some_and(|goal| goal.header.time < stamp);
+        self.fed.is_some_and(|(at, stamp)| now.since(at) <= FEEDING && !trails(stamp) && !forked(stamp))
+    }
+
+    pub fn may_serve(&self, now: Instant, peer: ServerId) -> bool {
+        self.served_until.get(&peer).is_none_or(|until| *until <= now + SERVE_BURST)
+    }
+
+    pub fn on_served(&mut self, now: Instant, peer: ServerId, bytes: usize) {
+        let until = self.served_until.entry(peer).or_default();
+        *until = now.max(*until) + Duration::from_micros(bytes as u64 / SERVE_RATE);
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copying.is_some()
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged
+    }
+}
+
+impl Replica {
+    pub(super) fn tick_catch_up(&mut self, ctx: &mut Ctx) {
+        self.orphans.drop_up_to(self.chain.height());
+        self.get_sync_info_of_those_ahead(ctx);
+        self.serve_ranges(ctx);
+        if !self.wants_a_replica() || self.catch_up.damaged || self.is_out_of_reach() {
+            self.catch_up.ranges = None;
+        }
+        if !self.wants_a_replica() {
+            return;
+        }
+        self.fetch_ranges(ctx);
+        if self.catch_up.damaged || self.is_too_far_behind() {
+            self.ask_for_copy(ctx);
+        } else if self.catch_up.goal.is_none() {
+            self.catch_up.copying = None;
+        }
+        if self.catch_up.fetch.take_if(|fetch| fetch.until <= ctx.instant()).is_some() {
+            self.try_another_peer();
+        }
+        let noticed = self.catch_up.noticed.take();
+        self.catch_up.noticed = self.wanted();
+        if let Some(wanted) = self.catch_up.noticed
+            && !self.catch_up.is_being_fed(ctx.instant())
+            && noticed.is_some_and(|noticed| self.first_missing(Height(u64::MAX), noticed.hash).is_some())
+        {
+            self.fetch(ctx, wanted);
+        }
+    }
+
+    fn get_sync_info_of_those_ahead(&mut self, ctx: &mut Ctx) {
+        // Without a replica only a later epoch matters: a wiped server may have a replica in it.
+        let certified = if self.wants_a_replica() { self.highest_certified() } else { Height(u64::MAX) };
+        let ahead = self.pacemaker.peers().ahead_of(ctx.instant(), self.pbft.committee().epoch, certified);
+        if !ahead.is_empty() && self.catch_up.next_inquiry <= ctx.instant() {
+            self.catch_up.next_inquiry = ctx.instant() + INQUIRY_SPACING;
+            self.catch_up.inquiries += 1;
+            self.send(
+                ctx,
+                ahead[self.catch_up.inquiries % ahead.len()],
+                ToMember::GetSyncInfo { nonce: Hash::default() },
+            );
+        }
+    }
+
+    pub(super) fn on_get_sync_info(&mut self, ctx: &mut Ctx, from: ServerId, epoch: Epoch, nonce: Hash) {
+        self.pacemaker.on_inquiry(ctx.instant(), from);
+        let sync_info = SyncInfo {
+            nonce,
+            epoch_changes: self.epoch_chain.since(epoch).to_vec(),
+            certificate: self
+                .catch_up
+                .best
+                .as_ref()
+                .or(self.chain.certificate())
+                .cloned()
+                .map(Verified::into_inner),
+            lock: self.pbft.lock().cloned().map(Verified::into_inner),
+            your_votes: self.pbft.highest_votes_of(from),
+            your_view_change: self.pbft.view_change_of(from),
+        };
+        self.send(ctx, from, ToMember::SyncInfo(Box::new(sync_info)));
+    }
+
+    pub(super) fn on_sync_info(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        epoch: Epoch,
+        sync_info: SyncInfo,
+    ) -> Result<(), Invalid> {
+        // An answer to what we asked before a restart may start from an epoch that we have since lost.
+        let from_epoch = sync_info.epoch_changes.first().map_or(Ok(epoch), EpochChange::ends)?;
+        if from_epoch > self.pbft.committee().epoch {
+            return Ok(());
+        }
+        self.follow(ctx, &sync_info.epoch_changes)?;
+        self.look_for_lost_votes(ctx, epoch, &sync_info);
+        for quorum in sync_info.certificate.iter().map(|certificate| &certificate.0).chain(&sync_info.lock) {
+            self.learn_unverified(ctx, Arc::clone(quorum))?;
+        }
+        if let Some(certificate) = sync_info.certificate.filter(|it| it.phase == Phase::Commit) {
+            self.consider_departing(ctx, &certificate.header);
+        }
+        self.restart.answered(from, sync_info.nonce);
+        self.tick_restart(ctx);
+        Ok(())
+    }
+
+    pub(super) fn learn_unverified(&mut self, ctx: &mut Ctx, quorum: Arc<QuorumCert>) -> Result<(), Invalid> {
+        let unknown = Invalid::Epoch { expected: self.pbft.committee().epoch, found: quorum.header.epoch };
+        let committee = self.epoch_chain.committee_at(quorum.header.epoch).ok_or(unknown)?;
+        let quorum = ctx.context.verifier.quorum(committee, quorum)?;
+        self.learn(ctx, &quorum);
+        Ok(())
+    }
+
+    /// The block that we most need and do not have.
+    fn wanted(&self) -> Option<Wanted> {
+        let locks = self.pbft.lock().into_iter().chain(self.pbft.candidate_bases());
+        let prepared = locks.filter(|lock| self.chain.lacks(lock)).map(|lock| &lock.header);
+        let certified = self.catch_up.goal.iter().map(|goal| &goal.header);
+        let vouched = certified.chain(prepared).map(Tip::from).chain(self.pbft.state().tip);
+        let unvouched = self.pbft.highest_seconded().into_iter().chain(self.pbft.last_proposal());
+        let mut all =
+            vouched.map(|tip| (tip, Origin::ProvenSave)).chain(unvouched.map(|tip| (tip, Origin::Fetched)));
+        all.find_map(|(tip, origin)| Some(Wanted { hash: self.first_missing(tip.height, tip.hash)?, origin }))
+    }
+
+    pub(super) fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
+        let (height, hash) = self.orphans.first_absent((height, hash));
+        let is_here =
+            self.chain.block(&hash).is_some() || self.chain.holds(&hash) || self.is_executing(&hash);
+        (height > self.chain.height() && !is_here).then_some(hash)
+    }
+
+    /// The leader of a view that has just begun is being timed, and must not fail because others withhold its base.
+    pub(super) fn fetch_base(&mut self, ctx: &mut Ctx) {
+        let Some(base) = self.pbft.state().tip else { return };
+        if let Some(hash) = self.first_missing(base.height, base.hash) {
+            // What we hold above the final header may be the old leader's fork.
+            (self.catch_up.fetch, self.catch_up.turn, self.catch_up.failures) = (None, 0, 1);
+            self.fetch(ctx, Wanted { hash, origin: Origin::ProvenSave });
+        }
+    }
+
+    /// Asks the nearest peer that is in good standing, but a new leader first.
+    fn fetch(&mut self, ctx: &mut Ctx, wanted: Wanted) {
+        let is_fetching = self.catch_up.fetch.is_some() || self.catch_up.ranges.is_some();
+        if is_fetching || self.catch_up.damaged || self.is_out_of_reach() {
+            return;
+        }
+        let mut peers: Vec<_> =
+            self.others().filter(|server| self.pacemaker.peers().is_alive(ctx.instant(), *server)).collect();
+        let is_new = self.pbft.state().prepared.is_none_or(|prepared| prepared.view < self.pbft.view());
+        let pacemaker_ctx = self.pacemaker_ctx(ctx);
+        peers.sort_by_key(|&server| {
+            let holds_the_base = is_new && server == self.pbft.leader();
+            (!holds_the_base, self.pacemaker.is_barred(&pacemaker_ctx, server), ctx.delay_to(server))
+        });
+        let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
+        let until = ctx.instant() + ctx.delay_to(from) * 2 + FETCH_TIMEOUT;
+        self.catch_up.fetch = Some(Fetch { wanted, from, until });
+        // What we hold above the final header is most likely on the same chain, so try that first.
+        let highest_held = self.chain.candidates().map(|held| held.block.header.height).max();
+        let above = highest_held.filter(|_| self.catch_up.failures == 0).unwrap_or(self.chain.height());
+        self.send(ctx, from, ToMember::Fetch { header: wanted.hash, above });
+    }
+
+    pub(super) fn try_another_peer(&mut self) {
+        self.catch_up.turn += 1;
+        self.catch_up.failures += 1;
+    }
+
+    pub(super) fn on_fetch(&mut self, ctx: &mut Ctx, from: ServerId, header: Hash, above: Height) {
+        if !self.catch_up.may_serve(ctx.instant(), from) {
+            return;
+        }
+        let (mut full_blocks, mut bytes, mut next) = (Vec::new(), 0, header);
+        while bytes < FETCH_BYTES
+            && let Some(block) =
+                self.chain.block(&next).filter(|block| full_blocks.is_empty() || block.header.height > above)
+        {
+            let full_block = self.full_block(ctx, block);
+            bytes += full_block_bytes(&full_block);
+            next = block.header.parent;
+            full_blocks.push(full_block);
+        }
+        self.catch_up.on_served(ctx.instant(), from, bytes);
+        self.send(ctx, from, ToMember::Fetched { header, full_blocks });
+    }
+
+    pub(super) fn on_fetched(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        header: Hash,
+        full_blocks: Vec<FullBlock>,
+    ) -> Result<(), Invalid> {
+        let Some(fetch) =
+            self.catch_up.fetch.take_if(|fetch| fetch.from == from && fetch.wanted.hash == header)
+        else {
+            return Ok(());
+        };
+        let (mut next, mut bytes, count) = (header, 0, full_blocks.len());
+        for full_block in full_blocks {
+            if full_block.block.header.hash() != next {
+                self.try_another_peer();
+                return Err(Invalid::Malformed("fetched blocks that are not the chain asked for"));
+            }
+            bytes += full_block_bytes(&full_block);
+            let hash = std::mem::replace(&mut next, full_block.block.header.parent);
+            self.receive(hash, full_block, fetch.wanted.origin);
+        }
+        ctx.rare(self.ring(), RareEvent::FetchedBlocks);
+        // A peer that feeds us drop by drop is as good as none.
+        if count == 0 || bytes < FETCH_BYTES && self.first_missing(Height(u64::MAX), next).is_some() {
+            self.try_another_peer();
+        }
+        if bytes >= FETCH_BYTES {
+            self.catch_up.ranges = Some(Ranges::new(count, bytes));
+            self.fetch_ranges(ctx);
+        }
+        if let Some(wanted) = self.wanted().filter(|_| count > 0) {
+            self.fetch(ctx, wanted);
+        }
+        Ok(())
+    }
+
+    /// A peer gave us a block whose batch or content was wrong.
+    pub(super) fn on_bad_block(&mut self, ctx: &mut Ctx) {
+        ctx.rare(self.ring(), RareEvent::FetchedInvalidBlock);
+        self.try_another_peer();
+    }
+
+    /// Whether the blocks that we lack are older than any peer keeps.
+    fn is_out_of_reach(&self) -> bool {
+        let last = &self.chain.last().header;
+        self.catch_up.best.as_ref().is_some_and(|best| {
+            best.header.time.since(last.time) > RECENT
+                && best.header.height.0 > last.height.0 + RECENT_BLOCKS as u64
+        })
+    }
+
+    fn is_too_far_behind(&self) -> bool {
+        self.is_out_of_reach()
+            || self.catch_up.goal.is_some() && self.catch_up.failures >= self.pbft.committee().members.len()
+    }
+
+    pub(super) fn on_damage(&mut self, ctx: &mut Ctx) {
+        ctx.rare(self.ring(), RareEvent::FoundStateDamaged);
+        self.catch_up.damaged = true;
+        self.lead = None;
+        self.ask_for_copy(ctx);
+    }
+
+    fn ask_for_copy(&mut self, ctx: &mut Ctx) {
+        if self.catch_up.copying.is_none_or(|due| due <= ctx.instant()) {
+            self.catch_up.copying = Some(ctx.instant() + COPY_REPEAT);
+            let behind =
+                Event::Behind { epoch_chain: self.epoch_chain.clone(), damaged: self.catch_up.damaged };
+            ctx.out.extend([Part::Reads, Part::Chunks].map(|part| Action::Tell(part, behind.clone())));
+        }
+    }
+
+    pub fn on_copied(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
+        self.catch_up.copying = None;
+        self.catch_up.failures = 0;
+        let height = snapshot.certificate.header.height;
+        if height < self.chain.height() || height == self.chain.height() && !self.catch_up.damaged {
+            return;
+        }
+        ctx.rare(self.ring(), RareEvent::CaughtUpByCopy);
+        self.jump_to(ctx, snapshot);
+    }
+
+    pub(super) fn jump_to(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
+        // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
+        if self.epoch_chain.conflicts_with(&snapshot.epoch_chain) {
+            return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
+        }
+        // The candidates were built on the old state. They may be prepared, so they are executed again.
+        let candidates = self.chain.take_candidates();
+        self.catch_up.damaged = false;
+        self.chain.jump_to(snapshot);
+        self.on_state_replaced();
+        self.orphans.parent_is_held(snapshot.certificate.header.hash());
+        for block in candidates {
+            self.receive(block.header.hash(), self.full_block(ctx, &block), Origin::ProvenSave);
+        }
+        self.moved_on(ctx, 0);
+        self.follow(ctx, snapshot.epoch_chain.since(self.pbft.committee().epoch))
+            .expect("a lineage is verified");
+        self.learn(ctx, &snapshot.certificate.as_quorum());
+        self.finalize_known(ctx);
+        self.settle_all(ctx);
+        self.publish(ctx, Vec::new());
+    }
+
+    /// Looks up every waiting request, after a jump over the blocks that would have settled them.
+    pub(super) fn settle_all(&mut self, ctx: &mut Ctx) {
+        let waiting = self.pool.keys().into_iter().chain(self.waiters.requests());
+        let decided = Vec::from_iter(waiting.filter(|request| self.is_decided(request)));
+        self.settle(ctx, decided);
+    }
+}

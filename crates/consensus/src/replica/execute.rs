@@ -1,0 +1,249 @@
+//! Step 2, execute (rules H2 and X2). A member checks a block's requests and content, finds the same root, and logs it.
+//!
+//! Proposed and fetched blocks take the same road: they wait as orphans until their parent is held.
+
+use std::sync::Arc;
+
+use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
+use keel_machine::{Action, Peer, Pinned, Write};
+use keel_proof::content::{ChunkId, Content};
+use keel_proof::{Blob, Block, Entry, Hash, Invalid};
+use keel_wire::consensus::FullBlock;
+
+use super::{Output, Replica, rules};
+use crate::blocks::Tip;
+use crate::blocks::block_tree::Held;
+use crate::blocks::orphans::{Origin, Orphan};
+use crate::ctx::Ctx;
+use crate::wal::record::ReplicaRecord;
+
+/// A replica stops executing after this many entries and blocks. All of a server's replicas may have blocks waiting, and
+/// every vote waits for a poll of them all.
+const WORK_PER_POLL: usize = 32;
+
+/// Bounds the memory that a leader can fill with blocks that never become final, whether it proposes
+/// them or has them fetched.
+const TRUST_WEIGHT: usize = 128 * 1024 * 1024;
+
+/// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
+const JOB_WEIGHT: usize = 256 * ENTRY_WEIGHT;
+
+pub(crate) struct Checked {
+    hash: Hash,
+    orphan: Orphan,
+    /// `None` if an ancestor failed.
+    result: Option<Result<Executed, Error>>,
+}
+
+impl Replica {
+    pub(super) fn receive(&mut self, hash: Hash, full_block: FullBlock, origin: Origin) {
+        if self.chain.holds(&hash) {
+            self.catch_up.revisit = true;
+        } else if full_block.block.header.height > self.chain.height() {
+            let parent_is_held = self.chain.holds(&full_block.block.header.parent);
+            self.orphans.insert(hash, full_block, origin, parent_is_held);
+        }
+    }
+
+    pub(super) fn execute_ready(&mut self, ctx: &mut Ctx) {
+        if std::mem::take(&mut self.catch_up.revisit) {
+            self.agree(ctx, |pbft, ctx| pbft.prepare(ctx));
+        }
+        let mut work = 0;
+        while work < WORK_PER_POLL
+            && self.job.is_none()
+            && let Some((hash, orphan)) = self.next_to_execute(ctx)
+        {
+            work += 1 + orphan.full_block.block.batch.entries.len();
+            if let Some(rules) = self.rules_for_orphan(ctx, &hash, &orphan) {
+                self.check_chain_from(ctx, hash, orphan, rules);
+            }
+        }
+    }
+
+    fn next_to_execute(&mut self, ctx: &mut Ctx) -> Option<(Hash, Orphan)> {
+        self.prefetch_orphans(ctx);
+        self.orphans.take_ready()
+    }
+
+    /// Checks a block. A worker also gets the block's waiting descendants, so that a member that is behind does
+    /// not lose two hand-overs between threads for each.
+    fn check_chain_from(&mut self, ctx: &mut Ctx, hash: Hash, first: Orphan, rules: Rules) {
+        let Some(parent) = self.chain.executed(&first.full_block.block.header.parent) else { return };
+        let parent = Executed::at(parent.header.clone(), parent.state.clone());
+        let (mut weight, mut last) = (weight_of(&first), hash);
+        let mut blocks = vec![(hash, first, rules)];
+        while (ctx.offload_weight..JOB_WEIGHT).contains(&weight)
+            && let Some((hash, child)) = self.orphans.take_child(last)
+        {
+            let Some(rules) = self.rules_for_orphan(ctx, &hash, &child) else {
+                self.orphans.insert(hash, child.full_block, child.origin, false);
+                break;
+            };
+            (weight, last) = (weight + weight_of(&child), hash);
+            blocks.push((hash, child, rules));
+        }
+        let hashes = blocks.iter().map(|(hash, ..)| *hash).collect();
+        self.compute(ctx, weight, hashes, move || Output::Checked(check_chain(parent, blocks)));
+    }
+
+    pub(super) fn on_checked(&mut self, ctx: &mut Ctx, checked: Checked) {
+        let block = &checked.orphan.full_block.block;
+        let parent_is_held = self.chain.holds(&block.header.parent);
+        // Each epoch has views of its own, and a block may be checked after its epoch has ended.
+        let is_of_this_view =
+            (block.header.epoch, block.batch.view) == (self.pbft.committee().epoch, self.pbft.view());
+        if self.rules_for(ctx, block).is_none() || self.chain.holds(&checked.hash) {
+            return;
+        }
+        let origin = checked.orphan.origin;
+        match checked.result {
+            Some(Ok(executed)) if parent_is_held => {
+                self.hold(
+                    ctx,
+                    checked.hash,
+                    checked.orphan.full_block,
+                    executed,
+                    origin == Origin::ProvenSave,
+                );
+            }
+            Some(Err(Error::Invalid(why))) if origin == Origin::Proposed && is_of_this_view => {
+                self.pacemaker.on_invalid_proposal();
+                ctx.blame(Peer::Server(self.pbft.leader()), why);
+            }
+            Some(Err(Error::Invalid(_))) => self.on_bad_block(ctx),
+            // The nodes of a state that we have dropped may rightly be gone.
+            Some(Err(Error::Missing(_))) if parent_is_held => self.on_damage(ctx),
+            _ => self.put_back(checked),
+        }
+    }
+
+    /// Makes a block an orphan again.
+    pub(super) fn put_back(&mut self, Checked { hash, orphan, .. }: Checked) {
+        self.receive(hash, orphan.full_block, orphan.origin);
+    }
+
+    /// `None` if the orphan is not worth executing, or cannot be executed now.
+    fn rules_for_orphan(&self, ctx: &Ctx, hash: &Hash, orphan: &Orphan) -> Option<Rules> {
+        // A leader that has sent one invalid block could keep us busy with more.
+        let is_from_a_cheat = orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated();
+        let is_beyond_trust = orphan.origin != Origin::ProvenSave
+            && self.chain.weight_on_trust(self.pbft.view()) > TRUST_WEIGHT;
+        if is_from_a_cheat || is_beyond_trust || self.chain.holds(hash) {
+            return None;
+        }
+        self.rules_for(ctx, &orphan.full_block.block)
+    }
+
+    /// The rules of the block's epoch. `None` if the block cannot be executed here and now.
+    pub(super) fn rules_for(&self, ctx: &Ctx, Block { header, .. }: &Block) -> Option<Rules> {
+        // An epoch that a recovery ended has no handover to stop its chain from growing.
+        let end = self
+            .epoch_chain
+            .since(header.epoch)
+            .first()
+            .map(|epoch_change| epoch_change.last_header().height);
+        if self.catch_up.is_damaged() || end.is_some_and(|end| header.height > end) {
+            return None;
+        }
+        Some(rules(ctx, self.epoch_chain.committee_at(header.epoch)?))
+    }
+
+    /// Logs an executed block with its content, and acts on whatever was waiting for it.
+    pub(super) fn hold(
+        &mut self,
+        ctx: &mut Ctx,
+        hash: Hash,
+        full_block: FullBlock,
+        executed: Executed,
+        vouched: bool,
+    ) {
+        let FullBlock { block, contents } = full_block;
+        pin(ctx, &block, &executed);
+        self.prefetch_upkeep(ctx, &executed);
+        for (index, chunk, _) in saved_inline(&block, &executed) {
+            ctx.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
+        }
+        ctx.log(self.ring(), ReplicaRecord::Block(block.clone()));
+        let tip = Tip { height: block.header.height, hash };
+        if self.pbft.is_proposed(tip) {
+            self.catch_up.fed(ctx.instant(), block.header.time);
+        }
+        self.chain.hold(hash, Held::new(block, executed, (!vouched).then_some(self.pbft.view())));
+        self.orphans.parent_is_held(hash);
+        self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));
+        self.finalize_known(ctx);
+    }
+
+    /// A block with its content read back from the disk. What was not saved is left empty.
+    pub(super) fn full_block(&self, ctx: &Ctx, block: &Arc<Block>) -> FullBlock {
+        let content = |entry: &Entry| -> Option<Blob> {
+            let request = &entry.signed.request;
+            ctx.context
+                .disk
+                .chunk(&ChunkId { project: request.key.project, hash: request.inline_content()?.root })
+        };
+        let contents = block.batch.entries.iter().map(|entry| content(entry).unwrap_or_default()).collect();
+        FullBlock { block: block.clone(), contents }
+    }
+}
+
+/// The content that must ride with a block: its entry's index, its chunk, and what the request says of it.
+pub(super) fn saved_inline<'a>(
+    block: &'a Block,
+    executed: &'a Executed,
+) -> impl Iterator<Item = (usize, ChunkId, Content)> + 'a {
+    block.batch.entries.iter().zip(&executed.outcomes).enumerate().filter_map(
+        |(index, (entry, (_, outcome)))| {
+            let request = &entry.signed.request;
+            let content = request.inline_content().filter(|_| outcome.is_applied())?;
+            Some((index, ChunkId { project: request.key.project, hash: content.root }, content))
+        },
+    )
+}
+
+/// ⚠ Before the content is written: the disk may have the same bytes already, on their way to being collected.
+pub(super) fn pin(ctx: &mut Ctx, block: &Block, executed: &Executed) {
+    let chunks: Vec<_> = saved_inline(block, executed).map(|(_, chunk, _)| chunk).collect();
+    if !chunks.is_empty() {
+        ctx.out.push(Action::Write(Write::Pin(block.header.ring, block.header.time, Pinned::Chunks(chunks))));
+    }
+}
+
+fn weight_of(orphan: &Orphan) -> usize {
+    ENTRY_WEIGHT + orphan.full_block.block.batch.entries.iter().map(weight).sum::<usize>()
+}
+
+/// Each block is the child of the one before it.
+fn check_chain(parent: Executed, blocks: Vec<(Hash, Orphan, Rules)>) -> Vec<Checked> {
+    let mut parent = Some(parent);
+    let check_next = |(hash, orphan, rules)| {
+        let result = parent.take().map(|parent| check(&rules, &parent, &orphan));
+        if let Some(Ok(executed)) = &result {
+            parent = Some(Executed::at(executed.header.clone(), executed.state.clone()));
+        }
+        Checked { hash, orphan, result }
+    };
+    blocks.into_iter().map(check_next).collect()
+}
+
+fn check(
+    rules: &Rules,
+    Executed { header, state, .. }: &Executed,
+    orphan: &Orphan,
+) -> Result<Executed, Error> {
+    let executed = match orphan.origin {
+        Origin::ProvenSave => rules.replay(header, state, &orphan.full_block.block)?,
+        Origin::Proposed | Origin::Fetched => rules.check(header, state, &orphan.full_block.block)?,
+    };
+    check_contents(orphan, &executed)?;
+    Ok(executed)
+}
+
+fn check_contents(orphan: &Orphan, executed: &Executed) -> Result<(), Invalid> {
+    let FullBlock { block, contents } = &orphan.full_block;
+    let whole = saved_inline(block, executed).all(|(index, _, content)| {
+        contents.get(index).is_some_and(|bytes| Content::of_chunk(bytes) == content)
+    });
+    if whole { Ok(()) } else { Err(Invalid::Content) }
+}

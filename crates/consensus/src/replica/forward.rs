@@ -1,0 +1,182 @@
+//! How a member that does not lead gets requests to the leader.
+//!
+//! A client sends each request to the leader and to one other member, its *witness*. An honest leader has proposed
+//! the request by the time that the witness looks, and the witness then does nothing. Otherwise the witness forwards
+//! the request and times the leader on it. So a leader cannot tell which requests it could safely ignore.
+//!
+//! Only a guaranteed request is forwarded with its content. Any other is named by its id, since a leader that is
+//! merely behind has the request already, and copies would put it further behind.
+
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{RequestKey, ServerId, SiteId};
+use keel_wire::consensus::ToMember;
+
+use super::Replica;
+use crate::ctx::Ctx;
+use crate::pool::{Account, Class};
+
+/// A witness waits for as long as a request takes by way of the leader, and this much more for the leader's next block.
+const WITNESS_SLACK: Duration = Duration::from_millis(30);
+
+/// Held requests fall due on multiples of this, so that they share their wake-ups.
+const HOLD_GRAIN: Duration = Duration::from_millis(10);
+
+const IDS_IN_A_MESSAGE: usize = 256;
+
+impl Replica {
+    pub(super) fn hold_as_witness(&mut self, ctx: &mut Ctx, request: RequestKey, client: SiteId) {
+        let delay = ctx.delay.on_a_save(ctx.instant(), self.pbft.committee()) / 2;
+        let due = ctx.instant() + self.detour(ctx, client) + delay + WITNESS_SLACK;
+        let grains = due.0.as_nanos().next_multiple_of(HOLD_GRAIN.as_nanos());
+        self.pool.hold(request, Instant(Duration::from_nanos_u128(grains)));
+        if self.pacemaker.leader_is_neglectful() {
+            self.forward_and_relay(ctx, request);
+        }
+    }
+
+    /// How much later a request from this site reaches us by way of the leader. The site is the client's word.
+    fn detour(&self, ctx: &Ctx, client: SiteId) -> Duration {
+        let (directory, committee) = (&ctx.context.directory, self.pbft.committee());
+        let leader = committee.leader(self.pbft.view()).site;
+        let here = committee.member(self.me).map_or(leader, |member| member.site);
+        let by_the_leader = directory.delay(client, leader) + directory.delay(leader, here);
+        by_the_leader.saturating_sub(directory.delay(client, here)).min(directory.delay(leader, here) * 2)
+    }
+
+    pub(super) fn release_held(&mut self, ctx: &mut Ctx) {
+        while let Some(request) = self.pool.release(ctx.instant()) {
+            let was_neglected = self.pool.get(&request).is_some() && !self.is_proposed(&request);
+            self.pacemaker.on_witnessed(was_neglected);
+            if was_neglected {
+                self.forward_and_relay(ctx, request);
+            } else {
+                self.forward(ctx, request);
+            }
+        }
+    }
+
+    /// For a request from a client. It takes 2f+1 complaints to replace a leader, so the other members get a few too.
+    pub(super) fn forward_and_relay(&mut self, ctx: &mut Ctx, request: RequestKey) {
+        if self.forward(ctx, request) {
+            self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.offer_sample(ctx, request));
+        }
+    }
+
+    /// Starts the leader's clock on a pooled request, once in each view. Returns whether the leader had to be told.
+    pub(super) fn forward(&mut self, ctx: &mut Ctx, request: RequestKey) -> bool {
+        let Some(pending) = self.pool.get(&request).filter(|pending| pending.forwarded.is_none()) else {
+            return false;
+        };
+        if self.is_proposed(&request) {
+            // The block may yet come to nothing. The leader has found room for it, so load is no excuse.
+            self.pool.mark_forwarded(ctx.instant(), &request);
+            self.pacemaker.on_forwarded(ctx.instant(), request, Class::Guaranteed);
+            return false;
+        }
+        let (account, class) =
+            (pending.account, self.class_to_forward(ctx, &pending.account, pending.weight));
+        match class {
+            Class::Guaranteed => {
+                self.pool.guarantee(request, self.me);
+                self.send_to_leader(ctx, request);
+            }
+            Class::BestEffort => self.pool.unannounced.push(request),
+        }
+        self.pool.mark_forwarded(ctx.instant(), &request);
+        // A leader need not find room for every stranger's request.
+        if class == Class::Guaranteed || account != Account::Strangers {
+            self.pacemaker.on_forwarded(ctx.instant(), request, class);
+        }
+        true
+    }
+
+    /// A request must fit in our share whole, unless it is alone there. Otherwise the members could together guarantee
+    /// more large saves than a narrow link carries in time.
+    ///
+    /// The administrators' requests need no room in our share, since a leader can keep the share full of its own.
+    pub(super) fn class_to_forward(&self, ctx: &Ctx, account: &Account, weight: usize) -> Class {
+        let fits_in_share = || {
+            let used = self.pool.weight_guaranteed_by(self.me);
+            used == 0 || used + weight <= self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx))
+        };
+        if self.pool.may_guarantee_to(account) && (*account == Account::Administrators || fits_in_share()) {
+            Class::Guaranteed
+        } else {
+            Class::BestEffort
+        }
+    }
+
+    pub(super) fn announce_neglected(&mut self, ctx: &mut Ctx) {
+        for requests in std::mem::take(&mut self.pool.unannounced).chunks(IDS_IN_A_MESSAGE) {
+            self.send(ctx, self.pbft.leader(), ToMember::Have(requests.to_vec()));
+        }
+    }
+
+    /// A busy leader asks for nothing. The client's own copy is probably waiting to be read, and the client retries.
+    /// If the client does not, the member names the request again once we are no longer busy.
+    pub(super) fn on_have(&mut self, ctx: &mut Ctx, from: ServerId, mut requests: Vec<RequestKey>) {
+        if self.pbft.leader() != self.me || self.is_busy(ctx.instant()) {
+            return;
+        }
+        requests.truncate(IDS_IN_A_MESSAGE);
+        let lacking = requests
+            .into_iter()
+            .filter(|request| self.pool.get(request).is_none() && !self.is_proposed(request));
+        let wanted = Vec::from_iter(lacking.take(self.pool.room_in_queue()));
+        if !wanted.is_empty() {
+            self.send(ctx, from, ToMember::Wanted(wanted));
+        }
+    }
+
+    pub(super) fn on_wanted(&mut self, ctx: &mut Ctx, from: ServerId, requests: Vec<RequestKey>) {
+        if from == self.pbft.leader() {
+            requests.into_iter().take(IDS_IN_A_MESSAGE).for_each(|request| self.send_to_leader(ctx, request));
+        }
+    }
+
+    /// Sends a request's content, at most once in each view.
+    fn send_to_leader(&mut self, ctx: &mut Ctx, request: RequestKey) {
+        if let Some(pending) = self.pool.mark_sent(&request) {
+            let (update, guaranteed) = (pending.update.clone(), pending.is_guaranteed());
+            self.send(ctx, self.pbft.leader(), ToMember::Forward { update, guaranteed });
+        }
+    }
+
+    fn is_proposed(&self, request: &RequestKey) -> bool {
+        let tip = self.pbft.state().tip.and_then(|tip| self.chain.executed(&tip.hash));
+        tip.is_some_and(|tip| matches!(tip.state.outcome(request), Ok(Some(_))))
+    }
+
+    /// Sends a request to every member, so that they all time the leader on it.
+    pub(super) fn relay(&self, ctx: &mut Ctx, request: RequestKey) {
+        if let Some(pending) = self.pool.get(&request) {
+            let (update, guaranteed) = (pending.update.clone(), pending.is_guaranteed());
+            self.broadcast(ctx, ToMember::Forward { update, guaranteed });
+        }
+    }
+
+    /// For a leader that resigns, or gives way to the home member. Its successor can then put these requests in its
+    /// first block, a round trip sooner. They go again when the view begins, so a long queue waits until then.
+    pub(super) fn send_ahead(&self, ctx: &mut Ctx) {
+        if !self.pool.has_a_long_queue() {
+            for pending in self.pool.keys().iter().filter_map(|request| self.pool.get(request)) {
+                let forward = ToMember::Forward { update: pending.update.clone(), guaranteed: false };
+                self.send(ctx, self.pbft.leader(), forward);
+            }
+        }
+    }
+
+    /// Gives everything that waits to the leader of a view that has just begun.
+    pub(super) fn resubmit_all(&mut self, ctx: &mut Ctx) {
+        self.pool.reset();
+        for request in self.pool.keys() {
+            if self.pbft.leader() == self.me {
+                self.pool.enqueue(request);
+            } else {
+                self.forward(ctx, request);
+            }
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Taking in clients' requests.
+//!
+//! A request that already has an outcome gets that outcome. Any other valid request goes into the pool: to the
+//! queue if we lead, and otherwise on its way to the leader (see `forward`).
+
+use keel_execution::{ENTRY_WEIGHT, weight};
+use keel_machine::Link;
+use keel_machine::admission::KnownUser;
+use keel_proof::catalog::USERS;
+use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
+use keel_proof::{Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, Right, ServerId};
+use keel_wire::consensus::{Intent, ReplyTo, Update};
+use keel_wire::reply::{Declined, Reply};
+
+use super::Replica;
+use crate::ctx::Ctx;
+use crate::pool::waiters::Waiter;
+use crate::pool::{Account, Class};
+
+/// Who gave us a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Client(Intent),
+    Member(Class),
+}
+
+impl Replica {
+    pub fn on_submit(
+        &mut self,
+        ctx: &mut Ctx,
+        link: Link,
+        reply_to: ReplyTo,
+        update: Update,
+        intent: Intent,
+    ) {
+        let (request, committee) = (update.entry.signed.request.request_key(), self.pbft.committee());
+        let waiter = Waiter { link, reply_to, early: false };
+        if reply_to.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
+            return self.send_on(ctx, &waiter);
+        }
+        let is_open = match intent {
+            Intent::Order => self.wait(ctx, request, waiter),
+            Intent::Witness(_) => self.is_member() && !self.is_decided(&request),
+        };
+        if is_open {
+            let refusal = self.take_in(ctx, request, update, Source::Client(intent)).err();
+            if let Some(declined) = refusal.or(self.word_of_backlog(ctx)) {
+                ctx.reply(link, reply_to.tag, Reply::Declined(declined));
+            }
+        }
+    }
+
+    /// `author` is the client's word. It decides only whether we ask for the request.
+    pub fn on_offer(
+        &mut self,
+        ctx: &mut Ctx,
+        link: Link,
+        reply_to: ReplyTo,
+        request: RequestKey,
+        author: PublicKey,
+    ) {
+        if !self.wait(ctx, request, Waiter { link, reply_to, early: false }) {
+            return;
+        }
+        let declined = if self.pool.get(&request).is_none() {
+            let account = self.pool.account_of_author(author);
+            let has_room = self.has_room(ctx, &account, ENTRY_WEIGHT, Source::Client(Intent::Order));
+            Some(if has_room { Declined::Lacking } else { Declined::Busy })
+        } else {
+            if self.pbft.leader() != self.me {
+                self.forward_and_relay(ctx, request);
+            }
+            self.word_of_backlog(ctx)
+        };
+        if let Some(declined) = declined {
+            ctx.reply(link, reply_to.tag, Reply::Declined(declined));
+        }
+    }
+
+    /// For a client whose request we hold. A client believes that the leader is busy only if f+1 members say so.
+    fn word_of_backlog(&self, ctx: &Ctx) -> Option<Declined> {
+        (self.is_busy(ctx.instant()) || self.pacemaker.leader_is_busy()).then_some(Declined::LeaderIsBusy)
+    }
+
+    pub fn on_await(
+        &mut self,
+        ctx: &mut Ctx,
+        link: Link,
+        reply_to: ReplyTo,
+        request: RequestKey,
+        early: bool,
+    ) {
+        self.wait(ctx, request, Waiter { link, reply_to, early });
+    }
+
+    pub fn on_gone(&mut self, link: Link) {
+        self.waiters.drop_link(link);
+    }
+
+    pub(super) fn on_forward(&mut self, ctx: &mut Ctx, from: ServerId, update: Update, guaranteed: bool) {
+        let is_guaranteed = guaranteed && self.honours_guarantee_of(ctx, from);
+        let class = if is_guaranteed { Class::Guaranteed } else { Class::BestEffort };
+        let request = update.entry.signed.request.request_key();
+        if !self.is_decided(&request) {
+            // The forwarder may be in another epoch, or have another time, so a refusal blames nobody.
+            _ = self.take_in(ctx, request, update, Source::Member(class));
+        }
+        if is_guaranteed {
+            self.pool.guarantee(request, from);
+        }
+    }
+
+    /// A member may lie about its share. The leader allows each twice what it reckons the share to be, since they
+    /// measure it at different moments.
+    fn honours_guarantee_of(&self, ctx: &Ctx, member: ServerId) -> bool {
+        self.pbft.leader() == self.me
+            && self.pbft.committee().member(member).is_ok()
+            && self.pool.weight_guaranteed_by(member)
+                < 2 * self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx))
+    }
+
+    /// Answers now if it can. Returns whether the request is still open.
+    fn wait(&mut self, ctx: &mut Ctx, request: RequestKey, waiter: Waiter) -> bool {
+        if !self.is_member() {
+            self.send_on(ctx, &waiter);
+            return false;
+        }
+        let decided = self.is_decided(&request);
+        if decided && self.restart.is_done() {
+            self.answer(ctx, request, &waiter);
+        } else if request.expires <= ctx.now.time + REQUEST_LIFETIME + CLOCK_TOLERANCE {
+            self.waiters.add(request, waiter);
+        }
+        !decided
+    }
+
+    pub(super) fn is_decided(&self, request: &RequestKey) -> bool {
+        matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
+    }
+
+    fn take_in(
+        &mut self,
+        ctx: &mut Ctx,
+        request: RequestKey,
+        update: Update,
+        source: Source,
+    ) -> Result<(), Declined> {
+        // A pooled request is replaced only to renew its receipts.
+        match self.pool.get(&request) {
+            Some(pending) if pending.update.entry.receipts == update.entry.receipts => return Ok(()),
+            Some(pending) if pending.is_owed(&self.rules(ctx), ctx.now.time) => return Ok(()),
+            _ => {}
+        }
+        self.check_update(ctx, &update)
+            .map_err(|why| Declined::Invalid(self.pbft.committee().epoch, why.to_string()))?;
+        let account = self.account_of(ctx, &update.entry);
+        if !self.has_room(ctx, &account, weight(&update.entry), source) {
+            return Err(Declined::Busy);
+        }
+        // If our disk is nearly full, refuse content from clients, but time the leader on what another member relays.
+        // If every disk is full, nobody then times the leader on a request that it must refuse.
+        let leads = self.pbft.leader() == self.me;
+        let may_refuse = leads || matches!(source, Source::Client(_));
+        if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full() {
+            return Err(Declined::Full);
+        }
+        self.pool.insert(request, update, account);
+        match source {
+            _ if leads => self.pool.enqueue(request),
+            Source::Client(Intent::Witness(site)) => self.hold_as_witness(ctx, request, site),
+            Source::Client(Intent::Order) => self.forward_and_relay(ctx, request),
+            Source::Member(_) => {
+                let was_neglected = self.forward(ctx, request);
+                self.pacemaker.on_witnessed(was_neglected);
+            }
+        }
+        Ok(())
+    }
+
+    fn has_room(&self, ctx: &Ctx, account: &Account, weight: usize, source: Source) -> bool {
+        let class = match source {
+            _ if self.pbft.leader() != self.me => self.class_to_forward(ctx, account, weight),
+            Source::Client(_) => Class::BestEffort,
+            Source::Member(class) => class,
+        };
+        self.pool.has_room(account, class)
+    }
+
+    fn check_update(&self, ctx: &Ctx, update: &Update) -> Result<(), Invalid> {
+        self.rules(ctx).admit(&update.entry, ctx.now.time)?;
+        match update.entry.signed.request.inline_content() {
+            Some(content)
+                if content.size == update.content.len() as u64
+                    && content.root == Hash::of_bytes(&update.content) =>
+            {
+                Ok(())
+            }
+            None if update.content.is_empty() => Ok(()),
+            _ => Err(Invalid::Content),
+        }
+    }
+
+    /// Whose share of the ring's time a valid request uses. Execution alone decides what the request may do.
+    ///
+    /// Anyone may carry a revocation, an order or an enrolment to a ring, under any key. Such a request has a share
+    /// for as long as it would change something, so that no flood of useless requests can crowd it out.
+    fn account_of(&self, ctx: &Ctx, entry: &Entry) -> Account {
+        let (Request { author, key, op, .. }, last) = (&entry.signed.request, self.chain.last());
+        let has_effect = || self.rules(ctx).has_effect(&last.header, &last.state, entry, ctx.now.time);
+        let needs_administrators = needs_administrators(op);
+        if needs_administrators && has_effect() {
+            return Account::Administrators;
+        }
+        if last.state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write))
+            && let Ok(writer) = KnownUser::in_project(&last.state, key.project, *author)
+        {
+            return Account::User(writer);
+        }
+        let has_a_share = self.pbft.committee().members.iter().any(|member| member.identity == *author)
+            || !needs_administrators && has_effect();
+        if has_a_share { Account::User(KnownUser::alone(*author)) } else { Account::Strangers }
+    }
+
+    pub(super) fn tick_intake(&mut self, ctx: &mut Ctx) {
+        let expired = ctx.now.time - CLOCK_TOLERANCE;
+        self.pool.drop_expired(expired);
+        self.waiters.drop_expired(expired);
+    }
+}
+
+/// Whether this operation can take effect only after the administrators have signed something, and then only once.
+/// A ring imports a user's record only to revoke the user, and may have to follow the catalog's epochs first.
+fn needs_administrators(op: &Op) -> bool {
+    match op {
+        Op::Order(_)
+        | Op::Appoint(_)
+        | Op::SetOwner(_)
+        | Op::SetCap(_)
+        | Op::FollowCatalog(_)
+        | Op::Enrol(_) => true,
+        Op::Import(fact) => fact.path.starts_with(USERS),
+        _ => false,
+    }
+}

@@ -1,0 +1,210 @@
+//! Joining a ring, leaving it, and stepping down before a stop.
+//!
+//! - M1. A joiner follows the ring as a guest. It asks for its replica only once it holds a recent state and
+//!   the content of every version.
+//! - M2. A server that has no replica deletes the ring's data only on a recent certificate of the epoch that
+//!   left it out. Until then the ring may yet need a recovery, and this copy.
+//! - M3. It also waits until 2f+1 members have all the content from its time. Large files that were saved
+//!   just before the handover rest on the leavers' receipts, and the joiners have yet to fetch them.
+//! - M4. A member asks each silent member where the ring stands. The ring may have replaced it while it was cut off,
+//!   and nobody sends heartbeats to a former member.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keel_execution::{ENTRY_WEIGHT, weight};
+use keel_machine::{Action, Event, Instant, Part, RareEvent, Ticket, Write};
+use keel_proof::{Entry, Epoch, Header, Height, Op, ProvenOrder, RingId, ServerId};
+use keel_wire::admin::Inventory;
+use keel_wire::consensus::ToMember;
+
+use super::catch_up::CatchUp;
+use super::{Replica, genesis};
+use crate::blocks::block_tree::{BlockTree, Held};
+use crate::blocks::orphans::Orphans;
+use crate::ctx::Ctx;
+use crate::wal::record::ReplicaRecord;
+
+/// A joiner asks for its replica only while its state is at most this old.
+const JOINER_LAG: Duration = Duration::from_secs(3);
+
+/// After this many searches, what a joiner lacks is gone, and staying out would not bring it back.
+const SEARCHES: u32 = 3;
+
+/// A liar could show a server that lost its log an epoch from before it joined.
+const LEAVER_LAG: Duration = Duration::from_secs(30);
+
+const VISIT_SPACING: Duration = Duration::from_secs(1);
+
+/// For how many blocks the saved bytes are remembered. The depot's count is a sync and two messages old when it arrives.
+const RECENT_SAVES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Membership {
+    /// The proven order that gives us a replica, for as long as it applies.
+    pub joining: Option<ProvenOrder>,
+    /// The sync that covers its record. A server that forgot it could retire, and erase the key that it offered.
+    joining_sync: Ticket,
+    pub inventory: Option<Inventory>,
+    /// The bytes that each of the latest blocks with content saved, for those that the depot's next count leaves out.
+    recent_saves: VecDeque<(Height, u64)>,
+    pub updates: u64,
+    /// The same, counted in small saves.
+    weighed_updates: u64,
+    /// In a row, that ended with something lacking.
+    failed_searches: u32,
+    /// We hold nothing of this ring any more.
+    left: bool,
+    pub stopping: bool,
+    next_visit: Instant,
+    pub next_renewal: Instant,
+}
+
+impl Membership {
+    pub fn count(&mut self, held: &Held) {
+        self.updates += held.executed.outcomes.len() as u64;
+        self.weighed_updates += held.block.batch.entries.iter().map(in_small_saves).sum::<u64>();
+        let saved = saved_bytes(held);
+        if saved == 0 {
+            return;
+        }
+        if let Some(inventory) = &mut self.inventory {
+            inventory.bytes = inventory.bytes.saturating_add(saved);
+        }
+        if self.recent_saves.len() == RECENT_SAVES {
+            self.recent_saves.pop_front();
+        }
+        self.recent_saves.push_back((held.block.header.height, saved));
+    }
+
+    /// The depot's count up to `height`, with what was saved since.
+    fn with_later_saves(&self, (counted, height): (Inventory, Height)) -> Inventory {
+        let later = self.recent_saves.iter().filter(|(at, _)| *at > height).map(|(_, bytes)| *bytes);
+        Inventory { bytes: later.fold(counted.bytes, u64::saturating_add), ..counted }
+    }
+}
+
+fn saved_bytes(held: &Held) -> u64 {
+    let entries = held.block.batch.entries.iter().zip(&held.executed.outcomes);
+    let applied = entries.filter(|(_, (_, outcome))| outcome.is_applied());
+    let contents = applied.filter_map(|(entry, _)| entry.signed.request.content());
+    contents.map(|content| content.size).fold(0, u64::saturating_add)
+}
+
+/// Content is left out, since it does not wait in memory for a checkpoint.
+fn in_small_saves(entry: &Entry) -> u64 {
+    let content = entry.signed.request.inline_content().map_or(0, |content| content.size);
+    (weight(entry) as u64 - content) / ENTRY_WEIGHT as u64
+}
+
+impl Replica {
+    /// How many it has made final since the server started. A heavy update counts as several.
+    pub fn weighed_updates(&self) -> u64 {
+        self.membership.weighed_updates
+    }
+
+    pub fn wants_a_replica(&self) -> bool {
+        self.is_member() || self.membership.joining.is_some()
+    }
+
+    pub(super) fn begin_joining(&mut self, ctx: &mut Ctx, proven_order: ProvenOrder) {
+        if self.membership.joining.as_ref().is_none_or(|held| proven_order.supersedes(held)) {
+            ctx.log(self.ring(), ReplicaRecord::Joining(Box::new(proven_order.clone())));
+            self.membership.joining = Some(proven_order);
+            self.membership.joining_sync = ctx.batch_signer.sync_soon();
+        }
+    }
+
+    pub(super) fn tick_membership(&mut self, ctx: &mut Ctx) {
+        let (committee, time) = (self.pbft.committee(), ctx.now.time);
+        let applies = |proven_order: &ProvenOrder| {
+            proven_order.member_change().is_some_and(|it| it.applies_to(committee, time))
+        };
+        self.membership.joining.take_if(|proven_order| !applies(proven_order));
+        self.membership.left &= !self.wants_a_replica();
+        if !self.membership.left && self.membership.next_visit <= ctx.instant() {
+            self.membership.next_visit = ctx.instant() + VISIT_SPACING;
+            let now = ctx.instant();
+            // Rule M4. Asking is also what makes the members send a guest their heartbeats.
+            let is_asked =
+                |server: &ServerId| !self.is_member() || !self.pacemaker.peers().is_alive(now, *server);
+            for server in self.others().filter(is_asked) {
+                self.send(ctx, server, ToMember::GetSyncInfo { nonce: Default::default() });
+            }
+        }
+    }
+
+    pub fn on_counted(&mut self, counted: Option<(Inventory, Height)>) {
+        self.membership.inventory = counted.map(|counted| self.membership.with_later_saves(counted));
+        match self.membership.inventory {
+            Some(Inventory { lacking: 0, .. }) => self.membership.failed_searches = 0,
+            Some(_) => self.membership.failed_searches += 1,
+            None => {}
+        }
+    }
+
+    /// Rule M1.
+    pub(super) fn ask_to_join(&mut self, ctx: &mut Ctx) {
+        let Membership { joining: Some(proven_order), inventory: Some(inventory), .. } = &self.membership
+        else {
+            return;
+        };
+        let stocked = inventory.lacking == 0 || self.membership.failed_searches >= SEARCHES;
+        let recent = ctx.now.time.since(self.chain.last().header.time) <= JOINER_LAG;
+        let logged = ctx.batch_signer.is_synced(self.membership.joining_sync);
+        if stocked && recent && logged && self.restart.is_done() && !self.catch_up.is_copying() {
+            ctx.rare(self.ring(), RareEvent::AskedToJoin);
+            let (epoch, voting) = (self.pbft.committee().epoch, ctx.offer(self.ring()));
+            self.ask_for_epoch(ctx, Op::Join { proven_order: Box::new(proven_order.clone()), epoch, voting });
+        }
+    }
+
+    /// Rule M2. `certified` is a header that some quorum of this ring has certified.
+    pub(super) fn consider_departing(&mut self, ctx: &mut Ctx, certified: &Header) {
+        let without_us = !self.wants_a_replica() && certified.epoch == self.pbft.committee().epoch;
+        let recent = ctx.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
+        if self.membership.left || !without_us || !recent || !self.successors_are_stocked() {
+            return;
+        }
+        ctx.rare(self.ring(), RareEvent::LeftRing);
+        self.membership =
+            Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };
+        self.chain = BlockTree::new(genesis(ctx, &self.epoch_chain));
+        self.on_state_replaced();
+        (self.orphans, self.catch_up) = (Orphans::default(), CatchUp::default());
+        self.pbft.on_blocks_deleted();
+        // Every server goes on holding the catalog, as its tree follows it.
+        if self.ring() != RingId::CATALOG {
+            ctx.out.push(Action::Write(Write::Abandon(self.ring())));
+        }
+        let tell = |part| Action::Tell(part, Event::Left(self.epoch_chain.clone()));
+        ctx.out.extend([Part::Reads, Part::Chunks].map(tell));
+    }
+
+    /// Rule M3.
+    fn successors_are_stocked(&self) -> bool {
+        let committee = self.pbft.committee();
+        let sat_in = |epoch: &Epoch| {
+            self.epoch_chain.committee_at(*epoch).is_some_and(|it| it.member(self.me).is_ok())
+        };
+        let Some(last) = (0..committee.epoch.0).map(Epoch).rfind(sat_in) else { return true };
+        committee.servers().filter(|server| self.pacemaker.peers().stocked(*server) > Some(last)).count()
+            >= committee.quorum()
+    }
+
+    /// Whether the ring is proven to have gone on without us.
+    pub fn has_left(&self) -> bool {
+        self.membership.left
+    }
+
+    /// From now on we say that we are unfit, so that nobody makes us leader. We still vote.
+    pub fn step_down(&mut self) {
+        self.membership.stopping = true;
+    }
+
+    /// Whether the ring would stall if we stopped now: we lead it, or its members are not all in one view yet.
+    pub fn is_needed(&self, ctx: &Ctx) -> bool {
+        let has_strays = !self.pacemaker.strays(&self.pacemaker_ctx(ctx)).is_empty();
+        self.may_vote(ctx) && (self.pbft.leader() == self.me || self.pbft.is_changing_view() || has_strays)
+    }
+}

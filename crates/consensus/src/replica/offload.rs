@@ -1,0 +1,70 @@
+//! Where a block is executed: a light block on the ring part's own thread, and a heavy block on a worker.
+//!
+//! So rings execute side by side, and votes do not wait for execution. A replica has one job at a time. Anything may
+//! happen while the job runs, so `execute` and `propose` check again that its output still applies.
+
+use keel_execution::ENTRY_WEIGHT;
+use keel_machine::{Action, Job};
+use keel_proof::Hash;
+
+use super::Replica;
+use super::execute::Checked;
+use super::propose::Drafted;
+use crate::ctx::Ctx;
+
+/// About half a millisecond of execution. For less, waking two threads would cost more than it spares.
+pub const OFFLOAD_WEIGHT: usize = 32 * ENTRY_WEIGHT;
+
+/// The replica's job that is under way.
+pub(super) struct RunningJob {
+    /// The blocks that it checks, which are neither orphans nor held meanwhile.
+    blocks: Vec<Hash>,
+    is_on_replaced_state: bool,
+}
+
+pub(crate) enum Output {
+    Checked(Vec<Checked>),
+    Drafted(Box<Drafted>),
+}
+
+impl Replica {
+    pub(super) fn compute(
+        &mut self,
+        ctx: &mut Ctx,
+        weight: usize,
+        blocks: Vec<Hash>,
+        work: impl FnOnce() -> Output + Send + 'static,
+    ) {
+        let running = RunningJob { blocks, is_on_replaced_state: false };
+        assert!(self.job.replace(running).is_none(), "a seat has one job at a time");
+        if weight < ctx.offload_weight {
+            self.on_computed(ctx, work());
+        } else {
+            let ring = self.ring();
+            ctx.out.push(Action::Compute(Job::new(ring.0, move || (ring, work()))));
+        }
+    }
+
+    pub fn on_computed(&mut self, ctx: &mut Ctx, output: Output) {
+        let job = self.job.take().expect("only a running job has an output");
+        match output {
+            Output::Checked(blocks) if job.is_on_replaced_state => {
+                blocks.into_iter().for_each(|block| self.put_back(block));
+            }
+            Output::Checked(blocks) => blocks.into_iter().for_each(|block| self.on_checked(ctx, block)),
+            Output::Drafted(drafted) if job.is_on_replaced_state => self.discard_draft(&drafted),
+            Output::Drafted(drafted) => self.on_drafted(ctx, *drafted),
+        }
+    }
+
+    /// The state that a running job builds on may have lost nodes, even if the new state has the same header.
+    pub(super) fn on_state_replaced(&mut self) {
+        if let Some(job) = &mut self.job {
+            job.is_on_replaced_state = true;
+        }
+    }
+
+    pub(super) fn is_executing(&self, block: &Hash) -> bool {
+        self.job.as_ref().is_some_and(|job| job.blocks.contains(block))
+    }
+}

@@ -1,0 +1,134 @@
+//! The administrators' proven orders.
+//!
+//! - *Replica.* A server that is to join follows the ring as a guest, copies its data, and only then asks
+//!   for the handover: see `membership`.
+//! - *Fence* (rule F1). A member stops voting in this epoch for good, and says so once that is synced. Whatever was
+//!   ever saved is then at or below the highest header that the fenced members have kept.
+//! - *Split.* A member asks the ring for it: see `split`.
+//! - *Recover.* The next epoch builds on the header that the administrators name.
+
+use std::sync::Arc;
+
+use keel_machine::{Context, RareEvent};
+use keel_proof::{Command, Epoch, EpochChange, Invalid, Op, QuorumCert, Split, Verified};
+use keel_wire::admin::{Activity, Instruction, SeatReport};
+
+use super::Replica;
+use crate::ctx::Ctx;
+
+/// Whether an order may open a replica in a ring where this server has none.
+pub(crate) enum Opens {
+    Replica,
+    Nothing,
+}
+
+/// Checks an order before any replica is opened for it. Anyone can repeat an old order, so only one that makes this
+/// server a member may open a replica.
+pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens, Invalid> {
+    let Context { me, verifier, directory, .. } = ctx.context;
+    let command =
+        verifier.proven_order(directory.cluster, directory.appointment(), &instruction.proven_order)?;
+    let (ring, replicas_us) = match command.into_inner() {
+        Command::ChangeMembers(member_change) => (
+            member_change.ring,
+            ctx.now.time <= member_change.expires && member_change.joiners().any(|it| it.server == *me),
+        ),
+        Command::Recover { next, .. } => (next.ring, next.member(*me).is_ok()),
+        Command::Fence { ring, .. } | Command::Split(Split { ring, .. }) => (*ring, false),
+        _ => return Err(Invalid::Malformed("the mandate is not for a ring")),
+    };
+    if ring != instruction.ring {
+        return Err(Invalid::Ring { expected: instruction.ring, found: ring });
+    }
+    Ok(if replicas_us { Opens::Replica } else { Opens::Nothing })
+}
+
+impl Replica {
+    /// The instruction has passed [`check_order`].
+    pub fn apply_order(&mut self, ctx: &mut Ctx, instruction: Instruction) -> Result<(), Invalid> {
+        let Instruction { proven_order, epoch_changes, prepared, .. } = instruction;
+        let (verifier, directory) = (&ctx.context.verifier, &ctx.context.directory);
+        // The ring may have heard of new administrators before the directory has.
+        let known = self.pbft.committee().appointment;
+        let command = verifier.proven_order(directory.cluster, known, &proven_order)?.into_inner().clone();
+        self.follow(ctx, &epoch_changes)?;
+        match command {
+            Command::ChangeMembers(member_change)
+                if member_change.joiners().any(|joiner| joiner.server == self.me) =>
+            {
+                if member_change.applies_to(self.pbft.committee(), ctx.now.time) {
+                    self.begin_joining(ctx, proven_order);
+                }
+            }
+            Command::Split(split) if split.ring == self.ring() => {
+                if self.is_member() && split.applies_to(self.pbft.committee(), ctx.now.time) {
+                    self.ask_for_epoch(ctx, Op::Split(Box::new(proven_order)));
+                }
+            }
+            Command::Fence { ring, epoch } if ring == self.ring() => self.fence(ctx, epoch),
+            Command::Recover { .. } => self.follow(ctx, &[EpochChange::Recovery(Box::new(proven_order))])?,
+            _ => return Err(Invalid::Malformed("the mandate is not for this server and ring")),
+        }
+        prepared.map_or(Ok(()), |prepared| self.seek(ctx, prepared))
+    }
+
+    /// A fenced member needs its lock only to know what to fetch. The blocks of a higher one may have been
+    /// lost with the others, and must not keep it from the header that the administrators have chosen.
+    fn seek(&mut self, ctx: &mut Ctx, prepared: Arc<QuorumCert>) -> Result<(), Invalid> {
+        // The administrators do not sign `prepared`. A lock below what we have kept would hide our own commit votes.
+        let is_due = Some(prepared.position()) >= self.pbft.held_lock().map(|kept| kept.position());
+        if self.pbft.state().fenced && prepared.header.epoch == self.pbft.committee().epoch && is_due {
+            let prepared = ctx.context.verifier.quorum(self.pbft.committee(), prepared)?;
+            self.catch_up.give_up_above(prepared.header.height);
+            self.agree(ctx, |pbft, ctx| pbft.lock_for_recovery(ctx, prepared));
+        }
+        Ok(())
+    }
+
+    fn fence(&mut self, ctx: &mut Ctx, epoch: Epoch) {
+        if epoch == self.pbft.committee().epoch && !self.pbft.state().fenced {
+            ctx.rare(self.ring(), RareEvent::WasFenced);
+            ctx.fences.add(self.ring(), epoch);
+            ctx.log_fences();
+            self.agree(ctx, |pbft, ctx| pbft.fence(ctx));
+            self.fence_sync = ctx.batch_signer.sync_soon();
+        }
+    }
+
+    pub fn report(&self, ctx: &Ctx) -> SeatReport {
+        let is_fenced =
+            self.pbft.state().fenced || self.is_member() && ctx.fences.carry_into(&self.epoch_chain);
+        let activity = if is_fenced && ctx.batch_signer.is_synced(self.fence_sync) {
+            Activity::Fenced
+        } else if !self.wants_a_replica() {
+            Activity::Retired
+        } else if self.catch_up.is_copying() {
+            Activity::Copying
+        } else if self.may_vote(ctx) {
+            Activity::Voting
+        } else if self.restart.is_done() {
+            Activity::AwaitingEpoch
+        } else {
+            Activity::Rejoining
+        };
+        let keys = &ctx.batch_signer.keys;
+        SeatReport {
+            ring: self.ring(),
+            voting: keys.key_in(self.ring()).unwrap_or(keys.offer(self.ring())).public(),
+            epoch_changes: self.epoch_chain.since(Epoch(0)).to_vec(),
+            certificate: self.chain.certificate().cloned().map(Verified::into_inner),
+            kept: self.pbft.held_lock().cloned().map(Verified::into_inner),
+            evidence: self.evidence.values().cloned().map(Verified::into_inner).collect(),
+            view: self.pbft.view(),
+            activity,
+            inventory: self.membership.inventory,
+            updates: self.membership.updates,
+            full_link_mbit_s: (ctx.pacer.limit(ctx.instant()).filter(|_| self.lead.is_some()))
+                .map(|bytes_per_s| (bytes_per_s * 8e-6) as u32),
+            unheard: self
+                .others()
+                .filter(|it| !self.pacemaker.peers().is_alive(ctx.instant(), *it))
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! Step 1, propose. The leader executes a batch on top of its last proposal and sends it with its header.
+//!
+//! It does not wait for earlier batches, as long as there is room in flight.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_execution::{Draft, Error, Executed};
+use keel_machine::Instant;
+use keel_proof::limits::BATCH_BYTES;
+use keel_proof::map::MissingNode;
+use keel_proof::{Blob, Epoch, Height, RequestKey, Time, View};
+use keel_wire::consensus::{FullBlock, ToMember, Update};
+
+use super::{Output, Replica};
+use crate::batch_interval::LEAST_BLOCK_SPACING;
+use crate::blocks::Tip;
+use crate::ctx::Ctx;
+use crate::pacemaker::HEARTBEAT;
+use crate::pbft::PIPELINE_DEPTH;
+use crate::pool::pacer::Feedback;
+use crate::pool::window::Window;
+
+/// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
+const LATE_SPACING: Duration = Duration::from_millis(100);
+
+/// Saves of this weight never reach a batch's limits. A block that leaves requests waiting is followed
+/// after the least spacing.
+const BLOCK_WEIGHT: usize = BATCH_BYTES / 8 * 7;
+
+/// A queue that has stood for this long is more than a burst.
+const SYNC_INFO_BACKLOG: Duration = Duration::from_millis(50);
+
+/// A leader says that it is busy for this long after it last had a backlog.
+const BUSY_FOR: Duration = Duration::from_millis(300);
+
+pub(super) struct Proposer {
+    tip: Tip,
+    last_proposal: Option<Instant>,
+    /// The block spacing and the pacer allow no requests to be proposed before this.
+    next_block: Instant,
+    next_heartbeat: Instant,
+    /// Of the last block that had requests or was a heartbeat. The lateness of a later block calls for no further
+    /// block, or a slow ring would never fall idle.
+    last_needed: Height,
+    window: Window,
+    /// The requests of [heavy](crate::pool::Pool::is_heavy) users need room in this as well. It closes first when processors are short,
+    /// and so leaves `window` open for everyone else.
+    heavy_window: Window,
+    /// What the members allow a block before any slack.
+    expected: Duration,
+    /// Since when every block has left requests in the queue.
+    backlog_since: Option<Instant>,
+    busy_until: Instant,
+}
+
+/// The weight of a block's requests, or the room for them.
+#[derive(Default)]
+struct Weights {
+    all: usize,
+    heavy: usize,
+    /// What the requests take on the wire to one member.
+    bytes: usize,
+}
+
+/// A block that has been executed, and is yet to be proposed.
+pub(crate) struct Drafted {
+    epoch: Epoch,
+    view: View,
+    parent: Tip,
+    /// All that were taken from the queue for it.
+    requests: Vec<RequestKey>,
+    weight: Weights,
+    result: Result<Filled, MissingNode>,
+}
+
+struct Filled {
+    full_block: FullBlock,
+    executed: Executed,
+    /// These have expired, or are in an earlier block.
+    invalid: Vec<RequestKey>,
+    /// These came after the batch had closed.
+    left_over: Vec<RequestKey>,
+}
+
+impl Replica {
+    pub(super) fn take_the_lead(&mut self, ctx: &Ctx, base: Tip) {
+        self.lead = Some(Proposer {
+            tip: base,
+            last_proposal: None,
+            next_block: ctx.instant(),
+            next_heartbeat: ctx.instant(),
+            last_needed: base.height.next(),
+            window: Window::default(),
+            heavy_window: Window::default(),
+            expected: self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx)),
+            backlog_since: None,
+            busy_until: Instant::default(),
+        });
+    }
+
+    pub(super) fn on_proposals_certified(&mut self, ctx: &Ctx, height: Height) {
+        if let Some(mut lead) = self.lead.take() {
+            let (now, pacemaker_ctx) = (ctx.instant(), self.pacemaker_ctx(ctx));
+            lead.expected = self.pacemaker.expected_block_time(&pacemaker_ctx);
+            lead.window.on_certified(now, height, lead.expected);
+            lead.heavy_window.on_certified(
+                now,
+                height,
+                self.pacemaker.expected_block_time_for_heavy_users(&pacemaker_ctx),
+            );
+            self.lead = Some(lead);
+        }
+    }
+
+    /// Whether we lead, and have lately had more requests than we could propose.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.lead.as_ref().is_some_and(|lead| now < lead.busy_until)
+    }
+
+    pub(super) fn next_proposal(&self) -> Option<Instant> {
+        let lead = self.lead.as_ref().filter(|_| self.job.is_none())?;
+        let parent = &self.chain.executed(&lead.tip.hash)?.header;
+        let epoch_is_ending = parent.handover.is_some() && parent.epoch == self.pbft.committee().epoch;
+        if epoch_is_ending || lead.window.blocks() as u64 >= PIPELINE_DEPTH || self.catch_up.is_damaged() {
+            return None;
+        }
+        let Some(last) = lead.last_proposal else { return Some(Instant::default()) };
+        let any_ready =
+            self.pool.any_queued() && lead.heavy_window.room() > 0 || self.pool.any_light_queued();
+        if any_ready && lead.window.room() > 0 || self.pool.any_urgent() {
+            return Some(lead.next_block);
+        }
+        let late =
+            lead.window.late_from(lead.expected, lead.last_needed).map(|late| late.max(last + LATE_SPACING));
+        Some(late.map_or(lead.next_heartbeat, |late| late.min(lead.next_heartbeat)))
+    }
+
+    pub(super) fn propose(&mut self, ctx: &mut Ctx) {
+        if self.next_proposal().is_some_and(|due| due <= ctx.instant()) {
+            if !self.may_vote(ctx) {
+                self.lead = None;
+            } else {
+                self.draft_block(ctx);
+            }
+        }
+        if self.is_overloaded(ctx)
+            && let Some(lead) = &mut self.lead
+        {
+            lead.busy_until = ctx.instant() + BUSY_FOR;
+        }
+    }
+
+    /// A queue that waits only for the pacer counts once we are working hard. Members depose a leader that says "busy"
+    /// without hard work, and on a narrow link a client could make a queue stand with a few saves now and then.
+    fn is_overloaded(&self, ctx: &Ctx) -> bool {
+        let Some(lead) = self.lead.as_ref().filter(|_| self.pool.any_queued()) else { return false };
+        let now = ctx.instant();
+        let queue_stands = lead.backlog_since.is_some_and(|since| now.since(since) > SYNC_INFO_BACKLOG);
+        lead.window.room() == 0 || queue_stands && ctx.throughput.is_working_hard(now, self.me)
+    }
+
+    fn draft_block(&mut self, ctx: &mut Ctx) {
+        let (rules, view, time) = (self.rules(ctx), self.pbft.view(), ctx.now.time);
+        let lead = self.lead.as_ref().expect("only a leader proposes");
+        let (parent, followers) = (lead.tip, self.others().count().max(1));
+        let bytes = ctx.pacer.block_bytes(ctx.batch_interval.block_spacing()) / followers;
+        let (updates, weight) =
+            self.take_updates(Weights { all: lead.window.room(), heavy: lead.heavy_window.room(), bytes });
+        let now = ctx.instant();
+        let spacing =
+            if self.pool.any_queued() { LEAST_BLOCK_SPACING } else { ctx.batch_interval.block_spacing() };
+        if let Some(lead) = &mut self.lead {
+            if !updates.is_empty() || lead.next_heartbeat <= now {
+                lead.last_needed = parent.height.next();
+            }
+            lead.last_proposal = Some(now);
+            lead.next_block = now + spacing;
+            lead.next_heartbeat = now + until_heartbeat(time);
+            lead.backlog_since = self.pool.any_queued().then(|| lead.backlog_since.unwrap_or(now));
+        }
+        let base = self.chain.executed(&parent.hash).expect("a leader holds its tip");
+        let (draft, epoch) = (rules.draft(&base.header, &base.state, view, time), rules.committee.epoch);
+        self.compute(ctx, weight.all, Vec::new(), move || {
+            let requests = updates.iter().map(|(request, _)| *request).collect();
+            let result = fill(draft, updates);
+            Output::Drafted(Box::new(Drafted { epoch, view, parent, requests, weight, result }))
+        });
+    }
+
+    /// Takes a block's requests from the queue. Those that a member is timing us on need no room in flight, since
+    /// there are few of them.
+    fn take_updates(&mut self, room: Weights) -> (Vec<(RequestKey, Update)>, Weights) {
+        let (mut updates, mut weight) = (Vec::new(), Weights::default());
+        while weight.all < BLOCK_WEIGHT
+            && weight.bytes < room.bytes
+            && (weight.all < room.all || self.pool.any_urgent())
+            && let Some(request) = self.pool.dequeue(weight.heavy < room.heavy)
+        {
+            let pending = self.pool.get(&request).expect("only a pooled request is dequeued");
+            weight.all += pending.weight;
+            weight.bytes += pending.wire_bytes;
+            if self.pool.is_heavy(&pending.account) {
+                weight.heavy += pending.weight;
+            }
+            updates.push((request, pending.update.clone()));
+        }
+        (updates, weight)
+    }
+
+    /// Proposes the block, if we still lead the view that it was drafted for.
+    pub(super) fn on_drafted(&mut self, ctx: &mut Ctx, drafted: Drafted) {
+        let Drafted { epoch, view, parent, .. } = drafted;
+        let is_same_view = (epoch, view) == (self.pbft.committee().epoch, self.pbft.view());
+        let extends_tip =
+            self.lead.as_ref().is_some_and(|lead| lead.tip == parent) && self.chain.holds(&parent.hash);
+        if !(is_same_view && extends_tip && self.may_vote(ctx)) {
+            return self.discard_draft(&drafted);
+        }
+        let Ok(Filled { full_block, executed, invalid, left_over }) = drafted.result else {
+            return self.on_damage(ctx);
+        };
+        // An invalid request that still matters will be sent again.
+        invalid.iter().for_each(|request| self.pool.remove(request));
+        self.requeue(&left_over);
+        let tip = Tip::from(&full_block.block.header);
+        self.broadcast(ctx, ToMember::Propose { view, full_block: full_block.clone() });
+        let paced = self.charge_pacer(ctx, &full_block);
+        if let Some(lead) = &mut self.lead {
+            lead.tip = tip;
+            lead.next_block = lead.next_block.max(paced);
+            lead.window.on_proposed(ctx.instant(), tip.height, drafted.weight.all);
+            lead.heavy_window.on_proposed(ctx.instant(), tip.height, drafted.weight.heavy);
+        }
+        self.pbft.note_proposal(tip);
+        self.hold(ctx, tip.hash, full_block, executed, false);
+    }
+
+    /// Returns when the pacer allows our next block. The pacer is charged for what is sent, which leaves out the
+    /// content of refused saves. Otherwise anyone could use up its rate, and make the rate grow past the link's.
+    fn charge_pacer(&self, ctx: &mut Ctx, full_block: &FullBlock) -> Instant {
+        let tcp = &ctx.context.tcp_feedback;
+        let feedback = Feedback {
+            queueing: tcp.queueing(self.others(), self.pbft.committee().faults()),
+            delivered_bytes: tcp.delivered_bytes(),
+        };
+        let bytes = borsh::object_length(full_block).unwrap_or_default() * self.others().count();
+        ctx.pacer.on_proposed(ctx.instant(), bytes, feedback)
+    }
+
+    /// A member that does not lead has no queue. It gives its whole pool to the next leader.
+    pub(super) fn discard_draft(&mut self, drafted: &Drafted) {
+        if self.lead.is_some() {
+            self.requeue(&drafted.requests);
+        }
+    }
+
+    fn requeue(&mut self, requests: &[RequestKey]) {
+        for request in requests {
+            if self.pool.get(request).is_some() {
+                self.pool.enqueue(*request);
+            }
+        }
+    }
+}
+
+/// Executes the updates into the draft, and ends it.
+fn fill(mut draft: Draft, updates: Vec<(RequestKey, Update)>) -> Result<Filled, MissingNode> {
+    let (mut contents, mut invalid, mut left_over) = (Vec::new(), Vec::new(), Vec::new());
+    for (request, Update { entry, content }) in updates {
+        if draft.is_closed() {
+            left_over.push(request);
+            continue;
+        }
+        match draft.push(entry) {
+            Ok(outcome) if outcome.is_applied() => contents.push(content),
+            Ok(_) => contents.push(Blob::default()),
+            Err(Error::Invalid(_)) => invalid.push(request),
+            Err(Error::Missing(missing)) => return Err(missing),
+        }
+    }
+    let (block, executed) = draft.finish()?;
+    Ok(Filled { full_block: FullBlock { block: Arc::new(block), contents }, executed, invalid, left_over })
+}
+
+/// Heartbeats fall on the clock's whole seconds, so that those of many rings share syncs, signatures and packets.
+fn until_heartbeat(time: Time) -> Duration {
+    let past = Duration::from_micros(time.0 % HEARTBEAT.as_micros() as u64);
+    (HEARTBEAT - past).max(HEARTBEAT / 2)
+}

@@ -1,0 +1,338 @@
+//! Coming back after a start. A member that forgot a vote and signs again is a liar, so:
+//!
+//! - R1. It replays its log, and then asks the others where the ring stands. It neither votes nor answers
+//!   until all have replied, or 2f after a short grace, and it has caught up with what they showed.
+//! - R2. If they show a signature that it made in this ring, beyond what its log held, the disk was rolled back. It
+//!   then erases its voting keys, and signs nothing in any ring until that ring has admitted a new key.
+//! - R3. A member whose key is not the ring's does not vote. It asks that ring for a new epoch with its newest key.
+//!
+//! [`crate::keyring`] says why R2 reaches every ring, and R3 only one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Instant, RareEvent};
+use keel_proof::{BatchSignature, ServerId, View};
+use keel_proof::{Blob, Block, Claim, Entry, Epoch, Hash, Height, Member, Op, Phase, Position, Request};
+use keel_wire::consensus::{SyncInfo, ToMember, Update};
+
+use super::Replica;
+use super::execute::{pin, saved_inline};
+use crate::blocks::Tip;
+use crate::blocks::block_tree::Held;
+use crate::ctx::Ctx;
+use crate::pbft::VoteState;
+use crate::signer::keyring::Keyring;
+use crate::wal::record::ReplicaRecord;
+
+const GRACE: Duration = Duration::from_millis(700);
+
+const REPEAT: Duration = Duration::from_millis(250);
+
+/// A request for a new epoch is made anew this often, since the ring may refuse one that comes too soon.
+const EPOCH_REPEAT: Duration = Duration::from_secs(1);
+
+const EPOCH_REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+
+pub(super) struct Restart {
+    stage: Stage,
+    nonce: Hash,
+    /// The most that our key can have signed, by our log. `None` if it shows nothing for this ring.
+    high_water: Option<HighWater>,
+    next_try: Instant,
+}
+
+enum Stage {
+    Asking { since: Option<Instant>, answered: BTreeSet<ServerId> },
+    CatchingUp(Height),
+    Done,
+}
+
+#[derive(Clone, Copy)]
+struct HighWater {
+    promise: VoteState,
+    lock: Option<Position>,
+}
+
+impl Restart {
+    pub fn new(ctx: &Ctx) -> Self {
+        Self {
+            stage: Stage::Asking { since: None, answered: BTreeSet::new() },
+            nonce: Hash::of("keel/rejoin/1", &ctx.context.entropy),
+            high_water: None,
+            next_try: ctx.instant(),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        matches!(self.stage, Stage::Done)
+    }
+
+    pub fn skip(&mut self) {
+        self.stage = Stage::Done;
+    }
+
+    pub fn answered(&mut self, from: ServerId, nonce: Hash) {
+        if let Stage::Asking { answered, .. } = &mut self.stage
+            && nonce == self.nonce
+        {
+            answered.insert(from);
+        }
+    }
+
+    pub fn expect_no_more_than(&mut self, most: Height) {
+        if let Stage::CatchingUp(height) = &mut self.stage {
+            *height = most.min(*height);
+        }
+    }
+
+    /// Whether our log accounts for this claim of ours.
+    fn remembers(&self, epoch: Epoch, claim: Claim) -> bool {
+        let Some(HighWater { promise, lock }) = self.high_water else { return false };
+        match claim {
+            _ if epoch != promise.epoch => epoch < promise.epoch,
+            // The fence was logged after every vote of its epoch, and a recovery may since have lowered the lock.
+            _ if promise.fenced => true,
+            Claim::Vote(Phase::Prepare, vote_target) => Some(vote_target.position) <= promise.prepared,
+            Claim::Vote(Phase::Commit, vote_target) => Some(vote_target.position) <= lock,
+            Claim::ViewChange { view, .. } => view <= promise.view,
+            _ => true,
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn may_vote(&self, ctx: &Ctx) -> bool {
+        self.may_sign(ctx) && !self.pbft.state().fenced
+    }
+
+    pub(super) fn may_sign(&self, ctx: &Ctx) -> bool {
+        let able = self.restart.is_done() && !self.catch_up.is_damaged();
+        able && self.holds_the_rings_key(ctx) && !ctx.fences.carry_into(&self.epoch_chain)
+    }
+
+    fn holds_the_rings_key(&self, ctx: &Ctx) -> bool {
+        ctx.batch_signer.keys.key_in(self.ring()).is_some()
+    }
+
+    /// Replays this ring's records on top of its checkpoint.
+    pub fn recover(&mut self, ctx: &mut Ctx, log: Vec<ReplicaRecord>) {
+        let (mut promised, mut prefetched, mut log) = (None, 0, log.into_iter());
+        loop {
+            if prefetched == 0 && ctx.context.disk.is_cold() {
+                prefetched = self.prefetch_log(ctx, log.as_slice());
+            }
+            let Some(record) = log.next() else { break };
+            prefetched = prefetched.saturating_sub(1);
+            // What fails here is merely not recovered, and is fetched from the others.
+            match record {
+                ReplicaRecord::Block(block) => self.recover_block(ctx, block),
+                ReplicaRecord::VoteState(promise) => promised = Some(promise),
+                ReplicaRecord::QuorumCert(quorum) => _ = self.learn_unverified(ctx, quorum),
+                ReplicaRecord::EpochChange(epoch_change) => _ = self.follow(ctx, &[epoch_change]),
+                ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
+                ReplicaRecord::Joining(proven_order) => self.membership.joining = Some(*proven_order),
+            }
+        }
+        let epoch = self.pbft.committee().epoch;
+        assert!(
+            promised.is_none_or(|promise| promise.epoch <= epoch),
+            "an epoch is logged before its promises"
+        );
+        if let Some(promise) = promised.filter(|promise| promise.epoch == epoch) {
+            self.agree(ctx, |pbft, ctx| pbft.restore(ctx, promise));
+            self.pacemaker.on_restored(self.pbft.view(), self.pbft.is_changing_view());
+        }
+        if promised.is_some() {
+            self.restart.high_water =
+                Some(HighWater { promise: self.pbft.state(), lock: self.pbft.locked_at() });
+        }
+    }
+
+    fn recover_block(&mut self, ctx: &mut Ctx, block: Arc<Block>) {
+        let hash = block.header.hash();
+        if block.header.height > self.chain.height()
+            && !self.chain.holds(&hash)
+            && let Some((rules, parent)) =
+                self.rules_for(ctx, &block).zip(self.chain.executed(&block.header.parent))
+            && let Ok(executed) = rules.replay(&parent.header, &parent.state, &block)
+            && saved_inline(&block, &executed).all(|(_, chunk, _)| ctx.context.disk.keeps(&chunk))
+        {
+            pin(ctx, &block, &executed);
+            let tip = Tip { height: block.header.height, hash };
+            self.chain.hold(hash, Held::new(block, executed, None));
+            self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));
+            self.finalize_known(ctx);
+        }
+    }
+
+    /// A start may learn of an epoch from a checkpoint, or by executing its handover again. The log must
+    /// show that epoch by itself before it holds promises made in it, since the state may be lost.
+    pub(super) fn log_epoch_chain(&self, ctx: &mut Ctx) {
+        for epoch_change in self.epoch_chain.since(Epoch(0)) {
+            ctx.log(self.ring(), ReplicaRecord::EpochChange(epoch_change.clone()));
+        }
+    }
+
+    /// Logs again everything that a checkpoint of the final state does not hold.
+    pub fn restate(&self, ctx: &mut Ctx) {
+        let mut blocks: Vec<_> = self.chain.candidates().map(|held| Arc::clone(&held.block)).collect();
+        blocks.sort_by_key(|block| block.header.height);
+        self.log_epoch_chain(ctx);
+        let locks = self
+            .pbft
+            .held_lock()
+            .into_iter()
+            .chain(self.pbft.lock())
+            .map(|lock| ReplicaRecord::QuorumCert(Arc::clone(lock)));
+        let evidence =
+            self.evidence.values().map(|proof| ReplicaRecord::Evidence(Box::new(proof.clone().into_inner())));
+        let joining = self
+            .membership
+            .joining
+            .clone()
+            .map(|proven_order| ReplicaRecord::Joining(Box::new(proven_order)));
+        let blocks = blocks.into_iter().map(ReplicaRecord::Block);
+        for record in joining.into_iter().chain(blocks).chain(locks).chain(evidence) {
+            ctx.log(self.ring(), record);
+        }
+        ctx.log(self.ring(), ReplicaRecord::VoteState(self.pbft.state()));
+    }
+
+    pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
+        self.call_the_roll(ctx);
+        if matches!(self.restart.stage, Stage::CatchingUp(height) if self.chain.height() >= height) {
+            self.restart.stage = Stage::Done;
+            self.resume(ctx);
+        }
+        let is_due = self.is_in_touch() && self.restart.next_try <= ctx.instant();
+        if is_due && !self.holds_the_rings_key(ctx) {
+            self.restart.next_try = ctx.instant() + EPOCH_REPEAT;
+            if self.is_member() { self.ask_for_new_key(ctx) } else { self.ask_to_join(ctx) }
+        }
+    }
+
+    fn is_in_touch(&self) -> bool {
+        !matches!(self.restart.stage, Stage::Asking { .. })
+    }
+
+    /// Rule R1.
+    fn call_the_roll(&mut self, ctx: &mut Ctx) {
+        let now = ctx.instant();
+        let others: Vec<_> = self.others().collect();
+        let Stage::Asking { since, answered } = &mut self.restart.stage else { return };
+        let absent: Vec<_> = others.iter().filter(|server| !answered.contains(server)).copied().collect();
+        let enough = others.len() - absent.len() >= 2 * self.pbft.committee().faults();
+        if absent.is_empty() || enough && now.since(*since.get_or_insert(now)) >= GRACE {
+            self.restart.stage = Stage::CatchingUp(self.highest_certified());
+        } else if self.restart.next_try <= now {
+            self.restart.next_try = now + REPEAT;
+            for server in absent {
+                self.send(ctx, server, ToMember::GetSyncInfo { nonce: self.restart.nonce });
+            }
+        }
+    }
+
+    fn resume(&mut self, ctx: &mut Ctx) {
+        // After a restart we cannot know what we proposed last, so we lead again only in a new view.
+        let untouched = self.restart.high_water.is_none_or(|high| high.promise.prepared.is_none())
+            && self.pbft.view() == View(0)
+            && self.pbft.lock().is_none();
+        let may_lead = untouched && self.pbft.state().tip == Some(Tip::from(&self.chain.last().header));
+        self.agree(ctx, |pbft, ctx| pbft.resume(ctx, may_lead));
+        self.pacemaker.on_caught_up(ctx.instant());
+        self.settle_all(ctx);
+        self.publish(ctx, Vec::new());
+    }
+
+    /// Rule R2.
+    pub(super) fn look_for_lost_votes(&mut self, ctx: &mut Ctx, epoch: Epoch, sync_info: &SyncInfo) {
+        // Once we vote again, our own new votes are past the mark.
+        if self.restart.is_done() {
+            return;
+        }
+        let votes = sync_info
+            .your_votes
+            .iter()
+            .take(2)
+            .map(|vote| (epoch, Claim::Vote(vote.phase, vote.vote_target), &vote.batch_signature));
+        let changes = sync_info.your_view_change.iter();
+        let changes = changes
+            .map(|it| (epoch, Claim::ViewChange { view: it.view, lock: it.lock }, &it.batch_signature));
+        let quorums = sync_info.certificate.iter().map(|certificate| &certificate.0).chain(&sync_info.lock);
+        let in_quorums = quorums.filter_map(|quorum| {
+            let (_, batch_signature) = quorum.votes.iter().find(|(server, _)| *server == self.me)?;
+            Some((quorum.header.epoch, Claim::Vote(quorum.phase, quorum.vote_target()), batch_signature))
+        });
+        let mut shown = votes.chain(changes).chain(in_quorums);
+        if shown.any(|(epoch, claim, batch_signature)| {
+            !self.restart.remembers(epoch, claim) && self.is_ours(ctx, epoch, claim, batch_signature)
+        }) {
+            ctx.rare(self.ring(), RareEvent::FoundDiskRolledBack);
+            ctx.change_keys(Keyring::replace_all);
+        }
+    }
+
+    /// Whether this claim was signed in this ring, by a key that we might still use in it.
+    fn is_ours(&self, ctx: &Ctx, epoch: Epoch, claim: Claim, batch_signature: &BatchSignature) -> bool {
+        // ⚠ A child ring's early epochs are its parent's. Votes in those epochs are in the parent's log, not this one.
+        let committee =
+            self.epoch_chain.committee_at(epoch).filter(|committee| committee.ring == self.ring());
+        committee.is_some_and(|committee| {
+            let Ok(Member { voting, .. }) = committee.member(self.me) else { return false };
+            ctx.batch_signer.keys.usable_in(self.ring(), *voting).is_some()
+                && ctx
+                    .context
+                    .verifier
+                    .batch_signature(voting, &committee.statement(claim), batch_signature)
+                    .is_ok()
+        })
+    }
+
+    /// Rule R3.
+    fn ask_for_new_key(&self, ctx: &mut Ctx) {
+        if !self.restart.is_done() || self.catch_up.is_copying() {
+            return;
+        }
+        // A key from a backup may come back again, without its later votes. A key that was made since the start cannot,
+        // and replacing that key would let one ring withdraw the offers that other rings are about to accept.
+        if ctx.batch_signer.keys.newest_is_from_log() && self.sat_under_this_key(ctx) {
+            ctx.rare(self.ring(), RareEvent::CameBackWithRetiredKey);
+            ctx.change_keys(Keyring::add_key);
+        }
+        ctx.rare(self.ring(), RareEvent::AskedForNewKey);
+        self.ask_for_epoch(
+            ctx,
+            Op::Rekey { epoch: self.pbft.committee().epoch, voting: ctx.offer(self.ring()) },
+        );
+    }
+
+    pub fn sat_under_this_key(&self, ctx: &Ctx) -> bool {
+        let earlier = (0..self.pbft.committee().epoch.0)
+            .filter_map(|epoch| self.epoch_chain.committee_at(Epoch(epoch)));
+        earlier
+            .filter_map(|committee| committee.member(self.me).ok())
+            .any(|member| member.voting == ctx.batch_signer.keys.newest().public())
+    }
+
+    /// Shows every member a request of this server's own, so that the leader is timed on it.
+    pub(super) fn ask_for_epoch(&self, ctx: &mut Ctx, op: Op) {
+        if !ctx.batch_signer.key_is_synced() {
+            return;
+        }
+        let request = Request {
+            cluster: self.pbft.committee().cluster,
+            author: ctx.context.identity.public(),
+            expires: ctx.now.time + EPOCH_REQUEST_LIFETIME,
+            nonce: 0,
+            key: self.pbft.committee().range.start.clone(),
+            op,
+        };
+        let entry = Entry { signed: request.sign(&ctx.context.identity), receipts: Vec::new() };
+        self.broadcast(
+            ctx,
+            ToMember::Forward { update: Update { entry, content: Blob::default() }, guaranteed: true },
+        );
+    }
+}

@@ -1,0 +1,267 @@
+//! The one way in which a voting key signs: sync, then seal everything that waits under one signature.
+//!
+//! Rule D1: a statement joins a seal only once what it vouches for is synced, because anyone who sees the
+//! signature can guess the other leaves. One signature is made at a time, for all the rings that share a key,
+//! so a slow signer costs latency and no throughput. Commit votes mostly need no signature of their own: see
+//! [`crate::veil`].
+//!
+//! Syncs are spaced out, and votes are signed as soon as they are synced. Other statements wait a little,
+//! in the hope of sharing the votes' signature.
+//!
+//! The catalog's key is made and erased with each epoch, so it signs here, and never holds up the signer.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Peer, Ticket};
+use keel_proof::{BatchSignature, MerklePath, SecretKey, Signature, Statement, merkle_paths};
+use keel_proof::{RingId, Verifier};
+use keel_wire::Tag;
+
+use crate::signer::keyring::Keyring;
+use crate::signer::presigned_commit::PresignedCommit;
+
+/// Bounds what strangers can queue behind a slow signer. Votes are never turned away.
+const WAITING_STATEMENTS: usize = 16 * 1024;
+
+pub(crate) struct PendingSignature {
+    pub statement: Statement,
+    pub audience: Audience,
+    pub since: Instant,
+    key: SecretKey,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Audience {
+    Members,
+    ReplyTo(Peer, Tag),
+}
+
+pub(crate) struct BatchSigner {
+    pub keys: Keyring,
+    /// The sync that covers the key's record.
+    key_sync: Ticket,
+    /// The last sync that was needed, that was asked for, and that is done.
+    needed: Ticket,
+    asked: Ticket,
+    done: Ticket,
+    unsynced: VecDeque<(Ticket, PendingSignature)>,
+    ready: Vec<PendingSignature>,
+    ready_in_catalog: Vec<PendingSignature>,
+    signing: Option<Vec<(PendingSignature, MerklePath)>>,
+    presigned: PresignedCommit,
+    next_sync: Instant,
+    next_seal: Instant,
+}
+
+impl BatchSigner {
+    pub fn new(keys: Keyring) -> Self {
+        Self {
+            keys,
+            key_sync: Ticket(0),
+            needed: Ticket(0),
+            asked: Ticket(0),
+            done: Ticket(0),
+            unsynced: VecDeque::new(),
+            ready: Vec::new(),
+            ready_in_catalog: Vec::new(),
+            signing: None,
+            presigned: PresignedCommit::default(),
+            next_sync: Instant::default(),
+            next_seal: Instant::default(),
+        }
+    }
+
+    fn has_own_key(&self, ring: RingId) -> bool {
+        ring == RingId::CATALOG && self.keys.catalog.seated_in.is_some()
+    }
+
+    fn queue_for(&mut self, ring: RingId) -> &mut Vec<PendingSignature> {
+        if self.has_own_key(ring) { &mut self.ready_in_catalog } else { &mut self.ready }
+    }
+
+    /// A new key has just been logged.
+    pub fn sync_key(&mut self) {
+        self.key_sync = self.sync_soon();
+    }
+
+    /// A statement that waits for a sync or for the signer may contradict a vote that the log has lost.
+    pub fn drop_pending_signatures_of_erased_keys(&mut self) {
+        let is_held = |pending_signature: &PendingSignature| {
+            self.keys.usable_in(pending_signature.statement.ring, pending_signature.key.public()).is_some()
+        };
+        self.unsynced.retain(|(_, pending_signature)| is_held(pending_signature));
+        self.ready.retain(is_held);
+        self.ready_in_catalog.retain(is_held);
+        self.signing
+            .iter_mut()
+            .for_each(|signing| signing.retain(|(pending_signature, _)| is_held(pending_signature)));
+    }
+
+    /// Until then a crash would lose the key, so no ring may be asked to replica it.
+    pub fn key_is_synced(&self) -> bool {
+        self.is_synced(self.key_sync)
+    }
+
+    fn pending_signature(
+        &self,
+        since: Instant,
+        statement: Statement,
+        audience: Audience,
+    ) -> Option<PendingSignature> {
+        Some(PendingSignature { key: self.keys.key_in(statement.ring)?.clone(), since, statement, audience })
+    }
+
+    /// Signs this for the members once everything written so far is synced.
+    pub fn after_sync(&mut self, since: Instant, statement: Statement) {
+        let Some(pending_signature) = self.pending_signature(since, statement, Audience::Members) else {
+            return;
+        };
+        let ticket = self.sync_soon();
+        self.unsynced.push_back((ticket, pending_signature));
+    }
+
+    /// The sync that will cover everything written so far.
+    pub fn sync_soon(&mut self) -> Ticket {
+        self.needed = Ticket(self.asked.0 + 1);
+        self.needed
+    }
+
+    pub fn is_synced(&self, ticket: Ticket) -> bool {
+        ticket <= self.done
+    }
+
+    /// Signs a statement that rests on no unsynced write.
+    pub fn at_once(&mut self, since: Instant, statement: Statement, to: Peer, tag: Tag) {
+        let Some(pending_signature) = self.pending_signature(since, statement, Audience::ReplyTo(to, tag))
+        else {
+            return;
+        };
+        let queue = self.queue_for(pending_signature.statement.ring);
+        if queue.len() < WAITING_STATEMENTS {
+            queue.push(pending_signature);
+        }
+    }
+
+    pub fn synced(&mut self, synced: Ticket) {
+        self.done = self.done.max(synced);
+        while let Some((_, pending_signature)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
+            if !self.has_own_key(pending_signature.statement.ring) {
+                self.next_seal = Instant::default();
+            }
+            self.queue_for(pending_signature.statement.ring).push(pending_signature);
+        }
+    }
+
+    pub fn seal_in_catalog(&mut self, verifier: &Verifier) -> Vec<(PendingSignature, BatchSignature)> {
+        let mut pending_signatures = mem::take(&mut self.ready_in_catalog);
+        pending_signatures.retain(|pending_signature| {
+            Some(pending_signature.statement.epoch) == self.keys.catalog.seated_in
+        });
+        if pending_signatures.is_empty() {
+            return Vec::new();
+        }
+        let (root, paths) =
+            merkle_paths(&Vec::from_iter(pending_signatures.iter().map(|it| it.statement.digest())));
+        let signature = verifier.sign(self.keys.catalog.current(), &root);
+        pending_signatures
+            .into_iter()
+            .zip(paths)
+            .map(|(pending_signature, path)| (pending_signature, BatchSignature { path, signature }))
+            .collect()
+    }
+
+    pub fn signed(&mut self, signature: Signature) -> Vec<(PendingSignature, BatchSignature)> {
+        let sealed = self.signing.take().expect("a signature comes only when asked for");
+        self.presigned.signed(signature);
+        sealed
+            .into_iter()
+            .map(|(pending_signature, path)| (pending_signature, BatchSignature { path, signature }))
+            .collect()
+    }
+
+    /// The synced commits that were signed ahead.
+    pub fn release(&mut self) -> Vec<(PendingSignature, BatchSignature)> {
+        let mut batch_signatures = Vec::new();
+        let signed = |pending_signature: &mut PendingSignature| {
+            self.presigned.release(&pending_signature.statement).map(|it| batch_signatures.push(it)).is_some()
+        };
+        let pending_signatures: Vec<_> = self.ready.extract_if(.., signed).collect();
+        pending_signatures.into_iter().zip(batch_signatures).collect()
+    }
+
+    pub fn poll(&mut self, now: Instant, spacing: Duration, out: &mut Vec<Action>) {
+        if self.sync_due().is_some_and(|due| due <= now) {
+            (self.asked, self.next_sync) = (self.needed, now + spacing);
+            out.push(Action::Sync(self.asked));
+        }
+        if self.seal_due().is_some_and(|due| due <= now) {
+            // While some rings sign with an older key, the keys take turns.
+            let key = self.ready[0].key.clone();
+            let pending_signatures: Vec<_> =
+                self.ready.extract_if(.., |it| it.key.public() == key.public()).collect();
+            let statements: Vec<_> =
+                pending_signatures.iter().map(|pending_signature| &pending_signature.statement).collect();
+            let (root, paths) = self.presigned.cover(&key, &statements);
+            self.signing = Some(pending_signatures.into_iter().zip(paths).collect());
+            if self.ready.is_empty() {
+                self.next_seal = now + spacing * 2;
+            }
+            out.push(Action::Sign(key, root));
+        }
+    }
+
+    /// Since when the oldest unsynced vote has waited.
+    pub fn unsynced_since(&self) -> Option<Instant> {
+        self.unsynced.front().map(|(_, pending_signature)| pending_signature.since)
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let in_catalog = self.ready_in_catalog.first().map(|pending_signature| pending_signature.since);
+        self.sync_due().into_iter().chain(self.seal_due()).chain(in_catalog).min()
+    }
+
+    fn sync_due(&self) -> Option<Instant> {
+        (self.needed > self.asked).then_some(self.next_sync)
+    }
+
+    fn seal_due(&self) -> Option<Instant> {
+        (self.signing.is_none() && !self.ready.is_empty()).then_some(self.next_seal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Claim, ClusterId, Epoch, Hash, View};
+
+    use super::*;
+    use crate::signer::keyring::Seeds;
+
+    #[test]
+    fn no_statement_that_waits_is_signed_once_its_key_is_erased() {
+        let mut batch_signer = BatchSigner::new(Keyring::new(Seeds::fresh(Hash::default())));
+        let claim = Claim::ViewChange { view: View(1), lock: None };
+        let statement =
+            Statement { cluster: ClusterId(Hash::default()), ring: RingId(1), epoch: Epoch(0), claim };
+        let (now, key, mut out) = (Instant::default(), batch_signer.keys.newest().clone(), Vec::new());
+        let pending_signature = || PendingSignature {
+            statement: statement.clone(),
+            audience: Audience::Members,
+            since: now,
+            key: key.clone(),
+        };
+        batch_signer.ready.push(pending_signature());
+        batch_signer.poll(now, Duration::ZERO, &mut out);
+        let Some(Action::Sign(_, root)) = out.pop() else { panic!("it asks for a signature") };
+        batch_signer.ready.push(pending_signature());
+        batch_signer.unsynced.push_back((Ticket(1), pending_signature()));
+
+        batch_signer.keys.replace_all(Hash::default());
+        batch_signer.drop_pending_signatures_of_erased_keys();
+        assert!(batch_signer.signed(key.sign(&root)).is_empty());
+        batch_signer.synced(Ticket(1));
+        batch_signer.poll(now, Duration::ZERO, &mut out);
+        assert!(out.is_empty());
+    }
+}

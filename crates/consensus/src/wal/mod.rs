@@ -1,0 +1,4 @@
+//! The vote log: the records that it holds, and the checkpoints that bound its size.
+
+pub(crate) mod checkpoint;
+pub(crate) mod record;

@@ -1,0 +1,145 @@
+//! What the vote log holds. Replaying a record twice changes nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{
+    Blob, Block, EpochChange, Evidence, ProvenOrder, QuorumCert, RingId, SecretKey, VotingKeys, encode,
+};
+
+use crate::fences::Fences;
+use crate::pbft::{self, VoteState};
+use crate::signer::keyring::Seeds;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// The seeds of the voting keys. They live here so that the keys and the votes are lost together.
+    Key(Seeds),
+    Replica(RingId, ReplicaRecord),
+    Fences(Fences),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum ReplicaRecord {
+    /// Its content was written just before.
+    Block(Arc<Block>),
+    VoteState(VoteState),
+    /// A lock, or a certificate.
+    QuorumCert(Arc<QuorumCert>),
+    EpochChange(EpochChange),
+    Evidence(Box<Evidence>),
+    /// The proven order under which we are copying the ring, to join it.
+    Joining(Box<ProvenOrder>),
+}
+
+impl From<pbft::Record> for ReplicaRecord {
+    fn from(record: pbft::Record) -> Self {
+        match record {
+            pbft::Record::State(state) => Self::VoteState(state),
+            pbft::Record::Lock(lock) => Self::QuorumCert(lock),
+        }
+    }
+}
+
+/// A recovered log, sorted out.
+#[derive(Default)]
+pub(crate) struct Log {
+    pub keys: Option<Seeds>,
+    pub fences: Fences,
+    pub replicas: BTreeMap<RingId, Vec<ReplicaRecord>>,
+}
+
+impl Log {
+    /// A server refuses to start unless [`can_read_log`] holds. For any other caller, a log with a record that does
+    /// not decode counts as empty, because the missing record could be a vote.
+    pub fn read(records: &[Blob]) -> Self {
+        let mut log = Self::default();
+        for bytes in records {
+            match borsh::from_slice(bytes) {
+                Ok(Record::Key(seeds)) => log.keys = Some(seeds),
+                Ok(Record::Replica(ring, record)) => log.replicas.entry(ring).or_default().push(record),
+                Ok(Record::Fences(fences)) => log.fences = fences,
+                Err(_) => return Self::default(),
+            }
+        }
+        log
+    }
+}
+
+/// Whether this version of Keel can decode every record of a recovered log.
+pub fn can_read_log(records: &[Blob]) -> bool {
+    records.iter().all(|bytes| borsh::from_slice::<Record>(bytes).is_ok())
+}
+
+/// The record that a newly founded primary's log must start with.
+pub fn first_record(voting: &VotingKeys<SecretKey>) -> Blob {
+    encode(&Record::Key(voting.into())).into()
+}
+
+/// The voting keys, if this is the record that holds them.
+pub fn keys_in(record: &[u8]) -> Vec<SecretKey> {
+    // Other records are large, and are told by their first byte.
+    let Some((0, seeds)) = record.split_first() else { return Vec::new() };
+    borsh::from_slice::<Seeds>(seeds).map(|seeds| seeds.keys()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Epoch, Hash, Height, Position, View};
+
+    use super::*;
+    use crate::blocks::Tip;
+
+    /// If this fails, old logs would read as damaged: raise the data folder's format with the bytes. What a
+    /// record holds of other crates is pinned with the messages.
+    #[test]
+    fn the_bytes_of_every_record() {
+        let (tip, prepared) =
+            (Tip { height: Height(3), hash: Hash([4; 32]) }, Position { view: View(5), height: Height(6) });
+        let promise = VoteState {
+            epoch: Epoch(1),
+            view: View(2),
+            tip: Some(tip),
+            prepared: Some(prepared),
+            fenced: true,
+        };
+        assert_eq!(encode(&promise), encode(&(1u64, 2u64, 1u8, 3u64, [4u8; 32], 1u8, 5u64, 6u64, 1u8)));
+        let [rings, catalog] = [7, 8].map(|byte| SecretKey::from_seed([byte; 32]));
+        assert_eq!(
+            *first_record(&VotingKeys { rings, catalog }),
+            *encode(&(0u8, 0u32, [7u8; 32], [8u8; 32]))
+        );
+        let with_an_older = encode(&(0u8, vec![[6u8; 32]], [7u8; 32], [8u8; 32]));
+        assert_eq!(Vec::from_iter(keys_in(&with_an_older).iter().map(|key| key.seed()[0])), [6, 7, 8]);
+
+        let mut fences = Fences::default();
+        fences.add(RingId(9), Epoch(1));
+        assert_eq!(encode(&Record::Fences(fences)), encode(&(2u8, 1u32, 9u64, 1u64)));
+
+        // Each kind, with every field zero.
+        let zeros = |tag: u8| [&encode(&(1u8, 9u64, tag))[..], &[0; 1024]].concat();
+        let kinds = (0..).map_while(|tag| Record::deserialize(&mut &*zeros(tag)).ok()).map(|record| {
+            let kind = match &record {
+                Record::Key(_) | Record::Fences(_) => "of no ring",
+                Record::Replica(ring, _) if *ring != RingId(9) => "of another ring",
+                Record::Replica(_, ReplicaRecord::Block(_)) => "block",
+                Record::Replica(_, ReplicaRecord::VoteState(_)) => "promise",
+                Record::Replica(_, ReplicaRecord::QuorumCert(_)) => "quorum",
+                Record::Replica(_, ReplicaRecord::EpochChange(_)) => "succession",
+                Record::Replica(_, ReplicaRecord::Evidence(_)) => "evidence",
+                Record::Replica(_, ReplicaRecord::Joining(_)) => "joining",
+            };
+            (kind, encode(&record).len())
+        });
+        let pinned = [
+            ("block", 231),
+            ("promise", 29),
+            ("quorum", 232),
+            ("succession", 238),
+            ("evidence", 266),
+            ("joining", 93),
+        ];
+        assert_eq!(Vec::from_iter(kinds), pinned);
+    }
+}

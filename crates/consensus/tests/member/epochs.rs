@@ -1,0 +1,154 @@
+//! Taking a replica, leaving one, and being fenced.
+
+use std::time::Duration;
+
+use keel_consensus::keys_in;
+use keel_machine::{Event, Input, RareEvent};
+use keel_proof::{Certificate, Epoch, EpochChange, Header, Member, Phase, ServerId, View};
+use keel_wire::admin::{Activity, Inventory};
+use keel_wire::consensus::{Progress, SyncInfo, ToMember};
+
+use crate::peers::{RING, SPARE, key, rekey};
+use crate::stage::{MOMENT, Stage};
+
+/// Whether the spare asks for its replica, with a state of this age and this many versions incomplete.
+fn asks_to_join(age: Duration, lacking: u64, disk_is_stuck: bool) -> bool {
+    let mut stage = Stage::new(SPARE);
+    stage.disk_is_stuck = disk_is_stuck;
+    let [header] = stage.chain(0);
+    stage.run_for(age);
+    stage.instruct(stage.peers.member_change());
+    let certificate = Some(Certificate(stage.peers.quorum(&[0, 1, 2], Phase::Commit, 0, &header)));
+    stage.answer(&[0], SyncInfo { certificate, ..stage.sync_info() });
+    stage.run_for(MOMENT);
+    assert_eq!(stage.final_header(), Some(header.clone()));
+    let inventory = Inventory { lacking, ..Inventory::default() };
+    stage.handle(Input::Event(Event::Counted(RING, Some((inventory, header.height)))));
+    stage.run_for(Duration::from_secs(2));
+    stage.noticed(RareEvent::AskedToJoin)
+}
+
+#[test]
+fn m1_a_joiner_asks_for_its_replica_only_with_a_recent_state_and_all_content() {
+    assert!(asks_to_join(Duration::ZERO, 0, false));
+    assert!(!asks_to_join(Duration::ZERO, 1, false));
+    assert!(!asks_to_join(Duration::from_secs(10), 0, false));
+}
+
+#[test]
+fn m1_a_joiner_offers_its_key_only_once_it_cannot_forget_that_it_is_joining() {
+    assert!(!asks_to_join(Duration::ZERO, 0, true));
+}
+
+#[test]
+fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_header_and_all_content() {
+    let mut stage = Stage::new(1);
+    let mut next = stage.peers.rules.committee.successor(View(0));
+    next.members[1] =
+        Member { server: ServerId(SPARE), voting: key("voting", SPARE).public(), ..next.members[1] };
+    let successors = vec![next.clone()];
+    let [header] = stage.chain(0);
+    let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..header };
+    let certificate = Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &last));
+    let epoch_changes =
+        vec![EpochChange::Handover { certificate: certificate.clone(), successors, split: None }];
+    let has_first_key = |stage: &Stage| {
+        let newest = stage.log.iter().map(|record| keys_in(record)).rfind(|keys| !keys.is_empty());
+        newest.unwrap().iter().any(|held| held.public() == key("voting", 1).public())
+    };
+
+    let epoch = next.epoch;
+    let stocked = Progress {
+        ring: RING,
+        epoch,
+        view: View(0),
+        certified: last.height,
+        fit: true,
+        busy: false,
+        link_is_full: false,
+        delay_ms: 0,
+        stocked: Some(epoch),
+    };
+    [0, 2, 3].into_iter().for_each(|member| stage.heartbeat(member, stocked));
+    stage.answer(&[0], SyncInfo { epoch_changes, certificate: Some(certificate), ..stage.sync_info() });
+    stage.run_for(MOMENT);
+    assert!(
+        stage.noticed(RareEvent::EnteredEpoch)
+            && !stage.noticed(RareEvent::LeftRing)
+            && has_first_key(&stage)
+    );
+
+    let first = Header { epoch: next.epoch, height: last.height.next(), handover: None, ..last };
+    stage.peers.rules.committee = next.into();
+    let certificate = Some(Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &first)));
+    for (members, leaves) in [(&[0, 2][..], false), (&[0, 2, 3], true)] {
+        members.iter().for_each(|member| stage.heartbeat(*member, stocked));
+        stage.answer(&[0], SyncInfo { certificate: certificate.clone(), ..stage.sync_info() });
+        stage.run_for(MOMENT);
+        assert_eq!((stage.noticed(RareEvent::LeftRing), has_first_key(&stage)), (leaves, !leaves));
+    }
+}
+
+#[test]
+fn a_fence_is_reported_once_it_is_synced_and_then_holds_for_good() {
+    let mut stage = Stage::new(3);
+    stage.disk_is_stuck = true;
+    assert_ne!(stage.instruct(stage.peers.fence()), Activity::Fenced);
+    stage.disk_is_stuck = false;
+    stage.run_for(MOMENT);
+    assert_eq!(stage.instruct(stage.peers.fence()), Activity::Fenced);
+    stage.restart();
+    stage.answer_the_roll();
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    assert!(!stage.prepared(0, &a) && stage.attestation().is_none());
+}
+
+/// Whoever has seen a fence can repeat it, with any prepared header beside it.
+#[test]
+fn a_repeated_fence_cannot_lower_a_lock_below_the_header_that_the_member_has_kept() {
+    let mut stage = Stage::new(3);
+    let [a1, a2] = stage.chain(0);
+    stage.propose(0, &a1);
+    stage.propose(0, &a2);
+    stage.votes(&[0, 1], Phase::Prepare, 0, &a2);
+    stage.send_order(stage.peers.fence(), stage.lock(0, &a1));
+    stage.hear(0, ToMember::GetSyncInfo { nonce: Default::default() });
+    let Some(ToMember::SyncInfo(sync_info)) = stage.said().next_back() else { panic!("it answers") };
+    assert_eq!(sync_info.lock.as_ref().unwrap().header, a2);
+}
+
+/// The last VIEW-CHANGE that a leader waits for carries a handover's certificate. Counted in the next epoch too, it would
+/// let f liars send the member into a view alone.
+#[test]
+fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
+    let mut stage = Stage::new(1);
+    let genesis = stage.peers.genesis.clone();
+    let last = stage.block_of(&genesis, 0, vec![rekey()]);
+    stage.propose(0, &last);
+    stage.complain(&[0, 2, 3], 1);
+    let certificate = Some(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &last));
+    for member in [0, 2] {
+        stage.hear(member, stage.peers.view_change(member, 1, certificate.clone()));
+    }
+    assert!(stage.noticed(RareEvent::EnteredEpoch));
+
+    stage.actions.clear();
+    let (epoch, certified) = (Epoch(1), last.height);
+    stage.heartbeat(
+        3,
+        Progress {
+            ring: RING,
+            epoch,
+            view: View(1),
+            certified,
+            fit: true,
+            busy: false,
+            link_is_full: false,
+            delay_ms: 0,
+            stocked: None,
+        },
+    );
+    stage.run_for(MOMENT);
+    assert!(stage.view_change().is_none());
+}

@@ -1,0 +1,167 @@
+//! Attacks that once worked. See `journal/bugs-found.md`.
+
+use std::sync::Arc;
+
+use keel_machine::{Action, Event, Input, Peer, Snapshot};
+use keel_proof::catalog::{Record, User};
+use keel_proof::map::MemoryNodes;
+use keel_proof::state::State;
+use keel_proof::{Block, Command, Epoch, EpochChange, Height, Op, Order, ServerId, VersionNumber, View};
+use keel_proof::{Certificate, EpochChain, Header, Phase, Verifier};
+use keel_wire::consensus::{FullBlock, Progress, SyncInfo, ToMember, Update};
+
+use crate::peers::{RING, SECONDARY, SPARE, futile, key, rekey};
+use crate::stage::{MOMENT, Stage};
+use crate::views::proposal;
+
+#[test]
+fn a_recovery_that_rests_on_some_other_order_crashes_nobody() {
+    let mut stage = Stage::new(3);
+    let epoch_changes = vec![EpochChange::Recovery(Box::new(stage.peers.fence()))];
+    stage.answer(&[SECONDARY, 0], SyncInfo { epoch_changes, ..stage.sync_info() });
+    assert!(stage.attestation().is_some());
+}
+
+/// The liar's own statement completes its quorum, so it has one before the leader does.
+#[test]
+fn a_liar_cannot_begin_a_view_ahead_of_its_leader_and_so_make_it_resign() {
+    let mut stage = Stage::new(1);
+    stage.complain(&[0, 2, 3], 1);
+    stage.hear(0, stage.peers.new_view(1, &[(0, None), (1, None), (2, None)], None));
+    for honest in [2, 3] {
+        stage.hear(honest, stage.peers.view_change(honest, 1, None));
+    }
+    stage.run_for(MOMENT);
+    assert!(proposal(&stage).is_some());
+}
+
+/// A handover's view becomes the next epoch's first, and the last view there is can never be left. The
+/// leader proposes the header with a false batch, so that the members fetch the true one.
+#[test]
+fn a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing() {
+    let mut stage = Stage::new(3);
+    let header = stage.block_of(&stage.peers.genesis.clone(), u64::MAX, vec![rekey()]);
+    let block = Arc::new(Block { header: header.clone(), batch: Default::default() });
+    stage.hear(0, ToMember::Propose { view: View(0), full_block: FullBlock { block, contents: Vec::new() } });
+    stage.run_for(MOMENT);
+    assert!(!stage.prepared(0, &header));
+}
+
+/// Any number of them may lie, and each would take a turn from the member that really is ahead.
+#[test]
+fn a_secondary_cannot_draw_a_members_inquiries() {
+    let mut stage = Stage::new(3);
+    let boast = Progress {
+        ring: RING,
+        epoch: Epoch(9),
+        view: View(0),
+        certified: Height(9),
+        fit: true,
+        busy: false,
+        link_is_full: false,
+        delay_ms: 0,
+        stocked: None,
+    };
+    stage.heartbeat(SECONDARY, boast);
+    stage.run_for(MOMENT);
+    let liar = Peer::Server(ServerId(SECONDARY));
+    assert!(!stage.actions.iter().any(|action| matches!(action, Action::Send(to, _) if *to == liar)));
+}
+
+/// Only the last block is proposed. The others are fetched, and claim to be of another view.
+#[test]
+fn a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes() {
+    let mut stage = Stage::new(3);
+    let user = User { key: key("user", 0).public(), name: "x".repeat(64_000), revoked: false };
+    let publish = Command::Publish(vec![(VersionNumber(0), Record::User(user))]);
+    let bulky = Op::Order(Box::new(Order::new(stage.peers.rules.committee.cluster, publish)));
+    let (mut tip, mut taken) = (stage.peers.genesis.clone(), Vec::new());
+    for _ in 0..8 {
+        (0..60).for_each(|_| tip = stage.block_of(&tip, 7, vec![bulky.clone(); 5]));
+        tip = stage.child(&tip, 0);
+        stage.propose(0, &tip);
+        taken.push(stage.prepared(0, &tip));
+    }
+    assert!(taken[0] && !taken[7], "{taken:?}");
+}
+
+/// Or the leader would drop what an honest member is timing it on, and be deposed.
+#[test]
+fn a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests() {
+    let mut stage = Stage::new(0);
+    let mut forward = |member| {
+        let entry = stage.peers.entry(member, stage.now.time, futile());
+        let update = Update { entry: entry.clone(), content: Default::default() };
+        stage.hear(member, ToMember::Forward { update, guaranteed: true });
+        entry
+    };
+    (0..1000).for_each(|_| drop(forward(1)));
+    let timed = forward(2);
+    stage.run_for(MOMENT);
+    assert!(stage.said().any(|message| {
+        matches!(message, ToMember::Propose { full_block, .. } if full_block.block.batch.entries.contains(&timed))
+    }));
+}
+
+/// Both wait for the same block. The flood's requests are as many bytes as saves, and far more work.
+#[test]
+fn a_flood_of_costly_requests_gets_one_share_of_the_work_and_not_of_the_requests() {
+    let mut stage = Stage::new(0);
+    let grants = Vec::from_iter((0..1900).map(|_| (key("user", 0).public(), None)));
+    for _ in 0..20 {
+        let costly = stage.peers.entry(1, stage.now.time, Op::Share { grants: grants.clone() });
+        stage.submit(costly);
+    }
+    let light = Vec::from_iter((0..50).map(|_| stage.peers.entry(2, stage.now.time, futile())));
+    light.iter().for_each(|entry| stage.submit(entry.clone()));
+    stage.run_for(MOMENT);
+    let proposed = Vec::from_iter(stage.said().flat_map(|message| match message {
+        ToMember::Propose { full_block, .. } => full_block.block.batch.entries.clone(),
+        _ => Vec::new(),
+    }));
+    assert!(light.iter().all(|entry| proposed.contains(entry)));
+    assert!(proposed.len() <= light.len() + 2, "{} costly requests", proposed.len() - light.len());
+}
+
+#[test]
+fn only_an_order_that_gives_a_server_a_replica_opens_one() {
+    let mut stage = Stage::starting(SPARE);
+    let mut unsigned = stage.peers.member_change();
+    unsigned.order.signatures.clear();
+    for (proven_order, replicas) in
+        [(unsigned, 0), (stage.peers.fence(), 0), (stage.peers.member_change(), 1)]
+    {
+        stage.send_order(proven_order, None);
+        assert_eq!(stage.replicas(), replicas);
+    }
+}
+
+/// Only more than f liars can make two chains of epochs. A crash would stop the server's other rings too.
+#[test]
+fn a_copy_from_a_fork_of_the_epochs_crashes_nobody() {
+    let mut stage = Stage::new(3);
+    let founders = Arc::clone(&stage.peers.rules.committee);
+    let (mut ours, theirs) = (founders.successor(View(0)), founders.successor(View(0)));
+    ours.members[0].voting = key("second voting", 0).public();
+    let [to_ours, to_theirs, onward] =
+        [(&*founders, &ours), (&*founders, &theirs), (&theirs, &theirs.successor(View(0)))].map(
+            |(from, to)| {
+                let successors = vec![to.clone()];
+                let (height, handover) =
+                    (Height(to.epoch.0), Some(Header::digest_of_successors(&successors)));
+                let last = Header { epoch: from.epoch, height, handover, ..stage.peers.genesis.clone() };
+                stage.peers.rules.committee = Arc::new(from.clone());
+                let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Phase::Commit, 0, &last));
+                EpochChange::Handover { certificate, successors, split: None }
+            },
+        );
+    stage.answer(&[0], SyncInfo { epoch_changes: vec![to_ours], ..stage.sync_info() });
+
+    let (verifier, mut epoch_chain) = (Verifier::default(), EpochChain::new(founders));
+    let EpochChange::Handover { certificate, .. } = onward.clone() else { unreachable!() };
+    epoch_chain.extend(&verifier, &[to_theirs, onward]).unwrap();
+    let certificate = verifier.certificate(&theirs, certificate).unwrap();
+    let state = State::empty(Arc::new(MemoryNodes::default()));
+    stage.handle(Input::Event(Event::Copied(Snapshot { epoch_chain, certificate, state })));
+    assert_eq!(stage.final_header(), None);
+}

@@ -1,0 +1,14 @@
+//! One real member of a ring of four. The test plays the other three and holds their keys, so it can put
+//! the member in exactly the spot that a rule exists for. `cargo xtask mutants` breaks each rule in turn.
+
+mod epochs;
+mod forks;
+mod hostile;
+mod offload;
+mod peers;
+mod ranges;
+mod restart;
+mod stage;
+mod views;
+mod voting;
+mod watch;

@@ -1,0 +1,117 @@
+//! Heavy blocks are executed on worker threads, and anything may happen meanwhile.
+
+use std::sync::Arc;
+
+use keel_consensus::OFFLOAD_WEIGHT;
+use keel_execution::ENTRY_WEIGHT;
+use keel_machine::{Action, Event, Input, Notice, RareEvent};
+use keel_proof::Phase::{Commit, Prepare};
+use keel_proof::{Certificate, EpochChange, Hash, Header, View};
+use keel_wire::consensus::{SyncInfo, ToMember};
+
+use crate::peers::futile;
+use crate::stage::{MOMENT, Stage};
+
+const HEAVY_ENTRIES: usize = OFFLOAD_WEIGHT / ENTRY_WEIGHT;
+
+fn heavy_child(stage: &mut Stage, parent: &Header) -> Header {
+    stage.block_of(parent, 0, vec![futile(); HEAVY_ENTRIES])
+}
+
+fn jobs(stage: &Stage) -> usize {
+    stage.actions.iter().filter(|action| matches!(action, Action::Compute(_))).count()
+}
+
+#[test]
+fn a_member_votes_while_a_block_is_executed_and_does_not_fetch_that_block() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    let b = heavy_child(&mut stage, &a);
+    stage.workers_are_stuck = true;
+    [&a, &b].into_iter().for_each(|header| stage.propose(0, header));
+    [Prepare, Commit].into_iter().for_each(|phase| stage.votes(&[0, 1], phase, 0, &a));
+    assert_eq!((stage.final_header(), stage.prepared(0, &b)), (Some(a), false));
+    assert!(!stage.said().any(|message| matches!(message, ToMember::Fetch { .. })));
+    stage.free_the_workers();
+    assert!(stage.prepared(0, &b));
+}
+
+#[test]
+fn the_blocks_that_wait_for_a_job_share_the_next_job() {
+    let mut stage = Stage::new(3);
+    let (mut tip, mut headers) = (stage.peers.genesis.clone(), Vec::new());
+    stage.workers_are_stuck = true;
+    for _ in 0..4 {
+        tip = heavy_child(&mut stage, &tip);
+        stage.propose(0, &tip);
+        headers.push(tip.clone());
+    }
+    stage.free_the_workers();
+    assert!(headers.iter().all(|header| stage.prepared(0, header)));
+    assert_eq!(jobs(&stage), 2);
+}
+
+#[test]
+fn a_block_is_executed_again_if_its_parents_state_is_replaced_meanwhile() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    let b = heavy_child(&mut stage, &a);
+    stage.workers_are_stuck = true;
+    [&a, &b].into_iter().for_each(|header| stage.propose(0, header));
+    stage.handle(Input::Event(Event::Copied(stage.peers.snapshot(&a))));
+    stage.free_the_workers();
+    assert_eq!((jobs(&stage), stage.prepared(0, &b)), (2, true));
+}
+
+#[test]
+fn a_block_that_was_drafted_in_an_earlier_view_is_not_proposed_and_its_requests_are_kept() {
+    let mut stage = Stage::new(0);
+    stage.workers_are_stuck = true;
+    let entries =
+        Vec::from_iter((0..2 * HEAVY_ENTRIES).map(|_| stage.peers.entry(1, stage.now.time, futile())));
+    entries.iter().for_each(|entry| stage.submit(entry.clone()));
+    stage.run_for(MOMENT);
+    assert_eq!(jobs(&stage), 1);
+
+    // The same member leads view 4, on the block that the draft extends.
+    let proposals = |stage: &Stage| {
+        Vec::from_iter(stage.said().filter_map(|message| match message {
+            ToMember::Propose { view, full_block } => Some((*view, full_block.block.clone())),
+            _ => None,
+        }))
+    };
+    let earlier = proposals(&stage);
+    let lock = stage.lock(0, &earlier.last().unwrap().1.header);
+    stage.complain(&[1, 2, 3], 4);
+    [1, 2].into_iter().for_each(|by| stage.hear(by, stage.peers.view_change(by, 4, lock.clone())));
+    stage.free_the_workers();
+    stage.run_for(MOMENT);
+    let all = proposals(&stage);
+    assert!(all[earlier.len()..].iter().all(|(view, block)| *view == View(4) && block.batch.view == View(4)));
+    assert!(entries.iter().all(|entry| all.iter().any(|(_, block)| block.batch.entries.contains(entry))));
+}
+
+#[test]
+fn an_invalid_block_of_an_epoch_that_has_ended_is_not_blamed_on_the_next_epochs_leader() {
+    let mut stage = Stage::new(3);
+    let genesis = stage.peers.genesis.clone();
+    let header = heavy_child(&mut stage, &genesis);
+    let mut full_block = stage.peers.full_block(&header.hash()).unwrap();
+    Arc::make_mut(&mut full_block.block).header.root = Hash::default();
+    stage.workers_are_stuck = true;
+    stage.hear(0, ToMember::Propose { view: View(0), full_block });
+    assert_eq!(jobs(&stage), 1);
+
+    // The next epoch has a view 0 too, which another member leads.
+    let mut next = stage.peers.rules.committee.successor(View(0));
+    next.members.swap(0, 1);
+    let successors = vec![next];
+    let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..header };
+    let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
+    let epoch_changes = vec![EpochChange::Handover { certificate, successors, split: None }];
+    stage.answer(&[1], SyncInfo { epoch_changes, ..stage.sync_info() });
+    assert!(stage.noticed(RareEvent::EnteredEpoch));
+    stage.free_the_workers();
+    assert!(!stage.actions.iter().any(|it| matches!(it, Action::Notice(Notice::Misbehaved { .. }))));
+    assert_eq!(stage.complaint(), None);
+}

@@ -1,0 +1,141 @@
+//! Rules R1 to R3: coming back with a good disk, an old one, or none.
+
+use std::time::Duration;
+
+use keel_machine::RareEvent;
+use keel_proof::Phase::{Commit, Prepare};
+use keel_proof::{Certificate, Hash, View};
+use keel_wire::consensus::SyncInfo;
+
+use crate::stage::{MOMENT, Stage};
+
+const ROLLED_BACK: RareEvent = RareEvent::FoundDiskRolledBack;
+const ASKED: RareEvent = RareEvent::AskedForNewKey;
+
+#[test]
+fn r1_a_member_neither_votes_nor_attests_until_2f_have_answered_its_own_nonce() {
+    let mut stage = Stage::new(3);
+    stage.restart();
+    stage.answer(&[0], stage.sync_info());
+    stage.answer(&[1, 2], SyncInfo { nonce: Hash::default(), ..stage.sync_info() });
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    stage.run_for(Duration::from_millis(1500));
+    assert!(!stage.prepared(0, &a) && stage.attestation().is_none());
+    stage.answer(&[1], stage.sync_info());
+    stage.run_for(Duration::from_secs(1));
+    assert!(stage.prepared(0, &a) && stage.attestation().is_some());
+}
+
+#[test]
+fn r1_a_member_adopts_the_highest_lock_that_it_is_shown() {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.restart();
+    stage.answer(&[0, 1], stage.sync_info());
+    stage.run_for(MOMENT);
+    assert_eq!(stage.attestation(), None, "the third gets a short grace");
+    stage.answer(&[2], SyncInfo { lock: stage.lock(0, &a), ..stage.sync_info() });
+    assert_eq!(stage.attestation().unwrap().position, a.vote_target(View(0)).position);
+}
+
+#[test]
+fn r1_a_member_catches_up_with_what_it_is_shown_before_it_answers() {
+    let mut stage = Stage::new(3);
+    let [_, a2] = stage.chain(0);
+    let certificate = Some(Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &a2)));
+    stage.blocks_are_withheld = true;
+    stage.restart();
+    stage.answer(&[0, 1, 2], SyncInfo { certificate, ..stage.sync_info() });
+    assert_eq!(stage.attestation(), None);
+    stage.blocks_are_withheld = false;
+    stage.run_for(Duration::from_secs(1));
+    assert_eq!(stage.final_header(), Some(a2));
+    assert!(stage.attestation().is_some());
+}
+
+/// Signs a prepare vote, a commit vote and a view change, loses the log from before the `lost`th of
+/// those, and is then shown the `shown`th. Gives whether it still uses its key.
+fn keeps_its_key(lost: usize, shown: usize) -> bool {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    let mut lengths = vec![stage.log.len()];
+    stage.propose(0, &a);
+    lengths.push(stage.log.len());
+    stage.votes(&[0, 1], Prepare, 0, &a);
+    lengths.push(stage.log.len());
+    stage.complain(&[0, 1, 2], 1);
+    lengths.push(stage.log.len());
+    let your_votes = [Prepare, Commit].get(shown).and_then(|phase| stage.vote(*phase, 0, &a));
+    let your_view_change = stage.view_change().filter(|_| shown == 2);
+
+    stage.log.truncate(lengths[lost]);
+    stage.restart();
+    let your_votes = Vec::from_iter(your_votes);
+    stage.answer(&[0], SyncInfo { your_votes, your_view_change, ..stage.sync_info() });
+    stage.answer(&[1, 2], stage.sync_info());
+    stage.run_for(Duration::from_secs(2));
+    let keeps = stage.attestation().is_some();
+    assert_eq!((stage.noticed(ROLLED_BACK), stage.noticed(ASKED)), (!keeps, !keeps));
+    keeps
+}
+
+#[test]
+fn r2_a_member_gives_up_its_key_when_it_is_shown_a_signature_that_its_log_lacks() {
+    (0..3).for_each(|nth| assert!(!keeps_its_key(nth, nth), "signature {nth}"));
+}
+
+/// Or any liar could make it give up its key at every start.
+#[test]
+fn r2_signatures_that_the_log_accounts_for_and_forged_ones_prove_nothing() {
+    (0..3).for_each(|nth| assert!(keeps_its_key(nth + 1, nth), "signature {nth}"));
+
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    stage.restart();
+    let your_votes = vec![stage.peers.vote(0, Prepare, 0, &a)];
+    stage.answer(&[0, 1, 2], SyncInfo { your_votes, ..stage.sync_info() });
+    assert!(stage.attestation().is_some());
+}
+
+/// A recovery has a fenced member fetch the header that it has chosen, which may be below the member's last commit vote.
+#[test]
+fn r2_a_lock_that_a_recovery_has_lowered_does_not_make_a_vote_look_lost() {
+    let mut stage = Stage::new(3);
+    let [a1, a2] = stage.chain(0);
+    stage.propose(0, &a1);
+    stage.propose(0, &a2);
+    stage.votes(&[0, 1], Prepare, 0, &a2);
+    let your_votes = Vec::from_iter(stage.vote(Commit, 0, &a2));
+    stage.instruct(stage.peers.fence());
+
+    // Damage to the blocks leaves the member holding no prepared header.
+    stage.log.retain(|record| !is_block(record));
+    stage.blocks_are_withheld = true;
+    stage.restart();
+    stage.send_order(stage.peers.fence(), stage.lock(0, &a1));
+    let before_checkpoint = stage.log.len();
+    stage.run_for(Duration::from_secs(11));
+    stage.log.drain(..before_checkpoint);
+    stage.restart();
+    stage.answer(&[0, 1, 2], SyncInfo { your_votes, ..stage.sync_info() });
+    assert!(!stage.noticed(ROLLED_BACK));
+}
+
+/// A replica's record is a tag, a ring's number, and the record's kind.
+fn is_block(record: &[u8]) -> bool {
+    record[0] == 1 && record[9] == 0
+}
+
+#[test]
+fn r3_a_member_without_its_log_signs_nothing_and_asks_for_a_new_epoch() {
+    let mut stage = Stage::new(3);
+    assert!(stage.says_it_is_fit());
+    stage.log.clear();
+    stage.restart();
+    stage.answer_the_roll();
+    let [a] = stage.chain(0);
+    stage.propose(0, &a);
+    assert!(!stage.prepared(0, &a) && stage.attestation().is_none() && stage.noticed(ASKED));
+    assert!(!stage.says_it_is_fit(), "or the others would count on its vote, and ask it to lead");
+}

@@ -1,0 +1,493 @@
+//! The watch on the leader, whose heartbeats say all along that it is well.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::{Action, Notice};
+use keel_proof::Phase::Commit;
+use keel_proof::catalog::Record;
+use keel_proof::content::Content;
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{
+    Blob, Certificate, Claim, Command, Condition, Entry, Epoch, Hash, Header, Height, Metadata,
+};
+use keel_proof::{Key, Op, Order, Receipt, ServerId, SiteId, VersionNumber, View};
+use keel_wire::Message;
+use keel_wire::consensus::{Echo, Intent, Progress, SyncInfo, ToConsensus, ToMember, Update};
+use keel_wire::reply::{Declined, Reply};
+
+use crate::peers::{RING, futile, key};
+use crate::stage::{MOMENT, Stage};
+
+/// Past the grace that follows a start.
+fn settled() -> (Stage, Header) {
+    let mut stage = Stage::new(3);
+    let mut tip = stage.peers.genesis.clone();
+    lead(&mut stage, &mut tip, Duration::from_secs(3));
+    (stage, tip)
+}
+
+/// The leader has blocks of its own requests certified, in good time.
+fn lead(stage: &mut Stage, tip: &mut Header, time: Duration) {
+    let until = stage.now.time + time;
+    while stage.now.time < until {
+        *tip = stage.child(tip, 0);
+        stage.propose(0, tip);
+        stage.votes(&[0, 1, 2], Commit, 0, tip);
+    }
+}
+
+/// A whole window of the leader's own requests is certified, in no time.
+fn flood(stage: &mut Stage, tip: &mut Header) {
+    *tip = stage.block_of(tip, 0, vec![futile(); 400]);
+    certify(stage, tip);
+}
+
+fn certify(stage: &mut Stage, tip: &Header) {
+    stage.hear(
+        0,
+        ToMember::Propose { view: View(0), full_block: stage.peers.full_block(&tip.hash()).unwrap() },
+    );
+    for voter in stage.others() {
+        stage.hear(voter, ToMember::Vote(stage.peers.vote(voter, Commit, 0, tip)));
+    }
+}
+
+fn request(stage: &mut Stage) -> Entry {
+    stage.peers.entry(1, stage.now.time, futile())
+}
+
+#[test]
+fn a_heartbeat_that_is_due_is_timed_like_a_request() {
+    let (mut stage, _) = settled();
+    assert_eq!(stage.complaint(), None);
+    stage.run_for(Duration::from_secs(2));
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn a_censored_request_is_complained_of_and_relayed_to_every_member() {
+    let (mut stage, mut tip) = settled();
+    let censored = request(&mut stage);
+    stage.submit(censored);
+    lead(&mut stage, &mut tip, Duration::from_secs(1));
+    assert_eq!(stage.complaint(), Some(View(1)));
+    assert!(stage.prepared(0, &tip), "it keeps voting");
+    assert!(stage.actions.iter().any(|action| matches!(
+        action,
+        Action::Broadcast(to, Message::Consensus(ToConsensus::Member { message: ToMember::Forward { .. }, .. }))
+            if to.len() == 3
+    )));
+}
+
+/// The member then asks to lead itself.
+#[test]
+fn it_stops_no_clock_that_all_the_others_trail() {
+    for censors in [true, false] {
+        let (mut stage, mut tip) = settled();
+        stage.claimed_height = Some(Height(0));
+        if censors {
+            let censored = request(&mut stage);
+            stage.submit(censored);
+            lead(&mut stage, &mut tip, Duration::from_secs(1));
+        } else {
+            stage.run_for(Duration::from_secs(2));
+        }
+        assert_eq!(stage.complaint(), Some(View(3)));
+    }
+}
+
+#[test]
+fn a_request_that_the_leader_may_refuse_starts_no_clock() {
+    let (mut stage, mut tip) = settled();
+    let mut forged = request(&mut stage);
+    forged.signed.request.nonce += 1;
+    let all_but_expired = stage.peers.entry(1, stage.now.time - Duration::from_secs(58), futile());
+    [forged, all_but_expired].into_iter().for_each(|entry| stage.submit(entry));
+    lead(&mut stage, &mut tip, Duration::from_secs(2));
+    assert_eq!(stage.complaint(), None);
+}
+
+/// An order that replaces this version of the administrators' record. Only version 1 can be replaced.
+fn order(stage: &Stage, replaces: u64) -> Op {
+    let directory = &stage.peers.rules.directory;
+    let record = Record::Administrators(directory.administrators.clone());
+    let order = Order::new(directory.cluster, Command::Publish(vec![(VersionNumber(replaces), record)]));
+    Op::Order(Box::new(order.signed_by(&key("administrator", 0))))
+}
+
+/// How many requests the member has forwarded within its guaranteed share. It may also relay one of them.
+fn guaranteed_forwards(stage: &Stage) -> usize {
+    let requests = stage.said().filter_map(|said| match said {
+        ToMember::Forward { update, guaranteed: true } => Some(update.entry.signed.request.id()),
+        _ => None,
+    });
+    BTreeSet::from_iter(requests).len()
+}
+
+/// Or one old order would give a share of the ring to as many keys as its finder cares to make.
+#[test]
+fn an_order_earns_its_bearer_a_share_only_until_it_is_carried_out() {
+    for (replaces, guaranteed) in [(0, 2), (1, 4)] {
+        let (mut stage, mut tip) = settled();
+        for (bearer, replaces) in (80..90).map(|it| (it, 0)).chain((90..100).map(|it| (it, replaces))) {
+            let borne = stage.peers.entry(bearer, stage.now.time, order(&stage, replaces));
+            stage.submit(borne);
+        }
+        assert_eq!(guaranteed_forwards(&stage), guaranteed);
+        lead(&mut stage, &mut tip, Duration::from_secs(1));
+        assert_eq!(stage.complaint(), Some(View(1)));
+    }
+}
+
+#[test]
+fn even_a_request_that_can_only_be_refused_is_timed() {
+    let (mut stage, mut tip) = settled();
+    let useless = stage.peers.entry(99, stage.now.time, order(&stage, 0));
+    stage.submit(useless);
+    lead(&mut stage, &mut tip, Duration::from_secs(1));
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn no_flood_of_useless_requests_crowds_out_one_that_changes_something() {
+    let (mut stage, _) = settled();
+    for bearer in 100..400 {
+        let useless = stage.peers.entry(bearer, stage.now.time, order(&stage, 0));
+        stage.submit(useless);
+    }
+    let (before, due) =
+        (guaranteed_forwards(&stage), stage.peers.entry(99, stage.now.time, order(&stage, 1)));
+    stage.submit(due);
+    assert_eq!(guaranteed_forwards(&stage), before + 1);
+}
+
+/// The leader keeps the member's guaranteed share full of its own requests, serves those in time, and works hard.
+#[test]
+fn a_leader_cannot_censor_an_order_by_using_up_the_guaranteed_share() {
+    let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
+    for round in 0..12 {
+        let grants = (0..100).map(|user| (key("user", user).public(), None)).collect();
+        let heavy = stage.peers.entry(0, stage.now.time, Op::Share { grants });
+        stage.submit(heavy.clone());
+        if round == 0 {
+            let censored = stage.peers.entry(99, stage.now.time, order(&stage, 1));
+            stage.submit_as(censored, Intent::Witness(SiteId(0)));
+        }
+        stage.run_for(MOMENT / 3);
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![heavy]);
+        certify(&mut stage, &tip);
+        flood(&mut stage, &mut tip);
+    }
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn a_leader_that_does_little_must_also_serve_what_is_not_guaranteed() {
+    for served in [2, 3] {
+        let (mut stage, mut tip) = settled();
+        let requests = [(); 3].map(|()| request(&mut stage));
+        requests.iter().for_each(|entry| stage.submit(entry.clone()));
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, requests[..served].to_vec());
+        certify(&mut stage, &tip);
+        for _ in 0..30 {
+            stage.run_for(MOMENT / 3);
+            tip = stage.child(&tip, 0);
+            certify(&mut stage, &tip);
+        }
+        assert_eq!(stage.complaint().is_none(), served == 3);
+    }
+}
+
+/// One save of large content, with receipts that are about to expire, and again with fresh receipts.
+fn save_and_renewal(stage: &mut Stage) -> [Entry; 2] {
+    let content = Content { size: INLINE_BYTES + 1, root: Hash::default(), depth: 0 };
+    let save = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+    let mut request = stage.peers.entry(1, stage.now.time, save).signed.request;
+    request.key = Key::new(request.key.project, "large");
+    let signed = request.sign(&key("identity", 1));
+    [Duration::from_millis(1), Duration::from_secs(60)].map(|life| {
+        let (project, expires) = (signed.request.key.project, stage.now.time + life);
+        let batch_signature =
+            |by| stage.peers.batch_signature(by, Claim::Receipt { project, content, expires });
+        let receipt = |by| Receipt {
+            server: ServerId(by),
+            epoch: Epoch(0),
+            expires,
+            batch_signature: batch_signature(by),
+        };
+        Entry { signed: signed.clone(), receipts: (0..3).map(receipt).collect() }
+    })
+}
+
+/// The leader must refuse the first copy, so its writer could otherwise make an honest leader late at will.
+#[test]
+fn a_request_with_renewed_receipts_is_timed_from_its_renewal() {
+    let (mut stage, mut tip) = settled();
+    for _ in 0..10 {
+        let [expiring, renewed] = save_and_renewal(&mut stage);
+        stage.submit(expiring);
+        stage.run_for(MOMENT / 3);
+        stage.submit(renewed.clone());
+        stage.run_for(MOMENT / 3);
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![renewed]);
+        certify(&mut stage, &tip);
+    }
+    assert_eq!(stage.complaint(), None);
+}
+
+/// The member leads, and its window is full, so the first copy expires in its queue.
+#[test]
+fn a_leader_takes_renewed_receipts_from_the_member_that_times_it() {
+    let mut stage = leading_with_a_full_window();
+    let [expiring, renewed] = save_and_renewal(&mut stage);
+    stage.submit(expiring);
+    stage.run_for(MOMENT / 3);
+    assert!(proposes_if_forwarded(&mut stage, &renewed, true));
+}
+
+#[test]
+fn a_member_whose_every_tick_is_late_still_complains_of_a_leader_that_certifies_nothing() {
+    let (mut stage, _) = settled();
+    stage.run_in_steps(Duration::from_secs(7), Duration::from_millis(700));
+    assert!(stage.complaint().is_some());
+}
+
+#[test]
+fn so_does_one_that_hears_the_others_only_now_and_then() {
+    for gap_ms in [1400, 2000] {
+        let (mut stage, _) = settled();
+        for _ in 0..3 {
+            stage.run_alone(Duration::from_millis(gap_ms));
+            stage.run_for(MOMENT / 6);
+        }
+        assert!(stage.complaint().is_some());
+    }
+}
+
+/// The leader is silent, and keeps the other two members so busy that their heartbeats are rare and never come together.
+#[test]
+fn a_member_complains_of_a_silent_leader_if_a_quorum_is_heard_only_in_turns() {
+    for (heard, complains) in [([1, 2], true), ([1, 1], false)] {
+        let (mut stage, tip) = settled();
+        let progress = Progress {
+            ring: RING,
+            epoch: Epoch(0),
+            view: View(0),
+            certified: tip.height,
+            fit: true,
+            busy: false,
+            link_is_full: false,
+            delay_ms: 0,
+            stocked: None,
+        };
+        for member in heard.repeat(8) {
+            stage.run_alone(Duration::from_millis(500));
+            stage.heartbeat(member, progress);
+        }
+        assert_eq!(stage.complaint().is_some(), complains);
+    }
+}
+
+#[test]
+fn a_leader_that_has_sent_an_invalid_block_gets_no_more_executed() {
+    let (mut stage, tip) = settled();
+    let header = stage.child(&tip, 0);
+    for height in 1..=5 {
+        let mut full_block = stage.peers.full_block(&header.hash()).unwrap();
+        Arc::make_mut(&mut full_block.block).header.height = Height(header.height.0 + height);
+        stage.hear(0, ToMember::Propose { view: View(0), full_block });
+    }
+    let blamed = stage.actions.iter().filter(|it| matches!(it, Action::Notice(Notice::Misbehaved { .. })));
+    assert_eq!(blamed.count(), 1);
+}
+
+/// The leader keeps the ring full with requests of its own, and says that it is busy.
+#[test]
+fn within_a_users_fair_share_being_busy_stops_no_clock() {
+    let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
+    let censored = request(&mut stage);
+    flood(&mut stage, &mut tip);
+    stage.submit(censored);
+    for _ in 0..12 {
+        stage.run_for(MOMENT / 3);
+        flood(&mut stage, &mut tip);
+    }
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+/// So serving one honest member serves them all.
+#[test]
+fn a_starved_member_gets_its_certificates_from_any_other() {
+    let (mut served, tip) = settled();
+    served.hear(1, ToMember::GetSyncInfo { nonce: Hash::default() });
+    let Some(ToMember::SyncInfo(relayed)) = served.said().next_back() else { panic!("no answer") };
+    assert_eq!(relayed.certificate.as_ref().map(|certificate| &certificate.header), Some(&tip));
+
+    let mut starved = Stage::new(3);
+    let [_, a2] = starved.chain(0);
+    starved.actions.clear();
+    starved.claimed_height = Some(Height(2));
+    starved.run_for(MOMENT);
+    let certificate = Some(Certificate(starved.peers.quorum(&[0, 1, 2], Commit, 0, &a2)));
+    starved.answer(&[1], SyncInfo { certificate, ..starved.sync_info() });
+    starved.run_for(MOMENT);
+    assert_eq!(starved.final_header(), Some(a2));
+}
+
+#[test]
+fn a_deposed_leader_is_passed_over() {
+    let mut stage = Stage::new(2);
+    stage.begin_view(3, None);
+    stage.run_for(Duration::from_secs(3));
+    assert_eq!(stage.complaint(), Some(View(5)), "server 0 would lead view 4");
+}
+
+#[test]
+fn a_busy_leader_is_forwarded_only_the_guaranteed_share() {
+    let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
+    stage.run_for(MOMENT / 3);
+    flood(&mut stage, &mut tip);
+    for _ in 0..5 {
+        let copy = request(&mut stage);
+        stage.submit(copy);
+    }
+    assert_eq!(guaranteed_forwards(&stage), 2);
+    assert!(!stage.said().any(|said| matches!(said, ToMember::Forward { guaranteed: false, .. })));
+}
+
+/// Or a leader could say that it is busy, and sit on whatever nobody forwards.
+#[test]
+fn a_leader_may_say_that_it_is_busy_only_while_it_works_hard() {
+    for works_hard in [false, true] {
+        let (mut stage, mut tip) = settled();
+        stage.all_say_busy = true;
+        for _ in 0..30 {
+            stage.run_for(MOMENT / 3);
+            tip = stage.block_of(&tip, 0, vec![futile(); if works_hard { 100 } else { 1 }]);
+            certify(&mut stage, &tip);
+        }
+        assert_eq!(stage.complaint().is_none(), works_hard);
+    }
+}
+
+#[test]
+fn saying_busy_earns_a_leader_more_slack_only_while_it_works_hard() {
+    let time_to_complain = |says_busy, entries_a_block| {
+        let (mut stage, mut tip) = settled();
+        stage.all_say_busy = says_busy;
+        let mut certify_a_block = |stage: &mut Stage| {
+            tip = stage.block_of(&tip, 0, vec![futile(); entries_a_block]);
+            certify(stage, &tip);
+            stage.run_in_steps(Duration::from_millis(20), Duration::from_millis(20));
+        };
+        (0..30).for_each(|_| certify_a_block(&mut stage));
+        let (censored, began) = (request(&mut stage), stage.now.instant);
+        stage.submit(censored);
+        while stage.complaint().is_none() {
+            assert!(stage.now.instant.since(began) < Duration::from_secs(1));
+            certify_a_block(&mut stage);
+        }
+        stage.now.instant.since(began)
+    };
+    let usual = time_to_complain(false, 1);
+    assert_eq!([time_to_complain(true, 1), time_to_complain(false, 50)], [usual; 2]);
+    assert!(time_to_complain(true, 50) >= usual + Duration::from_millis(100));
+}
+
+/// How long the leader gets to censor a request, while these members' echoes are seconds late.
+fn time_to_complain(late_echoes: &[u32]) -> Duration {
+    let (mut stage, mut tip) = settled();
+    let (censored, began) = (request(&mut stage), stage.now.instant);
+    stage.submit(censored);
+    while stage.complaint().is_none() && stage.now.instant.since(began) < Duration::from_secs(3) {
+        for member in late_echoes {
+            stage.receive(
+                *member,
+                ToConsensus::Heartbeat(Vec::new(), Echo { mine: u64::MAX, yours: Some(0) }),
+            );
+        }
+        tip = stage.child(&tip, 0);
+        certify(&mut stage, &tip);
+        stage.run_for(MOMENT / 3);
+    }
+    stage.now.instant.since(began)
+}
+
+#[test]
+fn f_liars_cannot_stretch_the_bound_with_their_echoes() {
+    assert_eq!(time_to_complain(&[0]), time_to_complain(&[]));
+}
+
+#[test]
+fn no_measurement_stretches_the_bound_by_more_than_a_second() {
+    assert_eq!(time_to_complain(&[0, 1, 2]), time_to_complain(&[]) + Duration::from_secs(1));
+}
+
+/// The member leads, and nobody votes.
+fn leading_with_a_full_window() -> Stage {
+    let mut stage = Stage::new(0);
+    for _ in 0..500 {
+        let entry = request(&mut stage);
+        stage.submit(entry);
+    }
+    stage.run_for(MOMENT);
+    stage
+}
+
+fn proposes_if_forwarded(stage: &mut Stage, entry: &Entry, guaranteed: bool) -> bool {
+    let update = Update { entry: entry.clone(), content: Blob::default() };
+    stage.hear(1, ToMember::Forward { update, guaranteed });
+    stage.run_for(MOMENT);
+    stage.said().any(|message| {
+        matches!(message, ToMember::Propose { full_block, .. } if full_block.block.batch.entries.contains(entry))
+    })
+}
+
+#[test]
+fn a_guaranteed_request_needs_no_room_in_flight() {
+    let mut stage = leading_with_a_full_window();
+    let proposed = [false, true].map(|guaranteed| {
+        let entry = request(&mut stage);
+        proposes_if_forwarded(&mut stage, &entry, guaranteed)
+    });
+    assert_eq!(proposed, [false, true]);
+}
+
+/// A client counts the leader among the f+1 members whose word it needs.
+#[test]
+fn a_busy_leader_tells_the_client_whose_request_it_keeps() {
+    let mut stage = leading_with_a_full_window();
+    stage.run_for(MOMENT);
+    stage.actions.clear();
+    let entry = request(&mut stage);
+    stage.submit(entry);
+    assert!(stage.actions.iter().any(|action| matches!(
+        action,
+        Action::Send(_, Message::Reply(_, Reply::Declined(Declined::LeaderIsBusy)))
+    )));
+}
+
+#[test]
+fn a_witness_names_what_the_leader_neglects_and_sends_it_once_if_asked() {
+    let (mut stage, _) = settled();
+    let requests = [(); 5].map(|()| request(&mut stage));
+    requests.iter().for_each(|entry| stage.submit_as(entry.clone(), Intent::Witness(SiteId(0))));
+    assert_eq!(guaranteed_forwards(&stage), 0);
+    stage.run_for(MOMENT / 3);
+    let named = Vec::from_iter(stage.said().flat_map(|said| match said {
+        ToMember::Have(requests) => requests.clone(),
+        _ => Vec::new(),
+    }));
+    assert_eq!((guaranteed_forwards(&stage), named.len()), (2, 3));
+
+    stage.actions.clear();
+    for reply_to in [1, 0, 0] {
+        stage.hear(reply_to, ToMember::Wanted(named.clone()));
+    }
+    assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), 3);
+}

@@ -1,0 +1,234 @@
+//! What the catalog remembers between reports, and how its decisions end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::balance::{Change, Decision, Limits, Load, Observation, Policy, Status};
+use keel_proof::{Committee, Directory, MemberChange, RingId, ServerId, SiteId, Split, Time};
+
+use super::agreed::Agreed;
+use super::plan::Plan;
+
+/// A survey waits some seconds for a server that does not answer, and its report may wait for a new leader.
+const REPORT_SLACK: Duration = Duration::from_secs(10);
+
+/// Rates are averaged over about this many periods, so that a burst or a lull moves nothing.
+const AVERAGED_PERIODS: u32 = 6;
+
+/// The most that a wait doubles.
+const DOUBLINGS: u8 = 20;
+
+/// The catalog's own state, as far as balancing reads it.
+#[derive(Clone, Copy)]
+pub struct Situation<'a> {
+    pub directory: &'a Directory,
+    pub catalog: &'a Committee,
+    pub policy: &'a Policy,
+    pub now: Time,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Balancer {
+    last_step: Time,
+    pub(super) rings: BTreeMap<RingId, RingHistory>,
+    pub(super) servers: BTreeMap<ServerId, ServerHistory>,
+    /// At most one for each ring.
+    pub(super) open: BTreeMap<RingId, Decision>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct RingHistory {
+    /// A moving average of the agreed rates, in thousandths of an update a second.
+    rate: u64,
+    bytes: u64,
+    /// Until it is measured, each half of a split is guessed to have half the load.
+    is_measured: bool,
+    /// Splitting does not help a ring whose updates all go to a few files, and cannot be undone.
+    pub splits: Backoff,
+    /// Until when the seat at each of these sites stays where it is.
+    pub resting: BTreeMap<SiteId, Time>,
+    /// A move of several seats failed. The next moves one seat, so that a failure names its server.
+    pub moves_singly: bool,
+    /// Each gives the ring's later moves longer to copy it.
+    pub expired_moves: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct ServerHistory {
+    silent_since: Option<Time>,
+    /// It has been silent for as long as the policy allows.
+    pub is_dead: bool,
+    /// A server that dies, or fails to take a seat, gets no seat for a while. So it cannot keep seats moving.
+    pub failures: Backoff,
+}
+
+/// A wait that doubles each time.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Backoff {
+    doublings: u8,
+    until: Time,
+}
+
+impl Backoff {
+    pub fn is_over(&self, now: Time) -> bool {
+        self.until <= now
+    }
+
+    fn begin(&mut self, now: Time, first_wait: Duration) {
+        self.until = now + first_wait.saturating_mul(1 << self.doublings);
+        self.doublings = (self.doublings + 1).min(DOUBLINGS);
+    }
+}
+
+impl RingHistory {
+    /// It stands while the ring is between epochs and cannot be measured, so that its servers do not look idle.
+    pub fn load(&self) -> Load {
+        Load { updates_per_s: (self.rate / 1000) as u32, bytes: self.bytes }
+    }
+
+    /// The measurement covers the time that has `elapsed`.
+    fn take_in(&mut self, measured: Load, elapsed: Duration, limits: &Limits) {
+        let (span, new) =
+            ((limits.period() * AVERAGED_PERIODS).as_micros(), u64::from(measured.updates_per_s) * 1000);
+        let part = if self.is_measured { elapsed.as_micros().min(span) } else { span };
+        self.rate = ((u128::from(self.rate) * (span - part) + u128::from(new) * part) / span) as u64;
+        (self.bytes, self.is_measured) = (measured.bytes, true);
+    }
+}
+
+impl<'a> Situation<'a> {
+    /// The newest committee that the catalog knows of each ring.
+    pub(super) fn committees(&self) -> BTreeMap<RingId, &'a Committee> {
+        let founded = self.directory.rings.values().map(|committee| &**committee);
+        let announced = self.directory.announcements.values().map(|it| &it.committee);
+        founded.chain(announced).chain([self.catalog]).map(|committee| (committee.ring, committee)).collect()
+    }
+}
+
+impl Balancer {
+    /// Takes each member's latest observation, with its time. Returns the decisions that ended, and then the new ones.
+    pub fn step(&mut self, situation: Situation, observations: &[(Time, Observation)]) -> Vec<Decision> {
+        let Situation { catalog, policy, now, .. } = situation;
+        let lifetime = policy.limits.period() * 2 + REPORT_SLACK;
+        let recent = observations.iter().filter(|(time, _)| now.since(*time) <= lifetime);
+        let Some(agreed) = Agreed::of(catalog, recent.map(|(_, report)| report).collect()) else {
+            return Vec::new();
+        };
+        let elapsed = now.since(std::mem::replace(&mut self.last_step, now));
+        if elapsed > lifetime {
+            // Nobody knows whether they stayed silent meanwhile.
+            self.servers.values_mut().for_each(|server| server.silent_since = None);
+        }
+        let committees = situation.committees();
+        for server in situation.directory.primaries() {
+            self.track_silence(server.id, &agreed, &policy.limits, now);
+        }
+        let mut decisions = self.close_decisions(situation, &committees, &agreed);
+        for committee in committees.values() {
+            let history = self.rings.entry(committee.ring).or_default();
+            agreed
+                .load(committee)
+                .into_iter()
+                .for_each(|load| history.take_in(load, elapsed, &policy.limits));
+            history.resting.retain(|_, until| now < *until);
+        }
+        if !policy.paused {
+            for decision in Plan::new(situation, &committees, &agreed, self).decide() {
+                self.open.insert(decision.change.ring(), decision.clone());
+                decisions.push(decision);
+            }
+        }
+        decisions
+    }
+
+    fn track_silence(&mut self, server: ServerId, agreed: &Agreed, limits: &Limits, now: Time) {
+        let history = self.servers.entry(server).or_default();
+        if agreed.is_heard(server) {
+            history.silent_since = None;
+        } else if agreed.is_silent(server) {
+            history.silent_since.get_or_insert(now);
+        }
+        let is_dead =
+            history.silent_since.zip(limits.replace_after()).is_some_and(|(since, wait)| since + wait <= now);
+        if std::mem::replace(&mut history.is_dead, is_dead) && !is_dead {
+            history.failures.begin(now, limits.rest());
+        }
+    }
+
+    fn close_decisions(
+        &mut self,
+        situation: Situation,
+        committees: &BTreeMap<RingId, &Committee>,
+        agreed: &Agreed,
+    ) -> Vec<Decision> {
+        let mut closed = Vec::new();
+        for (ring, decision) in std::mem::take(&mut self.open) {
+            let committee = committees[&ring];
+            let status = match &decision.change {
+                Change::Split(split) => self.follow_split(situation, split, committee),
+                Change::Seat(member_change) => self.follow_move(situation, member_change, committee, agreed),
+            };
+            if status == Status::Open {
+                self.open.insert(ring, decision);
+            } else {
+                closed.push(Decision { status, ..decision });
+            }
+        }
+        closed
+    }
+
+    fn follow_split(&mut self, situation: Situation, split: &Split, committee: &Committee) -> Status {
+        if split.applies_to(committee, situation.now) {
+            return Status::Open;
+        }
+        let history = self.rings.entry(split.ring).or_default();
+        history.splits.begin(situation.now, situation.policy.limits.period());
+        if split.is_for(committee) {
+            return Status::Abandoned;
+        }
+        (history.rate, history.bytes, history.is_measured) = (history.rate / 2, history.bytes / 2, false);
+        let upper = history.clone();
+        self.rings.insert(split.ring.child_ring(&split.range), upper);
+        Status::Done
+    }
+
+    fn follow_move(
+        &mut self,
+        situation: Situation,
+        member_change: &MemberChange,
+        committee: &Committee,
+        agreed: &Agreed,
+    ) -> Status {
+        let (now, rest) = (situation.now, situation.policy.limits.rest());
+        let joiners = Vec::from_iter(member_change.joiners());
+        let joiner_is_dead = joiners.iter().any(|joiner| self.is_dead(joiner.server));
+        let history = self.rings.entry(member_change.ring).or_default();
+        if committee.servers().eq(member_change.to.iter().map(|next_member| next_member.server)) {
+            history.resting.extend(joiners.iter().map(|joiner| (joiner.site, now + rest)));
+            history.moves_singly = false;
+            return Status::Done;
+        }
+        let was_overtaken = !committee.servers().eq(member_change.from.iter().copied());
+        if was_overtaken || joiner_is_dead {
+            return Status::Abandoned;
+        }
+        if now <= member_change.expires {
+            return Status::Open;
+        }
+        history.moves_singly = true;
+        history.expired_moves = history.expired_moves.saturating_add(1);
+        // The joiner may not be to blame if the ring itself is in trouble, or if nobody hands out the proven order.
+        if let [joiner] = joiners[..]
+            && agreed.load(committee).is_some()
+            && !situation.policy.paused
+        {
+            self.servers.entry(joiner.server).or_default().failures.begin(now, rest);
+        }
+        Status::Abandoned
+    }
+
+    pub(super) fn is_dead(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|history| history.is_dead)
+    }
+}

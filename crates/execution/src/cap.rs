@@ -1,0 +1,36 @@
+//! The administrators limit how much a project may hold.
+//!
+//! The order itself divides the cap among the project's rings. Whoever carries the order, who may be an owner, can
+//! therefore not give every ring the whole cap.
+
+use keel_proof::{Cap, Command, Ledger, ProvenOrder, Refusal, Request, SetCap};
+
+use crate::execution::{Execution, Step, require};
+
+impl Execution {
+    /// Succeeds, and changes nothing, if this is the order that the ring obeyed last.
+    pub(crate) fn set_cap(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
+        let committee = &self.rules.committee;
+        let command =
+            self.rules.verifier.proven_order(committee.cluster, committee.appointment, proven_order);
+        let Command::SetCap(SetCap { project, bytes, shares, expires }) =
+            command.map_err(|_| Refusal::Denied)?.into_inner()
+        else {
+            return Err(Refusal::Invalid.into());
+        };
+        require(project.id == request.key.project && project.check().is_ok(), Refusal::Invalid)?;
+        require(self.owners(project.id)? > 0, Refusal::NoProject)?;
+        let ledger = self.ledger(project.id)?;
+        if (ledger.cap.order_expires, ledger.cap.bytes) == (*expires, *bytes) {
+            return Ok(());
+        }
+        require(ledger.cap.order_expires < *expires && self.time <= *expires, Refusal::Outdated)?;
+        // A ring that has split since the order was made has no share in it.
+        let (_, share) =
+            shares.iter().find(|(range, _)| *range == committee.range).ok_or(Refusal::Outdated)?;
+        let reserved = bytes.unwrap_or(0).saturating_sub(*share);
+        let cap = Cap { bytes: *bytes, reserved, order_expires: *expires };
+        self.ledgers.insert(project.id, Ledger { cap, ..ledger });
+        Ok(())
+    }
+}

@@ -1,0 +1,252 @@
+//! The catalog's own rules. The administrators publish any record. An enrolled user creates the records
+//! of their own projects, which only a [removal](crate::removal) deletes. An invitation's holder enrols one key,
+//! and anyone may show that a ring has a new epoch. Only the managers of [groups](crate::groups) also write here.
+
+use std::collections::BTreeSet;
+
+use keel_proof::balance::Policy;
+use keel_proof::catalog::{Announcement, Invitation, Record, User};
+use keel_proof::catalog::{
+    administrators_key, announcement_key, group_key, invitation_key, ring_key, user_key,
+};
+use keel_proof::content::Content;
+use keel_proof::group::Membership;
+use keel_proof::limits::METADATA_BYTES;
+use keel_proof::map::MissingNode;
+use keel_proof::state::{Changes, Note, State};
+use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
+use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Time, Version};
+use keel_proof::{OfferedKey, VersionNumber, encode};
+
+use crate::execution::{Execution, Step, require};
+use crate::files::{Write, number_of};
+
+/// As many as fit in a record beside the largest committee.
+const ANNOUNCED_CUTS: usize = 128;
+
+/// The catalog's first state, in which the founding administrators are version 1 of their record.
+pub(crate) fn found(empty: &State, directory: &Directory) -> Result<State, MissingNode> {
+    let (founding, mut state) = (&directory.founding, empty.change());
+    let record = Record::Administrators(founding.administrators.clone());
+    put(&mut state, &record, PublicKey([0; 32]), RequestId(directory.cluster.0), founding.time)?;
+    state.finish()
+}
+
+fn put(
+    state: &mut Changes,
+    record: &Record,
+    author: PublicKey,
+    request: RequestId,
+    time: Time,
+) -> Result<(), MissingNode> {
+    let (key, content, metadata) = (record.key(), Some(Content::of_chunk(&[])), record.to_metadata());
+    let previous = state.latest(&key)?;
+    let version = Version {
+        number: number_of(previous.as_ref()).next(),
+        author,
+        request,
+        time,
+        content,
+        metadata,
+        stack: Default::default(),
+    };
+    state.add_version(&key, previous.as_ref(), &version)
+}
+
+impl Execution {
+    pub(crate) fn authorize_in_catalog(&self, Request { author, key, op, .. }: &Request) -> Step {
+        require(self.is_enrolled(author)?, Refusal::Denied)?;
+        let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author);
+        let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };
+        let record = Record::from_metadata(metadata).filter(own).ok_or(Refusal::Denied)?;
+        require(*condition == Condition::Absent && record.key() == *key, Refusal::Denied)?;
+        require(*content == Content::of_chunk(&[]) && *metadata == record.to_metadata(), Refusal::Invalid)?;
+        self.check_record(&record)
+    }
+
+    /// Publishes all of an order's records, or none.
+    pub(crate) fn obey(&mut self, id: RequestId, request: &Request, order: &Order) -> Step {
+        require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
+        let Some(Record::Administrators(administrators)) = self.record(&administrators_key())? else {
+            return Err(Refusal::Denied.into());
+        };
+        let Command::Publish(records) = self.command_of(&administrators, order)? else {
+            return Err(Refusal::Invalid.into());
+        };
+        let keys: BTreeSet<Key> = records.iter().map(|(_, record)| record.key()).collect();
+        require(keys.len() == records.len(), Refusal::Invalid)?;
+        for (replaces, record) in records {
+            self.check_publication(order, *replaces, record)?;
+        }
+        let rotation = records.iter().find(|(_, record)| matches!(record, Record::Administrators(_)));
+        let rotation = rotation
+            .map(|(replaces, _)| Record::Rotation { generation: replaces.0, order: encode(order).into() });
+        require(rotation.as_ref().is_none_or(fits), Refusal::Invalid)?;
+        let policy = Policy::published_by(&order.command).map(|_| Record::PolicyOrder(encode(order).into()));
+        require(policy.as_ref().is_none_or(fits), Refusal::Invalid)?;
+        for record in records.iter().map(|(_, record)| record).chain(&rotation).chain(&policy) {
+            self.publish(id, request, record)?;
+            if let Record::Group(group) = record {
+                let version = number_of(self.state.latest(&record.key())?.as_ref());
+                self.state.set_note(Note::GroupOrder(group.key()), &version)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Succeeds, and writes nothing, if the catalog knows all this already.
+    pub(crate) fn announce(
+        &mut self,
+        id: RequestId,
+        request: &Request,
+        ring: RingId,
+        epoch_changes: &[EpochChange],
+    ) -> Step {
+        require(request.key.project == ProjectId::CATALOG && ring != RingId::CATALOG, Refusal::Invalid)?;
+        let mut known = self.announcement_of(ring)?.ok_or(Refusal::Invalid)?;
+        let (before, mut child_rings) = (known.committee.epoch, Vec::new());
+        for epoch_change in epoch_changes {
+            let next = self.rules.verifier.epoch_change(&known.committee, epoch_change);
+            if let Some(next) = next.map_err(|_| Refusal::Invalid)? {
+                // Whoever reads that a range has shrunk must find where the rest went.
+                if let Some(committee) = epoch_change.child_ring() {
+                    child_rings.push(Announcement { committee: committee.clone(), cuts: known.cuts.clone() });
+                }
+                known.committee = next.into_inner();
+                known.cuts.extend(epoch_change.cut());
+            }
+        }
+        if known.committee.epoch == before {
+            return Ok(());
+        }
+        for mut new in child_rings.into_iter().chain([known]) {
+            new.cuts.drain(..new.cuts.len().saturating_sub(ANNOUNCED_CUTS));
+            self.publish(id, request, &Record::Announcement(new))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn enrol(&mut self, id: RequestId, request: &Request, offer: &OfferedKey) -> Step {
+        require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
+        let Some(Record::Invitation(invitation)) = self.record(&invitation_key(&request.author))? else {
+            return Err(Refusal::Denied.into());
+        };
+        require(self.time <= invitation.expires, Refusal::Outdated)?;
+        let key = self.possessed_key(request, offer)?;
+        // Or an invitation could rename a user, or undo a revocation.
+        require(self.record(&user_key(&key))?.is_none(), Refusal::Denied)?;
+        if let Some(inviter) = invitation.inviter {
+            self.managed_group(inviter)?;
+            let membership = Membership { group: inviter.group, user: key, is_member: true };
+            self.publish(id, request, &Record::Membership(membership))?;
+        }
+        self.publish(
+            id,
+            request,
+            &Record::User(User { key, name: invitation.name.clone(), revoked: false }),
+        )?;
+        self.publish(id, request, &Record::Invitation(Invitation { expires: Time(0), ..invitation }))
+    }
+
+    /// The newest epoch of a ring that the catalog knows, which at first is the founders'.
+    pub(crate) fn announcement_of(&self, ring: RingId) -> Step<Option<Announcement>> {
+        if let Some(Record::Announcement(known)) = self.record(&announcement_key(ring))? {
+            return Ok(Some(known));
+        }
+        let founders = self.plan_of(ring)?.map(|plan| plan.committee(self.rules.committee.cluster));
+        Ok(founders.map(|committee| Announcement { committee, cuts: Vec::new() }))
+    }
+
+    pub(crate) fn publish(&mut self, id: RequestId, request: &Request, record: &Record) -> Step {
+        Ok(put(&mut self.state, record, request.author, id, self.time)?)
+    }
+
+    /// Deletes the record at the request's key.
+    pub(crate) fn unpublish(&mut self, id: RequestId, request: &Request) -> Step {
+        self.write(id, request, Write::delete(Condition::Always)).map(drop)
+    }
+
+    fn command_of<'a>(&self, administrators: &Administrators, order: &'a Order) -> Step<&'a Command> {
+        let verified = self.rules.verifier.order(self.rules.committee.cluster, administrators, order);
+        Ok(verified.map_err(|_| Refusal::Denied)?.into_inner())
+    }
+
+    fn check_publication(&self, order: &Order, replaces: VersionNumber, record: &Record) -> Step {
+        // Numbers never restart, so an order applies once, in whatever request it is wrapped.
+        let latest = number_of(self.state.latest(&record.key())?.as_ref());
+        // A manager's invitations also make versions of a group's record. If those outdated an order, the manager
+        // could spoil each order for the manager's own dismissal while it is being signed.
+        let last_ordered = match record {
+            Record::Group(group) => self.state.note(Note::GroupOrder(group.key()))?.unwrap_or(latest),
+            _ => latest,
+        };
+        require((last_ordered..=latest).contains(&replaces), Refusal::Outdated)?;
+        self.check_record(record)?;
+        if let Record::Administrators(successors) = record {
+            // Or a mistyped key could lock everyone out for good.
+            self.command_of(successors, order)?;
+        }
+        Ok(())
+    }
+
+    fn check_record(&self, record: &Record) -> Step {
+        let sound = match record {
+            Record::Administrators(Administrators { keys, threshold }) => {
+                (1..=keys.len()).contains(&usize::from(*threshold)) && !keys.iter().any(PublicKey::is_weak)
+            }
+            Record::Site(_) | Record::Departure(_) => true,
+            Record::Server(server) => {
+                !server.identity.is_weak()
+                    && self.record(&record.key())? != Some(Record::Departure(server.id))
+            }
+            Record::Invitation(invitation) => !invitation.ticket.is_weak(),
+            Record::Group(group) => group.check().is_ok(),
+            Record::Membership(membership) => self.record(&group_key(&membership.group))?.is_some(),
+            Record::Policy(policy) => policy.limits.check().is_ok() && policy.catalog.ring == RingId::CATALOG,
+            // The catalog writes these itself.
+            Record::PolicyOrder(_) | Record::Decision(_) => false,
+            Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => false,
+            // A ring's founders are the root of its epoch chain, so they are never replaced.
+            Record::Ring(plan) => self.is_sound(plan) && !self.has_ring(plan.ring)?,
+            // The rings never forget a revocation, so the catalog does not either.
+            Record::User(user) => {
+                let revoked = matches!(self.record(&record.key())?, Some(Record::User(old)) if old.revoked);
+                !user.key.is_weak() && (user.revoked || !revoked)
+            }
+            Record::Project(project) => {
+                project.check().is_ok()
+                    && !project.owner.is_weak()
+                    && self.has_ring(project.id.born_in())?
+                    && !self.removal_of(project.id)?.is_committed()
+            }
+        };
+        require(sound && fits(record), Refusal::Invalid)
+    }
+
+    fn is_sound(&self, plan: &RingPlan) -> bool {
+        let committee = plan.committee(self.rules.committee.cluster);
+        // A project's id has room for only so large a ring number.
+        committee.range.end.project.born_in() > plan.ring
+            && committee.check_shape().is_ok()
+            && !plan.members.iter().any(|member| member.identity.is_weak())
+    }
+
+    fn has_ring(&self, ring: RingId) -> Step<bool> {
+        Ok(self.plan_of(ring)?.is_some())
+    }
+
+    fn plan_of(&self, ring: RingId) -> Step<Option<RingPlan>> {
+        Ok(match self.record(&ring_key(ring))? {
+            Some(Record::Ring(plan)) => Some(plan),
+            _ => self.rules.directory.founding.rings.iter().find(|plan| plan.ring == ring).cloned(),
+        })
+    }
+
+    pub(crate) fn record(&self, key: &Key) -> Step<Option<Record>> {
+        Ok(self.state.latest(key)?.and_then(|version| Record::from_metadata(&version.metadata)))
+    }
+}
+
+fn fits(record: &Record) -> bool {
+    encode(&record.to_metadata()).len() <= METADATA_BYTES
+}

@@ -1,0 +1,275 @@
+//! One batch being executed. The leader, the members and the secondaries all run this code.
+//!
+//! - A header follows its parent in height and in time (rule H3). Only a later epoch extends a handover (rule E1).
+//! - A request applies at most once (rule X1): its outcome is kept until well past its expiry, and a request that
+//!   has one is invalid.
+//! - A refusal changes nothing but the outcomes, so an operation checks everything before it writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
+use keel_proof::map::MissingNode;
+use keel_proof::state::{Changes, State};
+use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, ProjectId, Refusal, Request};
+use keel_proof::{Ledger, ProvenOrder, RequestId, RequestKey, Right, Time, View};
+
+use crate::admit::encoded_size;
+use crate::files::Write;
+use crate::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
+
+/// Outcomes are forgotten this often, in microseconds, so that most batches hash nothing for it.
+const FORGET_EVERY: u64 = 1_000_000;
+
+/// A batch of costly entries takes no longer to execute than the largest batch of saves.
+const BATCH_WEIGHT: usize = BATCH_ENTRIES * ENTRY_WEIGHT + BATCH_BYTES;
+
+pub(crate) struct Execution {
+    pub(crate) rules: Rules,
+    pub(crate) view: View,
+    pub(crate) time: Time,
+    pub(crate) state: Changes,
+    pub(crate) successors: Vec<Committee>,
+    pub(crate) split: Option<Box<ProvenOrder>>,
+    /// Those that this batch has changed.
+    pub(crate) ledgers: BTreeMap<ProjectId, Ledger>,
+    /// The projects whose place in the queue of sweeps this batch has changed.
+    pub(crate) requeued: BTreeSet<ProjectId>,
+    /// The sizes of the versions that this batch has dropped.
+    pub(crate) released: u64,
+    parent: Header,
+    outcomes: Vec<(RequestKey, Outcome)>,
+    /// How many of this batch's entries have changed a file.
+    updates: u64,
+    bytes: usize,
+    weight: usize,
+}
+
+/// Why an operation stopped short.
+pub(crate) enum Stop {
+    Refused(Refusal),
+    Missing(MissingNode),
+}
+
+pub(crate) type Step<T = ()> = Result<T, Stop>;
+
+impl From<Refusal> for Stop {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<MissingNode> for Stop {
+    fn from(node: MissingNode) -> Self {
+        Self::Missing(node)
+    }
+}
+
+pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
+    if holds { Ok(()) } else { Err(otherwise.into()) }
+}
+
+/// Only a user with the right to write can have such an operation applied, so no server can inflate their count.
+fn is_file_update(op: &Op) -> bool {
+    matches!(op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_))
+}
+
+pub(crate) fn is_new_second(before: Time, now: Time) -> bool {
+    before.0 / FORGET_EVERY != now.0 / FORGET_EVERY
+}
+
+impl Execution {
+    pub(crate) fn begin(
+        rules: &Rules,
+        parent: &Header,
+        state: &State,
+        view: View,
+        time: Time,
+    ) -> Result<Self, Invalid> {
+        assert_eq!(parent.root, state.root(), "the state is not the parent's");
+        Self::resume(rules, parent, state.change(), view, time)
+    }
+
+    /// `state` has all the changes up to `parent`.
+    pub(crate) fn resume(
+        rules: &Rules,
+        parent: &Header,
+        state: Changes,
+        view: View,
+        time: Time,
+    ) -> Result<Self, Invalid> {
+        let (expected, found) = (rules.committee.epoch, parent.epoch);
+        match parent.handover {
+            Some(_) if found == expected => return Err(Invalid::Malformed("nothing extends a handover")),
+            Some(_) if found.next() == expected => {}
+            None if found == expected => {}
+            _ if rules.committee.recovered_from == Some(parent.hash()) => {}
+            _ => return Err(Invalid::Epoch { expected, found }),
+        }
+        if time < parent.time {
+            return Err(Invalid::Malformed("a head is stamped before its parent"));
+        }
+        Ok(Self {
+            rules: rules.clone(),
+            view,
+            time,
+            state,
+            successors: Vec::new(),
+            split: None,
+            ledgers: BTreeMap::new(),
+            requeued: BTreeSet::new(),
+            released: 0,
+            parent: parent.clone(),
+            outcomes: Vec::new(),
+            updates: 0,
+            bytes: 0,
+            weight: 0,
+        })
+    }
+
+    /// A batch closes once the largest entry would not fit, so a leader never has to put one back.
+    pub(crate) fn is_closed(&self) -> bool {
+        !self.successors.is_empty()
+            || self.outcomes.len() >= BATCH_ENTRIES
+            || self.weight >= BATCH_WEIGHT
+            || self.bytes + ENTRY_BYTES + INLINE_BYTES as usize > BATCH_BYTES
+    }
+
+    /// Executes an admitted entry. An invalid one changes nothing.
+    pub(crate) fn apply(&mut self, key: RequestKey, entry: &Entry) -> Result<Outcome, Error> {
+        if self.is_closed() {
+            return Err(Invalid::Malformed("a batch goes on past a limit or a handover").into());
+        }
+        if self.state.outcome(&key)?.is_some() {
+            return Err(Invalid::Malformed("a request has an outcome already").into());
+        }
+        let request = &entry.signed.request;
+        let outcome = match self.operate(key.id, request) {
+            Ok(outcome) => outcome,
+            Err(Stop::Refused(refusal)) => Outcome::Refused(refusal),
+            Err(Stop::Missing(node)) => return Err(node.into()),
+        };
+        self.state.set_outcome(&key, outcome)?;
+        self.outcomes.push((key, outcome));
+        self.updates += u64::from(is_file_update(&request.op) && outcome.is_applied());
+        self.weight += weight(entry);
+        self.bytes +=
+            encoded_size(entry) + request.inline_content().map_or(0, |content| content.size as usize);
+        Ok(outcome)
+    }
+
+    /// A dry run of one request.
+    pub(crate) fn has_effect(mut self, request: &Request) -> bool {
+        if self.operate(request.id(), request).is_err() || self.write_ledgers().is_err() {
+            return false;
+        }
+        !self.successors.is_empty() || self.state.finish().is_ok_and(|state| state.root() != self.parent.root)
+    }
+
+    fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
+        match &request.op {
+            Op::Save { condition, content, metadata } => {
+                self.authorize_write(request)?;
+                return self.write(id, request, Write::save(*condition, *content, metadata));
+            }
+            Op::Delete { condition } => {
+                self.authorize_write(request)?;
+                return self.write(id, request, Write::delete(*condition));
+            }
+            Op::Move(moves) => return self.move_files(id, request, moves),
+            Op::Call(call) => return self.call(id, request, call),
+            Op::Share { grants } => self.share(request, grants)?,
+            Op::AppendToKeyring { position, entry, grants } => {
+                self.append_to_keyring(request, *position, entry, grants)?
+            }
+            Op::CopyRights { revision, grants } => self.copy_rights(request, *revision, grants)?,
+            Op::Configure(changes) => self.configure(request, changes)?,
+            Op::CopySettings { revision, settings } => self.copy_settings(request, *revision, *settings)?,
+            Op::SetOwner(proven_order) => self.set_owner(request, proven_order)?,
+            Op::SetCap(proven_order) => self.set_cap(request, proven_order)?,
+            Op::Freeze(history) => self.freeze(request, *history)?,
+            Op::Remove(proof) => self.remove(id, request, proof)?,
+            Op::CancelRemoval(proof) => self.cancel_removal(id, request, proof)?,
+            Op::Erase(number) => {
+                if self.erase(request, *number)?.is_none() {
+                    return Ok(Outcome::Absent(Default::default()));
+                }
+            }
+            Op::Import(fact) => self.import(request, fact)?,
+            Op::FollowCatalog(epoch_changes) => self.follow_catalog(epoch_changes)?,
+            Op::Order(order) => self.obey(id, request, order)?,
+            Op::Announce { ring, epoch_changes } => self.announce(id, request, *ring, epoch_changes)?,
+            Op::Enrol(offer) => self.enrol(id, request, offer)?,
+            Op::Invite(invitation) => self.invite(id, request, invitation)?,
+            Op::SetMember(membership) => self.set_member(id, request, *membership)?,
+            Op::Rekey { epoch, voting } => self.rekey(request, *epoch, voting)?,
+            Op::NextKeys(keys) => self.note_next_keys(request, keys)?,
+            Op::Appoint(rotations) => self.appoint(rotations)?,
+            Op::Join { proven_order, epoch, voting } => self.join(request, proven_order, *epoch, voting)?,
+            Op::Observe(observation) => self.observe(id, request, observation)?,
+            Op::Split(proven_order) => self.split(request, proven_order)?,
+        }
+        Ok(Outcome::Saved(Default::default()))
+    }
+
+    fn authorize_write(&self, request: &Request) -> Step {
+        if request.key.project == ProjectId::CATALOG {
+            self.authorize_in_catalog(request)
+        } else {
+            self.authorize(request, Right::Write)
+        }
+    }
+
+    /// The upkeep that follows a batch's entries.
+    pub(crate) fn tidy(&mut self) -> Result<(), MissingNode> {
+        let new_second = is_new_second(self.parent.time, self.time);
+        if new_second {
+            self.state.forget_outcomes(self.time - OUTCOME_RETENTION)?;
+            self.state.forget_effects(self.time)?;
+        }
+        self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
+        self.write_ledgers()?;
+        self.renew_keys()?;
+        if new_second {
+            self.shed()?;
+        }
+        Ok(())
+    }
+
+    /// Whether `next` can follow this tidied batch with no hashing in between. It must not look back at the
+    /// state that it begins with, as upkeep and splits do.
+    pub(crate) fn runs_into(&self, next: &Block) -> Result<bool, MissingNode> {
+        let is_plain = |entry: &Entry| {
+            matches!(entry.signed.request.op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_))
+        };
+        Ok(self.successors.is_empty()
+            && self.requeued.is_empty()
+            && !is_new_second(self.time, next.header.time)
+            && next.batch.entries.iter().all(is_plain)
+            && self.state.first_sweep()?.is_none_or(|sweep| sweep.due > next.header.time))
+    }
+
+    /// Hashes a tidied batch.
+    pub(crate) fn finish(self, batch: &Batch) -> Result<Executed, MissingNode> {
+        let (state, committee) = (self.state.finish()?, &self.rules.committee);
+        let header = Header {
+            cluster: committee.cluster,
+            ring: committee.ring,
+            range: committee.range.clone(),
+            epoch: committee.epoch,
+            height: self.parent.height.next(),
+            parent: self.parent.hash(),
+            time: self.time,
+            batch: batch.hash(),
+            root: state.root(),
+            handover: (!self.successors.is_empty()).then(|| Header::digest_of_successors(&self.successors)),
+            updates: self.parent.updates.saturating_add(self.updates),
+        };
+        Ok(Executed {
+            header,
+            state,
+            outcomes: self.outcomes,
+            successors: self.successors,
+            split: self.split,
+        })
+    }
+}

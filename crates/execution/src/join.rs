@@ -1,0 +1,91 @@
+//! Servers that have copied a ring's data take seats in it, under the administrators' proven order.
+//!
+//! Each joiner signs its own request, and the last of them ends the epoch. So the handover cannot be
+//! proposed before all of them are ready.
+//!
+//! Rule M5: at most f members leave at once. A joiner trails the ring a little, so an honest signer of the last blocks
+//! and receipts must stay for it to fetch them from.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::state::Note;
+use keel_proof::{
+    Committee, Epoch, Member, NextMember, OfferedKey, ProvenOrder, Refusal, Request, Time, View,
+};
+
+use crate::execution::{Execution, Step, require};
+
+/// A joiner asks every second. One that has stopped asking may be down, or behind again.
+const READY_FOR: Duration = Duration::from_secs(5);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Ready {
+    member: Member,
+    time: Time,
+}
+
+impl Execution {
+    pub(crate) fn join(
+        &mut self,
+        request: &Request,
+        proven_order: &ProvenOrder,
+        epoch: Epoch,
+        offer: &OfferedKey,
+    ) -> Step {
+        let current = &*self.rules.committee;
+        self.command_in(proven_order)?;
+        let member_change = proven_order.member_change().ok_or(Refusal::Invalid)?;
+        let joiner = member_change.joiners().find(|joiner| joiner.identity == request.author);
+        let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?);
+        require(epoch == current.epoch && member_change.applies_to(current, self.time), Refusal::Outdated)?;
+        require(member_change.leavers().count() <= current.faults(), Refusal::Invalid)?;
+
+        let mut members = Vec::new();
+        for next_member in &member_change.to {
+            match if next_member.server == joiner.server { Some(joiner) } else { self.ready(*next_member)? } {
+                Some(member) => members.push(member),
+                None => {
+                    let ready = Ready { member: joiner, time: self.time };
+                    return Ok(self.state.set_note(Note::Joiner(joiner.server), &ready)?);
+                }
+            }
+        }
+        let mut next = Committee { members, ..current.successor(self.view) };
+        require(next.check_shape().is_ok(), Refusal::Invalid)?;
+
+        // Whoever leads now goes on leading, if it stays. Otherwise the nearest to the home of those who stay does.
+        // A joiner is the last to learn that the epoch has begun, and would be deposed before its first block.
+        let first_to_stay = next.members.iter().find(|member| current.member(member.server).is_ok());
+        let leader =
+            next.member(current.leader(self.view).server).ok().or(first_to_stay).unwrap_or(&next.members[0]);
+        let mut views = (0..next.members.len() as u64).map(|ahead| View(self.view.0.saturating_add(ahead)));
+        next.first_view = views.find(|view| next.leader(*view) == leader).unwrap_or(self.view);
+        self.successors.push(next);
+        self.note_obeyed(proven_order)
+    }
+
+    /// `None` unless it is a member already, or has lately asked to be.
+    fn ready(&self, next_member: NextMember) -> Step<Option<Member>> {
+        if let Ok(member) = self.rules.committee.member(next_member.server) {
+            return Ok(Some(*member));
+        }
+        let ready = self.state.note::<Ready>(Note::Joiner(next_member.server))?;
+        let recent = ready.filter(|ready| self.time.since(ready.time) <= READY_FOR);
+        Ok(recent
+            .map(|ready| ready.member)
+            .filter(|member| *member == next_member.voting_with(member.voting)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It is in the Merkle map: if this fails, members of two versions would find different roots.
+    #[test]
+    fn the_bytes_of_a_ready_joiner() {
+        let bytes = [&[0; 70][..], &1u64.to_le_bytes()].concat();
+        assert_eq!(borsh::from_slice::<Ready>(&bytes).unwrap().time, Time(1));
+    }
+}

@@ -1,0 +1,39 @@
+//! Moves. All the saves and deletes of one move are in one header, so a reader sees all of them or none.
+
+use keel_proof::{Key, Metadata, Move, Outcome, Refusal, Request, RequestId, Right};
+
+use crate::execution::{Execution, Step, require};
+use crate::files::{conflict_with, number_of};
+
+impl Execution {
+    /// The outcome is the first destination's new version, or a conflict with the first file that has changed.
+    pub(crate) fn move_files(&mut self, id: RequestId, request: &Request, moves: &[Move]) -> Step<Outcome> {
+        self.authorize(request, Right::Write)?;
+        let project = request.key.project;
+        // Each is a file, its latest version, and its next.
+        let mut writes = Vec::new();
+        for Move { from, version, content, to, replaces } in moves {
+            let (from, to) = (Key::new(project, from), Key::new(project, to));
+            let range = &self.rules.committee.range;
+            require(range.contains(&from) && range.contains(&to), Refusal::SpansRings)?;
+            let (source, target) = (self.state.latest(&from)?, self.state.latest(&to)?);
+            let Some(moved) = source.as_ref().filter(|it| it.number == *version) else {
+                return Ok(conflict_with(source.as_ref()));
+            };
+            if number_of(target.as_ref()) != *replaces {
+                return Ok(conflict_with(target.as_ref()));
+            }
+            require(moved.content == Some(*content), Refusal::Invalid)?;
+            let saved =
+                self.next_version(id, request, target.as_ref(), moved.content, moved.metadata.clone())?;
+            let deleted = self.next_version(id, request, Some(moved), None, Metadata::new())?;
+            writes.extend([(to, target, saved), (from, source, deleted)]);
+        }
+        let (mut ledger, mut replacements) = (self.ledger(project)?, Vec::new());
+        for (key, previous, version) in &writes {
+            replacements.push(self.plan_replacement(&mut ledger, key, previous.as_ref(), version)?);
+        }
+        self.apply_replacements(project, ledger, replacements)?;
+        Ok(Outcome::Saved(writes.first().map(|(.., saved)| saved.number).unwrap_or_default()))
+    }
+}

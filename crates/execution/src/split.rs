@@ -1,0 +1,42 @@
+//! A ring gives its upper keys to a child ring of the same members, under the administrators' proven order.
+//!
+//! The split is a handover with two successors, which begin with the same state. So both halves carry on
+//! the ring's height, outcomes and rights.
+
+use keel_proof::map::MissingNode;
+use keel_proof::{Command, KeyRange, ProvenOrder, Refusal, Request, RingId};
+
+use crate::execution::{Execution, Step, require};
+
+/// How many entries of the other half are dropped each second: a few milliseconds' work.
+const SHED_STEPS: usize = 2048;
+
+impl Execution {
+    pub(crate) fn split(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
+        let current = &*self.rules.committee;
+        require(current.members.iter().any(|member| member.identity == request.author), Refusal::Denied)?;
+        let Command::Split(split) = self.command_in(proven_order)? else {
+            return Err(Refusal::Invalid.into());
+        };
+        require(current.ring != RingId::CATALOG, Refusal::Invalid)?;
+        require(split.applies_to(current, self.time), Refusal::Outdated)?;
+        let at = match &split.at {
+            Some(at) => at.clone(),
+            None => self.state.middle(&current.range)?.ok_or(Refusal::Outdated)?,
+        };
+        self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
+        self.split = Some(Box::new(proven_order.clone()));
+        if !at.path.is_empty() {
+            self.halve_room(at.project)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn shed(&mut self) -> Result<(), MissingNode> {
+        let committee = &self.rules.committee;
+        if committee.range == KeyRange::born_in(committee.ring.founded()) {
+            return Ok(());
+        }
+        self.state.shed(&committee.range, SHED_STEPS)
+    }
+}

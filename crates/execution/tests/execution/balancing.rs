@@ -1,0 +1,295 @@
+//! Who may report to the catalog, and which of its decisions a ring obeys. The planner is in `balance_model`.
+
+use std::time::Duration;
+
+use keel_proof::balance::*;
+use keel_proof::catalog::{Record, decision_key, policy_order_key};
+use keel_proof::*;
+
+use crate::ring::*;
+
+const RING: RingId = RingId(1);
+/// A second primary at site 3, which has no seat at first.
+const SPARE: u32 = 9;
+
+/// The catalog, with its members and the spare listed, and a policy that replaces a server after one second.
+fn catalog() -> Ring {
+    let mut catalog = Ring::catalog();
+    let server = |n: u32| {
+        let (id, site, identity) = (ServerId(n), SiteId(n.min(3) as u16), public(IDENTITY + n));
+        (
+            0,
+            Record::Server(Server {
+                id,
+                name: n.to_string(),
+                site,
+                role: Role::Primary,
+                address: String::new(),
+                identity,
+            }),
+        )
+    };
+    assert_eq!(catalog.publish(&[0, 1, 2, 3, SPARE].map(server)), DONE);
+    assert_eq!(catalog.publish(&[(0, Record::Policy(policy(&catalog)))]), DONE);
+    catalog
+}
+
+fn policy(catalog: &Ring) -> Policy {
+    let limits = Limits { period_s: 1, rest_s: 1, replace_after_s: Some(1), ..Limits::default() };
+    Policy { catalog: (*catalog.rules.committee).clone(), paused: false, limits, except: Default::default() }
+}
+
+fn observation(ring: &Ring, updates_per_s: u32, silent: Option<u32>) -> Op {
+    let measurement =
+        Measurement { epoch: ring.rules.committee.epoch, load: Load { updates_per_s, bytes: 0 } };
+    let heard = [0, 1, 2, 3, SPARE].into_iter().filter(|it| Some(*it) != silent);
+    Op::Observe(Box::new(Observation {
+        rings: [(RING, measurement)].into(),
+        free_bytes: heard.map(|it| (ServerId(it), 1 << 40)).collect(),
+        silent: silent.map(ServerId).into_iter().collect(),
+        long_histories: Default::default(),
+    }))
+}
+
+impl Ring {
+    fn observe(&mut self, author: u32, op: &Op) -> Outcome {
+        self.run(author, self.rules.committee.range.start.clone(), op.clone())
+    }
+
+    /// Three members of the catalog report this, once a second.
+    fn agree_on(&mut self, op: &Op, seconds: u32) {
+        for _ in 0..seconds {
+            self.wait(Duration::from_secs(1));
+            (0..3).for_each(|member| assert_eq!(self.observe(IDENTITY + member, op), DONE));
+        }
+    }
+
+    fn record_at(&self, key: &Key) -> Option<Record> {
+        Record::from_metadata(&self.tip.state.latest(key).unwrap()?.metadata)
+    }
+
+    fn decided(&self) -> ProvenOrder {
+        let Some(Record::PolicyOrder(order)) = self.record_at(&policy_order_key()) else {
+            panic!("no policy")
+        };
+        let Some(Record::Decision(decision)) = self.record_at(&decision_key(RING)) else {
+            panic!("no decision")
+        };
+        let answer = self.fact(&Record::Decision(decision.clone())).answer;
+        let decision = Some(Box::new(DecisionProof::new(decision.change.into_command(), answer)));
+        let founding_summary = self.rules.directory.founding.founding_summary();
+        ProvenOrder {
+            decision,
+            ..ProvenOrder::new(founding_summary, Vec::new(), borsh::from_slice(&order).unwrap())
+        }
+    }
+
+    fn join_under(&mut self, proven_order: &ProvenOrder, joiner: u32) -> Outcome {
+        let (proven_order, epoch) = (Box::new(proven_order.clone()), self.rules.committee.epoch);
+        let voting = offer(50 + joiner, IDENTITY + joiner);
+        self.run(IDENTITY + joiner, file(""), Op::Join { proven_order, epoch, voting })
+    }
+}
+
+#[test]
+fn only_applied_updates_of_files_count_as_load() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.run(IDENTITY, file("a"), save(Condition::Always, b"")), DENIED);
+    assert_eq!(ring.run(IDENTITY, file(""), Op::Appoint(Vec::new())), DONE);
+    assert_eq!(ring.tip.header.updates, 0);
+    assert_eq!(ring.run(OWNER, file("a"), save(Condition::Always, b"")), saved(1));
+    assert_eq!(ring.tip.header.updates, 1);
+}
+
+#[test]
+fn only_members_of_the_catalog_report_and_at_most_twice_a_period() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    let op = observation(&ring, 0, None);
+    assert_eq!(Ring::catalog().observe(IDENTITY, &op), OUTDATED, "there is no policy");
+    assert_eq!(ring.observe(IDENTITY, &op), INVALID);
+    assert_eq!(catalog.observe(IDENTITY + SPARE, &op), DENIED);
+    assert_eq!([(); 2].map(|()| catalog.observe(IDENTITY, &op)), [DONE, OUTDATED]);
+}
+
+#[test]
+fn nobody_publishes_a_decision_or_a_policy_with_senseless_limits() {
+    let mut catalog = catalog();
+    let change =
+        Change::Split(Split { ring: RING, range: KeyRange::born_in(RING), at: None, expires: Time(0) });
+    let decision = Decision {
+        change,
+        reason: Reason::TooBusy,
+        load: Load::default(),
+        time: Time(0),
+        status: Status::Open,
+    };
+    assert_eq!(catalog.publish(&[(0, Record::Decision(decision))]), INVALID);
+    let senseless = Policy { limits: Limits { ring_bytes: 0, ..Limits::default() }, ..policy(&catalog) };
+    assert_eq!(catalog.publish(&[(1, Record::Policy(senseless))]), INVALID);
+}
+
+#[test]
+fn a_ring_splits_as_the_catalog_decided_and_clients_can_check_that() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    for path in ["a", "z"] {
+        ring.run(OWNER, file(path), save(Condition::Always, b""));
+    }
+    catalog.agree_on(&observation(&ring, 5000, None), 1);
+    let proven_order = catalog.decided();
+    let policy_alone = ProvenOrder { decision: None, ..proven_order.clone() };
+    assert_eq!(ring.run(IDENTITY, file(""), Op::Split(Box::new(policy_alone))), INVALID);
+    assert_eq!(ring.run(IDENTITY, file(""), Op::Split(Box::new(proven_order))), DONE);
+    let mut epoch_chain = ring.rules.directory.epoch_chain(RING).unwrap();
+    epoch_chain.extend(&Verifier::default(), &ring.epoch_changes).unwrap();
+    assert_eq!(epoch_chain.child_rings(Epoch(0)).count(), 1);
+}
+
+#[test]
+fn a_ring_obeys_only_the_very_command_that_the_catalog_decided_under_a_signed_policy() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let proven_order = catalog.decided();
+
+    let mut altered = proven_order.clone();
+    let Command::ChangeMembers(member_change) = &mut altered.decision.as_mut().unwrap().command else {
+        panic!("not a move")
+    };
+    member_change.to[3].identity = public(IDENTITY + 8);
+    assert_eq!(ring.join_under(&altered, 8), DENIED);
+    let mut unsigned = proven_order.clone();
+    unsigned.order.signatures.truncate(1);
+    assert_eq!(ring.join_under(&unsigned, SPARE), DENIED);
+
+    assert_eq!(ring.join_under(&proven_order, SPARE), DONE);
+    assert_eq!(ring.rules.committee.members[3].server, ServerId(SPARE));
+}
+
+#[test]
+fn a_decision_cannot_be_shown_again_after_the_seat_has_moved_back() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    let mut proven_orders = Vec::new();
+    for (leaver, joiner) in [(3, SPARE), (SPARE, 3)] {
+        catalog.agree_on(&observation(&ring, 0, Some(leaver)), 3);
+        proven_orders.push(catalog.decided());
+        assert_eq!(ring.join_under(proven_orders.last().unwrap(), joiner), DONE);
+        assert_eq!(
+            catalog.observe(GUEST, &Op::Announce { ring: RING, epoch_changes: ring.epoch_changes.clone() }),
+            DONE
+        );
+    }
+    assert_eq!(ring.join_under(&proven_orders[0], SPARE), OUTDATED);
+}
+
+#[test]
+fn a_ring_obeys_no_decision_from_an_epoch_of_the_catalog_that_it_knows_to_have_ended() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let early = catalog.decided();
+    assert_eq!(catalog.rekey(70), DONE);
+    assert_eq!(ring.run(GUEST, file(""), Op::FollowCatalog(catalog.epoch_changes.clone())), DONE);
+    assert_eq!(ring.join_under(&early, SPARE), OUTDATED);
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 1);
+    assert_eq!(ring.join_under(&catalog.decided(), SPARE), DONE);
+}
+
+/// The thieves certify epochs of their own, so their proof can name any epoch.
+#[test]
+fn the_keys_of_an_ended_epoch_of_the_catalog_cannot_lead_past_the_epoch_that_a_ring_knows() {
+    let (mut catalog, mut forged, mut ring) = (catalog(), catalog(), Ring::with_project());
+    assert_eq!(catalog.rekey(70), DONE);
+    assert_eq!(ring.run(GUEST, file(""), Op::FollowCatalog(catalog.epoch_changes.clone())), DONE);
+    for stolen in [80, 81] {
+        assert_eq!(forged.rekey(stolen), DONE);
+        forged.agree_on(&observation(&ring, 0, Some(3)), 2);
+        assert_eq!(ring.join_under(&forged.decided(), SPARE), OUTDATED);
+    }
+}
+
+#[test]
+fn a_policy_lapses_even_if_its_signers_are_among_the_next_administrators() {
+    let (mut catalog, ring) = (catalog(), Ring::with_project());
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let (proven_order, cluster) = (catalog.decided(), ring.rules.committee.cluster);
+    let next = Administrators { keys: [20, 21, 23].map(public).into(), threshold: 2 };
+    let rotation =
+        Order::new(cluster, Command::Publish(vec![(VersionNumber(1), Record::Administrators(next))]));
+    let rotation = rotation.signed_by(&key(20)).signed_by(&key(21));
+    let (appointment, proven_order) =
+        (Some(rotation.digest()), ProvenOrder { rotations: vec![rotation], ..proven_order });
+    let refusal = Verifier::default().proven_order(cluster, appointment, &proven_order).err();
+    assert_eq!(refusal, Some(Invalid::Malformed("the policy lapsed when the administrators changed")));
+}
+
+/// A split's proven order stays in the ring's epoch chain for good, and a joiner's must fit in its request.
+#[test]
+fn nobody_can_pad_a_decisions_proof_with_epochs_that_it_does_not_need() {
+    let (mut catalog, ring) = (catalog(), Ring::with_project());
+    assert_eq!(catalog.rekey(70), DONE);
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let (mut proven_order, cluster) = (catalog.decided(), ring.rules.committee.cluster);
+    assert!(Verifier::default().proven_order(cluster, None, &proven_order).is_ok());
+    proven_order.decision.as_mut().unwrap().epoch_changes =
+        encode(&vec![catalog.epoch_changes[0].clone(); 2]).into();
+    assert!(Verifier::default().proven_order(cluster, None, &proven_order).is_err());
+}
+
+#[test]
+fn a_policy_is_due_for_renewal_long_before_its_proven_orders_are_too_large_to_be_announced() {
+    let (mut catalog, ring) = (catalog(), Ring::with_project());
+    let (policy, cluster, mut warned_at) = (policy(&catalog), ring.rules.committee.cluster, None);
+    for epoch in 1.. {
+        // The last decision expires, and then the waits of its joiner and for a new key end.
+        for _ in 0..2 {
+            catalog.wait(Duration::from_secs(14 * 24 * 3600));
+            catalog.agree_on(&observation(&ring, 0, None), 1);
+        }
+        assert_eq!(catalog.rekey(100 + epoch), DONE);
+        catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+        let proven_order = catalog.decided();
+        if let Err(why) = Verifier::default().proven_order(cluster, None, &proven_order) {
+            assert!(why.to_string().contains("too many epochs"), "{why}");
+            assert!(warned_at.is_some_and(|at| (10..=epoch * 2 / 3).contains(&at)), "{warned_at:?}, {epoch}");
+            return;
+        }
+        assert!(
+            encode(&proven_order).len() < limits::ENTRY_BYTES - 8192,
+            "no room is left for a split's handover"
+        );
+        warned_at = warned_at.or(policy.is_due_for_renewal(&catalog.epoch_changes).then_some(epoch));
+    }
+}
+
+/// Anyone may hand a proven order to a joiner, and the ring would refuse the old decision.
+#[test]
+fn an_old_decision_displaces_neither_a_newer_one_nor_an_order_of_the_administrators() {
+    let (mut catalog, mut ring) = (catalog(), Ring::with_project());
+    let [old, _, new] = [(3, SPARE), (SPARE, 3), (3, SPARE)].map(|(leaver, joiner)| {
+        catalog.agree_on(&observation(&ring, 0, Some(leaver)), 3);
+        let proven_order = catalog.decided();
+        assert_eq!(ring.join_under(&proven_order, joiner), DONE);
+        catalog.observe(GUEST, &Op::Announce { ring: RING, epoch_changes: ring.epoch_changes.clone() });
+        proven_order
+    });
+    assert!(new.supersedes(&old) && !old.supersedes(&new) && !new.supersedes(&new));
+    let order = Order::new(ring.rules.committee.cluster, old.command().clone());
+    let ordered = ProvenOrder::new(old.founding_summary.clone(), Vec::new(), order);
+    assert!(ordered.supersedes(&new) && !new.supersedes(&ordered));
+}
+
+#[test]
+fn proven_orders_nested_in_a_decisions_proof_overflow_no_stack() {
+    let (mut catalog, ring) = (catalog(), Ring::with_project());
+    catalog.agree_on(&observation(&ring, 0, Some(3)), 2);
+    let (proven_order, cluster) = (catalog.decided(), ring.rules.committee.cluster);
+    let nest = |inner: ProvenOrder, _| {
+        let mut outer = proven_order.clone();
+        outer.decision.as_mut().unwrap().epoch_changes =
+            encode(&vec![EpochChange::Recovery(inner.into())]).into();
+        outer
+    };
+    let bytes = encode(&(0..1000).fold(proven_order.clone(), nest));
+    let check =
+        move || Verifier::default().proven_order(cluster, None, &borsh::from_slice(&bytes).unwrap()).err();
+    let refusal = std::thread::Builder::new().stack_size(256 << 10).spawn(check).unwrap().join().unwrap();
+    assert_eq!(refusal, Some(Invalid::Malformed("these are not the catalog's epochs")));
+}

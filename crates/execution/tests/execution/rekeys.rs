@@ -1,0 +1,113 @@
+use std::time::Duration;
+
+use keel_proof::*;
+
+use crate::ring::*;
+
+fn rekey(epoch: u64, voting: OfferedKey) -> Op {
+    Op::Rekey { epoch: Epoch(epoch), voting }
+}
+
+#[test]
+fn a_new_key_ends_the_epoch_and_only_the_next_epoch_goes_on() {
+    let mut ring = Ring::with_project();
+    let (old, mut draft) = (ring.rules.clone(), ring.draft());
+    assert_eq!(draft.push(ring.entry(IDENTITY + 3, file(""), rekey(0, offer(50, IDENTITY + 3)))), Ok(DONE));
+    assert!(draft.is_closed());
+    assert!(draft.push(ring.entry(OWNER, file("a"), save(Condition::Always, b"a"))).is_err());
+    let handover = ring.commit(draft).header;
+
+    let mut expected = Committee { epoch: Epoch(1), first_view: VIEW, ..(*old.committee).clone() };
+    expected.members[3].voting = public(50);
+    assert_eq!(handover.handover, Some(Header::digest_of_successors(&[expected])));
+
+    let (mut next, _) = ring.draft().finish().unwrap();
+    assert_eq!(
+        (next.header.epoch, next.header.height, next.header.parent),
+        (Epoch(1), handover.height.next(), handover.hash())
+    );
+    assert!(ring.check(&next).is_ok());
+    next.header.epoch = Epoch(0);
+    let extended = old.check(&handover, &ring.tip.state, &next);
+    assert_eq!(extended.err(), Some(Invalid::Malformed("nothing extends a handover").into()));
+}
+
+#[test]
+fn an_epoch_begins_only_at_a_handover() {
+    let mut ring = Ring::with_project();
+    let (mut block, _) = ring.draft().finish().unwrap();
+    block.header.epoch = Epoch(1);
+    ring.rules.committee = Committee { epoch: Epoch(1), ..(*ring.rules.committee).clone() }.into();
+    assert_eq!(ring.check(&block).err(), Some(Invalid::Epoch { expected: Epoch(1), found: Epoch(0) }.into()));
+}
+
+#[test]
+fn only_a_members_identity_may_ask_for_this_epoch_and_a_sound_new_key() {
+    let mut ring = Ring::with_project();
+    // R = the identity and s = 0 verifies under any key of small order.
+    let weak =
+        OfferedKey { key: PublicKey([0; 32]), proof: Signature(std::array::from_fn(|at| (at == 0).into())) };
+    for (author, op, expected) in [
+        (OWNER, rekey(0, offer(50, OWNER)), DENIED),
+        (3, rekey(0, offer(50, 3)), DENIED),
+        (IDENTITY + 3, rekey(1, offer(50, IDENTITY + 3)), OUTDATED),
+        (IDENTITY + 3, rekey(0, weak), INVALID),
+        (IDENTITY + 3, rekey(0, offer(2, IDENTITY + 3)), INVALID),
+        (IDENTITY + 3, rekey(0, offer(3, IDENTITY + 3)), INVALID),
+    ] {
+        assert_eq!(ring.run(author, file(""), op), expected);
+        assert_eq!(ring.tip.header.handover, None);
+    }
+}
+
+/// A server shows its offer to every member, so a liar has the key and the proof before the ring does.
+#[test]
+fn a_liar_cannot_claim_the_key_that_another_server_offers() {
+    let (mut ring, wanted) = (Ring::with_project(), offer(50, IDENTITY + 3));
+    assert_eq!(ring.run(IDENTITY, file(""), rekey(0, wanted)), INVALID);
+    assert_eq!(ring.run(IDENTITY + 3, file(""), rekey(0, wanted)), DONE);
+
+    let mut catalog = Ring::new(RingId::CATALOG);
+    let start = catalog.rules.committee.range.start.clone();
+    assert_eq!(catalog.run(IDENTITY, start.clone(), Op::NextKeys(vec![offer(0, IDENTITY), wanted])), INVALID);
+    assert_eq!(catalog.run(IDENTITY + 3, start, Op::NextKeys(vec![offer(3, IDENTITY + 3), wanted])), DONE);
+}
+
+#[test]
+fn a_joiner_must_hold_the_key_that_it_offers() {
+    let mut ring = Ring::with_project();
+    let (committee, joiner) = (ring.rules.committee.clone(), IDENTITY + 9);
+    let mut to = Vec::from_iter(committee.members.iter().copied().map(NextMember::from));
+    to[3] = NextMember { server: ServerId(9), identity: public(joiner), ..to[3] };
+    let member_change = MemberChange {
+        ring: committee.ring,
+        from: committee.servers().collect(),
+        to,
+        expires: Time(u64::MAX),
+    };
+    let order = Order::new(committee.cluster, Command::ChangeMembers(member_change));
+    let order = ADMINISTRATORS.into_iter().fold(order, |order, signer| order.signed_by(&key(signer)));
+    let proven_order = ProvenOrder::new(ring.rules.directory.founding.founding_summary(), Vec::new(), order);
+    let join = |voting| Op::Join { proven_order: Box::new(proven_order.clone()), epoch: Epoch(0), voting };
+    assert_eq!(ring.run(joiner, file(""), join(offer(50, IDENTITY))), INVALID);
+    assert_eq!(ring.run(joiner, file(""), join(offer(50, joiner))), DONE);
+}
+
+#[test]
+fn each_server_backs_off_up_to_a_cap_and_is_forgiven_in_time() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.rekey(50), DONE);
+    for (voting, seconds) in (51..).zip((1..=19).chain([19]).map(|doublings| 1 << doublings)) {
+        ring.wait(Duration::from_secs(seconds - 1));
+        assert_eq!(ring.rekey(voting), OUTDATED);
+        ring.wait(Duration::from_secs(1));
+        assert_eq!(ring.rekey(voting), DONE);
+    }
+    let epoch = ring.rules.committee.epoch.0;
+    assert_eq!(ring.run(IDENTITY, file(""), rekey(epoch, offer(80, IDENTITY))), DONE);
+
+    ring.wait(Duration::from_secs(20 * 7 * 24 * 3600));
+    assert_eq!(ring.rekey(81), DONE);
+    ring.wait(Duration::from_secs(2));
+    assert_eq!(ring.rekey(82), DONE);
+}

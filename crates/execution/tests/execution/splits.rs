@@ -1,0 +1,175 @@
+//! Who may split a ring, where it splits, and what each half keeps.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::map::MemoryNodes;
+use keel_proof::*;
+
+use crate::ring::*;
+
+impl Ring {
+    /// With two versions of each of these files.
+    fn holding(paths: impl IntoIterator<Item = String>) -> Self {
+        let mut ring = Self::with_project();
+        for some in Vec::from_iter(paths).chunks(200) {
+            let mut draft = ring.draft();
+            for path in some.iter().chain(some) {
+                draft.push(ring.entry(OWNER, file(path), save(Condition::Always, b"12345"))).unwrap();
+            }
+            ring.commit(draft);
+        }
+        ring
+    }
+
+    fn split_order(&self, at: Option<&str>, signers: &[u32]) -> Op {
+        let Committee { cluster, ring, ref range, .. } = *self.rules.committee;
+        let split = Split {
+            ring,
+            range: range.clone(),
+            at: at.map(file),
+            expires: self.time + Duration::from_secs(9),
+        };
+        let sign = |order: Order, signer: &u32| order.signed_by(&key(*signer));
+        let order = signers.iter().fold(Order::new(cluster, Command::Split(split)), sign);
+        Op::Split(Box::new(ProvenOrder::new(
+            self.rules.directory.founding.founding_summary(),
+            Vec::new(),
+            order,
+        )))
+    }
+
+    fn ask_to_split(&mut self, author: u32, op: Op) -> Outcome {
+        self.run(author, self.rules.committee.range.start.clone(), op)
+    }
+
+    pub fn split(&mut self, at: Option<&str>) -> Outcome {
+        self.ask_to_split(IDENTITY, self.split_order(at, &ADMINISTRATORS))
+    }
+
+    /// The upper half of the split that has just been made.
+    pub fn child_ring(&self) -> Self {
+        let mut upper = Self::new(RingId(1));
+        upper.rules.committee = Arc::new(self.tip.successors[1].clone());
+        (upper.tip, upper.time) = (self.tip.clone(), self.time);
+        upper.tip.state = self.tip.state.branch(Arc::<MemoryNodes>::clone(&upper.nodes));
+        upper
+    }
+
+    pub fn idle(&mut self, seconds: usize) {
+        for _ in 0..seconds {
+            self.wait(Duration::from_secs(1));
+            self.commit(self.draft());
+        }
+    }
+
+    pub fn counted(&self) -> Ledger {
+        self.tip.state.change().ledger(project().id).unwrap()
+    }
+}
+
+fn numbered(files: usize) -> impl Iterator<Item = String> {
+    (0..files).map(|number| format!("{number:04}"))
+}
+
+#[test]
+fn a_split_needs_a_member_and_the_administrators_and_applies_once() {
+    let mut ring = Ring::holding(numbered(4));
+    let order = ring.split_order(Some("0002"), &ADMINISTRATORS);
+    assert_eq!(ring.ask_to_split(OWNER, order.clone()), DENIED);
+    assert_eq!(ring.ask_to_split(IDENTITY, ring.split_order(None, &ADMINISTRATORS[..1])), DENIED);
+    assert_eq!(ring.ask_to_split(IDENTITY, order.clone()), DONE);
+    assert_eq!(ring.ask_to_split(IDENTITY, order), OUTDATED);
+    assert_eq!(ring.split(Some("0003")), INVALID);
+    let entry = ring.entry(OWNER, file("0002"), save(Condition::Always, b""));
+    assert_eq!(ring.rejection(entry), Invalid::Range);
+    assert_eq!(Ring::catalog().split(None), INVALID);
+}
+
+#[test]
+fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
+    let mut lower = Ring::holding(numbered(3000));
+    assert_eq!(lower.split(None), DONE);
+    let mut upper = lower.child_ring();
+    let middle = numbered(3000).filter(|path| *path < upper.rules.committee.range.start.path).count() as u64;
+    assert!((1000..2000).contains(&middle), "{middle}");
+    let everything = KeyRange::born_in(RingId(1));
+    for (half, files) in [(&mut lower, middle), (&mut upper, 3000 - middle)] {
+        half.idle(1);
+        assert!(half.counted().old_versions > files);
+        assert_eq!(half.split(None), OUTDATED);
+        half.idle(1);
+        let Ledger { files: live, old_versions, .. } = half.counted();
+        assert_eq!((live, old_versions, half.counted().bytes()), (files, files, 10 * files));
+        let (versions, _) = half.tip.state.contents(&everything, &Default::default(), 99_999).unwrap();
+        assert_eq!(versions.len() as u64, 2 * files);
+        let root = half.tip.header.root;
+        half.idle(1);
+        assert_eq!(half.tip.header.root, root);
+        assert_eq!(half.split(None), DONE);
+    }
+}
+
+/// Anyone can learn a ring's range.
+#[test]
+fn the_boundary_that_a_ring_chooses_is_no_files_name() {
+    for files in [2, 5, 1000] {
+        let names = (0..files).map(|number: u32| format!("patients/{}.csv", Hash::of("name", &number)));
+        let mut ring = Ring::holding(names.clone());
+        assert_eq!(ring.split(None), DONE);
+        let at = &ring.tip.successors[1].range.start.path;
+        assert_eq!(at.len(), "patients/".len() + 1, "{at}");
+        assert!(names.clone().any(|name| name < *at) && names.clone().any(|name| name > *at));
+    }
+}
+
+#[test]
+fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
+    let mut lower = Ring::holding(numbered(3000));
+    let settings = vec![Setting::Quota(Some(30_021))];
+    assert_eq!(lower.run(OWNER, file(""), Op::Configure(settings)), DONE);
+    assert_eq!(lower.split(Some("1000")), DONE);
+    let mut upper = lower.child_ring();
+    for (half, path, held) in [(&mut lower, "0", 10_000), (&mut upper, "9", 20_000)] {
+        let put = |half: &mut Ring, bytes| half.run(OWNER, file(path), save(Condition::Always, bytes));
+        // Before it has shed the other half, and after.
+        assert_eq!(put(half, b"123456"), Outcome::Saved(VersionNumber(1)));
+        assert_eq!(put(half, b"12345"), Outcome::Refused(Refusal::Quota));
+        half.idle(3);
+        assert_eq!(put(half, b"12345"), Outcome::Refused(Refusal::Quota));
+        assert_eq!(put(half, b"1234"), Outcome::Saved(VersionNumber(2)));
+        assert_eq!((half.counted().bytes(), half.counted().allowance()), (held + 10, Some(held + 10)));
+    }
+}
+
+#[test]
+fn a_half_that_has_no_part_in_a_project_forgets_it() {
+    let mut lower = Ring::holding(numbered(50));
+    assert_eq!(lower.split(Some("")), DONE);
+    let mut upper = lower.child_ring();
+    for (half, right, files) in [(&mut lower, None, 0), (&mut upper, Some(Right::Own), 50)] {
+        half.idle(1);
+        assert_eq!(half.tip.state.right(project().id, &public(OWNER)), Ok(right));
+        assert_eq!(half.counted().files, files);
+    }
+}
+
+#[test]
+fn a_listing_names_everything_once_wherever_the_ring_split() {
+    for at in ["a", "b", "b/", "b/1", "b/2", "b/3", "b0", "c"] {
+        let mut lower = Ring::holding(["a", "b/1", "b/2", "b0"].map(String::from));
+        assert_eq!(lower.split(Some(at)), DONE);
+        let upper = lower.child_ring();
+        let (mut names, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(from) = next {
+            let half = if from.as_str() < at { &lower } else { &upper };
+            let query =
+                Query::List { prefix: file(""), from, delimiter: Some("/".into()), deleted: false, limit: 9 };
+            let (page, _) = half.tip.state.prove(&half.rules.committee.range, &query).unwrap();
+            let Found::Page { items, next: rest } = page else { panic!("{page:?}") };
+            names.extend(items.into_iter().map(|(Listed::File { path, .. } | Listed::Folder { path })| path));
+            next = rest;
+        }
+        assert_eq!(names, ["a", "b/", "b0"], "split at {at}");
+    }
+}

@@ -1,0 +1,175 @@
+//! A fair queue: senders share it by the cost of their items, so a sender who floods it delays only itself.
+//!
+//! This is self-clocked fair queueing. Each sender's next item has a virtual finish time, and the earliest goes first.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Each sender's items leave in the order in which they came.
+pub struct FairQueue<Sender, Item> {
+    /// Each item with its cost. No line is empty.
+    lines: BTreeMap<Sender, VecDeque<(Item, usize)>>,
+    /// The senders that have a line, by the virtual finish time of their next item and then by seniority.
+    order: BTreeMap<(u64, u64), Sender>,
+    /// The finish time of the last item that left.
+    clock: u64,
+    scheduled: u64,
+    len: usize,
+}
+
+impl<Sender, Item> Default for FairQueue<Sender, Item> {
+    fn default() -> Self {
+        Self { lines: BTreeMap::new(), order: BTreeMap::new(), clock: 0, scheduled: 0, len: 0 }
+    }
+}
+
+impl<Sender: Copy + Ord, Item> FairQueue<Sender, Item> {
+    /// For a queue whose items all cost the same. The senders then simply take turns.
+    pub fn push(&mut self, sender: Sender, item: Item) {
+        self.push_costing(sender, item, 1);
+    }
+
+    pub fn push_costing(&mut self, sender: Sender, item: Item, cost: usize) {
+        let line = self.lines.entry(sender).or_default();
+        line.push_back((item, cost));
+        if line.len() == 1 {
+            self.schedule(sender, cost);
+        }
+        self.len += 1;
+    }
+
+    pub fn pop(&mut self) -> Option<(Sender, Item)> {
+        self.pop_from(|_| true)
+    }
+
+    /// Passes over the other senders, who keep their places.
+    fn pop_from(&mut self, is_eligible: impl Fn(&Sender) -> bool) -> Option<(Sender, Item)> {
+        let ((finish, _), sender) = self.order.extract_if(.., |_, sender| is_eligible(sender)).next()?;
+        let Entry::Occupied(mut line) = self.lines.entry(sender) else {
+            unreachable!("only a sender that has a line is scheduled")
+        };
+        let (item, _) = line.get_mut().pop_front().expect("no line is empty");
+        self.clock = self.clock.max(finish);
+        match line.get().front() {
+            Some(&(_, cost)) => self.schedule(sender, cost),
+            None => drop(line.remove()),
+        }
+        self.len -= 1;
+        Some((sender, item))
+    }
+
+    fn schedule(&mut self, sender: Sender, cost: usize) {
+        self.scheduled += 1;
+        self.order.insert((self.clock + cost as u64, self.scheduled), sender);
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// How many senders have something waiting.
+    pub fn senders(&self) -> usize {
+        self.lines.len()
+    }
+
+    pub fn len_of(&self, sender: &Sender) -> usize {
+        self.lines.get(sender).map_or(0, VecDeque::len)
+    }
+}
+
+/// A fair queue of two levels: groups share it equally, and each group's senders share its part. So a group gains
+/// nothing by having more senders.
+pub struct GroupFairQueue<Group, Sender, Item> {
+    /// One turn for each item, at that item's cost.
+    order: FairQueue<Group, ()>,
+    /// No group is empty.
+    groups: BTreeMap<Group, FairQueue<Sender, Item>>,
+}
+
+impl<Group, Sender, Item> Default for GroupFairQueue<Group, Sender, Item> {
+    fn default() -> Self {
+        Self { order: FairQueue::default(), groups: BTreeMap::new() }
+    }
+}
+
+impl<Group: Copy + Ord, Sender: Copy + Ord, Item> GroupFairQueue<Group, Sender, Item> {
+    pub fn push_costing(&mut self, group: Group, sender: Sender, item: Item, cost: usize) {
+        self.order.push_costing(group, (), cost);
+        self.groups.entry(group).or_default().push_costing(sender, item, cost);
+    }
+
+    pub fn pop(&mut self) -> Option<(Sender, Item)> {
+        self.pop_from(|_| true)
+    }
+
+    /// Passes over the other groups, which keep their places.
+    pub fn pop_from(&mut self, is_eligible: impl Fn(&Group) -> bool) -> Option<(Sender, Item)> {
+        let (group, ()) = self.order.pop_from(is_eligible)?;
+        let senders = self.groups.get_mut(&group).expect("only a group that has items has a turn");
+        let next = senders.pop();
+        if senders.is_empty() {
+            self.groups.remove(&group);
+        }
+        next
+    }
+
+    pub fn len(&self) -> usize {
+        self.order.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    /// How many groups have something waiting.
+    pub fn groups(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Group, &FairQueue<Sender, Item>)> {
+        self.groups.iter()
+    }
+
+    /// What this group has waiting, if anything.
+    pub fn group(&self, group: &Group) -> Option<&FairQueue<Sender, Item>> {
+        self.groups.get(group)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_latecomer_waits_for_one_item_of_each_flood() {
+        let mut fair_queue = FairQueue::default();
+        (0..3).for_each(|item| fair_queue.push('a', item));
+        fair_queue.push('b', 9);
+        assert_eq!((fair_queue.len(), fair_queue.senders(), fair_queue.len_of(&'a')), (4, 2, 3));
+        let order: Vec<_> = std::iter::from_fn(|| fair_queue.pop()).collect();
+        assert_eq!(order, [('a', 0), ('b', 9), ('a', 1), ('a', 2)]);
+        assert!(fair_queue.is_empty() && fair_queue.senders() == 0);
+    }
+
+    #[test]
+    fn a_costly_item_waits_for_as_many_cheap_ones_as_it_is_worth() {
+        let mut fair_queue = FairQueue::default();
+        (0..2).for_each(|_| fair_queue.push_costing('a', (), 30));
+        (0..7).for_each(|_| fair_queue.push_costing('b', (), 10));
+        let order = String::from_iter(std::iter::from_fn(|| fair_queue.pop()).map(|(sender, ())| sender));
+        assert_eq!(order, "bbabbbabb");
+    }
+
+    #[test]
+    fn a_group_gains_nothing_by_its_senders_and_shares_its_part_among_them() {
+        let mut fair_queue = GroupFairQueue::default();
+        "aaabc".chars().for_each(|sender| fair_queue.push_costing(0, sender, (), 10));
+        "zzz".chars().for_each(|sender| fair_queue.push_costing(1, sender, (), 10));
+        let order = String::from_iter(std::iter::from_fn(|| fair_queue.pop()).map(|(sender, ())| sender));
+        assert_eq!((order.as_str(), fair_queue.groups()), ("azbzczaa", 0));
+    }
+}

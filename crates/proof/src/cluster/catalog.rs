@@ -1,0 +1,253 @@
+//! The catalog's records. Each is a file of [`ProjectId::CATALOG`] with empty content and the record in
+//! its metadata, so reads, listings, proofs and secondaries all work on the catalog unchanged.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::balance::{Decision, Policy};
+use crate::group::{Group, Inviter, Membership};
+use crate::limits::ENTRY_BYTES;
+use crate::removal::Removal;
+use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata, Op, ProjectId, PublicKey};
+use crate::{EpochChange, RingId, RingPlan, Server, ServerId, Site, SiteId, Time, encode};
+
+const LABEL: &str = "record";
+
+/// The records under this prefix are those that amend a [`crate::Directory`].
+pub const LAYOUT: &str = "layout/";
+
+pub const USERS: &str = "users/";
+
+pub const GROUPS: &str = "groups/";
+
+pub const MEMBERSHIPS: &str = "members/";
+
+/// The latest [`Decision`] about each ring is under this prefix.
+pub const DECISIONS: &str = "balance/decisions/";
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    Administrators(Administrators),
+    Site(Site),
+    Server(Server),
+    Ring(RingPlan),
+    User(User),
+    Project(Project),
+    /// Takes the place of a server's record. Its id is never used again.
+    Departure(ServerId),
+    Announcement(Announcement),
+    /// The catalog's own copy of the order that appointed this generation of administrators, for proven orders
+    /// to show. It is kept encoded, since an order holds records.
+    Rotation {
+        generation: u64,
+        order: Blob,
+    },
+    Invitation(Invitation),
+    Removal(Removal),
+    Group(Group),
+    Membership(Membership),
+    Policy(Policy),
+    /// The catalog's own copy of the order that published the policy, for proven orders to show. It is kept encoded.
+    PolicyOrder(Blob),
+    Decision(Decision),
+}
+
+/// The newest epoch of a ring that the catalog has been shown. Whoever knows it believes no earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    pub committee: Committee,
+    /// The latest recoveries, oldest first.
+    pub cuts: Vec<Cut>,
+}
+
+/// Whoever holds the ticket's secret may enrol one key under this name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Invitation {
+    pub ticket: PublicKey,
+    pub name: String,
+    /// Using it or withdrawing it sets this to zero.
+    pub expires: Time,
+    /// `None` if the administrators issued it.
+    pub inviter: Option<Inviter>,
+}
+
+/// An enrolled user, who may create projects.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct User {
+    pub key: PublicKey,
+    pub name: String,
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Project {
+    pub id: ProjectId,
+    pub name: String,
+    pub home: SiteId,
+    pub faults: u8,
+    pub owner: PublicKey,
+    /// What the id was made with, so that nobody can claim another's id.
+    pub salt: u64,
+}
+
+/// A record with its proof, which a ring can check knowing only the founding document.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fact {
+    pub path: String,
+    /// To [`crate::Query::Latest`] of that path, with the catalog's epoch changes from its founding.
+    pub answer: Answer,
+}
+
+impl Fact {
+    /// The operations that bring this into a ring, in order. There is one, unless the catalog has had more
+    /// epochs than fit in a request.
+    pub fn into_imports(mut self) -> Vec<Op> {
+        let epoch = self.answer.certificate.header.epoch;
+        self.answer.epoch_changes.truncate(usize::try_from(epoch.0).unwrap_or(usize::MAX));
+        let mut runs = in_runs(std::mem::take(&mut self.answer.epoch_changes));
+        self.answer.epoch_changes = runs.pop().unwrap_or_default();
+        let mut ops: Vec<_> = runs.into_iter().map(Op::FollowCatalog).collect();
+        ops.push(Op::Import(Box::new(self)));
+        ops
+    }
+}
+
+/// Cuts epoch changes into runs that each fit in a request.
+pub fn in_runs(epoch_changes: Vec<EpochChange>) -> Vec<Vec<EpochChange>> {
+    let (mut runs, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for epoch_change in epoch_changes {
+        let size = encode(&epoch_change).len();
+        match runs.last_mut().filter(|_| bytes + size <= ENTRY_BYTES / 2) {
+            Some(run) => run.push(epoch_change),
+            None => {
+                runs.push(vec![epoch_change]);
+                bytes = 0;
+            }
+        }
+        bytes += size;
+    }
+    runs
+}
+
+impl Project {
+    pub fn new(ring: RingId, name: &str, home: SiteId, faults: u8, owner: PublicKey, salt: u64) -> Self {
+        Self {
+            id: ProjectId::new(ring, name, &owner, salt),
+            name: name.to_owned(),
+            home,
+            faults,
+            owner,
+            salt,
+        }
+    }
+
+    pub fn into_private(self) -> Self {
+        Self { id: self.id.into_private(), ..self }
+    }
+
+    /// Refuses a project that the catalog would not take, whatever its state.
+    pub fn check(&self) -> Result<(), Invalid> {
+        let (name, ring) = (&self.name, self.id.born_in());
+        if !is_plain_name(name) {
+            return Err(Invalid::Malformed(
+                "a project's name has 1 to 63 of a-z, 0-9, '.', '_' and '-', and starts with a letter or digit",
+            ));
+        }
+        let public_id = ProjectId::new(ring, name, &self.owner, self.salt);
+        if ring == RingId::CATALOG || ![public_id, public_id.into_private()].contains(&self.id) {
+            return Err(Invalid::Malformed("a project's id is not made from its name and owner"));
+        }
+        Ok(())
+    }
+}
+
+/// Whether a name is safe in an address, in a file name and on a terminal.
+pub(crate) fn is_plain_name(name: &str) -> bool {
+    let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
+    name.len() <= 63 && name.starts_with(plain) && name.chars().all(|c| plain(c) || "._-".contains(c))
+}
+
+impl Record {
+    pub fn key(&self) -> Key {
+        match self {
+            Self::Administrators(_) => administrators_key(),
+            Self::Site(site) => key(format!("{LAYOUT}sites/{}", site.id)),
+            Self::Server(Server { id, .. }) | Self::Departure(id) => key(format!("{LAYOUT}servers/{id}")),
+            Self::Announcement(announcement) => announcement_key(announcement.committee.ring),
+            Self::Rotation { generation, .. } => rotation_key(*generation),
+            Self::Invitation(invitation) => invitation_key(&invitation.ticket),
+            Self::Policy(_) => policy_key(),
+            Self::PolicyOrder(_) => policy_order_key(),
+            Self::Decision(decision) => decision_key(decision.change.ring()),
+            Self::Removal(removal) => removal_key(removal.project),
+            Self::Ring(plan) => ring_key(plan.ring),
+            Self::User(user) => user_key(&user.key),
+            Self::Project(project) => project_key(&project.name),
+            Self::Group(group) => group_key(&group.key()),
+            Self::Membership(membership) => membership_key(&membership.group, &membership.user),
+        }
+    }
+
+    pub fn to_metadata(&self) -> Metadata {
+        Metadata::from([(LABEL.to_owned(), encode(self).into())])
+    }
+
+    pub fn from_metadata(metadata: &Metadata) -> Option<Self> {
+        borsh::from_slice(metadata.get(LABEL)?).ok()
+    }
+}
+
+pub fn administrators_key() -> Key {
+    key(format!("{LAYOUT}administrators"))
+}
+
+pub fn rotation_key(generation: u64) -> Key {
+    key(format!("{LAYOUT}rotations/{generation}"))
+}
+
+pub fn policy_key() -> Key {
+    key(format!("{LAYOUT}policy"))
+}
+
+pub fn policy_order_key() -> Key {
+    key("balance/order".into())
+}
+
+pub fn decision_key(ring: RingId) -> Key {
+    key(format!("{DECISIONS}{ring}"))
+}
+
+pub fn ring_key(ring: RingId) -> Key {
+    key(format!("{LAYOUT}rings/{ring}"))
+}
+
+pub fn announcement_key(ring: RingId) -> Key {
+    key(format!("{LAYOUT}epochs/{ring}"))
+}
+
+pub fn invitation_key(ticket: &PublicKey) -> Key {
+    key(format!("invitations/{ticket}"))
+}
+
+pub fn user_key(user: &PublicKey) -> Key {
+    key(format!("{USERS}{user}"))
+}
+
+pub fn group_key(group: &PublicKey) -> Key {
+    key(format!("{GROUPS}{group}"))
+}
+
+pub fn membership_key(group: &PublicKey, user: &PublicKey) -> Key {
+    key(format!("{MEMBERSHIPS}{group}/{user}"))
+}
+
+pub fn project_key(name: &str) -> Key {
+    key(format!("projects/{name}"))
+}
+
+pub fn removal_key(project: ProjectId) -> Key {
+    key(format!("removals/{project}"))
+}
+
+fn key(path: String) -> Key {
+    Key::new(ProjectId::CATALOG, path)
+}

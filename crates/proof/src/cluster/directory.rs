@@ -1,0 +1,261 @@
+//! Who and where everyone is: the founding document, amended by the catalog's records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::balance::Policy;
+use crate::catalog::{Announcement, Record, in_runs};
+use crate::{
+    Administrators, ClusterId, Committee, Document, EpochChain, Founding, Hash, Invalid, Key, Order,
+};
+use crate::{Epoch, EpochChange, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Verifier};
+
+/// Assumed between sites whose round trip nobody configured.
+const DEFAULT_ROUND_TRIP_MS: u16 = 150;
+
+#[derive(Clone, Debug)]
+pub struct Directory {
+    pub cluster: ClusterId,
+    pub founding: Arc<Founding>,
+    pub administrators: Administrators,
+    pub sites: BTreeMap<SiteId, Site>,
+    pub servers: BTreeMap<ServerId, Server>,
+    /// Each ring as it was founded. Its [`EpochChain`] leads from there to the present.
+    pub rings: BTreeMap<RingId, Arc<Committee>>,
+    /// For the rings that the catalog knows to have changed since.
+    pub announcements: BTreeMap<RingId, Announcement>,
+    /// The servers that were removed.
+    pub departed: BTreeSet<ServerId>,
+    /// The orders that appointed new administrators, by generation.
+    pub rotations: BTreeMap<u64, Order>,
+    /// For automatic balancing.
+    pub policy: Option<Policy>,
+    amendments: BTreeMap<Key, Record>,
+    /// Each is worked out when it is first needed, and then serves all who share this directory.
+    placements: BTreeMap<SiteId, OnceLock<Placement>>,
+}
+
+/// A directory as a file. The cluster's id covers the founding only: the amendments are as trustworthy as
+/// whoever handed the file over, until the catalog has been read.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DirectoryFile {
+    pub founding: Founding,
+    pub amendments: Vec<Record>,
+}
+
+impl Document for DirectoryFile {
+    const KIND: &'static str = "cluster";
+    const FORMAT: u32 = 1;
+}
+
+impl From<Founding> for DirectoryFile {
+    fn from(founding: Founding) -> Self {
+        Self { founding, amendments: Vec::new() }
+    }
+}
+
+impl DirectoryFile {
+    pub fn open(self) -> Result<Directory, Invalid> {
+        let mut directory = Directory::new(self.founding)?;
+        self.amendments.into_iter().for_each(|record| directory.amend(record));
+        Ok(directory)
+    }
+}
+
+impl Directory {
+    pub fn new(founding: Founding) -> Result<Self, Invalid> {
+        let cluster = founding.cluster();
+        let directory = Self {
+            cluster,
+            administrators: founding.administrators.clone(),
+            sites: founding.sites.iter().map(|site| (site.id, site.clone())).collect(),
+            servers: founding.servers.iter().map(|server| (server.id, server.clone())).collect(),
+            rings: founding.rings.iter().map(|plan| (plan.ring, Arc::new(plan.committee(cluster)))).collect(),
+            placements: founding.sites.iter().map(|site| (site.id, OnceLock::new())).collect(),
+            founding: Arc::new(founding),
+            announcements: BTreeMap::new(),
+            departed: BTreeSet::new(),
+            rotations: BTreeMap::new(),
+            policy: None,
+            amendments: BTreeMap::new(),
+        };
+        directory.rings.values().try_for_each(|committee| committee.check_shape())?;
+        if !directory.rings.contains_key(&RingId::CATALOG) {
+            return Err(Invalid::Malformed("the founding document names no catalog"));
+        }
+        Ok(directory)
+    }
+
+    /// Takes in a record that the caller has verified to be the catalog's latest.
+    pub fn amend(&mut self, record: Record) {
+        match record.clone() {
+            Record::Administrators(administrators) => self.administrators = administrators,
+            Record::Site(site) => drop(self.sites.insert(site.id, site)),
+            Record::Server(server) => drop(self.servers.insert(server.id, server)),
+            Record::Ring(plan) => drop(self.rings.insert(plan.ring, Arc::new(plan.committee(self.cluster)))),
+            Record::Departure(server) => {
+                self.servers.remove(&server);
+                self.departed.insert(server);
+            }
+            Record::Announcement(new) => {
+                let known = self.announcements.get(&new.committee.ring);
+                // A stale copy of the catalog must not bring a retired epoch back.
+                if known.is_some_and(|known| known.committee.epoch > new.committee.epoch) {
+                    return;
+                }
+                self.announcements.insert(new.committee.ring, new);
+            }
+            Record::Policy(policy) => self.policy = Some(policy),
+            Record::PolicyOrder(_) | Record::Decision(_) => return,
+            Record::Rotation { generation, order } => {
+                self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));
+            }
+            Record::User(_)
+            | Record::Project(_)
+            | Record::Invitation(_)
+            | Record::Removal(_)
+            | Record::Group(_)
+            | Record::Membership(_) => return,
+        }
+        self.amendments.insert(record.key(), record);
+        self.placements = self.sites.keys().map(|site| (*site, OnceLock::new())).collect();
+    }
+
+    /// What each ring's [`Committee::appointment`] should be.
+    pub fn appointment(&self) -> Option<Hash> {
+        self.rotations.values().last().map(Order::digest)
+    }
+
+    /// A policy lapses with the administrators who signed it.
+    pub fn policy_in_force(&self) -> Option<&Policy> {
+        self.policy.as_ref().filter(|policy| policy.catalog.appointment == self.appointment())
+    }
+
+    pub fn directory_file(&self) -> DirectoryFile {
+        DirectoryFile {
+            founding: (*self.founding).clone(),
+            amendments: self.amendments.values().cloned().collect(),
+        }
+    }
+
+    pub fn epoch_chain(&self, ring: RingId) -> Option<EpochChain> {
+        self.rings.get(&ring).cloned().map(EpochChain::new)
+    }
+
+    /// The epoch chain of any ring, founded or split off, by its epoch changes from the founding on.
+    pub fn trace(
+        &self,
+        verifier: &Verifier,
+        ring: RingId,
+        epoch_changes: &[EpochChange],
+    ) -> Result<EpochChain, Invalid> {
+        let founded =
+            self.epoch_chain(ring.founded()).ok_or(Invalid::Malformed("no such ring was founded"))?;
+        founded.trace(verifier, ring, epoch_changes)
+    }
+
+    /// The operations that tell the catalog of the epochs in this epoch chain that it had not announced when it was read.
+    pub fn unannounced(&self, epoch_chain: &EpochChain) -> Vec<Op> {
+        let mut ops = Vec::new();
+        // The catalog learns of a child ring from its parent's epoch changes, which come first.
+        for stretch in epoch_chain.since(Epoch(0)).chunk_by(|a, b| a.ring() == b.ring()) {
+            let Some(ring) = stretch[0].ring().ok().filter(|ring| *ring != RingId::CATALOG) else { continue };
+            let announced = self.announcements.get(&ring).map_or(Epoch(0), |known| known.committee.epoch);
+            let news = stretch.iter().filter(|it| it.ends().is_ok_and(|epoch| epoch >= announced));
+            let runs = in_runs(news.cloned().collect());
+            ops.extend(runs.into_iter().map(|epoch_changes| Op::Announce { ring, epoch_changes }));
+        }
+        ops
+    }
+
+    /// The ring in which this key's project was born.
+    pub fn ring_of(&self, key: &Key) -> Option<RingId> {
+        self.rings.values().find(|committee| committee.range.contains(key)).map(|committee| committee.ring)
+    }
+
+    /// The rings in which a project with this home and f may be born.
+    pub fn rings_for(&self, home: SiteId, faults: u8) -> Vec<RingId> {
+        let fits = |ring: &&Arc<Committee>| {
+            ring.ring != RingId::CATALOG
+                && ring.members[0].site == home
+                && ring.faults() == usize::from(faults)
+        };
+        self.rings.values().filter(fits).map(|ring| ring.ring).collect()
+    }
+
+    /// The f of a project with this home, unless its owner chooses.
+    pub fn usual_faults(&self, home: SiteId) -> u8 {
+        if self.rings_for(home, 2).is_empty() { 1 } else { 2 }
+    }
+
+    /// Of [`Self::rings_for`], the one that a project of this name goes to, unless its owner chooses.
+    pub fn ring_for(&self, name: &str, home: SiteId, faults: u8) -> Option<RingId> {
+        let (rings, hash) = (self.rings_for(home, faults), Hash::of_bytes(name.as_bytes()).0);
+        usize::from(u16::from_le_bytes([hash[0], hash[1]])).checked_rem(rings.len()).map(|at| rings[at])
+    }
+
+    /// How this site's secondaries share the rings.
+    pub fn placement(&self, site: SiteId) -> &Placement {
+        let kept = self.placements.get(&site);
+        kept.map_or(Placement::none(), |kept| kept.get_or_init(|| Placement::of(self, site)))
+    }
+
+    pub fn primaries(&self) -> impl Iterator<Item = &Server> {
+        self.servers.values().filter(|server| server.role == Role::Primary)
+    }
+
+    pub fn server_name(&self, id: ServerId) -> String {
+        self.servers.get(&id).map_or_else(|| format!("server {id}"), |server| server.name.clone())
+    }
+
+    /// As a list for a person to read.
+    pub fn server_names(&self, ids: impl IntoIterator<Item = ServerId>) -> String {
+        Vec::from_iter(ids.into_iter().map(|id| self.server_name(id))).join(", ")
+    }
+
+    pub fn site_name(&self, id: SiteId) -> String {
+        self.sites.get(&id).map_or_else(|| format!("site {id}"), |site| site.name.clone())
+    }
+
+    pub fn site_named(&self, name: &str) -> Option<SiteId> {
+        self.sites.values().find(|site| site.name == name).map(|site| site.id)
+    }
+
+    /// The usual one-way delay.
+    pub fn delay(&self, a: SiteId, b: SiteId) -> Duration {
+        Duration::from_millis(round_trip_ms(|id| self.sites.get(&id), a, b).into()) / 2
+    }
+
+    /// What the network alone makes a save wait: to the leader, propose, prepare, and the commit votes
+    /// back to `client`, with `voters` members answering each step. 2f+1 gives the best case, and
+    /// 3f+1 the case in which the f nearest are silent.
+    pub fn save_time(
+        &self,
+        committee: &Committee,
+        leader: SiteId,
+        client: SiteId,
+        voters: usize,
+    ) -> Duration {
+        let sites = || committee.members.iter().map(|member| member.site);
+        let heard = |sent: &[Duration], listener| {
+            let mut arrivals: Vec<_> =
+                sites().zip(sent).map(|(site, at)| *at + self.delay(site, listener)).collect();
+            arrivals.sort_unstable();
+            arrivals[voters - 1]
+        };
+        let proposed: Vec<_> =
+            sites().map(|site| self.delay(client, leader) + self.delay(leader, site)).collect();
+        let prepared: Vec<_> =
+            sites().zip(&proposed).map(|(site, at)| heard(&proposed, site).max(*at)).collect();
+        heard(&prepared, client)
+    }
+}
+
+/// Either site may list it.
+pub(crate) fn round_trip_ms<'a>(site: impl Fn(SiteId) -> Option<&'a Site>, a: SiteId, b: SiteId) -> u16 {
+    let listed = |from, to| site(from)?.round_trips_ms.iter().find(|(id, _)| *id == to).map(|(_, ms)| *ms);
+    if a == b { 0 } else { listed(a, b).or_else(|| listed(b, a)).unwrap_or(DEFAULT_ROUND_TRIP_MS) }
+}

@@ -1,0 +1,81 @@
+//! The founding document: the root of all trust. A cluster's id is its hash, which clients pin.
+//!
+//! It holds the first layout as well as the first catalog, so a cluster can start without asking anyone.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Administrators, ClusterId, Committee, Epoch, Hash, KeyRange, Member, PublicKey, RingId};
+use crate::{FoundingSummary, ServerId, SiteId, Time, View};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Founding {
+    pub name: String,
+    pub time: Time,
+    pub administrators: Administrators,
+    pub sites: Vec<Site>,
+    pub servers: Vec<Server>,
+    /// [`RingId::CATALOG`] among them.
+    pub rings: Vec<RingPlan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Site {
+    pub id: SiteId,
+    pub name: String,
+    /// The usual round trip to other sites. It is configured, not measured, so no liar can stretch it.
+    pub round_trips_ms: Vec<(SiteId, u16)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Server {
+    pub id: ServerId,
+    pub name: String,
+    pub site: SiteId,
+    pub role: Role,
+    /// `host:port`.
+    pub address: String,
+    pub identity: PublicKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    Primary,
+    Secondary,
+}
+
+/// A ring's first members, the one at its home first.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RingPlan {
+    pub ring: RingId,
+    /// As in [`Committee::appointment`].
+    pub appointment: Option<Hash>,
+    pub members: Vec<Member>,
+}
+
+impl Founding {
+    pub fn cluster(&self) -> ClusterId {
+        self.founding_summary().cluster()
+    }
+
+    pub fn founding_summary(&self) -> FoundingSummary {
+        FoundingSummary {
+            administrators: self.administrators.clone(),
+            layout: Hash::of("keel/layout/1", self),
+        }
+    }
+}
+
+impl RingPlan {
+    pub fn committee(&self, cluster: ClusterId) -> Committee {
+        Committee {
+            cluster,
+            ring: self.ring,
+            epoch: Epoch(0),
+            range: KeyRange::born_in(self.ring),
+            first_view: View(0),
+            recovered_from: None,
+            appointment: self.appointment,
+            members: self.members.clone(),
+        }
+    }
+}

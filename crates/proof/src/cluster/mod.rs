@@ -1,0 +1,13 @@
+//! What a cluster consists of, and who may change it: its servers and users, the catalog's records, and the administrators' orders.
+
+pub mod balance;
+pub mod catalog;
+pub(crate) mod delegation;
+pub(crate) mod directory;
+pub(crate) mod document;
+pub(crate) mod founding;
+pub mod group;
+pub(crate) mod layout;
+pub(crate) mod order;
+pub(crate) mod placement;
+pub(crate) mod proven_order;

@@ -1,0 +1,190 @@
+//! What the administrators may order. An order needs a threshold of their keys.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::catalog::{Project, Record};
+use crate::limits::ORDER_SIGNATURES;
+use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
+use crate::{Committee, Epoch, Header, Key, KeyRange, Member, RingId, ServerId, SiteId, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Administrators {
+    pub keys: BTreeSet<PublicKey>,
+    pub threshold: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Writes records to the catalog. Each names the version that it replaces, or 0, against replay.
+    Publish(Vec<(VersionNumber, Record)>),
+    ChangeMembers(MemberChange),
+    /// The members are to stop voting in this epoch for good.
+    Fence {
+        ring: RingId,
+        epoch: Epoch,
+    },
+    /// After a fence: the ring goes on from `last`, with these members.
+    Recover {
+        last: Box<Header>,
+        next: Box<Committee>,
+    },
+    Split(Split),
+    SetOwner(SetOwner),
+    SetCap(SetCap),
+}
+
+/// A user is to become an owner of a project, whose owners may all be gone. Nobody else's right changes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SetOwner {
+    /// The whole record, so that an administrator with no network can check which project the id stands for.
+    pub project: Project,
+    pub owner: PublicKey,
+    pub expires: Time,
+}
+
+/// The administrators limit how much a project may hold. See [`crate::Cap`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SetCap {
+    /// The whole record, as in [`SetOwner`].
+    pub project: Project,
+    /// `None` lifts the cap.
+    pub bytes: Option<u64>,
+    /// The range of each of the project's rings, with that ring's share of `bytes`.
+    pub shares: Vec<(KeyRange, u64)>,
+    /// Of two orders, the one that expires later prevails.
+    pub expires: Time,
+}
+
+/// A ring's lasting note of a [`SetOwner`] that it has obeyed, which every member of the project can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Takeover {
+    /// The order's digest.
+    pub order: Hash,
+    pub owner: PublicKey,
+    pub time: Time,
+}
+
+/// A ring is to give its upper keys to a new ring of the same members.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Split {
+    pub ring: RingId,
+    /// The order applies only while this is the ring's range, and so only once.
+    pub range: KeyRange,
+    /// The new ring's first key. With none, the ring takes the middle of its files.
+    pub at: Option<Key>,
+    pub expires: Time,
+}
+
+/// A ring is to change its members, once all who are new to it have copied its data.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberChange {
+    pub ring: RingId,
+    /// The order applies only while these are the members, in this order.
+    pub from: Vec<ServerId>,
+    /// The next members, with the home member first.
+    pub to: Vec<NextMember>,
+    pub expires: Time,
+}
+
+/// A future member, without its voting key. The server supplies that key when it joins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NextMember {
+    pub server: ServerId,
+    pub site: SiteId,
+    pub identity: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub cluster: ClusterId,
+    pub command: Command,
+    pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+impl MemberChange {
+    pub fn applies_to(&self, committee: &Committee, time: Time) -> bool {
+        self.ring == committee.ring
+            && time <= self.expires
+            && committee.servers().eq(self.from.iter().copied())
+    }
+
+    pub fn joiners(&self) -> impl Iterator<Item = &NextMember> {
+        self.to.iter().filter(|next_member| !self.from.contains(&next_member.server))
+    }
+
+    pub fn leavers(&self) -> impl Iterator<Item = ServerId> {
+        self.from
+            .iter()
+            .copied()
+            .filter(|server| self.to.iter().all(|next_member| next_member.server != *server))
+    }
+}
+
+impl From<Member> for NextMember {
+    fn from(Member { server, site, identity, .. }: Member) -> Self {
+        Self { server, site, identity }
+    }
+}
+
+impl Split {
+    pub fn applies_to(&self, committee: &Committee, time: Time) -> bool {
+        self.is_for(committee) && time <= self.expires
+    }
+
+    pub fn is_for(&self, committee: &Committee) -> bool {
+        (self.ring, &self.range) == (committee.ring, &committee.range)
+    }
+}
+
+impl NextMember {
+    pub fn voting_with(self, voting: PublicKey) -> Member {
+        Member { server: self.server, site: self.site, identity: self.identity, voting }
+    }
+}
+
+impl Order {
+    pub fn new(cluster: ClusterId, command: Command) -> Self {
+        Self { cluster, command, signatures: Vec::new() }
+    }
+
+    pub fn digest(&self) -> Hash {
+        Hash::of("keel/order/1", &(self.cluster, &self.command))
+    }
+
+    pub fn signed_by(mut self, administrator: &SecretKey) -> Self {
+        self.signatures.push((administrator.public(), administrator.sign(&self.digest())));
+        self
+    }
+}
+
+impl Verifier {
+    pub fn order<'a>(
+        &self,
+        cluster: ClusterId,
+        administrators: &Administrators,
+        order: &'a Order,
+    ) -> Result<Verified<&'a Command>, Invalid> {
+        if order.cluster != cluster {
+            return Err(Invalid::Cluster);
+        }
+        // Whoever passes an order on could otherwise pad it, and orders are kept for good in rings' epoch chains.
+        if order.signatures.len() > ORDER_SIGNATURES {
+            return Err(Invalid::Malformed("an order has too many signatures"));
+        }
+        let digest = order.digest();
+        let mut signers = BTreeSet::new();
+        for (key, signature) in &order.signatures {
+            if administrators.keys.contains(key) && signers.insert(key) {
+                self.signature(key, &digest, signature)?;
+            }
+        }
+        let (found, needed) = (signers.len(), usize::from(administrators.threshold.max(1)));
+        if found < needed {
+            Err(Invalid::TooFewSigners { found, needed })
+        } else {
+            Ok(Verified(&order.command))
+        }
+    }
+}

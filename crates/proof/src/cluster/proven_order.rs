@@ -1,0 +1,142 @@
+//! An order that proves its own authority, for when the catalog cannot be asked.
+//!
+//! A cluster's id commits to its founding administrators. A proven order opens that commitment, and then
+//! shows each change of administrators since. So it can be checked knowing only the id.
+//!
+//! ⚠ A chain cannot show that it is the newest. So each epoch of a ring names the change that it knows of, and a
+//! proven order must pass through that one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::balance::{DecisionProof, Policy};
+use crate::catalog::Record;
+use crate::{
+    Administrators, ClusterId, Command, Committee, Hash, Header, Invalid, MemberChange, Order, Verified,
+    Verifier, VersionNumber,
+};
+
+/// The founding document, with all but the administrators reduced to a hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FoundingSummary {
+    pub administrators: Administrators,
+    pub layout: Hash,
+}
+
+/// An order, with the proof that its signers were the cluster's administrators.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvenOrder {
+    pub founding_summary: FoundingSummary,
+    /// The orders that published new administrators, oldest first.
+    pub rotations: Vec<Order>,
+    pub order: Order,
+    /// If the order is a policy: what the catalog decided under it. That command is then the one to obey.
+    pub decision: Option<Box<DecisionProof>>,
+}
+
+impl FoundingSummary {
+    pub fn cluster(&self) -> ClusterId {
+        ClusterId(Hash::of("keel/founding/1", self))
+    }
+}
+
+impl ProvenOrder {
+    pub fn new(founding_summary: FoundingSummary, rotations: Vec<Order>, order: Order) -> Self {
+        Self { founding_summary, rotations, order, decision: None }
+    }
+
+    pub fn command(&self) -> &Command {
+        self.decision.as_ref().map_or(&self.order.command, |decision| &decision.command)
+    }
+
+    /// The catalog's header that proves the decision, if the catalog decided this.
+    pub fn catalog_header(&self) -> Option<&Header> {
+        self.decision.as_ref().map(|decision| &decision.certificate.header)
+    }
+
+    /// Whether this verified proven order rests on no epoch of the catalog before `known`, and on no fork from before it.
+    /// Whoever has stolen the keys of an ended epoch can certify any number of later epochs.
+    pub fn agrees_with(&self, known: &Committee) -> bool {
+        let (Some(decision), Some(policy)) = (&self.decision, Policy::published_by(&self.order.command))
+        else {
+            return true;
+        };
+        known.epoch <= policy.catalog.epoch || decision.passes_through(known)
+    }
+
+    /// Whether a joiner that holds `held` should use this proven order instead. Anyone can hand out an old decision, which
+    /// the ring would refuse. So a decision displaces only an earlier decision, and never the administrators' order.
+    pub fn supersedes(&self, held: &Self) -> bool {
+        match (self.catalog_header(), held.catalog_header()) {
+            // Each member of the catalog brings its own proof of one decision. Only a later epoch's is worth having.
+            (Some(new), Some(old)) if new.epoch == old.epoch => {
+                new.height > old.height && self.command() != held.command()
+            }
+            (Some(new), Some(old)) => new.epoch > old.epoch,
+            (Some(_), None) => false,
+            (None, _) => self.order != held.order,
+        }
+    }
+
+    pub fn member_change(&self) -> Option<&MemberChange> {
+        if let Command::ChangeMembers(member_change) = self.command() { Some(member_change) } else { None }
+    }
+}
+
+/// The administrators whom an order appoints, with the version of the record that the order replaces.
+fn appointed(rotation: &Order) -> Option<(VersionNumber, &Administrators)> {
+    let Command::Publish(records) = &rotation.command else { return None };
+    records.iter().find_map(|(replaces, record)| match record {
+        Record::Administrators(administrators) => Some((*replaces, administrators)),
+        _ => None,
+    })
+}
+
+impl Verifier {
+    /// Returns the command that a proven order proves. `appointment` is the latest change of administrators that the caller
+    /// knows of, as in [`crate::Committee::appointment`].
+    pub fn proven_order<'a>(
+        &self,
+        cluster: ClusterId,
+        appointment: Option<Hash>,
+        proven_order: &'a ProvenOrder,
+    ) -> Result<Verified<&'a Command>, Invalid> {
+        if proven_order.founding_summary.cluster() != cluster {
+            return Err(Invalid::Cluster);
+        }
+        let signers = self.rotations(
+            cluster,
+            &proven_order.founding_summary.administrators,
+            appointment,
+            &proven_order.rotations,
+        )?;
+        let command = self.order(cluster, &signers, &proven_order.order)?;
+        match &proven_order.decision {
+            Some(decision) => self.decision(proven_order, command, decision),
+            None => Ok(command),
+        }
+    }
+
+    /// The administrators that these changes lead to, from the founders and by way of `appointment`.
+    pub fn rotations<'a>(
+        &self,
+        cluster: ClusterId,
+        founders: &'a Administrators,
+        appointment: Option<Hash>,
+        rotations: &'a [Order],
+    ) -> Result<Verified<&'a Administrators>, Invalid> {
+        if appointment.is_some_and(|known| rotations.iter().all(|rotation| rotation.digest() != known)) {
+            return Err(Invalid::Malformed("these administrators have been replaced"));
+        }
+        let mut administrators = founders;
+        for (generation, rotation) in (1..).map(VersionNumber).zip(rotations) {
+            self.order(cluster, administrators, rotation)?;
+            // Each change must name its own place in the series. Otherwise an old change could be shown again, if its
+            // first signers were ever reappointed.
+            let next = appointed(rotation).filter(|(replaces, _)| *replaces == generation);
+            (_, administrators) =
+                next.ok_or(Invalid::Malformed("a change of administrators is out of place"))?;
+            self.order(cluster, administrators, rotation)?;
+        }
+        Ok(Verified(administrators))
+    }
+}

@@ -1,0 +1,194 @@
+//! A ring during one epoch: its keys' range, its 3f+1 members, and who leads which view.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::{PATH_BYTES, RING_MEMBERS};
+use crate::{
+    Claim, ClusterId, Epoch, Hash, Invalid, ProjectId, PublicKey, RingId, SecretKey, ServerId, SiteId,
+    Statement, View,
+};
+
+/// A file's full name. Keys order by project, then by the bytes of the path.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Key {
+    pub project: ProjectId,
+    pub path: String,
+}
+
+/// From `start` up to, and not including, `end`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyRange {
+    pub start: Key,
+    pub end: Key,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    pub server: ServerId,
+    pub site: SiteId,
+    /// The server's lasting key, which vouches for a new voting key.
+    pub identity: PublicKey,
+    /// The key that signs the member's statements. It is stored in the vote log, and is lost with that log.
+    pub voting: PublicKey,
+}
+
+/// A primary's voting keys. The key for the catalog is separate, because it serves for only one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VotingKeys<K = PublicKey> {
+    pub rings: K,
+    pub catalog: K,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Committee {
+    pub cluster: ClusterId,
+    pub ring: RingId,
+    pub epoch: Epoch,
+    pub range: KeyRange,
+    /// Views carry on across epochs, so that a handover does not bring back a deposed leader.
+    pub first_view: View,
+    /// After a recovery, the header that this epoch builds on. Otherwise it builds on a handover.
+    pub recovered_from: Option<Hash>,
+    /// The digest of the order that appointed the administrators, or `None` under the founders. The administrators
+    /// whom that order replaced have no say in this epoch.
+    pub appointment: Option<Hash>,
+    /// The home member first, and then the order in which the others lead.
+    pub members: Vec<Member>,
+}
+
+impl Key {
+    pub fn new(project: ProjectId, path: impl Into<String>) -> Self {
+        Self { project, path: path.into() }
+    }
+}
+
+impl KeyRange {
+    /// The range that a ring is founded with: all the projects that are born in it.
+    pub fn born_in(ring: RingId) -> Self {
+        let first = |ring| Key::new(ProjectId::first_in(ring), "");
+        Self { start: first(ring), end: first(RingId(ring.0.saturating_add(1))) }
+    }
+
+    /// All of one project.
+    pub fn of(project: ProjectId) -> Self {
+        Self { start: Key::new(project, ""), end: Key::new(ProjectId(project.0.saturating_add(1)), "") }
+    }
+
+    /// This range, widened to the whole of each project that it meets.
+    pub fn whole_projects(&self) -> Self {
+        let end = if self.end.path.is_empty() { self.end.clone() } else { Self::of(self.end.project).end };
+        Self { start: Key::new(self.start.project, ""), end }
+    }
+
+    pub fn overlap(&self, other: &Self) -> Option<Self> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        (start < end).then(|| Self { start: start.clone(), end: end.clone() })
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.start <= *key && *key < self.end
+    }
+
+    /// Whether some of the project's files could be in this range.
+    pub fn meets(&self, project: ProjectId) -> bool {
+        self.start.project <= project && Key::new(project, "") < self.end
+    }
+
+    /// Whether all of the project's files are in this range.
+    pub fn encloses(&self, project: ProjectId) -> bool {
+        self.start <= Key::new(project, "") && project < self.end.project
+    }
+}
+
+impl VotingKeys {
+    pub fn of(&self, ring: RingId) -> PublicKey {
+        if ring == RingId::CATALOG { self.catalog } else { self.rings }
+    }
+}
+
+impl VotingKeys<SecretKey> {
+    /// Neither key may follow from the other, since they are erased at different times.
+    pub fn make(mut key_for: impl FnMut(&'static str) -> SecretKey) -> Self {
+        Self { rings: key_for("voting"), catalog: key_for("catalog") }
+    }
+
+    pub fn public(&self) -> VotingKeys {
+        VotingKeys { rings: self.rings.public(), catalog: self.catalog.public() }
+    }
+}
+
+impl Committee {
+    /// How many members may lie: f.
+    pub fn faults(&self) -> usize {
+        self.members.len().saturating_sub(1) / 3
+    }
+
+    pub fn quorum(&self) -> usize {
+        2 * self.faults() + 1
+    }
+
+    pub fn leader(&self, view: View) -> &Member {
+        &self.members[(view.0 % self.members.len() as u64) as usize]
+    }
+
+    pub fn member(&self, server: ServerId) -> Result<&Member, Invalid> {
+        self.members.iter().find(|member| member.server == server).ok_or(Invalid::Stranger(server))
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> + '_ {
+        self.members.iter().map(|member| member.server)
+    }
+
+    /// The same ring in its next epoch, for the caller to amend.
+    pub fn successor(&self, first_view: View) -> Self {
+        Self { epoch: self.epoch.next(), first_view, recovered_from: None, ..self.clone() }
+    }
+
+    /// Both halves of a split, in the next epoch: this ring below `at`, and its child ring from there on.
+    /// `None` if either would have no keys, or if `at` is too long for a path.
+    pub fn halves(&self, at: &Key, first_view: View) -> Option<[Self; 2]> {
+        let (mut lower, mut upper) = (self.successor(first_view), self.successor(first_view));
+        (lower.range.end, upper.range.start) = (at.clone(), at.clone());
+        upper.ring = self.ring.child_ring(&self.range);
+        (self.range.start < *at && *at < self.range.end && at.path.len() <= PATH_BYTES)
+            .then_some([lower, upper])
+    }
+
+    pub fn statement(&self, claim: Claim) -> Statement {
+        Statement { cluster: self.cluster, ring: self.ring, epoch: self.epoch, claim }
+    }
+
+    /// Refuses a committee whose size, sites or keys would make its quorums unsafe.
+    pub fn check_shape(&self) -> Result<(), Invalid> {
+        fn distinct<T: Ord>(members: &[Member], by: impl Fn(&Member) -> T) -> bool {
+            members.iter().map(by).collect::<BTreeSet<_>>().len() == members.len()
+        }
+        let members = &self.members;
+        let flaw = if members.len() % 3 != 1 || !(4..=RING_MEMBERS).contains(&members.len()) {
+            "a ring needs 3f+1 members: 4, 7 or 10"
+        } else if !distinct(members, |member| member.site) || !distinct(members, |member| member.server) {
+            "two members of a ring are at one site"
+        } else if !distinct(members, |member| member.voting) || members.iter().any(|m| m.voting.is_weak()) {
+            "a member's voting key is weak or shared"
+        } else {
+            return Ok(());
+        };
+        Err(Invalid::Malformed(flaw))
+    }
+
+    /// Checks that `signers` are 2f+1 members, in rising order so that none is counted twice.
+    pub fn check_signers(&self, signers: impl IntoIterator<Item = ServerId>) -> Result<(), Invalid> {
+        let (mut found, mut last) = (0, None);
+        for server in signers {
+            self.member(server)?;
+            if last.replace(server).is_some_and(|last| last >= server) {
+                return Err(Invalid::RepeatedSigner(server));
+            }
+            found += 1;
+        }
+        let needed = self.quorum();
+        if found < needed { Err(Invalid::TooFewSigners { found, needed }) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,268 @@
+//! The chain of epochs that leads from a ring's founding to its present members.
+//!
+//! At a split the chain branches. The ring goes on with the lower keys, and its *child ring* with the upper.
+//! A child ring's epoch chain is its parent's up to the split, so its epochs and heights carry on from there.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::RingId;
+use crate::{
+    Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, Verified, Verifier,
+};
+
+/// How one epoch gave way to the next.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EpochChange {
+    /// The old members certified a last header that names their successors.
+    Handover {
+        certificate: Certificate,
+        successors: Vec<Committee>,
+        /// For a split, the administrators' order.
+        split: Option<Box<ProvenOrder>>,
+    },
+    /// The ring had no quorum, and the administrators named its last header and next members.
+    Recovery(Box<ProvenOrder>),
+}
+
+/// Where a recovery cut a ring's chain. Whoever saw a higher header before `epoch` saw one that is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    /// The epoch that the recovery began.
+    pub epoch: Epoch,
+    pub height: Height,
+}
+
+/// A ring's chain of epochs: each committee, and the proof that it followed the committee before. Every link has been
+/// verified. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct EpochChain {
+    committees: Arc<Vec<Arc<Committee>>>,
+    epoch_changes: Arc<Vec<EpochChange>>,
+}
+
+impl EpochChange {
+    /// The header that the old epoch ended in, and that the new one builds on.
+    ///
+    /// # Panics
+    /// On a recovery that no [`EpochChain`] would take.
+    pub fn last_header(&self) -> &Header {
+        match self {
+            Self::Handover { certificate, .. } => &certificate.header,
+            Self::Recovery(proven_order) => {
+                recovery(&proven_order.order.command).expect("a verified recovery").0
+            }
+        }
+    }
+
+    /// Where a recovery cut the chain. `None` for a handover.
+    pub fn cut(&self) -> Option<Cut> {
+        let Self::Recovery(proven_order) = self else { return None };
+        let (last, next) = recovery(&proven_order.order.command).ok()?;
+        Some(Cut { epoch: next.epoch, height: last.height })
+    }
+
+    /// The ring whose epoch this epoch change claims to end.
+    pub fn ring(&self) -> Result<RingId, Invalid> {
+        match self {
+            Self::Handover { certificate, .. } => Ok(certificate.header.ring),
+            Self::Recovery(proven_order) => Ok(recovery(&proven_order.order.command)?.1.ring),
+        }
+    }
+
+    /// The first committee of the child ring, if this epoch change claims to be a split.
+    pub fn child_ring(&self) -> Option<&Committee> {
+        if let Self::Handover { successors, .. } = self { successors.get(1) } else { None }
+    }
+
+    /// The epoch that this epoch change claims to end.
+    pub fn ends(&self) -> Result<Epoch, Invalid> {
+        match self {
+            Self::Handover { certificate, .. } => Ok(certificate.header.epoch),
+            Self::Recovery(proven_order) => {
+                Ok(Epoch(recovery(&proven_order.order.command)?.1.epoch.0.saturating_sub(1)))
+            }
+        }
+    }
+}
+
+fn recovery(command: &Command) -> Result<(&Header, &Committee), Invalid> {
+    match command {
+        Command::Recover { last, next } => Ok((last, next)),
+        _ => Err(Invalid::Malformed("a recovery rests on some other order")),
+    }
+}
+
+impl EpochChain {
+    /// `root` is trusted: it must come from the founding document or the catalog. A server's epoch chains
+    /// begin at the founding, and a client's may begin at the epoch that the catalog last announced.
+    pub fn new(root: Arc<Committee>) -> Self {
+        Self { committees: Arc::new(vec![root]), epoch_changes: Arc::default() }
+    }
+
+    pub fn first_epoch(&self) -> Epoch {
+        self.committees[0].epoch
+    }
+
+    /// The newest committee known.
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.committees.last().expect("a lineage starts with its founders")
+    }
+
+    pub fn ring(&self) -> RingId {
+        self.committee().ring
+    }
+
+    /// The rings that split off from this one, by the epochs from `since` on, each as it began.
+    pub fn child_rings(&self, since: Epoch) -> impl Iterator<Item = Self> {
+        let first = self.epoch_changes.len() - self.since(since).len();
+        (first..self.epoch_changes.len()).filter(|at| self.committees[*at].ring == self.ring()).filter_map(
+            |at| {
+                let founders = Arc::new(self.epoch_changes[at].child_ring()?.clone());
+                let committees = self.committees[..=at].iter().cloned().chain([founders]).collect();
+                Some(Self {
+                    committees: Arc::new(committees),
+                    epoch_changes: self.epoch_changes[..=at].to_vec().into(),
+                })
+            },
+        )
+    }
+
+    /// Whether a recovery has gone on from below this header.
+    pub fn has_lost(&self, epoch: Epoch, height: Height) -> bool {
+        self.since(epoch).iter().any(|next| next.last_header().height < height)
+    }
+
+    /// Whether the two have different committees in the last epoch that both know.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let epoch = self.committee().epoch.min(other.committee().epoch);
+        self.committee_at(epoch).zip(other.committee_at(epoch)).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
+    /// The rings that this one split off from, its parent first.
+    pub fn ancestors(&self) -> Vec<RingId> {
+        let mut rings: Vec<_> = self.committees.iter().rev().map(|committee| committee.ring).collect();
+        rings.dedup();
+        rings.split_off(1)
+    }
+
+    /// Follows epoch changes through whichever splits lead to `ring`.
+    pub fn trace(
+        mut self,
+        verifier: &Verifier,
+        ring: RingId,
+        epoch_changes: &[EpochChange],
+    ) -> Result<Self, Invalid> {
+        for epoch_change in epoch_changes {
+            if epoch_change.ends()? >= self.committee().epoch {
+                self = self.turn_to(epoch_change.ring()?)?;
+                self.extend(verifier, std::slice::from_ref(epoch_change))?;
+            }
+        }
+        self.turn_to(ring)
+    }
+
+    /// Returns this epoch chain if it is of `ring`. Otherwise returns the epoch chain of the child ring that the last
+    /// epoch change split off, which must be `ring`.
+    fn turn_to(self, ring: RingId) -> Result<Self, Invalid> {
+        if self.ring() == ring {
+            return Ok(self);
+        }
+        let last = Epoch(self.committee().epoch.0.saturating_sub(1));
+        let child_ring = self.child_rings(last).find(|child_ring| child_ring.ring() == ring);
+        child_ring.ok_or(Invalid::Ring { expected: self.ring(), found: ring })
+    }
+
+    pub fn committee_at(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
+        self.committees.get(usize::try_from(epoch.0.checked_sub(self.first_epoch().0)?).ok()?)
+    }
+
+    /// The epoch changes that lead from `epoch` to the present. The first of them ended `epoch`.
+    pub fn since(&self, epoch: Epoch) -> &[EpochChange] {
+        let known = usize::try_from(epoch.0.saturating_sub(self.first_epoch().0));
+        known.ok().and_then(|known| self.epoch_changes.get(known..)).unwrap_or_default()
+    }
+
+    /// Verifies and appends the epoch changes that are new. If one is invalid, the epoch changes before it are kept.
+    pub fn extend(&mut self, verifier: &Verifier, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
+        for epoch_change in epoch_changes {
+            if let Some(next) = verifier.epoch_change(self.committee(), epoch_change)? {
+                Arc::make_mut(&mut self.committees).push(Arc::new(next.into_inner()));
+                Arc::make_mut(&mut self.epoch_changes).push(epoch_change.clone());
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Verifier {
+    /// Rule E3. The committee that follows `current`, or `None` if the epoch change ended an earlier epoch.
+    pub fn epoch_change(
+        &self,
+        current: &Committee,
+        epoch_change: &EpochChange,
+    ) -> Result<Option<Verified<Committee>>, Invalid> {
+        if epoch_change.ends()? < current.epoch {
+            return Ok(None);
+        }
+        let successors = match epoch_change {
+            EpochChange::Handover { certificate, successors, split } => {
+                let certificate = self.certificate(current, certificate.clone())?;
+                if certificate.header.handover != Some(Header::digest_of_successors(successors)) {
+                    return Err(Invalid::Malformed("a handover names other successors"));
+                }
+                self.check_ranges(current, successors, split.as_deref())?;
+                successors.as_slice()
+            }
+            EpochChange::Recovery(proven_order) => {
+                let (last, next) = recovery(
+                    self.proven_order(current.cluster, current.appointment, proven_order)?.into_inner(),
+                )?;
+                // A child ring that has certified nothing goes on from a header of its parent.
+                if (last.ring.founded(), next.cluster, &next.range)
+                    != (current.ring.founded(), current.cluster, &current.range)
+                    || last.epoch > current.epoch
+                    || next.recovered_from != Some(last.hash())
+                {
+                    return Err(Invalid::Malformed("a recovery does not fit its ring"));
+                }
+                std::slice::from_ref(next)
+            }
+        };
+        let next =
+            successors.iter().find(|next| next.ring == current.ring && next.epoch == current.epoch.next());
+        let next = next.ok_or(Invalid::Malformed("a handover does not continue its ring"))?;
+        next.check_shape()?;
+        Ok(Some(Verified(next.clone())))
+    }
+
+    /// ⚠ Whoever has 2f+1 keys of a ring can certify any handover. So that they can harm no other ring, the successors
+    /// must have exactly this ring's range between them, and only the administrators may make a new ring.
+    fn check_ranges(
+        &self,
+        current: &Committee,
+        successors: &[Committee],
+        split: Option<&ProvenOrder>,
+    ) -> Result<(), Invalid> {
+        let flaw = match (successors, split) {
+            ([next], None) if (next.cluster, &next.range) == (current.cluster, &current.range) => {
+                return Ok(());
+            }
+            ([_, upper], Some(proven_order)) => {
+                let command =
+                    self.proven_order(current.cluster, current.appointment, proven_order)?.into_inner();
+                let halves = current.halves(&upper.range.start, upper.first_view);
+                if !matches!(command, Command::Split(split) if split.is_for(current)) {
+                    "the administrators did not order this split"
+                } else if halves.is_none_or(|halves| halves != successors) {
+                    "a split's halves do not make up its ring"
+                } else {
+                    return Ok(());
+                }
+            }
+            _ => "a handover must keep its ring's range, unless the administrators order a split",
+        };
+        Err(Invalid::Malformed(flaw))
+    }
+}

@@ -1,0 +1,74 @@
+//! A ring's history is a chain of blocks: a batch of requests, and the header that it ends in.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    ClusterId, Committee, Entry, Epoch, Hash, Height, KeyRange, Position, RingId, Time, View, VoteTarget,
+};
+
+/// A block's header. It names its parent, its batch and the state after that batch, and it is what members vote on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub cluster: ClusterId,
+    pub ring: RingId,
+    pub range: KeyRange,
+    pub epoch: Epoch,
+    pub height: Height,
+    pub parent: Hash,
+    pub time: Time,
+    pub batch: Hash,
+    /// The root of the ring's Merkle map after the batch.
+    pub root: Hash,
+    /// Set on the last header of an epoch: the [`Header::digest_of_successors`] of what follows it.
+    pub handover: Option<Hash>,
+    /// How many updates of files the ring has applied, those before a split included. Two certificates give its load.
+    pub updates: u64,
+}
+
+/// The requests of one block, in the order in which they apply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// The view in which the batch was first proposed.
+    pub view: View,
+    pub entries: Vec<Entry>,
+}
+
+/// Content is not part of a block: the requests name it by hash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Block {
+    pub header: Header,
+    pub batch: Batch,
+}
+
+impl Header {
+    pub fn hash(&self) -> Hash {
+        Hash::of("keel/head/1", self)
+    }
+
+    pub fn vote_target(&self, view: View) -> VoteTarget {
+        VoteTarget { position: Position { view, height: self.height }, header: self.hash() }
+    }
+
+    /// The hash by which a handover names the next committees: one for a change of members or keys, and two for a
+    /// split.
+    pub fn digest_of_successors(successors: &[Committee]) -> Hash {
+        Hash::of("keel/successors/1", successors)
+    }
+}
+
+impl Block {
+    /// For bounds on memory: decoded, the block takes up to twice this. That is its encoded size, but for the labels
+    /// of metadata, which may take ten bytes on the wire and a hundred in a map.
+    pub fn held_bytes(&self) -> usize {
+        const LABEL_BYTES: usize = 48;
+        let metadata = self.batch.entries.iter().filter_map(|entry| entry.signed.request.metadata());
+        let labels: usize = metadata.map(|metadata| metadata.len()).sum();
+        borsh::object_length(self).expect("counting bytes cannot fail") + labels * LABEL_BYTES
+    }
+}
+
+impl Batch {
+    pub fn hash(&self) -> Hash {
+        Hash::of("keel/batch/1", self)
+    }
+}

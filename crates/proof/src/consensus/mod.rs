@@ -1,0 +1,10 @@
+//! What a ring's members sign and agree on: headers, votes, certificates and changes of epoch.
+
+pub(crate) mod committee;
+pub(crate) mod epoch_chain;
+pub(crate) mod evidence;
+pub(crate) mod fresh;
+pub(crate) mod header;
+pub(crate) mod quorum_cert;
+pub(crate) mod receipt;
+pub(crate) mod statement;

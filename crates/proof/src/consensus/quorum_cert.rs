@@ -1,0 +1,95 @@
+//! 2f+1 votes of one phase and one view on one header. With commit votes, that is a certificate.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{BatchSignature, Claim, Committee, Hash, Header, Invalid, Phase, Position, ServerId, VoteTarget};
+use crate::{Verified, Verifier, View};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuorumCert {
+    pub phase: Phase,
+    pub view: View,
+    pub header: Header,
+    /// In rising order of server.
+    pub votes: Vec<(ServerId, BatchSignature)>,
+}
+
+/// A quorum that claims to be of commit votes. Only a `Verified<Certificate>` is known to be.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate(pub Arc<QuorumCert>);
+
+impl QuorumCert {
+    pub fn position(&self) -> Position {
+        Position { view: self.view, height: self.header.height }
+    }
+
+    pub fn vote_target(&self) -> VoteTarget {
+        self.header.vote_target(self.view)
+    }
+}
+
+impl std::ops::Deref for Certificate {
+    type Target = QuorumCert;
+
+    fn deref(&self) -> &QuorumCert {
+        &self.0
+    }
+}
+
+impl Verified<Certificate> {
+    /// A certificate also proves that its header was prepared.
+    pub fn as_quorum(&self) -> Verified<Arc<QuorumCert>> {
+        Verified(Arc::clone(&self.0.0))
+    }
+}
+
+impl Verified<Arc<QuorumCert>> {
+    pub fn as_certificate(&self) -> Option<Verified<Certificate>> {
+        (self.phase == Phase::Commit).then(|| Verified(Certificate(Arc::clone(&self.0))))
+    }
+}
+
+impl Verifier {
+    pub fn certificate(
+        &self,
+        committee: &Committee,
+        certificate: Certificate,
+    ) -> Result<Verified<Certificate>, Invalid> {
+        self.quorum(committee, certificate.0)?.as_certificate().ok_or(Invalid::NotCommitted)
+    }
+
+    /// Verifies a quorum of prepare votes or of commit votes. Either kind proves that the header was prepared in that
+    /// view.
+    pub fn quorum(
+        &self,
+        committee: &Committee,
+        quorum: Arc<QuorumCert>,
+    ) -> Result<Verified<Arc<QuorumCert>>, Invalid> {
+        check_belongs(&quorum.header, committee)?;
+        committee.check_signers(quorum.votes.iter().map(|(server, _)| *server))?;
+        self.once(Hash::of("keel/memo/quorum", &(&committee.members, &quorum)), || {
+            let digest = committee.statement(Claim::Vote(quorum.phase, quorum.vote_target())).digest();
+            let claim = |(server, batch_signature): &(ServerId, BatchSignature)| {
+                Ok(batch_signature.claim(committee.member(*server)?.voting, &digest))
+            };
+            self.signatures(quorum.votes.iter().map(claim).collect::<Result<_, Invalid>>()?)
+        })?;
+        Ok(Verified(quorum))
+    }
+}
+
+fn check_belongs(header: &Header, committee: &Committee) -> Result<(), Invalid> {
+    if header.cluster != committee.cluster {
+        Err(Invalid::Cluster)
+    } else if header.ring != committee.ring {
+        Err(Invalid::Ring { expected: committee.ring, found: header.ring })
+    } else if header.epoch != committee.epoch {
+        Err(Invalid::Epoch { expected: committee.epoch, found: header.epoch })
+    } else if header.range != committee.range {
+        Err(Invalid::Range)
+    } else {
+        Ok(())
+    }
+}

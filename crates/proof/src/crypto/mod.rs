@@ -1,0 +1,8 @@
+//! Hashes, keys and signatures.
+
+pub(crate) mod batch_signature;
+pub(crate) mod batch_verify;
+pub(crate) mod hash;
+pub(crate) mod keys;
+pub(crate) mod possession;
+pub(crate) mod work;

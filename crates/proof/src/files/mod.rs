@@ -1,0 +1,11 @@
+//! Updates and queries of files, and their results.
+
+pub mod call;
+pub(crate) mod ledger;
+pub(crate) mod moves;
+pub(crate) mod query;
+pub mod removal;
+pub(crate) mod request;
+pub(crate) mod save_proof;
+pub mod upload;
+pub(crate) mod version;

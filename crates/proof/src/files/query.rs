@@ -1,0 +1,208 @@
+//! What can be asked of a ring's state, and the one form that every answer takes.
+//!
+//! Rule Q1: an answer is a certificate and the nodes that a lookup visits. To verify it is to run the same
+//! lookup over those nodes.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::map::Node;
+use crate::upload::{PartsPage, UploadId, UploadsPage};
+use crate::{Administrators, Ledger, Takeover, Verified, Version, VersionNumber, state};
+use crate::{
+    Blob, Certificate, EpochChange, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    Latest(Key),
+    Version(Key, VersionNumber),
+    /// Newest first, from the version below `before`. A page may be short; only an empty one is the last.
+    History {
+        key: Key,
+        before: Option<VersionNumber>,
+        limit: u32,
+    },
+    /// The live files whose path starts with `prefix.path`, from the path `from` on. With a delimiter,
+    /// all those that share the next part of their path appear as one folder.
+    List {
+        prefix: Key,
+        from: String,
+        delimiter: Option<String>,
+        /// Also the files whose latest version is a delete.
+        deleted: bool,
+        limit: u32,
+    },
+    Outcome(RequestKey),
+    /// A user's right in a project, whether it is the user's own or a group's. It also proves a denial.
+    Right(ProjectId, PublicKey),
+    /// Of the key's project. The path only picks the ring.
+    Ledger(Key),
+    /// Each time that the administrators gave the key's project an owner, oldest first. The path only picks the ring.
+    Takeovers(Key),
+    /// One unfinished upload of a file, with its parts from the number `from` on.
+    Parts {
+        key: Key,
+        upload: UploadId,
+        from: u16,
+        limit: u32,
+    },
+    /// The unfinished uploads of the files whose path starts with `prefix.path`, from this path and id on.
+    Uploads {
+        prefix: Key,
+        from: (String, UploadId),
+    },
+    /// A page of the users and groups that have a right in the key's project, from this one on. The path only picks the ring.
+    Members {
+        key: Key,
+        from: PublicKey,
+    },
+    /// A page of a project's keyring, from this position on. Only the project's first ring may answer.
+    Keyring {
+        project: ProjectId,
+        from: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// To `Latest` and `Version`. A delete is a version.
+    Version(Option<Version>),
+    History(Vec<Version>),
+    /// `next` is the `from` of the following page. A page may be short, or empty, and not the last.
+    Page {
+        items: Vec<Listed>,
+        next: Option<String>,
+    },
+    Outcome(Option<Outcome>),
+    Right(Option<Right>),
+    /// To `Version`: it was saved once, and has expired or been erased since.
+    Gone(VersionNumber),
+    Ledger(Ledger),
+    Takeovers(Vec<Takeover>),
+    /// Revoked users are among them. `next` is the `from` of the following page.
+    Members {
+        members: Vec<(PublicKey, Right)>,
+        next: Option<PublicKey>,
+    },
+    /// `None` if there is no such upload, or it has ended.
+    Parts(Option<PartsPage>),
+    Uploads(UploadsPage),
+    Keyring {
+        entries: Vec<Blob>,
+        has_more: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Listed {
+    File { path: String, version: Version },
+    Folder { path: String },
+}
+
+/// The encoded nodes of the Merkle map that one lookup visits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct Proof(pub Vec<Blob>);
+
+/// The nodes share one buffer.
+impl BorshDeserialize for Proof {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Blob::deserialize_many(reader).map(Self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    /// From the epoch that the asker knew to the newest that the server knows.
+    pub epoch_changes: Vec<EpochChange>,
+    pub certificate: Certificate,
+    pub proof: Proof,
+}
+
+impl Query {
+    /// The key whose ring to ask. An outcome is asked of the ring of its request's key.
+    pub fn key(&self) -> Option<Key> {
+        match self {
+            Self::Latest(key)
+            | Self::Version(key, _)
+            | Self::History { key, .. }
+            | Self::Ledger(key)
+            | Self::Takeovers(key)
+            | Self::Members { key, .. }
+            | Self::Parts { key, .. } => Some(key.clone()),
+            Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
+                Some(Key::new(prefix.project, from.max(&prefix.path)))
+            }
+            Self::Right(project, _) | Self::Keyring { project, .. } => Some(Key::new(*project, "")),
+            Self::Outcome(_) => None,
+        }
+    }
+
+    /// The project that it asks about. An outcome is of none.
+    pub fn project(&self) -> Option<ProjectId> {
+        match self {
+            Self::Latest(key)
+            | Self::Version(key, _)
+            | Self::Ledger(key)
+            | Self::Takeovers(key)
+            | Self::Members { key, .. } => Some(key.project),
+            Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
+            Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
+            Self::Right(project, _) | Self::Keyring { project, .. } => Some(*project),
+            Self::Outcome(_) => None,
+        }
+    }
+
+    /// The project that `user` must be a reader of. Anyone may ask for their own right, and for the outcome of a
+    /// request whose id they know. An administrator may ask how much a project holds.
+    pub fn guarded_project(&self, user: &PublicKey, administrators: &Administrators) -> Option<ProjectId> {
+        match self {
+            Self::Right(_, whose) if whose == user => None,
+            Self::Ledger(_) if administrators.keys.contains(user) => None,
+            _ => self.project(),
+        }
+    }
+
+    /// Whether it asks for one version of one file. Only the proof of such a query may leave out nodes.
+    pub fn is_of_one_version(&self) -> bool {
+        matches!(self, Self::Latest(_) | Self::Version(..))
+    }
+
+    /// Whether a ring with this range may answer. Otherwise one that gave a file away could prove it absent.
+    pub fn within(&self, range: &KeyRange) -> bool {
+        match self {
+            Self::Latest(key)
+            | Self::Version(key, _)
+            | Self::History { key, .. }
+            | Self::Ledger(key)
+            | Self::Takeovers(key)
+            | Self::Members { key, .. }
+            | Self::Parts { key, .. } => range.contains(key),
+            Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
+                range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
+            }
+            Self::Outcome(_) => true,
+            Self::Right(project, _) => range.meets(*project),
+            Self::Keyring { project, .. } => range.contains(&Key::new(*project, "")),
+        }
+    }
+}
+
+impl Verified<Certificate> {
+    /// What the certified state says to `query`. A query outside the header's range is invalid.
+    pub fn lookup(&self, query: &Query, proof: &Proof) -> Result<Verified<Found>, Invalid> {
+        Ok(self.lookup_holding(query, proof, &[])?.0)
+    }
+
+    /// As [`Self::lookup`], for a proof that leaves out the `held` nodes. Also gives all the nodes of the whole proof.
+    pub fn lookup_holding(
+        &self,
+        query: &Query,
+        proof: &Proof,
+        held: &[Arc<Node>],
+    ) -> Result<(Verified<Found>, Vec<Arc<Node>>), Invalid> {
+        state::verify(&self.header, query, proof, held).map(|(found, visited)| (Verified(found), visited))
+    }
+}

@@ -1,0 +1,330 @@
+//! An update as its author signs it, and how it can end.
+//!
+//! A request's id is the hash of the signed bytes, and a retry never signs anew. Receipts travel
+//! outside those bytes, so that they can be renewed without making a second request.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::balance::Observation;
+use crate::call::{Action, Call, Effect};
+use crate::catalog::{Fact, Invitation};
+use crate::content::Content;
+use crate::group::Membership;
+use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
+use crate::removal::{FreezeProof, History};
+use crate::{
+    Blob, ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt,
+    RequestId, SecretKey,
+};
+use crate::{
+    EpochChange, ProvenOrder, RingId, Setting, Settings, Signature, Time, Verified, Verifier, VersionNumber,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    pub cluster: ClusterId,
+    pub author: PublicKey,
+    pub expires: Time,
+    /// Tells apart two requests that are otherwise the same.
+    pub nonce: u64,
+    /// The file. For an operation on a whole project or ring, any key of it, which picks the ring.
+    pub key: Key,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Op {
+    Save {
+        condition: Condition,
+        content: Content,
+        metadata: Metadata,
+    },
+    Delete {
+        condition: Condition,
+    },
+    /// An owner sets users' rights, in the project's first ring. `None` takes a right away.
+    Share {
+        grants: Vec<(PublicKey, Option<Right>)>,
+    },
+    /// Brings one of the catalog's records into the ring: a new project, a revoked user, a user's membership
+    /// of a group, or a decision on a removal.
+    Import(Box<Fact>),
+    /// Carries the administrators' order.
+    Order(Box<Order>),
+    /// A member that lost its vote log asks, under its identity key, to end this epoch for a new key.
+    Rekey {
+        epoch: Epoch,
+        voting: OfferedKey,
+    },
+    /// A server that has copied the ring's data asks, under its identity key, for the seat it was given.
+    Join {
+        proven_order: Box<ProvenOrder>,
+        epoch: Epoch,
+        voting: OfferedKey,
+    },
+    /// Brings the ring up to date with the catalog's epochs, when they are too many for one import.
+    FollowCatalog(Vec<EpochChange>),
+    /// Shows the catalog how a ring has gone on since it was last announced. Anyone may.
+    Announce {
+        ring: RingId,
+        epoch_changes: Vec<EpochChange>,
+    },
+    /// Enrols this key as a user. The request is signed with an invitation's ticket, and the key has signed that ticket.
+    Enrol(OfferedKey),
+    /// One attempt of an S3 operation.
+    Call(Box<Call>),
+    /// An owner changes these settings and no others, in the project's first ring.
+    Configure(Vec<Setting>),
+    /// An owner removes one old version of the file.
+    Erase(VersionNumber),
+    /// An owner freezes this ring's part of a project that has no live files, so that it can be removed.
+    Freeze(History),
+    /// A member asks, under its identity key, for the split that the administrators have ordered.
+    Split(Box<ProvenOrder>),
+    /// A member of the catalog names, under its identity key, its voting key and those that are to follow it.
+    NextKeys(Vec<OfferedKey>),
+    /// Shows a ring every change of administrators, to end the epoch in which retired ones had a say. Anyone may.
+    Appoint(Vec<Order>),
+    /// An owner copies the first ring's settings to a ring of a split project, if its ledger still has this revision.
+    CopySettings {
+        revision: u64,
+        settings: Settings,
+    },
+    /// As [`Op::CopySettings`], for some users' rights.
+    CopyRights {
+        revision: u64,
+        grants: Vec<(PublicKey, Option<Right>)>,
+    },
+    /// An owner shows the catalog the next ring that has frozen the project whose record is at the request's key.
+    /// The last ring commits the removal, and frees the name.
+    Remove(Box<FreezeProof>),
+    /// A writer has the catalog cancel the attempt for which a ring has frozen the project.
+    CancelRemoval(Box<FreezeProof>),
+    /// Carries the administrators' order to give the project an owner. Anyone may.
+    SetOwner(Box<ProvenOrder>),
+    /// Moves all of these files, or none.
+    Move(Vec<Move>),
+    /// As [`Op::Share`], and appends an entry to the project's keyring, if that ends just before this position.
+    AppendToKeyring {
+        position: u64,
+        entry: Blob,
+        grants: Vec<(PublicKey, Option<Right>)>,
+    },
+    /// A group's manager invites a new user into the group.
+    Invite(Box<Invitation>),
+    /// A group's manager adds a user to the group, or removes a member.
+    SetMember(Membership),
+    /// Carries the administrators' order that sets the project's cap. Anyone may.
+    SetCap(Box<ProvenOrder>),
+    /// A member of the catalog reports, under its identity key, how it found the rings and the primaries.
+    Observe(Box<Observation>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Condition {
+    Always,
+    /// The file never existed, or its latest version is a delete.
+    Absent,
+    /// The latest version, which may be a delete or 0, has this number.
+    Version(VersionNumber),
+}
+
+/// Each right includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Right {
+    Read,
+    Write,
+    Own,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRequest {
+    pub request: Request,
+    pub signature: Signature,
+}
+
+/// A request in a batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub signed: SignedRequest,
+    /// For content too large to ride along: from 2f+1 members, in rising order of server.
+    pub receipts: Vec<Receipt>,
+}
+
+/// Where a request's outcome is kept. Expiry comes first, so inserts stay local and pruning is a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RequestKey {
+    pub expires: Time,
+    pub id: RequestId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    /// The version that the update made, or 0 for an operation that makes none.
+    Saved(VersionNumber),
+    /// The condition failed against this latest version.
+    Conflict {
+        latest: VersionNumber,
+        live: bool,
+    },
+    /// A delete found nothing to delete. The number is that of the earlier delete, or 0.
+    Absent(VersionNumber),
+    Refused(Refusal),
+    /// What a call did.
+    Applied(Effect),
+    /// What an earlier attempt of a call did. This attempt changed nothing.
+    Repeated(Effect),
+}
+
+impl Outcome {
+    /// Whether the request took effect, so that the ring keeps any content that it names.
+    pub fn is_applied(self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Applied(_))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is no such project")]
+    NoProject,
+    #[error("you lack the right to do this; ask an owner of the project")]
+    Denied,
+    #[error("it would take the project over its quota; see `keel project show`")]
+    Quota,
+    #[error("it no longer applies to the ring's present state")]
+    Outdated,
+    #[error("it is not a valid operation here")]
+    Invalid,
+    #[error("the latest version cannot be erased; delete or replace the file first")]
+    Latest,
+    #[error("the project still has files; delete them first")]
+    NotEmpty,
+    #[error("the project still keeps old versions")]
+    HasHistory,
+    #[error("the project is being removed")]
+    Frozen,
+    #[error("someone changed the project while it was being removed, so it stays")]
+    Cancelled,
+    #[error("there is no such upload; it may have been completed or aborted")]
+    NoUpload,
+    #[error("the ring has split, and no longer holds all of these paths; run the command again")]
+    SpansRings,
+}
+
+/// As a person passes it around: `ID@EXPIRY`.
+impl fmt::Display for RequestKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.id, self.expires.0)
+    }
+}
+
+impl FromStr for RequestKey {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(id, expires): (&str, &str)| {
+            Some(Self { id: RequestId(id.parse().ok()?), expires: Time(expires.parse().ok()?) })
+        };
+        text.split_once('@').and_then(parse).ok_or("a request is 64 hex digits, an @, and a number")
+    }
+}
+
+impl Request {
+    pub fn id(&self) -> RequestId {
+        RequestId(Hash::of("keel/request/1", self))
+    }
+
+    pub fn request_key(&self) -> RequestKey {
+        RequestKey { expires: self.expires, id: self.id() }
+    }
+
+    pub fn sign(self, author: &SecretKey) -> SignedRequest {
+        SignedRequest { signature: author.sign(&self.id().0), request: self }
+    }
+
+    /// The content that the request saves, if any.
+    pub fn content(&self) -> Option<Content> {
+        match &self.op {
+            Op::Save { content, .. } => Some(*content),
+            Op::Call(call) => call.action.content(),
+            _ => None,
+        }
+    }
+
+    /// The content that must ride in this request's batch, if any.
+    pub fn inline_content(&self) -> Option<Content> {
+        self.content().filter(|content| content.size <= INLINE_BYTES)
+    }
+
+    /// The content that must have receipts instead, if any.
+    pub fn large_content(&self) -> Option<Content> {
+        self.content().filter(|content| content.size > INLINE_BYTES)
+    }
+
+    pub fn metadata(&self) -> Option<&Metadata> {
+        match &self.op {
+            Op::Save { metadata, .. } => Some(metadata),
+            Op::Call(call) => call.action.metadata(),
+            _ => None,
+        }
+    }
+
+    /// Refuses a request that no ring would take, whatever its state.
+    pub fn check_shape(&self) -> Result<(), Invalid> {
+        if self.key.path.len() > PATH_BYTES {
+            return Err(Invalid::Malformed("a path may have at most 1024 bytes"));
+        }
+        if let Op::Move(moves) = &self.op {
+            Move::check_shape(moves, &self.key.path)?;
+        }
+        if matches!(&self.op, Op::AppendToKeyring { entry, .. } if entry.len() > KEYRING_ENTRY_BYTES) {
+            return Err(Invalid::Malformed("an entry of a keyring may have at most 48 KiB"));
+        }
+        let needs_path = match &self.op {
+            Op::Save { .. } | Op::Delete { .. } => true,
+            Op::Call(call) => !matches!(call.action, Action::Configure(_)),
+            _ => false,
+        };
+        if needs_path && self.key.path.is_empty() {
+            return Err(Invalid::Malformed("a file needs a path"));
+        }
+        if let Some(metadata) = self.metadata()
+            && metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>()
+                > METADATA_BYTES
+        {
+            return Err(Invalid::Malformed("metadata may have at most 4096 bytes"));
+        }
+        if self.inline_content().is_some_and(|content| content.depth != 0) {
+            return Err(Invalid::Malformed("small content is a single chunk"));
+        }
+        Ok(())
+    }
+}
+
+impl Verifier {
+    /// Checks a request's shape and signature, and gives its key.
+    pub fn request(
+        &self,
+        cluster: ClusterId,
+        signed: &SignedRequest,
+    ) -> Result<Verified<RequestKey>, Invalid> {
+        let request = &signed.request;
+        if request.cluster != cluster {
+            return Err(Invalid::Cluster);
+        }
+        request.check_shape()?;
+        let key = request.request_key();
+        self.signature(&request.author, &key.id.0, &signed.signature)?;
+        Ok(Verified(key))
+    }
+
+    /// Checks these entries' signatures together, so that [`Self::request`] finds them in memory.
+    pub fn preverify<'a>(&self, entries: impl IntoIterator<Item = &'a Entry>) -> Result<(), Invalid> {
+        let claim =
+            |Entry { signed, .. }: &Entry| (signed.request.author, signed.request.id().0, signed.signature);
+        self.signatures(entries.into_iter().map(claim).collect())
+    }
+}

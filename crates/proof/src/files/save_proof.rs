@@ -1,0 +1,85 @@
+//! Proof that a version was saved, which anyone can check with nothing but the cluster's id.
+//!
+//! `docs/certificate.md` specifies its bytes and its checks. It shows what was true at one header. It cannot show that the version is still kept, nor that the keys of
+//! an epoch that has ended were not stolen since.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::catalog::{Fact, Project, Record};
+use crate::{Answer, Certificate, Committee, Directory, Document, EpochChain, Found, Founding, Invalid, Key};
+use crate::{ProjectId, Query, RingId, Verified, Verifier, Version, VersionNumber};
+
+/// The content of a certificate file.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SaveProof {
+    pub founding: Founding,
+    /// The project's record, which gives it its name.
+    pub project: Fact,
+    /// The record of the committee that the answer's epoch changes begin from, unless it is a founder.
+    pub ring: Option<Fact>,
+    pub path: String,
+    pub number: VersionNumber,
+    pub answer: Answer,
+}
+
+/// What a valid certificate file proves.
+pub struct ProvenSave {
+    pub project: Project,
+    pub version: Version,
+    pub committee: Arc<Committee>,
+    pub certificate: Verified<Certificate>,
+}
+
+impl Document for SaveProof {
+    const KIND: &'static str = "certificate";
+    const FORMAT: u32 = 1;
+}
+
+impl Verifier {
+    /// The caller must still compare the founding document's hash with the cluster that they trust.
+    pub fn save_proof(&self, save_proof: &SaveProof) -> Result<Verified<ProvenSave>, Invalid> {
+        let directory = Directory::new(save_proof.founding.clone())?;
+        let misplaced = Invalid::Malformed("a record is not the one that it stands for");
+        let Record::Project(project) = self.record(&directory, &save_proof.project)? else {
+            return Err(misplaced);
+        };
+        let epoch_chain =
+            match save_proof.ring.as_ref().map(|fact| self.record(&directory, fact)).transpose()? {
+                Some(Record::Announcement(known)) => EpochChain::new(Arc::new(known.committee)),
+                Some(Record::Ring(plan)) => EpochChain::new(Arc::new(plan.committee(directory.cluster))),
+                None => directory
+                    .epoch_chain(save_proof.answer.certificate.header.ring.founded())
+                    .ok_or(misplaced)?,
+                Some(_) => return Err(misplaced),
+            };
+        let query = Query::Version(Key::new(project.id, &save_proof.path), save_proof.number);
+        let (committee, certificate, version) = self.version(epoch_chain, &query, &save_proof.answer)?;
+        Ok(Verified(ProvenSave { project, version, committee, certificate }))
+    }
+
+    fn record(&self, directory: &Directory, Fact { path, answer }: &Fact) -> Result<Record, Invalid> {
+        let catalog = directory.epoch_chain(RingId::CATALOG).expect("a directory has a catalog");
+        let (.., version) =
+            self.version(catalog, &Query::Latest(Key::new(ProjectId::CATALOG, path)), answer)?;
+        Record::from_metadata(&version.metadata).ok_or(Invalid::Proof)
+    }
+
+    fn version(
+        &self,
+        epoch_chain: EpochChain,
+        query: &Query,
+        answer: &Answer,
+    ) -> Result<(Arc<Committee>, Verified<Certificate>, Version), Invalid> {
+        let header = &answer.certificate.header;
+        let epoch_chain = epoch_chain.trace(self, header.ring, &answer.epoch_changes)?;
+        let (expected, found) = (epoch_chain.committee().epoch, header.epoch);
+        let committee = epoch_chain.committee_at(found).ok_or(Invalid::Epoch { expected, found })?;
+        let certificate = self.certificate(committee, answer.certificate.clone())?;
+        match certificate.lookup(query, &answer.proof)?.into_inner() {
+            Found::Version(Some(version)) => Ok((Arc::clone(committee), certificate, version)),
+            _ => Err(Invalid::Proof),
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! A ring's newest certified state, and the recent blocks that led to it.
+//!
+//! A push is checked from its certificate backward before any of it is executed, so a liar costs a
+//! signature check and no more. Then the blocks are executed, and must end in the root that it certifies.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_execution::{Error, Rules};
+use keel_machine::{Context, Instant, Snapshot};
+use keel_proof::{
+    Block, Certificate, Committee, Epoch, EpochChain, Hash, Header, Height, Invalid, Verified, Verifier,
+};
+use keel_wire::reads::{Push, Tip};
+
+/// Long enough to mend a lost message, or to bridge from a copied state to the present.
+const WINDOW: Duration = Duration::from_secs(15);
+const WINDOW_BYTES: usize = 32 << 20;
+
+/// A push grows to this, and then to the next certificate. Together they must fit in a frame.
+const PUSH_BYTES: usize = 512 << 10;
+const STRETCH_BYTES: usize = 6 << 20;
+
+pub struct Chain {
+    pub snapshot: Snapshot,
+    /// Oldest first, with no gap, ending in the snapshot's header.
+    window: VecDeque<Stretch>,
+    window_bytes: usize,
+}
+
+/// At least one block, and the certificate of the last.
+struct Stretch {
+    arrived: Instant,
+    /// As encoded, and as held.
+    bytes: usize,
+    held_bytes: usize,
+    blocks: Vec<Arc<Block>>,
+    certificate: Certificate,
+}
+
+/// What a push means to a chain. All but `Advance` may rest on the sender's word alone.
+pub enum Pushed {
+    Stale,
+    /// It ends in the header that we hold.
+    Level,
+    /// Its blocks begin past our header: some were lost on the way.
+    Gap,
+    /// No blocks lead there from our header. We are too far behind, or the ring was recovered from an earlier one.
+    OutOfReach,
+    /// With the first snapshot of each ring that split off on the way.
+    Advance(Snapshot, Vec<Arc<Block>>, Vec<Snapshot>),
+}
+
+impl Chain {
+    pub fn new(snapshot: Snapshot) -> Self {
+        Self { snapshot, window: VecDeque::new(), window_bytes: 0 }
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.snapshot.certificate.header
+    }
+
+    /// The newest header, for a peer that knows `epoch`.
+    pub fn tip(&self, epoch: Epoch) -> Tip {
+        self.tip_at(&self.snapshot.certificate, epoch)
+    }
+
+    fn tip_at(&self, certificate: &Certificate, known: Epoch) -> Tip {
+        let unknown = epoch_after(&certificate.header).0.saturating_sub(known.0) as usize;
+        let epoch_changes = self.snapshot.epoch_chain.since(known).iter().take(unknown).cloned().collect();
+        Tip { epoch_changes, certificate: certificate.clone() }
+    }
+
+    /// `blocks` end in the snapshot's header. Unless they begin at ours, the window starts anew.
+    pub fn advance(&mut self, now: Instant, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
+        let bytes = blocks.iter().map(|block| borsh::object_length(block).unwrap_or(0)).sum();
+        let begins =
+            blocks.first().map_or(snapshot.certificate.header.height.next(), |first| first.header.height);
+        if begins != self.header().height.next() || bytes > STRETCH_BYTES {
+            self.forget_blocks();
+        }
+        if !blocks.is_empty() && bytes <= STRETCH_BYTES {
+            let certificate = (*snapshot.certificate).clone();
+            let held_bytes = blocks.iter().map(|block| block.held_bytes()).sum();
+            self.window.push_back(Stretch { arrived: now, bytes, held_bytes, blocks, certificate });
+            self.window_bytes += held_bytes;
+        }
+        while let Some(oldest) = self.window.front()
+            && (now.since(oldest.arrived) > WINDOW || self.window_bytes > WINDOW_BYTES)
+        {
+            self.forget_oldest_blocks();
+        }
+        self.snapshot = snapshot;
+    }
+
+    /// See [`Block::held_bytes`].
+    pub fn block_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    pub fn forget_oldest_blocks(&mut self) {
+        self.window_bytes -= self.window.pop_front().map_or(0, |oldest| oldest.held_bytes);
+    }
+
+    pub fn forget_blocks(&mut self) {
+        self.window.clear();
+        self.window_bytes = 0;
+    }
+
+    /// The next push for a child that holds this height, and about its size.
+    pub fn push_after(&self, held: Option<Height>) -> (Push, usize) {
+        let reaches =
+            |held: &Height| self.window.front().is_some_and(|s| s.blocks[0].header.height <= held.next());
+        let (mut blocks, mut bytes, mut certificate) = (Vec::new(), 0, &*self.snapshot.certificate);
+        if let Some(held) = held.filter(reaches) {
+            let first = self.window.partition_point(|stretch| stretch.certificate.header.height <= held);
+            for stretch in self.window.range(first..) {
+                blocks.extend(stretch.blocks.iter().filter(|block| block.header.height > held).cloned());
+                bytes += stretch.bytes;
+                if bytes >= PUSH_BYTES {
+                    certificate = &stretch.certificate;
+                    break;
+                }
+            }
+        }
+        let known = blocks.first().map_or(certificate.header.epoch, |first| self.epoch_before(&first.header));
+        let more = certificate.header.height < self.header().height;
+        (Push { blocks, tip: self.tip_at(certificate, known), more }, bytes)
+    }
+
+    /// The epoch that whoever holds this header's parent must know. A handover tells of the next epoch, but
+    /// the header that a recovery builds on does not.
+    fn epoch_before(&self, header: &Header) -> Epoch {
+        let recovered = |epoch: &Epoch| {
+            self.snapshot
+                .epoch_chain
+                .committee_at(*epoch)
+                .is_some_and(|next| next.recovered_from == Some(header.parent))
+        };
+        (0..=header.epoch.0).rev().map(Epoch).find(|epoch| !recovered(epoch)).unwrap_or_default()
+    }
+
+    pub fn check(&self, context: &Context, push: Push) -> Result<Pushed, Error> {
+        let (ours, theirs) = (&self.snapshot.certificate, &push.tip.certificate);
+        let height = ours.header.height;
+        let later_epoch = theirs.header.epoch > ours.header.epoch;
+        if later_epoch && theirs.header.height <= height {
+            return Ok(Pushed::OutOfReach);
+        }
+        if progress(&theirs.header) < progress(&ours.header) {
+            return Ok(Pushed::Stale);
+        }
+        // A later view may certify a header again, and fresh reads then need that certificate.
+        if theirs.header.height == height && theirs.view <= ours.view {
+            return Ok(Pushed::Level);
+        }
+        let mut blocks = push.blocks;
+        blocks.retain(|block| block.header.height > height);
+        if theirs.header.height > height
+            && blocks.first().is_none_or(|first| first.header.height != height.next())
+        {
+            return Ok(if blocks.is_empty() { Pushed::OutOfReach } else { Pushed::Gap });
+        }
+        // A parent leaves out the epochs that began below our height, as one does whose recovery dropped our header.
+        if skips_epochs(&self.snapshot.epoch_chain, &push.tip) {
+            return Ok(Pushed::OutOfReach);
+        }
+        let (epoch_chain, certificate) = verify_tip(&context.verifier, &self.snapshot.epoch_chain, push.tip)?;
+        if builds_on(&blocks, &certificate.header)? != self.header().hash() {
+            let elsewhere = Invalid::Malformed("pushed blocks do not follow our head");
+            return if later_epoch { Ok(Pushed::OutOfReach) } else { Err(elsewhere.into()) };
+        }
+        let (mut parent, mut state) = (self.header(), self.snapshot.state.clone());
+        let mut child_rings = Vec::new();
+        for epoch in blocks.chunk_by(|block, next| block.header.epoch == next.header.epoch) {
+            let committee = Arc::clone(committee_of(&epoch_chain, &epoch[0].header)?);
+            let rules =
+                Rules { directory: context.directory.clone(), committee, verifier: context.verifier.clone() };
+            state = rules.replay_all(parent, &state, epoch)?;
+            parent = &epoch[epoch.len() - 1].header;
+            child_rings.extend(Snapshot::of_child_ring(context, &epoch_chain, parent, &state));
+        }
+        Ok(Pushed::Advance(Snapshot { epoch_chain, certificate, state }, blocks, child_rings))
+    }
+}
+
+/// Verifies a tip, and gives the epoch chain that goes with it in a [`Snapshot`]. `known` must not be ahead of it.
+pub fn verify_tip(
+    verifier: &Verifier,
+    known: &EpochChain,
+    tip: Tip,
+) -> Result<(EpochChain, Verified<Certificate>), Invalid> {
+    let mut epoch_chain = known.clone();
+    epoch_chain.extend(verifier, &tip.epoch_changes)?;
+    let certificate =
+        verifier.certificate(committee_of(&epoch_chain, &tip.certificate.header)?, tip.certificate)?;
+    let expected = epoch_after(&certificate.header);
+    match epoch_chain.committee().epoch {
+        found if found == expected => Ok((epoch_chain, certificate)),
+        found => Err(Invalid::Epoch { expected, found }),
+    }
+}
+
+/// Whether a tip leaves out epoch changes that `known` lacks. That is no lie: it may answer what we asked
+/// before a restart, when we knew of more epochs than our disk did.
+pub fn skips_epochs(known: &EpochChain, tip: &Tip) -> bool {
+    let header = &tip.certificate.header;
+    let needed = (header.epoch.0 as usize).saturating_add(header.handover.is_some().into());
+    needed > known.committee().epoch.0 as usize + tip.epoch_changes.len()
+}
+
+/// Orders headers. A recovery that lost some may go back in height, but only in a later epoch.
+pub fn progress(header: &Header) -> (Epoch, Height) {
+    (header.epoch, header.height)
+}
+
+/// The epoch of the block that follows this header, unless the ring is recovered.
+pub fn epoch_after(header: &Header) -> Epoch {
+    if header.handover.is_some() { header.epoch.next() } else { header.epoch }
+}
+
+fn committee_of<'a>(epoch_chain: &'a EpochChain, header: &Header) -> Result<&'a Arc<Committee>, Invalid> {
+    let unknown = Invalid::Epoch { expected: epoch_chain.committee().epoch, found: header.epoch };
+    epoch_chain.committee_at(header.epoch).ok_or(unknown)
+}
+
+/// Checks that the blocks lead to the certified header, and gives the hash of the header before them.
+fn builds_on(blocks: &[Arc<Block>], certified: &Header) -> Result<Hash, Invalid> {
+    let mut expected = certified.hash();
+    for block in blocks.iter().rev() {
+        if block.header.hash() != expected || block.batch.hash() != block.header.batch {
+            return Err(Invalid::Malformed("pushed blocks do not lead to their certificate"));
+        }
+        expected = block.header.parent;
+    }
+    Ok(expected)
+}

@@ -1,0 +1,91 @@
+//! What the code for one ring has at hand while it handles an input: the time, its place, what it shares
+//! with the other rings, and its outputs.
+
+use std::time::Duration;
+
+use keel_machine::admission::KnownUser;
+use keel_machine::flow::{BanList, LIAR_BAN};
+use keel_machine::{Action, Instant, Link, Notice, Now, Peer, RareEvent, Snapshot, Ticket};
+use keel_proof::{Hash, Invalid, RingId, ServerId};
+use keel_wire::reads::{ToMirror, ToReads};
+use keel_wire::reply::{Declined, Reply};
+use keel_wire::{Message, Tag};
+
+use crate::budget::Budget;
+use crate::topology::Topology;
+
+pub struct Ctx<'a> {
+    pub now: Now,
+    pub ring: RingId,
+    pub topology: &'a Topology,
+    pub shared: &'a mut Shared,
+    pub out: &'a mut Vec<Action>,
+}
+
+/// What all of a server's rings have in common.
+#[derive(Default)]
+pub struct Shared {
+    pub budget: Budget,
+    /// The servers that were lately caught lying, in any ring.
+    pub liars: BanList,
+    last_ticket: Ticket,
+}
+
+impl Ctx<'_> {
+    pub fn after(&self, wait: Duration) -> Instant {
+        self.now.instant + wait
+    }
+
+    pub fn passed(&self, moment: Instant) -> bool {
+        self.now.instant >= moment
+    }
+
+    /// Up to `most`, and different at each server.
+    pub fn jitter(&self, most: Duration) -> Duration {
+        let drawn = Hash::of("keel/tree/jitter", &(self.topology.context.entropy, self.ring, self.now.time));
+        most * u32::from(drawn.0[0]) / 255
+    }
+
+    pub fn send(&mut self, to: ServerId, message: ToMirror) {
+        self.broadcast(vec![to], message);
+    }
+
+    pub fn broadcast(&mut self, to: Vec<ServerId>, message: ToMirror) {
+        let message = Message::Reads(ToReads::Mirror { ring: self.ring, message });
+        self.out.push(match to[..] {
+            [only] => Action::Send(Peer::Server(only), message),
+            _ => Action::Broadcast(to, message),
+        });
+    }
+
+    pub fn reply(&mut self, link: Link, tag: Tag, reply: Reply) {
+        self.out.push(Action::Send(Peer::Client(link), Message::Reply(tag, reply)));
+    }
+
+    pub fn decline(&mut self, link: Link, tag: Tag, why: Declined) {
+        self.reply(link, tag, Reply::Declined(why));
+    }
+
+    pub fn checkpoint(&mut self, snapshot: Snapshot) -> Ticket {
+        self.shared.last_ticket.0 += 1;
+        self.out.push(Action::Checkpoint(self.shared.last_ticket, vec![snapshot]));
+        self.shared.last_ticket
+    }
+
+    pub fn blame(&mut self, server: ServerId, why: Invalid) {
+        self.shared.liars.ban(self.now.instant, server, LIAR_BAN);
+        self.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Server(server), why }));
+    }
+
+    pub fn recognise(&mut self, link: Link, user: KnownUser) {
+        self.out.push(Action::Notice(Notice::Recognised { link, user }));
+    }
+
+    pub fn is_liar(&self, server: ServerId) -> bool {
+        self.shared.liars.contains(self.now.instant, server)
+    }
+
+    pub fn rare(&mut self, what: RareEvent) {
+        self.out.push(Action::Notice(Notice::Rare(self.ring, what)));
+    }
+}

@@ -1,0 +1,169 @@
+//! Pushes certified blocks to a bounded number of children.
+//!
+//! A child holds its seat by asking again. One that finds no seat is a guest: it gets one push for each
+//! time that it asks, out of the [budget](crate::budget), so liars in every seat cannot starve it.
+//!
+//! Pushes are paced. A user who reads just after saving would wait out the pace, so a child may hurry its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::{Height, Position, Role, ServerId};
+use keel_wire::reads::ToMirror;
+
+use super::parent::IDLE_BEAT;
+use crate::budget::TO_SECONDARIES;
+use crate::chain::Chain;
+use crate::ctx::Ctx;
+
+const SEATS: usize = 12;
+/// A site needs one of a member's seats. The others are for when the top of its tree fails.
+const MEMBER_SEATS_A_SITE: usize = 3;
+const GUESTS: usize = 16;
+const LEASE: Duration = Duration::from_secs(2);
+
+/// Each certificate that leaves a member costs every follower, and every reader, 2f+1 signature checks.
+const MEMBER_PACE: Duration = Duration::from_millis(20);
+const SECONDARY_PACE: Duration = Duration::from_millis(2);
+const HURRIED_PACE: Duration = Duration::from_millis(6);
+
+/// Mending goes before copies, which keep the budget in debt.
+const OVERDRAFT: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Feed {
+    children: BTreeMap<ServerId, Child>,
+    rests_until: Instant,
+    hurry_rests_until: Instant,
+}
+
+struct Child {
+    /// The height that it will hold if all that was sent arrives.
+    sent: Option<Height>,
+    /// As `sent` was when it last asked. That much should have arrived by now.
+    expected: Option<Height>,
+    /// Where the chain stood at its last push.
+    pushed: Position,
+    /// Whether it waits for an answer, or for blocks that the others have had.
+    owed: bool,
+    /// A height that a reader waits for there.
+    wanted: Option<Height>,
+    /// `None` for a guest.
+    seated_until: Option<Instant>,
+}
+
+impl Feed {
+    pub fn on_follow(&mut self, ctx: &Ctx, from: ServerId, held: Option<Height>, mend: bool, idle: bool) {
+        self.expire(ctx);
+        let known = self.children.remove(&from);
+        let seated =
+            known.as_ref().is_some_and(|child| child.seated_until.is_some()) || self.has_seat(ctx, from);
+        let seated_until = seated.then(|| ctx.after(if idle { IDLE_BEAT + LEASE } else { LEASE }));
+        let child = match known {
+            Some(child) if !mend && held >= child.expected => {
+                Child { sent: child.sent.max(held), expected: child.sent, seated_until, ..child }
+            }
+            _ => Child {
+                sent: held,
+                expected: held,
+                pushed: Position::default(),
+                owed: true,
+                wanted: None,
+                seated_until,
+            },
+        };
+        if seated || self.children.len() < SEATS + GUESTS {
+            self.children.insert(from, child);
+        }
+    }
+
+    /// Of two heights the lower counts, so that one reader's wild floor hides no other's.
+    pub fn on_hurry(&mut self, from: ServerId, height: Height) {
+        if let Some(child) = self.children.get_mut(&from).filter(|child| child.sent < Some(height)) {
+            child.wanted = Some(child.wanted.map_or(height, |wanted| wanted.min(height)));
+        }
+    }
+
+    fn has_seat(&self, ctx: &Ctx, server: ServerId) -> bool {
+        let seated = || self.children.iter().filter(|(_, child)| child.seated_until.is_some());
+        let site = ctx.topology.site_of(server);
+        let neighbours = seated().filter(|(child, _)| ctx.topology.site_of(**child) == site).count();
+        seated().count() < SEATS && (ctx.topology.role == Role::Secondary || neighbours < MEMBER_SEATS_A_SITE)
+    }
+
+    /// They are fed for as long as we run, but should not wait to find out that we have stopped.
+    pub fn bid_farewell(&self, ctx: &mut Ctx) {
+        ctx.broadcast(self.children.keys().copied().collect(), ToMirror::Farewell);
+    }
+
+    fn expire(&mut self, ctx: &Ctx) {
+        self.children.retain(|_, child| child.seated_until.is_none_or(|until| !ctx.passed(until)));
+    }
+
+    pub fn deadline(&self, chain: &Chain) -> Option<Instant> {
+        let hurried = self.children.values().any(|child| child.is_hurried(chain));
+        self.next_for_all(chain).into_iter().chain(hurried.then_some(self.hurry_rests_until)).min()
+    }
+
+    fn next_for_all(&self, chain: &Chain) -> Option<Instant> {
+        self.children.values().any(|child| child.lacks(chain)).then_some(self.rests_until)
+    }
+
+    pub fn poll(&mut self, ctx: &mut Ctx, chain: &Chain) {
+        if self.next_for_all(chain).is_some_and(|due| ctx.passed(due)) {
+            self.push_to_all(ctx, chain);
+        } else if ctx.passed(self.hurry_rests_until) {
+            let hurried = self.children.iter().filter(|(_, child)| child.is_hurried(chain));
+            for (server, sent) in Vec::from_iter(hurried.map(|(server, child)| (*server, child.sent))) {
+                self.push(ctx, chain, sent, vec![server], false);
+                self.hurry_rests_until = ctx.after(HURRIED_PACE);
+            }
+        }
+    }
+
+    fn push_to_all(&mut self, ctx: &mut Ctx, chain: &Chain) {
+        self.expire(ctx);
+        // Those that keep up come first, and share one encoding.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (server, child) in self.children.iter().filter(|(_, child)| child.lacks(chain)) {
+            groups.entry((child.owed, child.sent)).or_default().push(*server);
+        }
+        for ((owed, sent), servers) in groups {
+            if !owed || ctx.shared.budget.is_open(ctx.after(OVERDRAFT)) {
+                self.push(ctx, chain, sent, servers, owed);
+            }
+        }
+        let pace = if ctx.topology.role == Role::Primary { MEMBER_PACE } else { SECONDARY_PACE };
+        self.rests_until = ctx.after(pace);
+    }
+
+    fn push(&mut self, ctx: &mut Ctx, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {
+        let (push, bytes) = chain.push_after(sent);
+        if owed {
+            ctx.shared.budget.spend(ctx.now.instant, (bytes * to.len()) as u64, TO_SECONDARIES);
+        }
+        for server in &to {
+            match self.children.get_mut(server) {
+                // A child that has to copy asks again when it has.
+                Some(child) if child.seated_until.is_some() && sent.is_some() => {
+                    child.sent = sent.max(Some(push.tip.certificate.header.height));
+                    (child.pushed, child.owed) = (chain.snapshot.certificate.position(), push.more);
+                    child.wanted.take_if(|wanted| Some(*wanted) <= child.sent);
+                }
+                _ => drop(self.children.remove(server)),
+            }
+        }
+        ctx.broadcast(to, ToMirror::Push(push));
+    }
+}
+
+impl Child {
+    fn lacks(&self, chain: &Chain) -> bool {
+        self.owed || self.pushed != chain.snapshot.certificate.position()
+    }
+
+    fn is_hurried(&self, chain: &Chain) -> bool {
+        !self.owed && self.wanted.is_some_and(|wanted| wanted <= chain.header().height)
+    }
+}

@@ -1,0 +1,332 @@
+//! Chooses a parent, and leaves one that trails, stalls or lies.
+//!
+//! Withholding looks like idleness, so silence alone proves nothing. We ask a few other candidates, in turn,
+//! for their newest certificate. If one shows a header that our parent still has not given us a moment later,
+//! we move to that witness. We move back up to a better candidate once it is forgiven and shows that it is current.
+//!
+//! A parent may trail a little once, as in a slow moment. One that makes a habit of it is left too, and so is
+//! one that was caught lying, whatever it lied about.
+//!
+//! An idle ring still certifies an empty block each second. While those keep coming, the parent cannot be hiding
+//! much, so we ask it and the witnesses less often.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::flow::BanList;
+use keel_machine::{Instant, RareEvent};
+use keel_proof::{Block, EpochChain, Header, Height, ServerId};
+use keel_wire::reads::{Tip, ToMirror};
+
+use super::discovery::{Discovery, SUSPECT_AGE};
+use crate::chain::{skips_epochs, verify_tip};
+use crate::ctx::Ctx;
+
+/// How often we renew our seat, and ask one witness.
+const BEAT: Duration = Duration::from_millis(500);
+/// The same while the ring is idle.
+pub const IDLE_BEAT: Duration = Duration::from_secs(8);
+const WITNESSES: usize = 3;
+/// How far a parent may trail. Up to half as much again is added at random before we fall back to a member.
+const LAG: Duration = Duration::from_millis(400);
+/// Beyond the round trip to it, how far a parent may trail twice within this time.
+const HABITUAL_LAG: Duration = Duration::from_millis(100);
+const PROBATION: Duration = Duration::from_secs(4);
+/// If one parent after another trails, the fault is likely ours or the network's, and moving only adds
+/// load. So each move doubles the lag that we allow, up to this, until there has been none for a while.
+const LONGEST_LAG: Duration = Duration::from_millis(3200);
+const CALM: Duration = Duration::from_secs(10);
+const MEND_REST: Duration = Duration::from_millis(100);
+/// A link loses pushes only when it breaks, which shows as two gaps at most. So many in a row are the parent's doing.
+const GAPS: u32 = 4;
+
+/// Nobody is compared with a parent while we copy from it. So it may not send us to copy again so soon.
+const COPY_REST: Duration = Duration::from_secs(10);
+/// And with a header this young we try one other candidate first, which most likely has the blocks since.
+const BARELY_BEHIND: Duration = Duration::from_secs(1);
+
+const FIRST_SHUN: Duration = Duration::from_secs(2);
+const LONGEST_SHUN: Duration = Duration::from_secs(64);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Offence {
+    Slow,
+    /// It keeps leaving out pushes. Between them it looks current, so only a long shun keeps us from going back.
+    Skipped,
+    Lied,
+}
+
+pub struct Parent {
+    server: ServerId,
+    /// Best first.
+    candidates: Vec<ServerId>,
+    shunned: BanList,
+    lag: Duration,
+    calm_at: Instant,
+    probation_ends: Instant,
+    gaps: u32,
+    beat: Instant,
+    beats: usize,
+    /// Until when the last push shows that the ring is idle, and until when our seat then needs no renewing.
+    idle_until: Instant,
+    idle_beat: Instant,
+    discovery: Discovery,
+    /// Whether the parent should start again from the height that we hold.
+    mend: bool,
+    mend_rests_until: Instant,
+    copy_rests_until: Instant,
+    second_opinion_until: Instant,
+    /// Those that we have asked, and that have not answered.
+    asked: Vec<ServerId>,
+    ahead: BTreeMap<ServerId, Sighting>,
+}
+
+/// What a witness showed past our header. It is verified only if the parent has not matched it when it is due.
+struct Sighting {
+    tip: Tip,
+    slightly_late: Instant,
+    due: Instant,
+}
+
+impl Parent {
+    pub fn new(ctx: &Ctx, epoch_chain: &EpochChain) -> Self {
+        let candidates = ctx.topology.candidates(epoch_chain.committee());
+        Self {
+            server: candidates[0],
+            candidates,
+            shunned: BanList::default(),
+            beat: ctx.now.instant + ctx.jitter(BEAT),
+            beats: 0,
+            idle_until: Instant::default(),
+            idle_beat: Instant::default(),
+            discovery: Discovery::new(ctx),
+            lag: LAG,
+            calm_at: ctx.now.instant,
+            probation_ends: Instant::default(),
+            gaps: 0,
+            mend: true,
+            mend_rests_until: ctx.now.instant,
+            copy_rests_until: ctx.now.instant,
+            second_opinion_until: ctx.now.instant,
+            asked: Vec::new(),
+            ahead: BTreeMap::new(),
+        }
+    }
+
+    pub fn server(&self) -> ServerId {
+        self.server
+    }
+
+    /// Asks for the blocks past our header again.
+    pub fn mend(&mut self) {
+        self.mend = true;
+    }
+
+    /// The parent pushed these blocks, and they were good.
+    pub fn on_blocks(&mut self, ctx: &Ctx, blocks: &[Arc<Block>]) {
+        let is_idle =
+            blocks.iter().all(|block| block.batch.entries.is_empty()) && self.server == self.candidates[0];
+        let age =
+            blocks.last().filter(|_| is_idle).map_or(SUSPECT_AGE, |it| ctx.now.time.since(it.header.time));
+        self.idle_until = ctx.after(SUSPECT_AGE.saturating_sub(age));
+    }
+
+    fn next_beat(&self) -> Instant {
+        self.beat.max(self.idle_beat.min(self.idle_until))
+    }
+
+    /// A push began past our header.
+    pub fn on_gap(&mut self, ctx: &mut Ctx) {
+        if !std::mem::replace(&mut self.mend, true) {
+            self.gaps = if ctx.passed(self.probation_ends) { 1 } else { self.gaps + 1 };
+            self.probation_ends = ctx.after(PROBATION);
+        }
+        if self.gaps >= GAPS && self.is_strict(ctx) {
+            ctx.rare(RareEvent::LeftSkippingParent);
+            self.unsettle(ctx);
+            self.leave(ctx, Offence::Skipped);
+        }
+    }
+
+    /// Going from one far member to another only moves load about, so it is not done lightly after a recent move.
+    fn is_strict(&self, ctx: &Ctx) -> bool {
+        let mut better = self.candidates.iter().take_while(|candidate| **candidate != self.server);
+        self.lag == LAG || !better.any(|candidate| ctx.topology.is_primary(*candidate))
+    }
+
+    fn unsettle(&mut self, ctx: &Ctx) {
+        (self.lag, self.calm_at) = ((2 * self.lag).min(LONGEST_LAG), ctx.after(CALM));
+    }
+
+    /// Only a member's pace is worth hurrying, and from another site the request would come too late.
+    pub fn hurry(&self, ctx: &mut Ctx, height: Height) {
+        if ctx.topology.is_primary(self.server)
+            && ctx.topology.site_of(self.server) == Some(ctx.topology.site)
+        {
+            ctx.send(self.server, ToMirror::Hurry(height));
+        }
+    }
+
+    /// We have copied a state from the parent, and go on from there.
+    pub fn on_copied(&mut self, ctx: &Ctx) {
+        (self.mend, self.copy_rests_until) = (true, ctx.after(COPY_REST));
+    }
+
+    /// Whether to believe that no blocks lead on from the `header` that we hold.
+    pub fn may_copy(&self, ctx: &Ctx, header: Option<&Header>) -> bool {
+        let barely_behind = header.is_some_and(|header| ctx.now.time.since(header.time) < BARELY_BEHIND);
+        let second_opinion = !ctx.passed(self.second_opinion_until);
+        ctx.passed(self.copy_rests_until) && (second_opinion || !barely_behind)
+    }
+
+    pub fn refuse_copy(&mut self, ctx: &mut Ctx) {
+        self.second_opinion_until = ctx.after(BARELY_BEHIND);
+        self.leave(ctx, Offence::Slow);
+    }
+
+    /// Moves to the best candidate that is not shunned, or else to the one that is forgiven first.
+    pub fn leave(&mut self, ctx: &mut Ctx, offence: Offence) {
+        self.shun(ctx, self.server, offence);
+        let forgiven = |candidate: &&ServerId| self.forgiven_at(ctx, **candidate).max(ctx.now.instant);
+        self.adopt(*self.candidates.iter().min_by_key(forgiven).expect("a ring has other members"));
+        // The rest spares a parent repeated requests. Among shunned candidates it also slows our going round.
+        if !self.shuns(ctx, self.server) {
+            self.mend_rests_until = ctx.now.instant;
+        }
+    }
+
+    fn adopt(&mut self, server: ServerId) {
+        (self.server, self.mend, self.copy_rests_until) = (server, true, Instant::default());
+        (self.probation_ends, self.idle_until, self.gaps) = (Instant::default(), Instant::default(), 0);
+        self.ahead.clear();
+    }
+
+    fn shun(&mut self, ctx: &Ctx, server: ServerId, offence: Offence) {
+        let recent = self.shunned.latest(server).filter(|shun| !ctx.passed(shun.until + LONGEST_SHUN));
+        let term = match offence {
+            Offence::Slow => recent.map_or(FIRST_SHUN, |shun| (4 * shun.term).min(LONGEST_SHUN)),
+            Offence::Skipped | Offence::Lied => LONGEST_SHUN,
+        };
+        self.shunned.ban(ctx.now.instant, server, term);
+    }
+
+    fn shuns(&self, ctx: &Ctx, server: ServerId) -> bool {
+        !ctx.passed(self.forgiven_at(ctx, server))
+    }
+
+    fn forgiven_at(&self, ctx: &Ctx, server: ServerId) -> Instant {
+        self.shunned.until(server).max(ctx.shared.liars.until(server))
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let late = self.ahead.values().map(|sighting| sighting.due);
+        late.chain(self.mend.then_some(self.mend_rests_until)).fold(self.next_beat(), Instant::min)
+    }
+
+    /// `header` is the one that we hold. `epoch_chain` learns the epoch changes that witnesses show.
+    pub fn poll(&mut self, ctx: &mut Ctx, epoch_chain: &mut EpochChain, header: Option<&Header>) {
+        let held = header.map(|header| header.height);
+        self.judge(ctx, epoch_chain, held);
+        if ctx.is_liar(self.server) && self.candidates.iter().any(|candidate| !self.shuns(ctx, *candidate)) {
+            self.leave(ctx, Offence::Lied);
+        }
+        let beat = ctx.passed(self.next_beat());
+        if beat {
+            self.beat = ctx.after(BEAT);
+            self.candidates = ctx.topology.candidates(epoch_chain.committee());
+            if !self.candidates.contains(&self.server) {
+                self.adopt(self.candidates[0]);
+            }
+            self.compare(ctx, epoch_chain, header);
+        }
+        if beat || self.mend && ctx.passed(self.mend_rests_until) {
+            let mend = std::mem::take(&mut self.mend);
+            if mend {
+                self.mend_rests_until = ctx.after(MEND_REST + ctx.topology.round_trip(self.server));
+            }
+            let idle = !ctx.passed(self.idle_until);
+            self.idle_beat = if idle { ctx.after(IDLE_BEAT) } else { ctx.now.instant };
+            ctx.send(self.server, ToMirror::Follow { held, mend, idle });
+        }
+    }
+
+    /// Asks the next usual witness, and others too if our header is old.
+    fn compare(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, header: Option<&Header>) {
+        let mut others: Vec<_> =
+            self.candidates.iter().copied().filter(|candidate| *candidate != self.server).collect();
+        if others.iter().any(|candidate| !self.shuns(ctx, *candidate)) {
+            others.retain(|candidate| !self.shuns(ctx, *candidate));
+        }
+        let (usual, far) = others.split_at(WITNESSES.min(others.len()));
+        let next = self.beats.checked_rem(usual.len()).map(|at| usual[at]);
+        for witness in
+            next.into_iter().chain(self.discovery.choose(ctx, epoch_chain.committee(), header, far))
+        {
+            ctx.send(witness, ToMirror::Compare(epoch_chain.committee().epoch));
+            if !self.asked.contains(&witness) {
+                self.asked.push(witness);
+            }
+        }
+        self.beats += 1;
+    }
+
+    pub fn on_compared(&mut self, ctx: &mut Ctx, from: ServerId, tip: Tip, header: Option<&Header>) {
+        let Some(asked) = self.asked.iter().position(|asked| *asked == from) else { return };
+        self.asked.swap_remove(asked);
+        let shown = &tip.certificate.header;
+        let rank =
+            |server| self.candidates.iter().position(|candidate| *candidate == server).unwrap_or(usize::MAX);
+        // Its word is enough here: if it then feeds us nothing, it is shunned for four times as long.
+        let keeps_up = header.is_none_or(|header| {
+            header.time.since(shown.time) < HABITUAL_LAG + ctx.topology.round_trip(from) / 2
+        });
+        if rank(from) < rank(self.server) && keeps_up && !self.shuns(ctx, from) {
+            self.adopt(from);
+            self.probation_ends = ctx.after(PROBATION);
+        } else if from != self.server && header.is_none_or(|header| header.height < shown.height) {
+            let sighting = self.sighting(ctx, from, tip);
+            self.ahead.entry(from).or_insert(sighting);
+        }
+    }
+
+    fn sighting(&self, ctx: &Ctx, witness: ServerId, tip: Tip) -> Sighting {
+        let slight = HABITUAL_LAG + ctx.topology.round_trip(self.server);
+        let lag = if !ctx.passed(self.probation_ends) && self.is_strict(ctx) {
+            slight.min(self.lag)
+        } else {
+            self.lag
+        };
+        let jitter =
+            if ctx.topology.is_primary(witness) { ctx.jitter(lag.min(LAG) / 2) } else { Duration::ZERO };
+        Sighting { tip, slightly_late: ctx.after(slight), due: ctx.after(lag + jitter) }
+    }
+
+    fn judge(&mut self, ctx: &mut Ctx, epoch_chain: &mut EpochChain, held: Option<Height>) {
+        if ctx.passed(self.calm_at) {
+            self.lag = LAG;
+        }
+        for (_, matched) in self.ahead.extract_if(.., |_, it| held >= Some(it.tip.certificate.header.height))
+        {
+            if ctx.passed(matched.slightly_late) {
+                self.probation_ends = ctx.after(PROBATION);
+            }
+        }
+        let late = self.ahead.extract_if(.., |_, sighting| ctx.passed(sighting.due)).next();
+        let Some((witness, Sighting { tip, .. })) = late else { return };
+        if tip.certificate.header.epoch < epoch_chain.committee().epoch || skips_epochs(epoch_chain, &tip) {
+            return;
+        }
+        match verify_tip(&ctx.topology.context.verifier, epoch_chain, tip) {
+            Ok((newer, _)) => {
+                *epoch_chain = newer;
+                ctx.rare(RareEvent::LeftTrailingParent);
+                let skipped = self.gaps > 0 && !ctx.passed(self.probation_ends);
+                self.shun(ctx, self.server, if skipped { Offence::Skipped } else { Offence::Slow });
+                self.adopt(witness);
+                self.unsettle(ctx);
+            }
+            Err(why) => ctx.blame(witness, why),
+        }
+    }
+}

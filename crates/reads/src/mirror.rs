@@ -1,0 +1,486 @@
+//! One ring, as this server holds it.
+//!
+//! Its state comes from the server's own ring part if it is a member, and else from a parent. Either way
+//! it is *current* only once that source has brought it up to date since the server started. Until then it
+//! answers no read, feeds no child and offers no copy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_execution::{ENTRY_WEIGHT, Error, weight};
+use keel_machine::{Action, Event, Instant, Link, Part, Peer, RareEvent, Snapshot, Ticket};
+use keel_proof::content::CHUNK_BYTES;
+use keel_proof::content::ChunkId;
+use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, RingId, Role, ServerId};
+use keel_wire::Tag;
+use keel_wire::admin::HeldRing;
+use keel_wire::reads::{Purpose, Push, Read, ToMirror};
+use keel_wire::reply::{Declined, Reply};
+
+use crate::chain::{Chain, Pushed, progress};
+use crate::ctx::Ctx;
+use crate::follow::{Demand, Feed, Offence, Parent};
+use crate::serve::{ChunkRead, Reads};
+use crate::state_transfer::{Supply, Transfer};
+use crate::topology::Topology;
+
+/// A follower that hears of nothing newer for this long may be cut off, and serves what it holds.
+const CUT_OFF: Duration = Duration::from_secs(3);
+/// Between a follower's checkpoints, and up to as long again at random. It bounds the nodes in memory.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+/// This many small saves cut the wait short, since each may leave several kB of new nodes. A heavier update
+/// counts as several.
+const CHECKPOINT_UPDATES: usize = 20_000;
+
+/// A `Behind` this soon after a `Copied` crossed it on the way. If it is meant, it is repeated.
+const CROSSING: Duration = Duration::from_millis(200);
+
+/// A ring part that holds a ring tells of it more often than this.
+const ROOTED: Duration = Duration::from_secs(10);
+
+pub struct Mirror {
+    /// The newest known, which may be ahead of the chain's.
+    epoch_chain: EpochChain,
+    chain: Option<Chain>,
+    current: bool,
+    /// Whether our disk has lost a node of the chain's state.
+    damaged: bool,
+    following: Option<Following>,
+    transfer: Option<Transfer>,
+    crossing_until: Instant,
+    /// Set while our ring part holds the ring, as it does before it has a seat when it joins.
+    rooted_until: Option<Instant>,
+    demand: Demand,
+    feed: Feed,
+    supply: Supply,
+    reads: Reads,
+    /// The splits that ended earlier epochs have been told to the holder.
+    child_rings_told: Epoch,
+    /// The first snapshots of child rings, until they are told.
+    newborn: Vec<Snapshot>,
+}
+
+struct Following {
+    parent: Parent,
+    cut_off_at: Instant,
+    checkpoint_at: Instant,
+    /// Since the last checkpoint.
+    updates: usize,
+    /// The next waits for this one, or a slow disk would have a queue of states to keep in memory.
+    storing: Option<Ticket>,
+    /// The root that we last checkpointed.
+    stored: Hash,
+}
+
+impl Mirror {
+    pub fn new(founded: EpochChain, recovered: Option<&Snapshot>) -> Self {
+        Self {
+            epoch_chain: recovered.map_or(founded, |snapshot| snapshot.epoch_chain.clone()),
+            chain: recovered.cloned().map(Chain::new),
+            current: false,
+            damaged: false,
+            following: None,
+            transfer: None,
+            crossing_until: Instant::default(),
+            rooted_until: None,
+            demand: Demand::default(),
+            feed: Feed::default(),
+            supply: Supply::default(),
+            reads: Reads::new(),
+            child_rings_told: Epoch(0),
+            newborn: Vec::new(),
+        }
+    }
+
+    /// The state that readers may be given.
+    pub fn served(&self) -> Option<&Snapshot> {
+        self.chain.as_ref().filter(|_| self.current).map(|chain| &chain.snapshot)
+    }
+
+    /// The state that a push from this peer would build on. `None` unless the peer is our parent.
+    pub fn followed_from(&self, peer: Peer) -> Option<&Snapshot> {
+        self.following.as_ref().filter(|following| Peer::Server(following.parent.server()) == peer)?;
+        self.chain.as_ref().map(|chain| &chain.snapshot)
+    }
+
+    /// The few large chunks that are served without the disk.
+    pub fn hot_chunks(&self) -> impl Iterator<Item = ChunkId> + '_ {
+        self.reads.contents.hot_chunks()
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    /// `None` for a ring that we neither hold nor are trying to.
+    pub fn report(&self, now: Instant) -> Option<HeldRing> {
+        let served = self.served().map(|it| (it.certificate.header.height, it.certificate.header.time));
+        let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now));
+        let held = served.is_some() || copy.is_some() || self.following.is_some();
+        held.then_some(HeldRing { ring: self.epoch_chain.committee().ring, served, copy })
+    }
+
+    pub fn block_bytes(&self) -> usize {
+        self.chain.as_ref().map_or(0, Chain::block_bytes)
+    }
+
+    /// In small saves: what we have followed since the last checkpoint began.
+    pub fn unstored_updates(&self) -> usize {
+        self.following.as_ref().map_or(0, |following| following.updates)
+    }
+
+    pub fn checkpoint_soon(&mut self) {
+        self.following.iter_mut().for_each(|following| following.checkpoint_at = Instant::default());
+    }
+
+    pub fn forget_oldest_blocks(&mut self) {
+        self.chain.iter_mut().for_each(Chain::forget_oldest_blocks);
+    }
+
+    /// The rings that have split off since the last call, with their first state if we executed the split.
+    pub fn take_child_rings(&mut self) -> Vec<(EpochChain, Option<Snapshot>)> {
+        let since = std::mem::replace(&mut self.child_rings_told, self.epoch_chain.committee().epoch);
+        let known = self.epoch_chain.child_rings(since).map(|epoch_chain| (epoch_chain, None));
+        known.chain(self.newborn.drain(..).map(|first| (first.epoch_chain.clone(), Some(first)))).collect()
+    }
+
+    /// Starts from the state at the split, unless we have a state or are copying one.
+    pub fn inherit(&mut self, ctx: &mut Ctx, first: Snapshot) {
+        if self.chain.is_none() && self.transfer.is_none() {
+            ctx.checkpoint(first.clone());
+            self.chain = Some(Chain::new(first));
+        }
+    }
+
+    fn learn(&mut self, epoch_chain: &EpochChain) {
+        if epoch_chain.committee().epoch > self.epoch_chain.committee().epoch {
+            self.epoch_chain = epoch_chain.clone();
+        }
+    }
+
+    fn advance(&mut self, ctx: &mut Ctx, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
+        self.learn(&snapshot.epoch_chain);
+        self.reads.on_advance();
+        match &mut self.chain {
+            Some(chain) => chain.advance(ctx.now.instant, snapshot, blocks),
+            None => self.chain = Some(Chain::new(snapshot)),
+        }
+    }
+}
+
+/// What readers ask.
+impl Mirror {
+    pub fn on_read(&mut self, ctx: &mut Ctx, link: Link, read: Box<Read>) {
+        self.count_read(ctx, link, read.tag, 0);
+        match (self.admit(ctx, read.epoch), &self.chain) {
+            (None, Some(chain)) => self.reads.on_read(ctx, &chain.snapshot, link, read),
+            (why, _) => ctx.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
+        }
+    }
+
+    pub fn on_chunk_read(&mut self, ctx: &mut Ctx, link: Link, read: ChunkRead) {
+        self.count_read(ctx, link, read.tag, read.span.end.saturating_sub(read.span.start).min(CHUNK_BYTES));
+        match (self.admit(ctx, Epoch(0)), &self.chain) {
+            (None, Some(chain)) => self.reads.on_chunk_read(ctx, &chain.snapshot, link, read),
+            (why, _) => ctx.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
+        }
+    }
+
+    fn count_read(&mut self, ctx: &mut Ctx, link: Link, tag: Tag, bytes: u64) {
+        if self.demand.count_read(ctx.now.instant, bytes) && ctx.topology.shares_reads_of(ctx.ring) {
+            ctx.reply(link, tag, Reply::Crowded(ctx.ring));
+        }
+    }
+
+    /// Why a read cannot be served, if it cannot.
+    fn admit(&self, ctx: &Ctx, known: Epoch) -> Option<Declined> {
+        if !may_follow(ctx.topology, ctx.ring) && !ctx.topology.sits_in(self.epoch_chain.committee()) {
+            return Some(Declined::NotHere(self.epoch_chain.since(known).to_vec()));
+        }
+        (!self.current).then_some(Declined::Behind(None))
+    }
+
+    pub fn on_attested(&mut self, from: ServerId, epoch: Epoch, nonce: Hash, attestation: Attestation) {
+        if attestation.server == from && self.epoch_chain.committee().member(from).is_ok() {
+            self.reads.rounds.on_attested(epoch, nonce, attestation);
+        }
+    }
+}
+
+/// What the rest of this server tells.
+impl Mirror {
+    pub fn on_certified(&mut self, ctx: &mut Ctx, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
+        self.take_root(ctx);
+        self.current = true;
+        self.advance(ctx, snapshot, blocks);
+    }
+
+    pub fn on_behind(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, damaged: bool) {
+        if !ctx.passed(self.crossing_until) {
+            return;
+        }
+        self.learn(epoch_chain);
+        self.take_root(ctx);
+        self.current = false;
+        self.copy_as_member(ctx, damaged);
+    }
+
+    /// The scrub may have read a ring that we have since left, or a state that a copy is replacing.
+    pub fn on_scrubbed_damage(&mut self, ctx: &mut Ctx) {
+        if self.rooted_until.is_some() && self.current && self.transfer.is_none() {
+            self.on_damage(ctx);
+        }
+    }
+
+    /// Our ring part no longer holds the catalog, so we follow it from where that left off.
+    pub fn on_left(&mut self, epoch_chain: &EpochChain) {
+        self.learn(epoch_chain);
+        self.rooted_until = None;
+    }
+
+    /// A primary follows the catalog only while its own ring part does not hold it.
+    fn take_root(&mut self, ctx: &Ctx) {
+        self.rooted_until = Some(ctx.after(ROOTED));
+        if self.following.take().is_some() {
+            self.transfer = None;
+        }
+    }
+
+    fn copy_as_member(&mut self, ctx: &mut Ctx, damaged: bool) {
+        if self.transfer.is_none() || damaged && !self.damaged {
+            self.damaged |= damaged;
+            let members = ctx.topology.members(self.epoch_chain.committee());
+            self.transfer = Some(self.copy_from(ctx, members).with_content());
+        }
+    }
+
+    pub fn on_checkpointed(&mut self, ctx: &mut Ctx, ticket: Ticket) {
+        if let Some(following) = &mut self.following {
+            following.storing.take_if(|storing| *storing <= ticket);
+        }
+        let Some(snapshot) = self.transfer.as_ref().and_then(|transfer| transfer.stored(ticket)) else {
+            return;
+        };
+        (self.transfer, self.damaged) = (None, false);
+        if let Some(following) = &mut self.following {
+            following.parent.on_copied(ctx);
+            (following.cut_off_at, following.stored) = (ctx.after(CUT_OFF), snapshot.state.root());
+        } else {
+            self.crossing_until = ctx.after(CROSSING);
+            ctx.out.push(Action::Tell(Part::Consensus, Event::Copied(snapshot.clone())));
+        }
+        if self
+            .chain
+            .as_ref()
+            .is_none_or(|chain| progress(chain.header()) <= progress(&snapshot.certificate.header))
+        {
+            self.advance(ctx, snapshot, Vec::new());
+        }
+    }
+
+    fn copy_from(&self, ctx: &mut Ctx, sources: Vec<ServerId>) -> Transfer {
+        let held = self.chain.as_ref().map(|chain| &chain.snapshot);
+        Transfer::new(ctx, sources, self.epoch_chain.clone(), held, self.damaged)
+    }
+}
+
+/// What other servers send.
+impl Mirror {
+    pub fn on_message(&mut self, ctx: &mut Ctx, from: ServerId, message: ToMirror) {
+        match message {
+            ToMirror::Follow { held, mend, idle } => {
+                self.demand.insist(ctx.now.instant);
+                self.feed.on_follow(ctx, from, held, mend, idle);
+            }
+            ToMirror::Hurry(height) => self.feed.on_hurry(from, height),
+            ToMirror::Push(push) => self.on_push(ctx, from, push),
+            ToMirror::Farewell => {
+                if let Some(following) = self.following.as_mut().filter(|it| it.parent.server() == from) {
+                    following.parent.leave(ctx, Offence::Slow);
+                }
+            }
+            ToMirror::Compare(epoch) => {
+                // A member that has left still shows the way to its successors.
+                let left =
+                    ctx.topology.role == Role::Primary && !ctx.topology.sits_in(self.epoch_chain.committee());
+                if let Some(chain) = self.chain.as_ref().filter(|_| self.current || left) {
+                    ctx.send(from, ToMirror::Compared(chain.tip(epoch)));
+                }
+            }
+            ToMirror::Compared(tip) => {
+                if let Some(following) = self.following.as_mut().filter(|_| self.transfer.is_none()) {
+                    following.parent.on_compared(ctx, from, tip, self.chain.as_ref().map(Chain::header));
+                }
+            }
+            ToMirror::FetchChunks(purpose @ (Purpose::Read | Purpose::Stream), chunks) => {
+                // Members ask each other directly, so a request from one goes no further.
+                self.reads.contents.on_fetch(ctx, from, purpose, &chunks, !ctx.topology.is_primary(from));
+            }
+            ToMirror::Chunks(purpose @ (Purpose::Read | Purpose::Stream), chunks) => {
+                for (chunk, bytes) in chunks {
+                    self.reads.contents.on_chunk(ctx, from, purpose, chunk, bytes);
+                }
+            }
+            copying => self.on_copy_message(ctx, from, copying),
+        }
+    }
+
+    pub fn on_stop(&mut self, ctx: &mut Ctx) {
+        self.feed.bid_farewell(ctx);
+    }
+
+    fn on_copy_message(&mut self, ctx: &mut Ctx, from: ServerId, message: ToMirror) {
+        match (message, &mut self.transfer) {
+            (ToMirror::Pin(epoch), _) => {
+                if let Some(chain) = self.chain.as_ref().filter(|_| self.current) {
+                    self.supply.on_pin(ctx, from, epoch, chain);
+                }
+            }
+            (ToMirror::FetchNodes { root, hashes }, _) => self.supply.on_fetch_nodes(ctx, from, root, hashes),
+            (ToMirror::FetchChunks(_, chunks), _) => self.supply.on_fetch_chunks(ctx, from, &chunks),
+            (ToMirror::Pinned(tip), Some(transfer)) => transfer.on_pinned(ctx, from, tip),
+            (ToMirror::Nodes { root, nodes }, Some(transfer)) => transfer.on_nodes(ctx, from, root, nodes),
+            (ToMirror::Chunks(_, chunks), Some(transfer)) => {
+                chunks.into_iter().for_each(|(chunk, bytes)| transfer.on_chunk(ctx, from, chunk, bytes));
+            }
+            _ => {}
+        }
+    }
+
+    fn on_push(&mut self, ctx: &mut Ctx, from: ServerId, push: Push) {
+        let Some(following) = &mut self.following else { return };
+        if from != following.parent.server() || self.transfer.is_some() {
+            return;
+        }
+        let more = push.more;
+        let chain = self.chain.as_ref().filter(|_| !self.damaged);
+        match chain.map(|chain| chain.check(&ctx.topology.context, push)) {
+            Some(Ok(Pushed::Stale)) => {}
+            Some(Ok(Pushed::Level)) => self.current |= !more,
+            Some(Ok(Pushed::Advance(snapshot, blocks, child_rings))) => {
+                self.newborn.extend(child_rings);
+                let entries = blocks.iter().flat_map(|block| &block.batch.entries);
+                following.updates += entries.map(|entry| weight(entry) / ENTRY_WEIGHT).sum::<usize>();
+                following.parent.on_blocks(ctx, &blocks);
+                following.cut_off_at = ctx.after(CUT_OFF);
+                self.current |= !more;
+                self.advance(ctx, snapshot, blocks);
+            }
+            Some(Ok(Pushed::Gap)) => following.parent.on_gap(ctx),
+            Some(Ok(Pushed::OutOfReach)) if !following.parent.may_copy(ctx, chain.map(Chain::header)) => {
+                following.parent.refuse_copy(ctx)
+            }
+            Some(Ok(Pushed::OutOfReach)) | None => self.transfer = Some(self.copy_from(ctx, vec![from])),
+            Some(Err(Error::Invalid(why))) => {
+                ctx.blame(from, why);
+                following.parent.leave(ctx, Offence::Lied);
+            }
+            Some(Err(Error::Missing(_))) => self.on_damage(ctx),
+        }
+    }
+
+    /// A follower copies the state again at its parent's next push. A member starts at once, since its ring
+    /// part may never touch the lost node, and goes on serving the rest.
+    fn on_damage(&mut self, ctx: &mut Ctx) {
+        ctx.rare(RareEvent::LostMapNode);
+        match &mut self.following {
+            Some(following) => {
+                following.parent.mend();
+                (self.damaged, self.current, self.transfer) = (true, false, None);
+            }
+            None => self.copy_as_member(ctx, true),
+        }
+    }
+}
+
+/// Timers.
+impl Mirror {
+    /// `budget_opens` is when copiers may next be served.
+    pub fn deadline(&self, budget_opens: Instant) -> Option<Instant> {
+        let parent = self.following.as_ref().filter(|_| self.transfer.is_none()).map(|f| f.parent.deadline());
+        let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
+        let transfer = self.transfer.as_ref().and_then(Transfer::deadline);
+        [parent, feed, transfer, self.rooted_until, self.supply.deadline(budget_opens), self.reads.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    pub fn poll(&mut self, ctx: &mut Ctx) {
+        self.start_or_stop_following(ctx);
+        if let Some(transfer) = &mut self.transfer {
+            transfer.poll(ctx);
+            if let Some(offence) = transfer.failure() {
+                self.transfer = None;
+                if let Some(following) = &mut self.following {
+                    following.parent.leave(ctx, offence);
+                    following.cut_off_at = ctx.after(CUT_OFF);
+                }
+            }
+        }
+        let chain = self.chain.as_ref().filter(|_| self.current);
+        if let Some(chain) = chain {
+            self.feed.poll(ctx, chain);
+        }
+        self.reads.poll(ctx, chain.map(|chain| &chain.snapshot));
+        if std::mem::take(&mut self.reads.damaged) {
+            self.on_damage(ctx);
+        }
+        self.poll_following(ctx);
+        let (topology, parent) =
+            (ctx.topology, self.following.as_ref().map(|following| following.parent.server()));
+        self.reads.contents.poll(ctx, || {
+            let neighbour = parent.filter(|parent| !topology.is_primary(*parent));
+            neighbour.into_iter().chain(topology.members(self.epoch_chain.committee())).collect()
+        });
+        self.supply.poll(ctx);
+    }
+
+    fn start_or_stop_following(&mut self, ctx: &mut Ctx) {
+        let (topology, ring) = (ctx.topology, ctx.ring);
+        self.rooted_until.take_if(|until| ctx.passed(*until));
+        let wanted = may_follow(topology, ring)
+            && self.rooted_until.is_none()
+            && (self.demand.lasts(ctx.now.instant) || topology.always_follows(ring))
+            && !topology.sits_in(self.epoch_chain.committee());
+        if wanted && self.following.is_none() && self.transfer.is_none() {
+            self.following = Some(Following {
+                parent: Parent::new(ctx, &self.epoch_chain),
+                cut_off_at: ctx.after(CUT_OFF),
+                checkpoint_at: ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY)),
+                updates: 0,
+                storing: None,
+                stored: self.chain.as_ref().map_or(Hash::default(), |chain| chain.header().root),
+            });
+        } else if !wanted && self.following.take().is_some() {
+            (self.current, self.transfer) = (false, None);
+            if let Some(chain) = self.chain.as_mut().filter(|_| !self.damaged) {
+                chain.forget_blocks();
+                ctx.checkpoint(chain.snapshot.clone());
+            }
+        }
+    }
+
+    fn poll_following(&mut self, ctx: &mut Ctx) {
+        let Some(following) = self.following.as_mut().filter(|_| self.transfer.is_none()) else { return };
+        following.parent.poll(ctx, &mut self.epoch_chain, self.chain.as_ref().map(Chain::header));
+        if let Some(height) = self.reads.wanted.take() {
+            following.parent.hurry(ctx, height);
+        }
+        let Some(chain) = self.chain.as_ref().filter(|_| !self.damaged) else { return };
+        self.current |= ctx.passed(following.cut_off_at);
+        let is_due = ctx.passed(following.checkpoint_at) || following.updates >= CHECKPOINT_UPDATES;
+        if is_due && following.storing.is_none() {
+            following.updates = 0;
+            following.checkpoint_at = ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY));
+            if std::mem::replace(&mut following.stored, chain.header().root) != chain.header().root {
+                following.storing = Some(ctx.checkpoint(chain.snapshot.clone()));
+            }
+        }
+    }
+}
+
+/// A primary holds only the rings that it sits in, and the catalog.
+fn may_follow(topology: &Topology, ring: RingId) -> bool {
+    topology.role == Role::Secondary || ring == RingId::CATALOG
+}

@@ -1,0 +1,206 @@
+//! Fetches chunks by hash. Each is asked of one source at a time, and of the next when that one is late,
+//! lacks it or lies. Known liars come last. A late answer still counts, so asking the next is a hedge, and
+//! [`Hedges`] bounds them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keel_machine::{HedgeTimer, Hedges, Instant, PeerHealth};
+use keel_proof::content::ChunkId;
+use keel_proof::{Blob, Hash, Invalid, ServerId};
+use keel_wire::reads::{Purpose, ToMirror};
+
+use crate::ctx::Ctx;
+
+/// The most that one message may ask for. A copy's chunks are queued and sent within a budget. The others are read
+/// at once, at up to 1 MiB each, while the source does nothing else.
+pub fn chunks_a_fetch(purpose: Purpose) -> usize {
+    if purpose == Purpose::Copy { 64 } else { 8 }
+}
+
+/// What a source is allowed beyond its round trip, while there are others to ask.
+const READ_PATIENCE: Duration = Duration::from_millis(80);
+const COPY_PATIENCE: Duration = Duration::from_millis(1500);
+/// Large chunks queue behind each other, and a hedge would move them twice.
+const LARGE_CHUNK_TIME: Duration = Duration::from_millis(60);
+/// What the last source is allowed.
+const LAST_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A copy draws on this many sources at once. Each chunk is asked of the one with the fewest answers to give, so a
+/// slow source holds only its share of the copy's window.
+const COPY_STRIPES: usize = 3;
+
+/// `W` is whoever waits for a chunk.
+pub struct Pulls<W> {
+    purpose: Purpose,
+    pulls: BTreeMap<ChunkId, Pull<W>>,
+    timers: BTreeSet<(Instant, ChunkId)>,
+    hedges: Hedges,
+    peer_healths: BTreeMap<ServerId, PeerHealth>,
+    /// How many of the running pulls each source has yet to answer.
+    unanswered: BTreeMap<ServerId, usize>,
+    waiting: usize,
+}
+
+struct Pull<W> {
+    waiters: Vec<W>,
+    /// In the order in which they were asked.
+    asks: Vec<Ask>,
+    timer: HedgeTimer,
+    wake: Instant,
+}
+
+struct Ask {
+    source: ServerId,
+    at: Instant,
+    answered: bool,
+}
+
+/// A chunk that no source gave.
+pub struct Failure<W> {
+    pub chunk: ChunkId,
+    pub waiters: Vec<W>,
+    /// The sources that did not answer. The others denied having it, or lied.
+    pub unanswered: Vec<ServerId>,
+}
+
+impl<W> Pulls<W> {
+    pub fn new(purpose: Purpose) -> Self {
+        let (pulls, timers, peer_healths, unanswered) = Default::default();
+        Self { purpose, pulls, timers, hedges: Hedges::for_server(), peer_healths, unanswered, waiting: 0 }
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    pub fn wants(&self, chunk: &ChunkId) -> bool {
+        self.pulls.contains_key(chunk)
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|(due, _)| *due)
+    }
+
+    /// Joins the pull of this chunk, or starts one at the next poll.
+    pub fn want(&mut self, now: Instant, chunk: ChunkId, waiter: W) {
+        let pull = self.pulls.entry(chunk).or_insert_with(|| {
+            self.timers.insert((now, chunk));
+            Pull { waiters: Vec::new(), asks: Vec::new(), timer: self.hedges.begin(), wake: now }
+        });
+        pull.waiters.push(waiter);
+        self.waiting += 1;
+    }
+
+    /// The chunk and its waiters, if it was wanted and has the right hash.
+    pub fn receive(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        chunk: ChunkId,
+        bytes: Option<Blob>,
+    ) -> Option<(Blob, Vec<W>)> {
+        let now = ctx.now.instant;
+        self.hedges.heard(from);
+        let Pull { asks, timer, .. } = self.pulls.get_mut(&chunk)?;
+        let nth = asks.iter().position(|ask| ask.source == from && !ask.answered)?;
+        asks[nth].answered = true;
+        self.unanswered.entry(from).and_modify(|count| *count = count.saturating_sub(1));
+        match bytes {
+            Some(bytes) if Hash::of_bytes(&bytes) == chunk.hash => {
+                for overtaken in asks[..nth].iter().filter(|ask| !ask.answered) {
+                    self.peer_healths.entry(overtaken.source).or_default().missed(now);
+                }
+                self.peer_healths.entry(from).or_default().answered(asks[nth].at);
+                self.hedges.answered(timer, now.since(asks[nth].at + ctx.topology.round_trip(from)));
+                return Some((bytes, self.end(chunk).waiters));
+            }
+            Some(_) => ctx.blame(from, Invalid::Content),
+            None => {}
+        }
+        if nth + 1 == asks.len() || asks.iter().all(|ask| ask.answered) {
+            self.wake_at(now, chunk);
+        }
+        None
+    }
+
+    fn wake_at(&mut self, wake: Instant, chunk: ChunkId) {
+        let pull = self.pulls.get_mut(&chunk).expect("only a pull that runs has a timer");
+        self.timers.remove(&(std::mem::replace(&mut pull.wake, wake), chunk));
+        self.timers.insert((wake, chunk));
+    }
+
+    fn end(&mut self, chunk: ChunkId) -> Pull<W> {
+        let pull = self.pulls.remove(&chunk).expect("only a pull that runs is ended");
+        self.timers.remove(&(pull.wake, chunk));
+        self.waiting -= pull.waiters.len();
+        for ask in pull.asks.iter().filter(|ask| !ask.answered) {
+            self.unanswered.entry(ask.source).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        pull
+    }
+
+    /// Asks for what is due. `sources` gives whom to ask, best first.
+    pub fn poll(&mut self, ctx: &mut Ctx, sources: impl FnOnce() -> Vec<ServerId>) -> Vec<Failure<W>> {
+        let mut failures = Vec::new();
+        if self.deadline().is_none_or(|due| !ctx.passed(due)) {
+            return failures;
+        }
+        let (sources, mut fetches) = (sources(), BTreeMap::<_, Vec<_>>::new());
+        while let Some(&(_, chunk)) = self.timers.first().filter(|(due, _)| ctx.passed(*due)) {
+            if let Err(allowed_at) = self.hedge(ctx.now.instant, chunk, sources.len()) {
+                self.wake_at(allowed_at, chunk);
+            } else if let Some(source) = self.ask_next(ctx, chunk, &sources) {
+                fetches.entry(source).or_default().push(chunk);
+            } else {
+                let Pull { waiters, asks, .. } = self.end(chunk);
+                let unanswered = asks.iter().filter(|ask| !ask.answered).map(|ask| ask.source).collect();
+                failures.push(Failure { chunk, waiters, unanswered });
+            }
+        }
+        for (source, chunks) in fetches {
+            for chunks in chunks.chunks(chunks_a_fetch(self.purpose)) {
+                ctx.send(source, ToMirror::FetchChunks(self.purpose, chunks.to_vec()));
+            }
+        }
+        failures
+    }
+
+    /// Allows asking the next source, or says when that will be allowed. It is a hedge only if an answer is awaited.
+    fn hedge(&mut self, now: Instant, chunk: ChunkId, sources: usize) -> Result<(), Instant> {
+        let Pull { asks, timer, .. } = self.pulls.get_mut(&chunk).expect("only a pull that runs has a timer");
+        let is_awaited = asks.last().is_some_and(|ask| !ask.answered && asks.len() < sources);
+        if is_awaited { self.hedges.hedge(now, timer) } else { Ok(()) }
+    }
+
+    fn ask_next(&mut self, ctx: &Ctx, chunk: ChunkId, sources: &[ServerId]) -> Option<ServerId> {
+        let (stripes, patience) = match self.purpose {
+            Purpose::Read => (1, READ_PATIENCE),
+            Purpose::Stream => {
+                (1, (READ_PATIENCE + LARGE_CHUNK_TIME * self.pulls.len() as u32).min(COPY_PATIENCE))
+            }
+            Purpose::Copy => (COPY_STRIPES, COPY_PATIENCE),
+        };
+        let (now, Pull { asks, timer, .. }) = (ctx.now.instant, self.pulls.get_mut(&chunk)?);
+        for source in sources.iter().filter(|source| self.hedges.is_silent(now, **source)) {
+            self.peer_healths.entry(*source).or_default().doubt(now);
+        }
+        let unasked =
+            sources.iter().enumerate().filter(|(_, source)| asks.iter().all(|ask| ask.source != **source));
+        let (_, &source) = unasked.min_by_key(|&(at, source)| {
+            // A doubted source is probed only if the pull can leave it again soon.
+            let avoided = (self.peer_healths.get(source))
+                .is_some_and(|it| it.is_avoided(now) || it.is_doubted() && !self.hedges.has_token());
+            let load =
+                if at < stripes { self.unanswered.get(source).copied().unwrap_or(0) } else { usize::MAX };
+            (ctx.is_liar(*source), avoided, load)
+        })?;
+        *self.unanswered.entry(source).or_default() += 1;
+        self.peer_healths.entry(source).or_default().asked(now);
+        let patience = if asks.len() + 1 < sources.len() { patience } else { LAST_PATIENCE };
+        let wake = self.hedges.asked(timer, source, now + ctx.topology.round_trip(source), patience);
+        asks.push(Ask { source, at: now, answered: false });
+        self.wake_at(wake, chunk);
+        Some(source)
+    }
+}

@@ -1,0 +1,298 @@
+//! The machine: hands each input to the [`Mirror`] of its ring, and keeps what the rings share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered};
+use keel_proof::{EpochChain, RingId};
+use keel_wire::Message;
+use keel_wire::admin::Holdings;
+use keel_wire::reads::{ToMirror, ToReads};
+use keel_wire::reply::{Declined, Reply};
+
+use crate::ctx::{Ctx, Shared};
+use crate::layout::Layout;
+use crate::mirror::Mirror;
+use crate::prefetch::{Prefetches, reads_large_chunks};
+use crate::serve::ChunkRead;
+use crate::topology::Topology;
+
+/// The tree part of a server, primary or secondary.
+pub struct ReadServer {
+    topology: Topology,
+    holdings: BTreeMap<RingId, Mirror>,
+    layout: Layout,
+    shared: Shared,
+    prefetches: Prefetches,
+    /// The most that the recent blocks of all rings may take together.
+    block_bytes: usize,
+    /// The most updates, in small saves, that all followed rings together may leave for their next checkpoints.
+    unstored_updates: usize,
+    /// The ring that last spent from the budget. Those after it are polled first, so that none starves.
+    spent_last: RingId,
+    /// Whether there are new holdings, whose timers are not yet set.
+    unpolled: bool,
+    /// A server that is about to stop takes no new children.
+    stopping: bool,
+}
+
+impl ReadServer {
+    pub fn new(context: Context, recovered: &Recovered, _now: Now) -> Self {
+        let mut read_server = Self {
+            topology: Topology::new(context),
+            holdings: BTreeMap::new(),
+            layout: Layout::default(),
+            shared: Shared::default(),
+            prefetches: Prefetches::default(),
+            block_bytes: usize::MAX,
+            unstored_updates: usize::MAX,
+            spent_last: RingId::CATALOG,
+            unpolled: false,
+            stopping: false,
+        };
+        for snapshot in &recovered.snapshots {
+            let mirror = Mirror::new(snapshot.epoch_chain.clone(), Some(snapshot));
+            read_server.holdings.insert(snapshot.ring(), mirror);
+        }
+        read_server.hold_our_share();
+        read_server
+    }
+
+    /// Limits the recent blocks that are kept for children. One that is further behind copies the state.
+    pub fn keeping(self, block_bytes: usize) -> Self {
+        Self { block_bytes, ..self }
+    }
+
+    /// Limits the updates whose nodes are only in memory, by checkpointing sooner.
+    pub fn storing_after(self, unstored_updates: usize) -> Self {
+        Self { unstored_updates, ..self }
+    }
+
+    fn hold_our_share(&mut self) {
+        let directory = &self.topology.context.directory;
+        for &ring in directory.rings.keys().filter(|ring| self.topology.always_follows(**ring)) {
+            let founded = directory.epoch_chain(ring).expect("the ring is in the directory");
+            self.holdings.entry(ring).or_insert_with(|| Mirror::new(founded, None));
+        }
+        self.unpolled = true;
+    }
+
+    /// The directory does not say how a child ring came to be, so it is held from when its epoch chain is known.
+    fn hold(&mut self, epoch_chain: &EpochChain) {
+        self.holdings.entry(epoch_chain.ring()).or_insert_with(|| Mirror::new(epoch_chain.clone(), None));
+    }
+
+    fn hold_child_rings(&mut self, now: Now, out: &mut Vec<Action>) {
+        for (epoch_chain, first) in
+            Vec::from_iter(self.holdings.values_mut().flat_map(Mirror::take_child_rings))
+        {
+            self.hold(&epoch_chain);
+            self.unpolled = true;
+            if let Some(first) = first
+                && let Some((mirror, mut ctx)) = self.enter(now, epoch_chain.ring(), out)
+            {
+                mirror.inherit(&mut ctx, first);
+            }
+        }
+    }
+
+    /// `None` for a ring that we have never heard of.
+    fn enter<'a>(
+        &'a mut self,
+        now: Now,
+        ring: RingId,
+        out: &'a mut Vec<Action>,
+    ) -> Option<(&'a mut Mirror, Ctx<'a>)> {
+        if !self.holdings.contains_key(&ring) {
+            self.holdings.insert(ring, Mirror::new(self.topology.context.directory.epoch_chain(ring)?, None));
+        }
+        let ctx = Ctx { now, ring, topology: &self.topology, shared: &mut self.shared, out };
+        Some((self.holdings.get_mut(&ring)?, ctx))
+    }
+
+    /// Handles a message, once what it needs is in memory.
+    fn prefetch_message(&mut self, now: Now, from: Peer, message: ToReads, out: &mut Vec<Action>) {
+        let context = &self.topology.context;
+        let ring = match &message {
+            ToReads::Read(read) => Some(&read.ring),
+            ToReads::ReadChunk { ring, .. } | ToReads::Mirror { ring, .. } => Some(ring),
+            ToReads::Attested { .. } | ToReads::GetStatus(_) => None,
+        };
+        let may_wait = context.disk.is_cold() || self.prefetches.any_push() || reads_large_chunks(&message);
+        let ready = match ring.filter(|_| may_wait).and_then(|ring| self.holdings.get(ring)) {
+            Some(mirror) => self.prefetches.hold(context, mirror, (from, message), out),
+            None => Some((from, message)),
+        };
+        self.resume(now, ready, out);
+    }
+
+    /// Handles this message, and the pushes that have become ready.
+    fn resume(&mut self, now: Now, mut ready: Option<(Peer, ToReads)>, out: &mut Vec<Action>) {
+        while let Some((from, message)) = ready.take().or_else(|| self.prefetches.next_push()) {
+            self.on_message(now, from, message, out);
+        }
+    }
+
+    fn on_message(&mut self, now: Now, from: Peer, message: ToReads, out: &mut Vec<Action>) {
+        let (ring, tag) = match &message {
+            ToReads::Read(read) => (read.ring, Some(read.tag)),
+            ToReads::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
+            // Followers that have lost a ring ask every primary, and a holding for each would be polled for ever.
+            ToReads::Mirror { ring, message: ToMirror::Compare(_) } if !self.holdings.contains_key(ring) => {
+                return;
+            }
+            ToReads::Attested { ring, .. } | ToReads::Mirror { ring, .. } => (*ring, None),
+            ToReads::GetStatus(tag) => {
+                return out.push(Action::Send(from, Message::Reply(*tag, self.report(now))));
+            }
+        };
+        let stopping = self.stopping;
+        let Some((mirror, mut ctx)) = self.enter(now, ring, out) else {
+            let unknown = |tag| Message::Reply(tag, Reply::Declined(Declined::NotHere(Vec::new())));
+            return out.extend(tag.map(|tag| Action::Send(from, unknown(tag))));
+        };
+        match (from, message) {
+            (Peer::Client(link), ToReads::Read(read)) => mirror.on_read(&mut ctx, link, read),
+            (Peer::Client(link), ToReads::ReadChunk { tag, delegation, chunk, span, .. }) => {
+                mirror.on_chunk_read(&mut ctx, link, ChunkRead { tag, delegation, chunk, span });
+            }
+            (Peer::Server(from), ToReads::Attested { epoch, nonce, attestation, .. }) => {
+                mirror.on_attested(from, epoch, nonce, attestation);
+            }
+            (Peer::Server(from), ToReads::Mirror { message: ToMirror::Follow { .. }, .. }) if stopping => {
+                ctx.send(from, ToMirror::Farewell);
+            }
+            (Peer::Server(from), ToReads::Mirror { message, .. }) => {
+                mirror.on_message(&mut ctx, from, message)
+            }
+            _ => {}
+        }
+    }
+
+    fn report(&self, now: Now) -> Reply {
+        let rings = self.holdings.values().filter_map(|mirror| mirror.report(now.instant)).collect();
+        Reply::Holdings(Holdings {
+            clock: now.time,
+            space: self.topology.context.disk.space(),
+            rings,
+            release: keel_wire::RELEASE.into(),
+        })
+    }
+
+    fn on_event(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
+        match event {
+            Event::Certified { snapshot, blocks } => {
+                self.hold(&snapshot.epoch_chain);
+                if let Some((mirror, mut ctx)) = self.enter(now, snapshot.ring(), out) {
+                    mirror.on_certified(&mut ctx, snapshot, blocks);
+                }
+            }
+            Event::Behind { epoch_chain, damaged } => {
+                self.hold(&epoch_chain);
+                if let Some((mirror, mut ctx)) = self.enter(now, epoch_chain.ring(), out) {
+                    mirror.on_behind(&mut ctx, &epoch_chain, damaged);
+                }
+            }
+            Event::Damaged(ring) => {
+                if let Some((mirror, mut ctx)) = self.enter(now, ring, out) {
+                    mirror.on_scrubbed_damage(&mut ctx);
+                }
+            }
+            Event::Left(epoch_chain) => {
+                let ring = epoch_chain.committee().ring;
+                match self.holdings.get_mut(&ring).filter(|_| ring == RingId::CATALOG) {
+                    Some(catalog) => catalog.on_left(&epoch_chain),
+                    None => drop(self.holdings.insert(ring, Mirror::new(epoch_chain, None))),
+                }
+            }
+            Event::Stop => {
+                self.stopping = true;
+                self.for_each_mirror(now, out, Mirror::on_stop);
+            }
+            _ => {}
+        }
+    }
+
+    fn for_each_mirror(&mut self, now: Now, out: &mut Vec<Action>, act: impl Fn(&mut Mirror, &mut Ctx)) {
+        let first = RingId(self.spent_last.0.saturating_add(1));
+        for rings in [first..RingId(u64::MAX), RingId::CATALOG..first] {
+            for (&ring, mirror) in self.holdings.range_mut(rings) {
+                let opened = self.shared.budget.opens();
+                act(mirror, &mut Ctx { now, ring, topology: &self.topology, shared: &mut self.shared, out });
+                if self.shared.budget.opens() != opened {
+                    self.spent_last = ring;
+                }
+            }
+        }
+    }
+
+    /// The ring that keeps the most gives way.
+    fn trim_blocks(&mut self) {
+        while self.holdings.values().map(Mirror::block_bytes).sum::<usize>() > self.block_bytes
+            && let Some(largest) = self.holdings.values_mut().max_by_key(|mirror| mirror.block_bytes())
+        {
+            largest.forget_oldest_blocks();
+        }
+    }
+
+    /// The ring that has changed most goes first.
+    fn hasten_a_checkpoint(&mut self) {
+        if self.holdings.values().map(Mirror::unstored_updates).sum::<usize>() > self.unstored_updates
+            && let Some(busiest) = self.holdings.values_mut().max_by_key(|mirror| mirror.unstored_updates())
+        {
+            busiest.checkpoint_soon();
+        }
+    }
+
+    fn follow_layout(&mut self, out: &mut Vec<Action>) {
+        let Some(catalog) = self.holdings.get(&RingId::CATALOG).and_then(Mirror::served) else { return };
+        // On a damaged disk we try again when the state has been copied anew.
+        let Ok(Some(directory)) = self.layout.read(catalog, &self.topology.context.directory) else { return };
+        let directory = Arc::new(directory);
+        out.extend(
+            [Part::Consensus, Part::Chunks]
+                .map(|part| Action::Tell(part, Event::Directory(Arc::clone(&directory)))),
+        );
+        // A server that has been removed is about to stop.
+        if directory.servers.contains_key(&self.topology.context.me) {
+            self.topology = self.topology.with_directory(directory);
+            self.hold_our_share();
+        }
+    }
+}
+
+impl Machine for ReadServer {
+    fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
+        match input {
+            Input::Message(from, Message::Reads(message)) => self.prefetch_message(now, from, message, out),
+            Input::Event(event) => self.on_event(now, event, out),
+            Input::Prefetched(ticket) => {
+                let ready = self.prefetches.finish(ticket);
+                self.resume(now, ready, out);
+            }
+            Input::Checkpointed(ticket) => {
+                self.for_each_mirror(now, out, |mirror, ctx| mirror.on_checkpointed(ctx, ticket));
+            }
+            // Whatever else the client was waiting for times out within seconds.
+            Input::Gone(link) => self.prefetches.cancel(Peer::Client(link)),
+            Input::Message(..) | Input::Synced(_) | Input::Signed(_) => {}
+            Input::Computed(_) => {}
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
+        self.follow_layout(out);
+        self.hasten_a_checkpoint();
+        self.for_each_mirror(now, out, Mirror::poll);
+        self.trim_blocks();
+        self.unpolled = false;
+        self.hold_child_rings(now, out);
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        if self.unpolled {
+            return Some(Instant::default());
+        }
+        self.holdings.values().filter_map(|mirror| mirror.deadline(self.shared.budget.opens())).min()
+    }
+}

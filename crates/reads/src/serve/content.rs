@@ -1,0 +1,203 @@
+//! Gives content to readers and to other servers, and pulls it by hash on a miss.
+//!
+//! Misses of one chunk share one pull, and a site's secondaries pull through their parents, so a cold file
+//! crosses to a site about once.
+
+use std::collections::VecDeque;
+
+use keel_machine::{Action, Event, Instant, Link, Part, Write};
+use keel_proof::content::{ChunkId, Slice, Slicer};
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::{Answer, Blob, Certificate, Freshness, Proof, Role, ServerId};
+use keel_wire::Tag;
+use keel_wire::reads::{Purpose, Span, ToMirror};
+use keel_wire::reply::{Declined, Reply};
+
+use crate::ctx::Ctx;
+use crate::pulls::{Pulls, chunks_a_fetch};
+
+const WAITERS: usize = 8192;
+/// The first slice of a large chunk hashes all of it. So the last few chunks keep their inner hashes.
+const HOT_CHUNKS: usize = 4;
+/// A message of chunks grows to this, and then by one more.
+const MESSAGE_BYTES: usize = 256 << 10;
+
+pub struct Contents {
+    reads: Pulls<Waiter>,
+    streams: Pulls<Waiter>,
+    /// The most recently read first.
+    hot: VecDeque<(ChunkId, Slicer)>,
+}
+
+enum Waiter {
+    Reader(Box<Delivery>),
+    Server(ServerId),
+    /// A reader is expected.
+    Nobody,
+}
+
+/// A reply that lacks only its bytes.
+pub struct Delivery {
+    pub link: Link,
+    pub tag: Tag,
+    pub span: Span,
+    /// `None` for a read of a bare chunk.
+    pub answer: Option<Proved>,
+}
+
+/// The evidence for an answer.
+pub enum Proved {
+    Whole(Answer, Option<Freshness>),
+    /// See [`Reply::Abridged`].
+    Abridged(Option<Certificate>, Proof),
+}
+
+impl Proved {
+    pub fn into_reply(self, slice: Option<Slice>) -> Reply {
+        match self {
+            Self::Whole(answer, freshness) => Reply::Answer { answer, freshness, slice },
+            Self::Abridged(certificate, proof) => Reply::Abridged { certificate, proof, slice },
+        }
+    }
+}
+
+impl Delivery {
+    /// For a span with no bytes in it.
+    pub fn send_nothing(self, ctx: &mut Ctx) {
+        self.send(ctx, &Slicer::new(Blob::default()));
+    }
+
+    fn send(self, ctx: &mut Ctx, chunk: &Slicer) {
+        let slice = chunk.cut(self.span.start..self.span.end);
+        let reply = match self.answer {
+            Some(proved) => proved.into_reply(Some(slice)),
+            None => Reply::Slice(slice),
+        };
+        ctx.reply(self.link, self.tag, reply);
+    }
+}
+
+impl Contents {
+    pub fn new() -> Self {
+        Self { reads: Pulls::new(Purpose::Read), streams: Pulls::new(Purpose::Stream), hot: VecDeque::new() }
+    }
+
+    fn pulls(&mut self, purpose: Purpose) -> &mut Pulls<Waiter> {
+        if purpose == Purpose::Stream { &mut self.streams } else { &mut self.reads }
+    }
+
+    pub fn deliver(&mut self, ctx: &mut Ctx, chunk: ChunkId, delivery: Delivery) {
+        let hot = self.hot.iter().position(|(id, _)| *id == chunk).and_then(|at| self.hot.remove(at));
+        let found = hot
+            .map(|(_, slicer)| slicer)
+            .or_else(|| ctx.topology.context.disk.chunk(&chunk).map(Slicer::new));
+        let purpose = if delivery.answer.is_some() { Purpose::Read } else { Purpose::Stream };
+        match found {
+            Some(slicer) => {
+                delivery.send(ctx, &slicer);
+                self.keep_hot(chunk, slicer);
+            }
+            None if self.pulls(purpose).waiting() >= WAITERS => {
+                ctx.decline(delivery.link, delivery.tag, Declined::Busy)
+            }
+            None => self.pulls(purpose).want(ctx.now.instant, chunk, Waiter::Reader(Box::new(delivery))),
+        }
+    }
+
+    pub fn prefetch(&mut self, ctx: &Ctx, chunk: ChunkId) {
+        if self.reads.waiting() < WAITERS / 2 && ctx.topology.context.disk.chunk(&chunk).is_none() {
+            self.reads.want(ctx.now.instant, chunk, Waiter::Nobody);
+        }
+    }
+
+    pub fn hot_chunks(&self) -> impl Iterator<Item = ChunkId> + '_ {
+        self.hot.iter().map(|(chunk, _)| *chunk)
+    }
+
+    fn keep_hot(&mut self, chunk: ChunkId, slicer: Slicer) {
+        if slicer.chunk().len() as u64 > INLINE_BYTES {
+            self.hot.truncate(HOT_CHUNKS - 1);
+            self.hot.push_front((chunk, slicer));
+        }
+    }
+
+    /// With `relay`, we pull what we lack for the asker.
+    pub fn on_fetch(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        purpose: Purpose,
+        chunks: &[ChunkId],
+        relay: bool,
+    ) {
+        let mut answers = Vec::new();
+        for &chunk in chunks.iter().take(chunks_a_fetch(purpose)) {
+            match ctx.topology.context.disk.chunk(&chunk) {
+                None if relay && self.pulls(purpose).waiting() < WAITERS => {
+                    self.pulls(purpose).want(ctx.now.instant, chunk, Waiter::Server(from));
+                }
+                bytes => answers.push((chunk, bytes)),
+            }
+        }
+        send_chunks(ctx, from, purpose, answers);
+    }
+
+    pub fn on_chunk(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        purpose: Purpose,
+        chunk: ChunkId,
+        bytes: Option<Blob>,
+    ) {
+        let Some((bytes, waiters)) = self.pulls(purpose).receive(ctx, from, chunk, bytes) else { return };
+        let slicer = Slicer::new(bytes.clone());
+        for waiter in waiters {
+            match waiter {
+                Waiter::Nobody => {}
+                Waiter::Reader(delivery) => delivery.send(ctx, &slicer),
+                Waiter::Server(to) => send_chunks(ctx, to, purpose, vec![(chunk, Some(bytes.clone()))]),
+            }
+        }
+        self.keep_hot(chunk, slicer);
+        ctx.out.push(Action::Write(Write::Cache(chunk, bytes)));
+        if ctx.topology.role == Role::Primary {
+            ctx.out.push(Action::Tell(Part::Chunks, Event::Lacking(ctx.ring, chunk)));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.reads.deadline().into_iter().chain(self.streams.deadline()).min()
+    }
+
+    pub fn poll(&mut self, ctx: &mut Ctx, sources: impl Fn() -> Vec<ServerId>) {
+        for purpose in [Purpose::Read, Purpose::Stream] {
+            self.poll_pulls(ctx, purpose, &sources);
+        }
+    }
+
+    fn poll_pulls(&mut self, ctx: &mut Ctx, purpose: Purpose, sources: impl FnOnce() -> Vec<ServerId>) {
+        for failure in self.pulls(purpose).poll(ctx, sources) {
+            for waiter in failure.waiters {
+                match waiter {
+                    Waiter::Nobody => {}
+                    Waiter::Reader(delivery) => ctx.decline(delivery.link, delivery.tag, Declined::NoContent),
+                    Waiter::Server(to) => send_chunks(ctx, to, purpose, vec![(failure.chunk, None)]),
+                }
+            }
+        }
+    }
+}
+
+/// In as many messages as it takes.
+fn send_chunks(ctx: &mut Ctx, to: ServerId, purpose: Purpose, chunks: Vec<(ChunkId, Option<Blob>)>) {
+    let (mut message, mut bytes, mut chunks) = (Vec::new(), 0, chunks.into_iter().peekable());
+    while let Some(chunk) = chunks.next() {
+        bytes += chunk.1.as_ref().map_or(0, |chunk| chunk.len());
+        message.push(chunk);
+        if bytes >= MESSAGE_BYTES || chunks.peek().is_none() {
+            ctx.send(to, ToMirror::Chunks(purpose, std::mem::take(&mut message)));
+            bytes = 0;
+        }
+    }
+}

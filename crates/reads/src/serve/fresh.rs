@@ -1,0 +1,158 @@
+//! Merges fresh reads into rounds, so that the ring's work grows with sites and not with readers.
+//!
+//! A round puts its readers' nonces under one Merkle root and asks every member to attest it. So a reader
+//! shares only a round that began after its read did. The round ends when any 2f+1 attestations are at or
+//! below the certificate that we hold. A member that attests too high is left out, like a silent one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Snapshot};
+use keel_proof::{Attestation, Epoch, Freshness, Hash, MerklePath, ServerId, merkle_paths};
+use keel_wire::Message;
+use keel_wire::consensus::ToConsensus;
+use keel_wire::reply::Declined;
+
+use super::Reader;
+use crate::ctx::Ctx;
+
+const PACE: Duration = Duration::from_millis(16);
+/// Longer than the slowest round trip and a signature.
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+const GIVE_UP: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Rounds {
+    /// For the next round.
+    gathered: Vec<Reader>,
+    rests_until: Instant,
+    open: Vec<Round>,
+    readers: usize,
+}
+
+struct Round {
+    root: Hash,
+    readers: Vec<(Reader, MerklePath)>,
+    /// Verified only when they would end the round.
+    heard: BTreeMap<ServerId, (Epoch, Attestation)>,
+    /// Whether anything has happened since we last counted them.
+    news: bool,
+    asks_again: Instant,
+    gives_up: Instant,
+}
+
+impl Rounds {
+    pub fn readers(&self) -> usize {
+        self.readers
+    }
+
+    pub fn join(&mut self, reader: Reader) {
+        self.gathered.push(reader);
+        self.readers += 1;
+    }
+
+    /// The caller has checked that `attestation` is from the member that it names.
+    pub fn on_attested(&mut self, epoch: Epoch, nonce: Hash, attestation: Attestation) {
+        let Some(round) = self.open.iter_mut().find(|round| round.root == nonce) else { return };
+        if round.heard.get(&attestation.server).is_none_or(|(before, _)| *before < epoch) {
+            round.heard.insert(attestation.server, (epoch, attestation));
+            round.news = true;
+        }
+    }
+
+    pub fn on_advance(&mut self) {
+        self.open.iter_mut().for_each(|round| round.news = true);
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let next = (!self.gathered.is_empty()).then_some(self.rests_until);
+        self.open.iter().map(|round| round.asks_again).chain(next).min()
+    }
+
+    /// The readers for whom this snapshot is now shown to be fresh.
+    pub fn poll(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) -> Vec<(Reader, Freshness)> {
+        if !self.gathered.is_empty() && ctx.passed(self.rests_until) {
+            // Rounds fall on the same ticks of the clock in every ring, so they share packets and signatures.
+            let past_tick = Duration::from_micros(ctx.now.time.0 % PACE.as_micros() as u64);
+            self.rests_until = ctx.after(PACE - past_tick);
+            self.open.push(Round::new(ctx, std::mem::take(&mut self.gathered)));
+        }
+        let mut fresh = Vec::new();
+        self.open.retain_mut(|round| {
+            if let Some(attestations) = round.settle(ctx, snapshot) {
+                self.readers -= round.readers.len();
+                let freshness = |path| Freshness { path, attestations: attestations.clone() };
+                fresh.extend(round.readers.drain(..).map(|(reader, path)| (reader, freshness(path))));
+            } else if ctx.passed(round.gives_up) {
+                self.readers -= round.readers.len();
+                round.give_up(ctx, snapshot);
+            } else if ctx.passed(round.asks_again) {
+                round.ask(ctx, snapshot);
+            }
+            !round.readers.is_empty()
+        });
+        fresh
+    }
+
+    /// Declines every reader.
+    pub fn abandon(&mut self, ctx: &mut Ctx) {
+        let asked = self.open.drain(..).flat_map(|round| round.readers).map(|(reader, _)| reader);
+        asked.chain(self.gathered.drain(..)).for_each(|reader| reader.decline(ctx, Declined::Behind(None)));
+        self.readers = 0;
+    }
+}
+
+impl Round {
+    fn new(ctx: &Ctx, readers: Vec<Reader>) -> Self {
+        let nonces: Vec<_> = readers.iter().filter_map(|reader| reader.read.nonce).collect();
+        let (root, paths) = merkle_paths(&nonces);
+        let readers = readers.into_iter().zip(paths).collect();
+        let (asks_again, gives_up) = (ctx.now.instant, ctx.after(GIVE_UP));
+        Self { root, readers, heard: BTreeMap::new(), news: false, asks_again, gives_up }
+    }
+
+    /// Asks those that have not attested in this epoch. The nonce is as good after a handover as before.
+    fn ask(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
+        let committee = snapshot.epoch_chain.committee();
+        let silent = |member: &_| self.heard.get(member).is_none_or(|(epoch, _)| *epoch != committee.epoch);
+        let attest = Message::Consensus(ToConsensus::Attest { ring: ctx.ring, nonce: self.root });
+        ctx.out.push(Action::Broadcast(committee.servers().filter(silent).collect(), attest));
+        self.asks_again = ctx.after(ASK_AGAIN);
+    }
+
+    /// 2f+1 good attestations that the snapshot is at or past, in rising order of server.
+    fn settle(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) -> Option<Vec<Attestation>> {
+        let (committee, certificate) = (snapshot.epoch_chain.committee(), &snapshot.certificate);
+        if !std::mem::take(&mut self.news) || certificate.header.epoch != committee.epoch {
+            return None;
+        }
+        loop {
+            let met = self.heard.values().filter(|(epoch, attestation)| {
+                *epoch == committee.epoch && attestation.position <= certificate.position()
+            });
+            if met.clone().count() < committee.quorum() {
+                return None;
+            }
+            let chosen: Vec<_> =
+                met.take(committee.quorum()).map(|(_, attestation)| attestation.clone()).collect();
+            let verifier = &ctx.topology.context.verifier;
+            let forged = verifier.attestations(committee, self.root, &chosen).err().and_then(|_| {
+                chosen.iter().find_map(|attestation| {
+                    Some((attestation.server, verifier.attestation(committee, self.root, attestation).err()?))
+                })
+            });
+            let Some((liar, why)) = forged else { return Some(chosen) };
+            ctx.blame(liar, why);
+            self.heard.remove(&liar);
+        }
+    }
+
+    fn give_up(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
+        let why = if self.heard.len() < snapshot.epoch_chain.committee().quorum() {
+            Declined::NoQuorum
+        } else {
+            Declined::Behind(Some(snapshot.certificate.header.time))
+        };
+        self.readers.drain(..).for_each(|(reader, _)| reader.decline(ctx, why.clone()));
+    }
+}

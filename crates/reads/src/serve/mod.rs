@@ -1,0 +1,337 @@
+//! Serves reads: checks the reader, waits for a header that is new enough, proves the answer, adds content.
+//!
+//! Honest servers serve a project only to its readers. The newest header always decides that, even when an older
+//! one is [`recent`] enough to prove the answer, and a denial is proved like any answer.
+
+mod content;
+mod fresh;
+mod recent;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keel_machine::admission::KnownUser;
+use keel_machine::{Action, Instant, Link, Notice, Peer, Snapshot};
+use keel_proof::catalog::{Record, user_key};
+use keel_proof::content::ChunkId;
+use keel_proof::map::MissingNode;
+use keel_proof::{
+    Answer, Delegation, Epoch, Found, Freshness, Header, Height, Invalid, ProjectId, PublicKey, Query,
+};
+use keel_wire::Tag;
+use keel_wire::reads::{MOST_HELD_NODES, Read, Span};
+use keel_wire::reply::{Declined, Reply};
+
+use crate::ctx::Ctx;
+use content::{Contents, Delivery, Proved};
+use fresh::Rounds;
+use recent::{RecentHeaders, name_of};
+
+/// How long a read waits for a header that is new enough, and how many may wait for one or for a round.
+const HOLD: Duration = Duration::from_millis(500);
+const WAITING: usize = 16_384;
+/// With a header older than this we are not slightly behind, and the reader had better look elsewhere.
+const HOLD_AGE: Duration = Duration::from_secs(2);
+/// Three paths, and then some.
+const QUERY_BYTES: usize = 4096;
+
+/// The reads of one ring that are under way.
+pub struct Reads {
+    /// Oldest first.
+    held: VecDeque<(Instant, Reader)>,
+    /// Whether the header has moved since the last poll.
+    advanced: bool,
+    recent: RecentHeaders,
+    /// The lowest floor of the reads that have been held since this was last taken.
+    pub wanted: Option<Height>,
+    pub rounds: Rounds,
+    pub contents: Contents,
+    /// Whether a lookup met a node that our disk has lost.
+    pub damaged: bool,
+}
+
+/// A read whose pass is good.
+pub struct Reader {
+    link: Link,
+    read: Box<Read>,
+}
+
+/// A client's request for part of a chunk.
+pub struct ChunkRead {
+    pub tag: Tag,
+    pub delegation: Delegation,
+    pub chunk: ChunkId,
+    pub span: Span,
+}
+
+impl Reads {
+    pub fn new() -> Self {
+        let (held, recent, rounds) = Default::default();
+        Self {
+            held,
+            advanced: false,
+            recent,
+            wanted: None,
+            rounds,
+            contents: Contents::new(),
+            damaged: false,
+        }
+    }
+
+    pub fn on_read(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, link: Link, read: Box<Read>) {
+        let header = &snapshot.certificate.header;
+        if let Err(why) = check_delegation(ctx, link, &read.delegation).and_then(|()| check_size(&read)) {
+            return ctx.decline(link, read.tag, Declined::Invalid(header.epoch, why.to_string()));
+        }
+        let reader = Reader { link, read };
+        let fresh = reader.read.nonce.is_some();
+        if !fresh && accepts(&reader.read, header) {
+            self.answer(ctx, snapshot, reader, None);
+        } else if self.held.len() + self.rounds.readers() >= WAITING {
+            reader.decline(ctx, Declined::Busy);
+        } else if fresh {
+            self.damaged |= self.prefetch(ctx, snapshot, &reader.read).is_err();
+            self.rounds.join(reader);
+        } else if ctx.now.time.since(header.time) < HOLD_AGE {
+            self.damaged |= self.prefetch(ctx, snapshot, &reader.read).is_err();
+            let floor = Some(reader.read.floor).filter(|floor| *floor > header.height);
+            self.wanted = self.wanted.into_iter().chain(floor).min();
+            self.held.push_back((ctx.after(HOLD), reader));
+        } else {
+            reader.decline(ctx, Declined::Behind(Some(header.time)));
+        }
+    }
+
+    /// Where no member is near, content costs a round trip, which can overlap with a wait for a round or a header.
+    /// Most such reads end in the version that we know already.
+    fn prefetch(&mut self, ctx: &Ctx, snapshot: &Snapshot, read: &Read) -> Result<(), MissingNode> {
+        let far =
+            snapshot.epoch_chain.committee().members.iter().all(|member| member.site != ctx.topology.site);
+        if let (true, Query::Latest(key), Some(_)) = (far, &read.query, read.span)
+            && snapshot.state.right(key.project, &read.delegation.user)?.is_some()
+            && let Some(content) = snapshot.state.latest(key)?.and_then(|version| version.content)
+            && content.depth == 0
+            && content.size > 0
+        {
+            self.contents.prefetch(ctx, ChunkId { project: key.project, hash: content.root });
+        }
+        Ok(())
+    }
+
+    pub fn on_chunk_read(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, link: Link, read: ChunkRead) {
+        let ChunkRead { tag, delegation, chunk, span } = read;
+        let header = &snapshot.certificate.header;
+        if let Err(why) = check_delegation(ctx, link, &delegation) {
+            return ctx.decline(link, tag, Declined::Invalid(header.epoch, why.to_string()));
+        }
+        if !Query::Right(chunk.project, delegation.user).within(&header.range) {
+            return ctx.decline(link, tag, Declined::NotHere(snapshot.epoch_chain.since(Epoch(0)).to_vec()));
+        }
+        match denial(snapshot, Epoch(0), chunk.project, &delegation.user) {
+            Ok(None) => {
+                if chunk.project != ProjectId::CATALOG
+                    && let Ok(user) = KnownUser::in_project(&snapshot.state, chunk.project, delegation.user)
+                {
+                    ctx.recognise(link, user);
+                }
+                self.contents.deliver(ctx, chunk, Delivery { link, tag, span, answer: None });
+            }
+            Ok(Some(answer)) => ctx.reply(link, tag, Reply::Denied { answer, freshness: None }),
+            Err(MissingNode(_)) => self.fail(ctx, link, tag),
+        }
+    }
+
+    pub fn on_advance(&mut self) {
+        self.advanced = true;
+    }
+
+    /// Answers the held reads that this new header is good for.
+    fn release(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
+        for (until, reader) in std::mem::take(&mut self.held) {
+            if accepts(&reader.read, &snapshot.certificate.header) {
+                self.answer(ctx, snapshot, reader, None);
+            } else {
+                self.held.push_back((until, reader));
+            }
+        }
+        self.rounds.on_advance();
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let held = self.held.front().map(|(until, _)| *until);
+        [held, self.rounds.deadline(), self.contents.deadline()].into_iter().flatten().min()
+    }
+
+    /// `snapshot` is `None` while we may not answer.
+    pub fn poll(&mut self, ctx: &mut Ctx, snapshot: Option<&Snapshot>) {
+        let behind = || Declined::Behind(snapshot.map(|snapshot| snapshot.certificate.header.time));
+        while let Some((_, reader)) = self.held.pop_front_if(|(until, _)| ctx.passed(*until)) {
+            reader.decline(ctx, behind());
+        }
+        self.recent.expire(ctx.now.instant);
+        let Some(snapshot) = snapshot else { return self.rounds.abandon(ctx) };
+        if std::mem::take(&mut self.advanced) {
+            self.release(ctx, snapshot);
+        }
+        for (reader, freshness) in self.rounds.poll(ctx, snapshot) {
+            if accepts(&reader.read, &snapshot.certificate.header) {
+                self.answer(ctx, snapshot, reader, Some(freshness));
+            } else {
+                reader.decline(ctx, behind());
+            }
+        }
+    }
+
+    fn answer(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, reader: Reader, freshness: Option<Freshness>) {
+        let Reader { link, read } = reader;
+        if let Err(MissingNode(_)) = self.try_answer(ctx, snapshot, link, &read, freshness) {
+            self.fail(ctx, link, read.tag);
+        }
+    }
+
+    fn try_answer(
+        &mut self,
+        ctx: &mut Ctx,
+        snapshot: &Snapshot,
+        link: Link,
+        read: &Read,
+        freshness: Option<Freshness>,
+    ) -> Result<(), MissingNode> {
+        let Read { tag, epoch, ref query, .. } = *read;
+        if !query.within(&snapshot.certificate.header.range) {
+            ctx.decline(link, tag, Declined::NotHere(snapshot.epoch_chain.since(epoch).to_vec()));
+            return Ok(());
+        }
+        let directory = &ctx.topology.context.directory;
+        let is_administrator = directory.administrators.keys.contains(&read.delegation.user);
+        let project = query.guarded_project(&read.delegation.user, &directory.administrators);
+        if let Some(project) = project
+            && let Some(answer) = denial(snapshot, epoch, project, &read.delegation.user)?
+        {
+            ctx.reply(link, tag, Reply::Denied { answer, freshness });
+            return Ok(());
+        }
+        let (found, proved) = if freshness.is_none() && may_abridge(read, snapshot) {
+            self.prove_abridged(ctx, snapshot, read)?
+        } else {
+            let (found, answer) = prove(snapshot, epoch, query)?;
+            (found, Proved::Whole(answer, freshness))
+        };
+        self.recent.note(ctx.now.instant, snapshot);
+        if is_administrator {
+            ctx.recognise(link, KnownUser::alone(read.delegation.user));
+        } else if let Some(project) = query.project()
+            && is_known(snapshot, read, &found)?
+        {
+            ctx.recognise(link, KnownUser::in_project(&snapshot.state, project, read.delegation.user)?);
+        }
+        let content = if let Found::Version(Some(version)) = found { version.content } else { None };
+        match (project, content.filter(|content| content.depth == 0), read.span) {
+            (Some(project), Some(content), Some(span)) => {
+                let delivery = Delivery { link, tag, span, answer: Some(proved) };
+                if span.start < span.end.min(content.size) {
+                    self.contents.deliver(ctx, ChunkId { project, hash: content.root }, delivery);
+                } else {
+                    delivery.send_nothing(ctx);
+                }
+            }
+            _ => ctx.reply(link, tag, proved.into_reply(None)),
+        }
+        Ok(())
+    }
+
+    /// Under the header that the client holds if that will do, and else under the newest.
+    fn prove_abridged(
+        &mut self,
+        ctx: &Ctx,
+        newest: &Snapshot,
+        read: &Read,
+    ) -> Result<(Found, Proved), MissingNode> {
+        self.recent.expire(ctx.now.instant);
+        let prove = |snapshot: &Snapshot| {
+            snapshot.state.prove_without(&snapshot.certificate.header.range, &read.query, &read.held.nodes)
+        };
+        // Readers refuse the header that split a ring, once they know of the halves. So the epoch must be the newest.
+        let older = read.held.header.filter(|held| *held < name_of(newest) && held.0 == read.epoch);
+        if let Query::Latest(key) = &read.query
+            && let Some(older) = older.and_then(|held| self.recent.get(held))
+            && accepts(read, &older.certificate.header)
+            && let Ok((found, proof)) = prove(older)
+            && found == Found::Version(newest.state.latest(key)?)
+        {
+            return Ok((found, Proved::Abridged(None, proof)));
+        }
+        let (found, proof) = prove(newest)?;
+        let certificate = (read.held.header != Some(name_of(newest))).then(|| (*newest.certificate).clone());
+        Ok((found, Proved::Abridged(certificate, proof)))
+    }
+
+    fn fail(&mut self, ctx: &mut Ctx, link: Link, tag: Tag) {
+        self.damaged = true;
+        ctx.decline(link, tag, Declined::Behind(None));
+    }
+}
+
+impl Reader {
+    fn decline(self, ctx: &mut Ctx, why: Declined) {
+        ctx.decline(self.link, self.read.tag, why);
+    }
+}
+
+fn accepts(read: &Read, header: &Header) -> bool {
+    header.height >= read.floor && header.time >= read.not_before
+}
+
+/// An abridged answer has no room for epoch changes, so the client must know the newest epoch.
+fn may_abridge(read: &Read, newest: &Snapshot) -> bool {
+    read.held.header.is_some()
+        && read.query.is_of_one_version()
+        && read.epoch == newest.epoch_chain.committee().epoch
+}
+
+fn check_delegation(ctx: &mut Ctx, link: Link, delegation: &Delegation) -> Result<(), Invalid> {
+    let context = &ctx.topology.context;
+    let checked = context.verifier.delegation(context.directory.cluster, &link.key, delegation).map(drop);
+    checked.inspect_err(|why| {
+        ctx.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Client(link), why: why.clone() }));
+    })
+}
+
+/// Whether a read that was not denied shows that its user is no stranger. Anyone may read the catalog, their
+/// own right and an outcome.
+fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, MissingNode> {
+    Ok(match (read.query.project(), found) {
+        (Some(ProjectId::CATALOG), _) => {
+            let enrolment = snapshot.state.latest(&user_key(&read.delegation.user))?;
+            let record = enrolment.and_then(|version| Record::from_metadata(&version.metadata));
+            matches!(record, Some(Record::User(user)) if !user.revoked)
+        }
+        (None, _) | (_, Found::Right(None)) => false,
+        (Some(_), _) => true,
+    })
+}
+
+fn check_size(read: &Read) -> Result<(), Invalid> {
+    let fits = borsh::object_length(&read.query).is_ok_and(|bytes| bytes <= QUERY_BYTES)
+        && read.held.nodes.len() <= MOST_HELD_NODES;
+    fits.then_some(()).ok_or(Invalid::Malformed("a query is too long"))
+}
+
+/// The proof that `user` may not read the project, if that is so.
+fn denial(
+    snapshot: &Snapshot,
+    epoch: Epoch,
+    project: ProjectId,
+    user: &PublicKey,
+) -> Result<Option<Answer>, MissingNode> {
+    if snapshot.state.right(project, user)?.is_some() {
+        return Ok(None);
+    }
+    Ok(Some(prove(snapshot, epoch, &Query::Right(project, *user))?.1))
+}
+
+fn prove(snapshot: &Snapshot, epoch: Epoch, query: &Query) -> Result<(Found, Answer), MissingNode> {
+    let (found, proof) = snapshot.state.prove(&snapshot.certificate.header.range, query)?;
+    let epoch_changes = snapshot.epoch_chain.since(epoch).to_vec();
+    Ok((found, Answer { epoch_changes, certificate: (*snapshot.certificate).clone(), proof }))
+}

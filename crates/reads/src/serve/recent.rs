@@ -1,0 +1,40 @@
+//! The headers that reads were lately answered under.
+//!
+//! A new certificate costs a reader 2f+1 signature checks, and most files do not change from one header to the next.
+//! So a read names the header that its client has checked, and is proved under that header if the newest header gives the
+//! same answer. No save shows any later for it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keel_machine::{Instant, Snapshot};
+use keel_proof::{Epoch, Height};
+
+/// How much older than it need be an answer's header may be. It also bounds the states that are kept.
+const KEPT: Duration = Duration::from_millis(250);
+
+/// Oldest first, each with when it was last known to be the newest.
+#[derive(Default)]
+pub struct RecentHeaders(VecDeque<(Instant, Snapshot)>);
+
+impl RecentHeaders {
+    pub fn get(&self, named: (Epoch, Height)) -> Option<&Snapshot> {
+        self.0.iter().rev().map(|(_, snapshot)| snapshot).find(|it| name_of(it) == named)
+    }
+
+    pub fn note(&mut self, now: Instant, newest: &Snapshot) {
+        match self.0.back_mut() {
+            Some((at, last)) if name_of(last) == name_of(newest) => *at = now,
+            _ => self.0.push_back((now, newest.clone())),
+        }
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        while self.0.pop_front_if(|(at, _)| now.since(*at) >= KEPT).is_some() {}
+    }
+}
+
+/// A ring certifies one header at each height of an epoch.
+pub fn name_of(snapshot: &Snapshot) -> (Epoch, Height) {
+    (snapshot.certificate.header.epoch, snapshot.certificate.header.height)
+}

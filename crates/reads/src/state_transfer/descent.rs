@@ -1,0 +1,170 @@
+//! Goes down a Merkle map from its certified root, fetching the nodes that our disk lacks.
+//!
+//! - A node is asked for by the hash in its parent, so each is checked as it comes.
+//! - A node is stored only after all below it.
+//! - Being on our disk proves nothing of a node's subtree, or of its content. Only a node that is also old
+//!   enough to belong to the base, a state that we hold whole, ends the descent.
+//! - The deepest nodes are asked for first, so memory is bounded by the window and not by the map.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Write};
+use keel_proof::map::Node;
+use keel_proof::state::contents_of;
+use keel_proof::{Blob, Hash, Invalid, ServerId, Time};
+use keel_wire::reads::ToMirror;
+
+use super::refill::Refill;
+use crate::ctx::Ctx;
+
+/// The most that one message may ask for.
+pub const NODES_A_FETCH: usize = 256;
+pub const WINDOW: usize = 32 * NODES_A_FETCH;
+/// What a source is allowed for each message, beyond its round trip.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A state that we hold whole, content included. Whatever is older in a later state was in this one too.
+#[derive(Clone, Copy)]
+pub struct Base {
+    /// Of its root.
+    pub serial: u64,
+    /// The content of earlier versions is durable once the copy is.
+    pub time: Time,
+}
+
+pub struct Descent {
+    pub source: ServerId,
+    root: Hash,
+    pub base: Option<Base>,
+    /// Each node with its parent. The next one is last.
+    wanted: Vec<(Hash, Option<Hash>)>,
+    asked: BTreeMap<Hash, Option<Hash>>,
+    /// The messages that may be unanswered, oldest first.
+    fetches: VecDeque<(Instant, Vec<Hash>)>,
+    open: BTreeMap<Hash, Open>,
+    /// Children first.
+    unwritten: Vec<(Hash, Blob)>,
+    root_serial: Option<u64>,
+}
+
+/// A node with unfinished children.
+struct Open {
+    /// `None` if the disk has it.
+    bytes: Option<Blob>,
+    parent: Option<Hash>,
+    unfinished: usize,
+}
+
+impl Descent {
+    pub fn new(source: ServerId, root: Hash, base: Option<Base>) -> Self {
+        let (asked, fetches, open, unwritten) = Default::default();
+        Self {
+            source,
+            root,
+            base,
+            wanted: vec![(root, None)],
+            asked,
+            fetches,
+            open,
+            unwritten,
+            root_serial: None,
+        }
+    }
+
+    /// The root's serial, once every node is written.
+    pub fn finished(&self) -> Option<u64> {
+        self.root_serial.filter(|_| self.open.is_empty() && self.unwritten.is_empty())
+    }
+
+    pub fn is_late(&self, ctx: &Ctx) -> bool {
+        self.fetches.front().is_some_and(|(due, _)| ctx.passed(*due))
+    }
+
+    fn can_go_on(&self, refill: Option<&Refill>) -> bool {
+        !self.wanted.is_empty()
+            && self.asked.len() + NODES_A_FETCH <= WINDOW
+            && refill.is_none_or(Refill::has_room)
+    }
+
+    pub fn deadline(&self, refill: Option<&Refill>) -> Option<Instant> {
+        if self.can_go_on(refill) {
+            Some(Instant::default())
+        } else {
+            self.fetches.front().map(|(due, _)| *due)
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        nodes: Vec<(Hash, Blob)>,
+        mut refill: Option<&mut Refill>,
+    ) -> Result<(), Invalid> {
+        for (hash, bytes) in nodes {
+            if let Some(parent) = self.asked.remove(&hash) {
+                let node =
+                    Node::decode(bytes).ok().filter(|node| node.hash() == hash).ok_or(Invalid::Proof)?;
+                self.visit(&node, parent, false, refill.as_deref_mut());
+            }
+        }
+        Ok(())
+    }
+
+    /// Does one message's worth of work, so that reads of other rings get their turn.
+    pub fn poll(&mut self, ctx: &mut Ctx, mut refill: Option<&mut Refill>) {
+        if self.can_go_on(refill.as_deref()) {
+            let (disk, mut hashes) = (ctx.topology.context.disk.nodes(ctx.ring), Vec::new());
+            for _ in 0..NODES_A_FETCH {
+                let Some((hash, parent)) = self.wanted.pop() else { break };
+                if let Ok(node) = disk.node(&hash) {
+                    self.visit(&node, parent, true, refill.as_deref_mut());
+                } else {
+                    self.asked.insert(hash, parent);
+                    hashes.push(hash);
+                }
+            }
+            if !hashes.is_empty() {
+                self.fetches
+                    .push_back((ctx.after(PATIENCE + ctx.topology.round_trip(self.source)), hashes.clone()));
+                ctx.send(self.source, ToMirror::FetchNodes { root: self.root, hashes });
+            }
+        }
+        let answered =
+            |(_, hashes): &mut (_, Vec<Hash>)| !hashes.iter().any(|hash| self.asked.contains_key(hash));
+        while self.fetches.pop_front_if(answered).is_some() {}
+        if !self.unwritten.is_empty() {
+            ctx.out.push(Action::Write(Write::Nodes(ctx.ring, std::mem::take(&mut self.unwritten))));
+        }
+    }
+
+    fn visit(&mut self, node: &Node, parent: Option<Hash>, stored: bool, refill: Option<&mut Refill>) {
+        let (hash, before) = (node.hash(), self.wanted.len());
+        if parent.is_none() {
+            self.root_serial = Some(node.serial());
+        }
+        // ⚠ It was in our memory only, so its content may not be durable either.
+        if let Some(base) = self.base.as_mut().filter(|base| !stored && node.serial() <= base.serial) {
+            *base = Base { serial: node.serial().saturating_sub(1), time: Time(0) };
+        }
+        if !stored || self.base.is_none_or(|base| node.serial() > base.serial) {
+            self.wanted.extend(node.children().map(|child| (child, Some(hash))));
+            if let Some(refill) = refill {
+                refill.add(contents_of(node, self.base.map_or(Time(0), |base| base.time)));
+            }
+        }
+        let bytes = (!stored).then(|| node.bytes().clone());
+        self.open.insert(hash, Open { bytes, parent, unfinished: self.wanted.len() - before });
+        self.close_upward(hash);
+    }
+
+    /// Finishes this node if it has no unfinished child, and so on up.
+    fn close_upward(&mut self, mut hash: Hash) {
+        while self.open[&hash].unfinished == 0 {
+            let Open { bytes, parent, .. } = self.open.remove(&hash).expect("it was just seen");
+            self.unwritten.extend(bytes.map(|bytes| (hash, bytes)));
+            let Some(parent) = parent else { return };
+            self.open.get_mut(&parent).expect("a parent stays open for its children").unfinished -= 1;
+            hash = parent;
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! Copies a certified state from a peer: for a secondary that is empty or too far behind, and with all its
+//! content for a member.
+//!
+//! A round asks the sources to pin their newest state, picks one, and fetches the nodes that we lack. A long
+//! round is followed by another, which fetches only what changed meanwhile, so that what we end with is recent
+//! enough to go on from by blocks. A source that is slow or lies is dropped, and what it gave is kept.
+//!
+//! A member then goes through those nodes again, on its own disk, for their content. That may take hours, and
+//! a source keeps an old state's nodes for minutes only.
+
+mod descent;
+mod refill;
+mod supply;
+
+use std::time::Duration;
+
+use keel_machine::{Action, Instant, Pinned, RareEvent, Snapshot, Ticket, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::state::State;
+use keel_proof::{Blob, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, ServerId, Time};
+use keel_wire::admin::Copying;
+use keel_wire::reads::{Tip, ToMirror};
+
+use crate::chain::{epoch_after, progress, skips_epochs, verify_tip};
+use crate::ctx::Ctx;
+use crate::follow::Offence;
+use descent::{Base, Descent};
+use refill::Refill;
+
+pub use descent::NODES_A_FETCH;
+pub use supply::Supply;
+
+/// How long to wait for offers, unless one is recent or all have come.
+const OFFERS: Duration = Duration::from_millis(1500);
+const RECENT: Duration = Duration::from_secs(2);
+/// A round that takes longer is followed by another, up to this many.
+const LONG_ROUND: Duration = Duration::from_secs(2);
+const ROUNDS: u32 = 6;
+
+pub struct Transfer {
+    /// Those that have not failed us.
+    sources: Vec<ServerId>,
+    epoch_chain: EpochChain,
+    /// No earlier state is taken.
+    floor: (Epoch, Height),
+    base: Option<Base>,
+    /// A member's content.
+    refill: Option<Refill>,
+    /// Whether this round has its nodes, and is now after their content.
+    is_refilling: bool,
+    rounds: u32,
+    began: Instant,
+    round_began: Instant,
+    stage: Stage,
+}
+
+enum Stage {
+    Choosing { silent: Vec<ServerId>, best: Option<(ServerId, Snapshot)> },
+    Fetching(Snapshot, Descent),
+    Storing(Snapshot, Ticket),
+    Failed(Offence),
+}
+
+impl Transfer {
+    /// `held` is the state that we have. If it is `damaged`, none of it is taken on trust.
+    pub fn new(
+        ctx: &mut Ctx,
+        sources: Vec<ServerId>,
+        epoch_chain: EpochChain,
+        held: Option<&Snapshot>,
+        damaged: bool,
+    ) -> Self {
+        let base = held.filter(|_| !damaged).and_then(|held| base_of(&held.state));
+        let floor = held.map(|held| progress(&held.certificate.header)).unwrap_or_default();
+        let stage = ask_for_offers(ctx, &sources, &epoch_chain);
+        ctx.rare(RareEvent::CopiedState);
+        let began = ctx.now.instant;
+        Self {
+            sources,
+            epoch_chain,
+            floor,
+            base,
+            refill: None,
+            is_refilling: false,
+            rounds: 0,
+            began,
+            round_began: began,
+            stage,
+        }
+    }
+
+    pub fn progress(&self, now: Instant) -> Copying {
+        let bytes = self.refill.as_ref().map_or(0, Refill::bytes_kept);
+        Copying { bytes, millis: now.since(self.began).as_millis() as u64 }
+    }
+
+    pub fn with_content(self) -> Self {
+        Self { refill: Some(Refill::new()), ..self }
+    }
+
+    /// What the last source did, if none is left.
+    pub fn failure(&self) -> Option<Offence> {
+        if let Stage::Failed(offence) = self.stage { Some(offence) } else { None }
+    }
+
+    /// The copy, if this ticket makes it durable.
+    pub fn stored(&self, done: Ticket) -> Option<Snapshot> {
+        match &self.stage {
+            Stage::Storing(snapshot, ticket) if *ticket <= done => Some(snapshot.clone()),
+            _ => None,
+        }
+    }
+
+    fn begin_round(&mut self, ctx: &mut Ctx) {
+        (self.round_began, self.is_refilling) = (ctx.now.instant, false);
+        self.stage = ask_for_offers(ctx, &self.sources, &self.epoch_chain);
+    }
+
+    fn drop_source(&mut self, ctx: &mut Ctx, source: ServerId, offence: Offence) {
+        ctx.rare(RareEvent::DroppedCopySource);
+        self.sources.retain(|other| *other != source);
+        if self.sources.is_empty() {
+            self.stage = Stage::Failed(offence);
+        } else if matches!(self.stage, Stage::Fetching(..)) {
+            self.begin_round(ctx);
+        }
+    }
+
+    pub fn on_pinned(&mut self, ctx: &mut Ctx, from: ServerId, tip: Tip) {
+        let Stage::Choosing { silent, best } = &mut self.stage else { return };
+        let Some(at) = silent.iter().position(|source| *source == from) else { return };
+        if skips_epochs(&self.epoch_chain, &tip) {
+            return;
+        }
+        silent.swap_remove(at);
+        let header = &tip.certificate.header;
+        // If a recovery has dropped the header that we hold, the ring's state may be an earlier one.
+        let floor = Some(self.floor).filter(|(epoch, height)| !self.epoch_chain.has_lost(*epoch, *height));
+        let lowest =
+            best.as_ref().map_or(floor.unwrap_or_default(), |(_, best)| progress(&best.certificate.header));
+        // An offer from an epoch that we know to have ended is old, not forged.
+        let ended = epoch_after(header) < self.epoch_chain.committee().epoch;
+        if progress(header) < lowest
+            || ended && !(self.refill.is_some() && leads_to_recovery(&self.epoch_chain, header))
+        {
+            return;
+        }
+        let context = &ctx.topology.context;
+        let verified = match self.epoch_chain.committee_at(header.epoch).filter(|_| ended) {
+            Some(signers) => context
+                .verifier
+                .certificate(signers, tip.certificate)
+                .map(|it| (self.epoch_chain.clone(), it)),
+            None => verify_tip(&context.verifier, &self.epoch_chain, tip),
+        };
+        match verified {
+            Ok((epoch_chain, certificate)) => {
+                let state = State::stored(certificate.header.root, context.disk.nodes(ctx.ring));
+                *best = Some((from, Snapshot { epoch_chain, certificate, state }));
+            }
+            Err(why) => self.catch(ctx, from, why),
+        }
+    }
+
+    fn catch(&mut self, ctx: &mut Ctx, liar: ServerId, why: Invalid) {
+        ctx.blame(liar, why);
+        self.drop_source(ctx, liar, Offence::Lied);
+    }
+
+    pub fn on_nodes(&mut self, ctx: &mut Ctx, from: ServerId, root: Hash, nodes: Vec<(Hash, Blob)>) {
+        let Stage::Fetching(snapshot, descent) = &mut self.stage else { return };
+        if from != descent.source || root != snapshot.certificate.header.root {
+            return;
+        }
+        if nodes.is_empty() {
+            return self.drop_source(ctx, from, Offence::Slow);
+        }
+        let received = descent.receive(nodes, self.refill.as_mut().filter(|_| self.is_refilling));
+        self.base = descent.base;
+        if let Err(why) = received {
+            self.catch(ctx, from, why);
+        }
+    }
+
+    pub fn on_chunk(&mut self, ctx: &mut Ctx, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
+        if let Some(refill) = &mut self.refill {
+            refill.receive(ctx, from, chunk, bytes);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let stage = match &self.stage {
+            Stage::Choosing { .. } => Some(self.round_began + OFFERS),
+            Stage::Fetching(_, descent) => {
+                descent.deadline(self.refill.as_ref().filter(|_| self.is_refilling))
+            }
+            Stage::Storing(..) | Stage::Failed(_) => None,
+        };
+        stage.into_iter().chain(self.refill.as_ref().and_then(Refill::deadline)).min()
+    }
+
+    pub fn poll(&mut self, ctx: &mut Ctx) {
+        self.choose(ctx);
+        if let Stage::Fetching(_, descent) = &mut self.stage {
+            descent.poll(ctx, self.refill.as_mut().filter(|_| self.is_refilling));
+            if descent.is_late(ctx) {
+                let source = descent.source;
+                self.drop_source(ctx, source, Offence::Slow);
+            }
+        }
+        if let Some(refill) = &mut self.refill {
+            refill.poll(ctx, self.epoch_chain.committee());
+        }
+        self.end_round(ctx);
+    }
+
+    /// The nearest source answers first, and is taken unless its state is old.
+    fn choose(&mut self, ctx: &mut Ctx) {
+        let Stage::Choosing { silent, best } = &mut self.stage else { return };
+        let recent =
+            best.as_ref().is_some_and(|(_, best)| ctx.now.time.since(best.certificate.header.time) < RECENT);
+        if !recent && !silent.is_empty() && !ctx.passed(self.round_began + OFFERS) {
+            return;
+        }
+        self.stage = match best.take() {
+            Some((source, snapshot)) => {
+                let header = &snapshot.certificate.header;
+                let (epoch, height) = self.floor;
+                // After a recovery that went back, serials are used a second time.
+                if snapshot.epoch_chain.has_lost(epoch, height) {
+                    self.base = None;
+                }
+                (self.floor, self.epoch_chain) = (progress(header), snapshot.epoch_chain.clone());
+                if self.refill.is_some() {
+                    // ⚠ The collector knows only our older state, which needs none of what is about to come.
+                    let pin = Write::Pin(ctx.ring, header.time, Pinned::All(header.range.clone()));
+                    ctx.out.push(Action::Write(pin));
+                }
+                let descent = Descent::new(source, header.root, self.base);
+                Stage::Fetching(snapshot, descent)
+            }
+            None => Stage::Failed(Offence::Slow),
+        };
+    }
+
+    fn end_round(&mut self, ctx: &mut Ctx) {
+        let Stage::Fetching(snapshot, descent) = &mut self.stage else { return };
+        let (Some(serial), header) = (descent.finished(), &snapshot.certificate.header) else { return };
+        match &self.refill {
+            Some(_) if !self.is_refilling => {
+                (*descent, self.is_refilling) = (Descent::new(descent.source, header.root, self.base), true);
+                return;
+            }
+            Some(refill) if !refill.is_done() => return,
+            _ => (self.base, self.rounds) = (Some(Base { serial, time: header.time }), self.rounds + 1),
+        }
+        if self.rounds < ROUNDS && ctx.passed(self.round_began + LONG_ROUND) {
+            self.begin_round(ctx);
+        } else {
+            self.stage = Stage::Storing(snapshot.clone(), ctx.checkpoint(snapshot.clone()));
+        }
+    }
+}
+
+fn ask_for_offers(ctx: &mut Ctx, sources: &[ServerId], epoch_chain: &EpochChain) -> Stage {
+    ctx.broadcast(sources.to_vec(), ToMirror::Pin(epoch_chain.committee().epoch));
+    Stage::Choosing { silent: sources.to_vec(), best: None }
+}
+
+/// A recovered ring certifies nothing until its new members have copied a state from before the recovery.
+fn leads_to_recovery(epoch_chain: &EpochChain, header: &Header) -> bool {
+    let mut cuts = epoch_chain.since(header.epoch).iter().filter_map(EpochChange::cut);
+    epoch_chain.committee().recovered_from.is_some() && cuts.all(|cut| header.height <= cut.height)
+}
+
+fn base_of(state: &State) -> Option<Base> {
+    state.map().pin().node(&state.root()).ok().map(|root| Base { serial: root.serial(), time: Time(0) })
+}

@@ -1,0 +1,228 @@
+//! Fetches the content that a copied state refers to, from any of the other members, to keep for good.
+//!
+//! A chunk may be gone, because its version expired during the copy. The copy cannot know that, and never decides
+//! that a chunk is not needed. Once every member has denied having it, but for at most f that are silent, the copy
+//! goes on, and leaves the search to the depot. The depot goes by the ring's current state, and no member that is
+//! leaving deletes anything while the depot lacks a chunk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use keel_machine::flow::{Feedback, Window};
+use keel_machine::{Action, Event, Instant, Part, RareEvent, Write};
+use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
+use keel_proof::{Blob, Committee, KeyRange, ProjectId, ServerId};
+use keel_wire::reads::Purpose;
+
+use crate::ctx::Ctx;
+use crate::pulls::{Failure, Pulls};
+
+/// How much content may be asked for at once, and what even the smallest chunk counts as.
+const WINDOW_BYTES: RangeInclusive<u64> = 2 << 20..=64 << 20;
+const LEAST_CHARGE: u64 = 4096;
+pub const MOST_CHUNKS: usize = (*WINDOW_BYTES.end() / LEAST_CHARGE) as usize;
+/// An answer that takes this much longer than the round trip has queued: at the source, on the link, or for our own disk.
+const QUEUED: Duration = Duration::from_millis(120);
+
+/// Beyond this the descent waits for us.
+const QUEUE: usize = 8192;
+/// How much of our own disk one poll reads, and what a lookup counts as.
+const POLL_BYTES: usize = 1 << 20;
+const LOOKUP_BYTES: usize = 4096;
+/// A guess: an index does not say how large its child indexes are.
+const INDEX_BYTES: u64 = 16 << 10;
+/// A member is silent, and not just slow, if a chunk has been wanted for this long and it has delivered no other
+/// meanwhile. A denial does not count, since liars could take turns at denying for ever.
+const SILENCE: Duration = Duration::from_secs(10);
+
+pub struct Refill {
+    queue: VecDeque<DistinctWalk>,
+    visited: Visited,
+    pulls: Pulls<Wanted>,
+    window: Window,
+    /// When each member last delivered a chunk that was wanted.
+    delivered: BTreeMap<ServerId, Instant>,
+    bytes_kept: u64,
+}
+
+struct Wanted {
+    bytes: u64,
+    asked: Instant,
+    /// For an index: the walk that it holds up.
+    parked: Option<Box<DistinctWalk>>,
+}
+
+impl Refill {
+    pub fn new() -> Self {
+        Self {
+            queue: VecDeque::new(),
+            visited: Visited::default(),
+            pulls: Pulls::new(Purpose::Copy),
+            window: Window::new(*WINDOW_BYTES.start(), LEAST_CHARGE),
+            delivered: BTreeMap::new(),
+            bytes_kept: 0,
+        }
+    }
+
+    pub fn bytes_kept(&self) -> u64 {
+        self.bytes_kept
+    }
+
+    pub fn add(&mut self, contents: Vec<(ProjectId, Content)>) {
+        let filled = contents.into_iter().filter(|(_, content)| content.size > 0);
+        self.queue.extend(filled.filter_map(|(project, content)| DistinctWalk::new(project, content).ok()));
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.queue.len() < QUEUE
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.queue.is_empty() && self.pulls.waiting() == 0
+    }
+
+    fn can_go_on(&self) -> bool {
+        !self.queue.is_empty() && self.window.has_room()
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        if self.can_go_on() { Some(Instant::default()) } else { self.pulls.deadline() }
+    }
+
+    pub fn receive(&mut self, ctx: &mut Ctx, from: ServerId, chunk: ChunkId, bytes: Option<Blob>) {
+        let Some((bytes, waiters)) = self.pulls.receive(ctx, from, chunk, bytes) else { return };
+        self.delivered.insert(from, ctx.now.instant);
+        for wanted in &waiters {
+            let took = ctx.now.instant.since(wanted.asked);
+            let delay = took.saturating_sub(ctx.topology.round_trip(from));
+            self.window.end(wanted.bytes, feedback_from(delay), WINDOW_BYTES);
+        }
+        for walk in waiters.into_iter().filter_map(|wanted| wanted.parked) {
+            self.open(*walk, &bytes);
+        }
+        self.keep(ctx, chunk, bytes);
+    }
+
+    fn open(&mut self, mut walk: DistinctWalk, index: &[u8]) {
+        // Malformed content is its author's fault, and gets no honest member's receipt.
+        if walk.open(index).is_err() {
+            walk.skip();
+        }
+        self.queue.push_front(walk);
+    }
+
+    fn keep(&mut self, ctx: &mut Ctx, chunk: ChunkId, bytes: Blob) {
+        self.bytes_kept += bytes.len() as u64;
+        ctx.out.push(Action::Write(Write::Chunk(chunk, bytes)));
+    }
+
+    pub fn poll(&mut self, ctx: &mut Ctx, committee: &Committee) {
+        let mut cost = 0;
+        while cost < POLL_BYTES && self.can_go_on() {
+            cost += LOOKUP_BYTES + self.step(ctx, &committee.range);
+        }
+        let topology = ctx.topology;
+        for failure in self.pulls.poll(ctx, || topology.members(committee)) {
+            self.on_failure(ctx, failure, committee.faults());
+        }
+    }
+
+    /// Takes the next chunk, and gives the bytes that it read from our disk.
+    fn step(&mut self, ctx: &mut Ctx, range: &KeyRange) -> usize {
+        // A half that has not yet shed the other's projects needs none of their content.
+        let Some(mut walk) = self.queue.pop_front().filter(|walk| range.meets(walk.project())) else {
+            return 0;
+        };
+        match walk.need(&mut self.visited) {
+            None => 0,
+            Some((index, None)) => self.take_index(ctx, index, walk),
+            Some((data, Some(size))) => {
+                self.queue.push_front(walk);
+                self.take_data(ctx, data, size)
+            }
+        }
+    }
+
+    fn take_index(&mut self, ctx: &mut Ctx, chunk: ChunkId, walk: DistinctWalk) -> usize {
+        let Some(bytes) = ctx.topology.context.disk.chunk(&chunk) else {
+            self.want(ctx, chunk, INDEX_BYTES, Some(Box::new(walk)));
+            return 0;
+        };
+        let read = bytes.len();
+        self.open(walk, &bytes);
+        // It may be only cached. The disk drops a duplicate.
+        self.keep(ctx, chunk, bytes);
+        read
+    }
+
+    /// A chunk that is kept is not read, since any number of indexes may list it. The scrub finds damage.
+    fn take_data(&mut self, ctx: &mut Ctx, chunk: ChunkId, size: u64) -> usize {
+        let disk = &ctx.topology.context.disk;
+        if self.pulls.wants(&chunk) {
+            return 0;
+        }
+        if disk.keeps(&chunk) {
+            self.bytes_kept = self.bytes_kept.saturating_add(size);
+            ctx.out.push(Action::Write(Write::Adopt(chunk)));
+            return 0;
+        }
+        let Some(cached) = disk.chunk(&chunk) else {
+            self.want(ctx, chunk, size, None);
+            return 0;
+        };
+        let read = cached.len();
+        self.keep(ctx, chunk, cached);
+        read
+    }
+
+    fn want(&mut self, ctx: &Ctx, chunk: ChunkId, bytes: u64, parked: Option<Box<DistinctWalk>>) {
+        self.window.begin(bytes);
+        self.pulls.want(ctx.now.instant, chunk, Wanted { bytes, asked: ctx.now.instant, parked });
+    }
+
+    fn on_failure(&mut self, ctx: &mut Ctx, failure: Failure<Wanted>, faults: usize) {
+        let Failure { chunk, waiters, unanswered } = failure;
+        let Some(asked) = waiters.first().map(|wanted| wanted.asked) else { return };
+        let is_silent =
+            |member| ctx.passed(self.delivered.get(member).map_or(asked, |last| asked.max(*last)) + SILENCE);
+        if unanswered.len() > faults || !unanswered.iter().all(is_silent) {
+            return waiters.into_iter().for_each(|wanted| self.pulls.want(ctx.now.instant, chunk, wanted));
+        }
+        ctx.rare(RareEvent::NoMemberHasChunk);
+        ctx.out.push(Action::Tell(Part::Chunks, Event::Lacking(ctx.ring, chunk)));
+        for Wanted { bytes, parked, .. } in waiters {
+            // Denials fill no link. A narrow window would wait out the silent members for each two chunks in turn.
+            self.window.end(bytes, Feedback::Prompt, WINDOW_BYTES);
+            if let Some(mut walk) = parked {
+                walk.skip();
+                self.queue.push_front(*walk);
+            }
+        }
+    }
+}
+
+/// `delay` is the time that an answer took, beyond the round trip.
+fn feedback_from(delay: Duration) -> Feedback {
+    if delay > QUEUED { Feedback::Queued } else { Feedback::Prompt }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fills the window, has all of it answered, and gives how many chunks that was.
+    fn round(window: &mut Window, delay: Duration) -> usize {
+        let asked = std::iter::from_fn(|| window.has_room().then(|| window.begin(1))).count();
+        (0..asked).for_each(|_| window.end(1, feedback_from(delay), WINDOW_BYTES));
+        asked
+    }
+
+    #[test]
+    fn the_window_widens_to_what_a_source_will_queue_and_narrows_again_when_answers_are_late() {
+        let mut window = Window::new(*WINDOW_BYTES.start(), LEAST_CHARGE);
+        let first = round(&mut window, Duration::ZERO);
+        assert_eq!((0..30).map(|_| round(&mut window, Duration::ZERO)).max(), Some(MOST_CHUNKS));
+        assert_eq!((0..30).map(|_| round(&mut window, 2 * QUEUED)).min(), Some(first));
+    }
+}

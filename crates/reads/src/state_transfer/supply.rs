@@ -1,0 +1,145 @@
+//! The source's side of a copy: keeps a state still for each copier, and serves them in turn, within the
+//! [budget](crate::budget).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::content::ChunkId;
+use keel_proof::map::NodeSource;
+use keel_proof::state::State;
+use keel_proof::{Epoch, Hash, ServerId};
+use keel_wire::reads::{Purpose, ToMirror};
+
+use super::descent::{self, NODES_A_FETCH};
+use super::refill::MOST_CHUNKS;
+use crate::budget::{TO_PRIMARIES, TO_SECONDARIES};
+use crate::chain::Chain;
+use crate::ctx::Ctx;
+use crate::pulls::chunks_a_fetch;
+
+/// Members are served beyond this, so that secondaries cannot keep one from coming back.
+const COPIERS: usize = 16;
+const IDLE: Duration = Duration::from_secs(10);
+/// A message grows to this, and then by one more item.
+const MESSAGE_BYTES: usize = 256 << 10;
+/// What it costs us to look up an item, however small.
+const LOOKUP_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct Supply {
+    copiers: BTreeMap<ServerId, Copier>,
+    served_last: ServerId,
+}
+
+#[derive(Default)]
+struct Copier {
+    pinned: Option<Pinned>,
+    nodes: VecDeque<Hash>,
+    chunks: VecDeque<ChunkId>,
+    until: Instant,
+}
+
+struct Pinned {
+    state: State,
+    /// Made on first use, since a member asks every source to pin and then picks one.
+    nodes: Option<Arc<dyn NodeSource>>,
+}
+
+impl Supply {
+    fn copier(&mut self, ctx: &Ctx, server: ServerId) -> Option<&mut Copier> {
+        if self.copiers.len() >= COPIERS
+            && !self.copiers.contains_key(&server)
+            && !ctx.topology.is_primary(server)
+        {
+            return None;
+        }
+        let copier = self.copiers.entry(server).or_default();
+        copier.until = ctx.after(IDLE);
+        Some(copier)
+    }
+
+    pub fn on_pin(&mut self, ctx: &mut Ctx, from: ServerId, epoch: Epoch, chain: &Chain) {
+        let Some(copier) = self.copier(ctx, from) else { return };
+        copier.pinned = Some(Pinned { state: chain.snapshot.state.clone(), nodes: None });
+        copier.nodes.clear();
+        ctx.send(from, ToMirror::Pinned(chain.tip(epoch)));
+    }
+
+    pub fn on_fetch_nodes(&mut self, ctx: &mut Ctx, from: ServerId, root: Hash, hashes: Vec<Hash>) {
+        let pins_it =
+            |copier: &&mut Copier| copier.pinned.as_ref().is_some_and(|pinned| pinned.state.root() == root);
+        match self.copier(ctx, from).filter(pins_it) {
+            Some(copier) if copier.nodes.len() < descent::WINDOW => {
+                copier.nodes.extend(hashes.iter().take(NODES_A_FETCH))
+            }
+            _ => ctx.send(from, ToMirror::Nodes { root, nodes: Vec::new() }),
+        }
+    }
+
+    pub fn on_fetch_chunks(&mut self, ctx: &Ctx, from: ServerId, chunks: &[ChunkId]) {
+        if let Some(copier) = self.copier(ctx, from).filter(|copier| copier.chunks.len() < MOST_CHUNKS) {
+            copier.chunks.extend(chunks.iter().take(chunks_a_fetch(Purpose::Copy)));
+        }
+    }
+
+    /// `opens` is when the budget does.
+    pub fn deadline(&self, opens: Instant) -> Option<Instant> {
+        self.copiers.values().map(|copier| if copier.waits() { opens } else { copier.until }).min()
+    }
+
+    /// Serves one copier, the next in turn.
+    pub fn poll(&mut self, ctx: &mut Ctx) {
+        if self.copiers.is_empty() {
+            return;
+        }
+        self.copiers.retain(|_, copier| !ctx.passed(copier.until));
+        let waiting = self.copiers.iter_mut().filter(|(_, copier)| copier.waits());
+        let next = waiting.min_by_key(|(server, _)| **server <= self.served_last);
+        if let Some((&server, copier)) = next.filter(|_| ctx.shared.budget.is_open(ctx.now.instant)) {
+            self.served_last = server;
+            let bytes = copier.send_nodes(ctx, server) + copier.send_chunks(ctx, server);
+            let rate = if ctx.topology.is_primary(server) { TO_PRIMARIES } else { TO_SECONDARIES };
+            ctx.shared.budget.spend(ctx.now.instant, bytes as u64, rate);
+        }
+    }
+}
+
+impl Copier {
+    fn waits(&self) -> bool {
+        !self.nodes.is_empty() || !self.chunks.is_empty()
+    }
+
+    fn send_nodes(&mut self, ctx: &mut Ctx, to: ServerId) -> usize {
+        let Some(pinned) = self.pinned.as_mut().filter(|_| !self.nodes.is_empty()) else { return 0 };
+        let source = pinned.nodes.get_or_insert_with(|| pinned.state.map().pin());
+        let (mut nodes, mut bytes) = (Vec::new(), 0);
+        while let Some(hash) = self.nodes.pop_front_if(|_| bytes < MESSAGE_BYTES) {
+            bytes += LOOKUP_BYTES;
+            // Our disk may have collected it since the state was pinned.
+            let Ok(node) = source.node(&hash) else {
+                nodes.clear();
+                self.nodes.clear();
+                break;
+            };
+            bytes += node.bytes().len();
+            nodes.push((hash, node.bytes().clone()));
+        }
+        ctx.send(to, ToMirror::Nodes { root: pinned.state.root(), nodes });
+        bytes
+    }
+
+    fn send_chunks(&mut self, ctx: &mut Ctx, to: ServerId) -> usize {
+        let (mut chunks, mut bytes) = (Vec::new(), 0);
+        while let Some(chunk) = self.chunks.pop_front_if(|_| bytes < MESSAGE_BYTES) {
+            let found = ctx.topology.context.disk.chunk(&chunk);
+            bytes += LOOKUP_BYTES + found.as_ref().map_or(0, |found| found.len());
+            chunks.push((chunk, found));
+        }
+        if !chunks.is_empty() {
+            ctx.send(to, ToMirror::Chunks(Purpose::Copy, chunks));
+        }
+        bytes
+    }
+}

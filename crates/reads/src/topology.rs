@@ -1,0 +1,101 @@
+//! Where this server stands in the cluster, and so whom it turns to for a ring.
+//!
+//! A site's secondaries form a heap, in the order of their [`Placement`], and the top one hangs from the
+//! nearest member. So a ring's tree enters each site once, and nobody has to be told its shape. A server
+//! turns only to those above it in that order, and to members, which rules out cycles.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_machine::Context;
+use keel_proof::{Committee, Directory, Placement, RingId, Role, ServerId, SiteId};
+
+const FAN_OUT: usize = 4;
+
+pub struct Topology {
+    pub context: Context,
+    pub site: SiteId,
+    pub role: Role,
+}
+
+impl Topology {
+    pub fn new(context: Context) -> Self {
+        let me = context.directory.servers.get(&context.me).expect("a server is in its own directory");
+        let (site, role) = (me.site, me.role);
+        Self { context, site, role }
+    }
+
+    fn placement(&self) -> &Placement {
+        self.context.directory.placement(self.site)
+    }
+
+    pub fn with_directory(&self, directory: Arc<Directory>) -> Self {
+        Self::new(Context { directory, ..self.context.clone() })
+    }
+
+    pub fn sits_in(&self, committee: &Committee) -> bool {
+        committee.servers().any(|member| member == self.context.me)
+    }
+
+    /// Whether to follow the ring even when nobody reads it. Everyone needs the catalog.
+    pub fn always_follows(&self, ring: RingId) -> bool {
+        ring == RingId::CATALOG || self.placement().followers(ring).contains(&self.context.me)
+    }
+
+    /// Whether another secondary at this site could take some of the ring's reads. Those of the catalog are spread already.
+    pub fn shares_reads_of(&self, ring: RingId) -> bool {
+        self.role == Role::Secondary && ring != RingId::CATALOG && self.placement().ranked(ring).len() > 1
+    }
+
+    pub fn site_of(&self, server: ServerId) -> Option<SiteId> {
+        self.context.directory.servers.get(&server).map(|server| server.site)
+    }
+
+    pub fn is_primary(&self, server: ServerId) -> bool {
+        self.context.directory.servers.get(&server).is_some_and(|server| server.role == Role::Primary)
+    }
+
+    pub fn round_trip(&self, server: ServerId) -> Duration {
+        2 * self.context.directory.delay(self.site, self.site_of(server).unwrap_or(self.site))
+    }
+
+    /// The other members, nearest first.
+    pub fn members(&self, committee: &Committee) -> Vec<ServerId> {
+        let mut members: Vec<_> = committee.servers().filter(|member| *member != self.context.me).collect();
+        members.sort_by_cached_key(|member| self.round_trip(*member));
+        members
+    }
+
+    /// Who may be our parent, best first: our parent in the heap, its neighbour, the other ancestors,
+    /// and then the members.
+    pub fn candidates(&self, committee: &Committee) -> Vec<ServerId> {
+        let (ranked, rank) = (self.placement().ranked(committee.ring), self.rank(committee.ring));
+        let mut ranks = Vec::from_iter(ancestors(rank));
+        if let Some(neighbour) = ranks.first().map(|parent| parent + 1).filter(|next| *next < rank) {
+            ranks.insert(1, neighbour);
+        }
+        ranks
+            .into_iter()
+            .filter_map(|rank| ranked.get(rank).copied())
+            .chain(self.members(committee))
+            .collect()
+    }
+
+    /// How many groups of siblings our level of the heap has room for.
+    pub fn crowd(&self, ring: RingId) -> usize {
+        ancestors(self.rank(ring)).skip(1).map(|_| FAN_OUT).product()
+    }
+
+    fn rank(&self, ring: RingId) -> usize {
+        let (me, ranked) = (self.context.me, self.placement().ranked(ring));
+        // A primary that follows a ring is a leaf, below all the secondaries.
+        let leaf = || ranked.len() + me.0 as usize % ranked.len().max(1);
+        ranked.iter().position(|server| *server == me).unwrap_or_else(leaf)
+    }
+}
+
+/// The ranks above this one, its parent's first.
+fn ancestors(rank: usize) -> impl Iterator<Item = usize> {
+    let up = |rank: &usize| rank.checked_sub(1).map(|before| before / FAN_OUT);
+    std::iter::successors(up(&rank), up)
+}

@@ -1,0 +1,278 @@
+//! Copies of a whole state.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use keel_machine::{Disk, Event, Snapshot};
+use keel_proof::content::{CHUNK_BYTES, Chunk, ChunkId, Content, DistinctWalk, Visited};
+use keel_proof::map::NodeSource;
+use keel_proof::state::Bookmark;
+use keel_proof::*;
+use keel_wire::reads::ToMirror;
+
+use crate::world::{HOME, RING, World, between_mirrors, ms};
+
+const MEMBER: ServerId = ServerId(1);
+
+fn with_files() -> World {
+    let mut world = World::new(1);
+    let entries =
+        (0..1000).map(|file| world.saving(&format!("file {file}"), file.to_string().as_bytes())).collect();
+    world.certify(entries);
+    let large: Vec<u8> = (0..100_000u32).flat_map(|at| Hash::of("large", &at).0).collect();
+    world.save("large", &large);
+    world.run(ms(200));
+    world
+}
+
+fn nodes_sent_to(world: &World, server: ServerId) -> usize {
+    let count = |(_, to, sent): (_, _, &ToMirror)| match sent {
+        ToMirror::Nodes { nodes, .. } if to == server => nodes.len(),
+        _ => 0,
+    };
+    world.traffic().map(count).sum()
+}
+
+/// Plays a ring part that is behind, until the tree has copied a state. Checks that it is whole on disk.
+fn copy(world: &mut World, damaged: bool) -> Snapshot {
+    world.lagging.insert(MEMBER);
+    world.told.clear();
+    for _ in 0..40 {
+        world
+            .tell(MEMBER, Event::Behind { epoch_chain: world.directory.epoch_chain(RING).unwrap(), damaged });
+        world.run_busy(ms(500));
+        if let Some((_, Event::Copied(copied))) = world.told.iter().find(|(server, _)| *server == MEMBER) {
+            assert_whole(world, copied);
+            return copied.clone();
+        }
+    }
+    panic!("nothing was copied in 20 s");
+}
+
+fn assert_whole(world: &World, copied: &Snapshot) {
+    let disk = &world.disks[&MEMBER];
+    assert_eq!(disk.checkpoints.lock().unwrap()[&RING].certificate, copied.certificate);
+    let (contents, _) = copied
+        .state
+        .contents(&keel_proof::KeyRange::born_in(RING), &Bookmark::default(), usize::MAX)
+        .unwrap();
+    assert!(contents.len() > 1000);
+    let visited = &mut Visited::default();
+    for (project, content) in contents {
+        let mut walk = DistinctWalk::new(project, content).unwrap();
+        while let Some((chunk, size)) = walk.need(visited) {
+            assert!(disk.keeps(&chunk));
+            if size.is_none() {
+                walk.open(&disk.chunk(&chunk).unwrap()).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_wiped_member_copies_the_state_and_all_content_across_a_handover() {
+    let mut world = with_files();
+    world.rekey(ServerId(2));
+    world.wipe(MEMBER);
+    world.disks[&ServerId(0)].chunks.lock().unwrap().clear();
+    assert_eq!(copy(&mut world, false).epoch_chain.committee().epoch, Epoch(1));
+    assert_eq!(world.served(MEMBER), None, "it is for the ring part to say when");
+}
+
+#[test]
+fn a_second_copy_fetches_only_what_changed() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    copy(&mut world, false);
+    let whole = nodes_sent_to(&world, MEMBER);
+    world.sent.clear();
+    world.restart(MEMBER);
+    copy(&mut world, false);
+    assert!(nodes_sent_to(&world, MEMBER) < whole / 5);
+}
+
+#[test]
+fn a_copy_survives_a_source_that_lies_and_one_that_stalls_and_still_ends_recent() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    world.meddler = Box::new(|from, _, message| {
+        match (from.0, between_mirrors(message)) {
+            (0, Some(ToMirror::Nodes { nodes, .. })) if nodes.len() > 1 => nodes[0].1 = nodes[1].1.clone(),
+            (2, Some(ToMirror::Nodes { .. } | ToMirror::Chunks(..))) => return None,
+            _ => {}
+        }
+        Some(ms(0))
+    });
+    let copied = copy(&mut world, false);
+    assert!(world.now().time.since(copied.certificate.header.time) < ms(3000));
+    assert_eq!(world.blamed(), [ServerId(0)].into());
+}
+
+#[test]
+fn nodes_left_by_a_broken_copy_do_not_vouch_for_their_content() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    world.lagging.insert(MEMBER);
+    world.meddler = Box::new(|_, _, message| {
+        (!matches!(between_mirrors(message), Some(ToMirror::Chunks(..)))).then_some(ms(0))
+    });
+    world.tell(MEMBER, Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false });
+    world.run(ms(10_000));
+    assert!(world.told.iter().all(|(_, event)| !matches!(event, Event::Copied(_))));
+    world.silence(&[]);
+    world.restart(MEMBER);
+    copy(&mut world, false);
+}
+
+/// How long a wiped member takes to copy 20,000 small files, if one source sends its chunks this late.
+fn time_to_copy(delay: Duration) -> Duration {
+    let mut world = World::new(1);
+    for batch in 0..20 {
+        let names = (0..1000).map(|file| format!("file {batch} {file}"));
+        let entries = names.map(|name| world.saving(&name, name.as_bytes())).collect();
+        world.certify(entries);
+    }
+    world.wipe(MEMBER);
+    world.meddler = Box::new(move |from, _, message| {
+        let is_chunks = matches!(between_mirrors(message), Some(ToMirror::Chunks(..)));
+        Some(if is_chunks && from == ServerId(0) { delay } else { ms(0) })
+    });
+    let began = world.now().instant;
+    copy(&mut world, false);
+    world.now().instant.since(began)
+}
+
+#[test]
+fn a_source_that_answers_just_in_time_gets_little_of_a_copy() {
+    let [prompt, slowed] = [ms(0), ms(1400)].map(time_to_copy);
+    assert!(slowed < prompt + ms(4000), "{slowed:?} in place of {prompt:?}");
+}
+
+/// 1.2 MB of chunks that make up a well-formed file of 3 GB.
+fn repetitive_file() -> (Content, Vec<Chunk>) {
+    let data = Chunk::new(vec![7; CHUNK_BYTES as usize].into());
+    let (piece, mut chunks, mut parts) = ((data.hash, CHUNK_BYTES), vec![data], Vec::new());
+    for children in 177..=192 {
+        chunks.push(Chunk::new(encode(&vec![piece; children as usize]).into()));
+        parts.push((chunks[chunks.len() - 1].hash, children * CHUNK_BYTES));
+    }
+    let root = Chunk::new(encode(&parts).into());
+    let content = Content { size: parts.iter().map(|(_, size)| size).sum(), root: root.hash, depth: 2 };
+    (content, [chunks, vec![root]].concat())
+}
+
+#[test]
+fn a_copy_works_for_each_distinct_chunk_and_not_for_each_mention() {
+    let (mut world, (content, chunks)) = (World::new(1), repetitive_file());
+    for batch in 0..11 {
+        let save = |file| world.saving_chunks(&format!("file {batch} {file}"), content, &chunks);
+        let entries = (0..91).map(save).collect();
+        world.certify(entries);
+    }
+    world.wipe(MEMBER);
+    copy(&mut world, false);
+    // The files mention 3 million chunks. Each file costs a few lookups of its root.
+    assert!(world.disks[&MEMBER].lookups.load(Ordering::Relaxed) < 10_000);
+    let carried = |(_, to, sent): (_, _, &ToMirror)| match sent {
+        ToMirror::Chunks(_, sent) if to == MEMBER => {
+            sent.iter().filter(|(id, _)| id.hash == chunks[0].hash).count()
+        }
+        _ => 0,
+    };
+    assert_eq!(world.traffic().map(carried).sum::<usize>(), 1);
+}
+
+/// Has a wiped member copy for `seconds`, while some members `lack` one chunk and the `silent` send none.
+fn copy_without_a_chunk(lack: &[u32], silent: &'static [u32], seconds: u64) -> (World, ChunkId) {
+    let mut world = with_files();
+    let chunk = ChunkId { project: world.project, hash: Hash::of_bytes(b"7") };
+    lack.iter().for_each(|id| drop(world.disks[&ServerId(*id)].chunks.lock().unwrap().remove(&chunk)));
+    world.wipe(MEMBER);
+    world.lagging.insert(MEMBER);
+    world.meddler = Box::new(|from, _, message| {
+        let is_chunks = matches!(between_mirrors(message), Some(ToMirror::Chunks(..)));
+        (!is_chunks || !silent.contains(&from.0)).then_some(ms(0))
+    });
+    world.tell(MEMBER, Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false });
+    world.run(ms(1000 * seconds));
+    (world, chunk)
+}
+
+fn has_copied(world: &World) -> bool {
+    world.told.iter().any(|(_, event)| matches!(event, Event::Copied(_)))
+}
+
+#[test]
+fn a_chunk_that_all_but_f_silent_members_deny_is_left_to_the_depot() {
+    let (world, chunk) = copy_without_a_chunk(&[0, 2], &[3], 25);
+    assert!(has_copied(&world));
+    assert!(
+        world.told.iter().any(|(_, event)| matches!(event, Event::Lacking(_, lacking) if *lacking == chunk))
+    );
+}
+
+#[test]
+fn a_copy_waits_for_a_chunk_while_its_only_holder_is_just_slow_or_more_than_f_are_silent() {
+    for (lack, silent, seconds) in [(&[0, 2][..], &[3][..], 8), (&[0], &[2, 3], 40)] {
+        let (mut world, _) = copy_without_a_chunk(lack, silent, seconds);
+        assert!(!has_copied(&world));
+        world.silence(&[]);
+        copy(&mut world, false);
+    }
+}
+
+/// Removes every leaf of a server's stored map.
+fn damage(world: &World, server: ServerId) {
+    let (disk, map) = (&world.disks[&server], world.disks[&server].map(RING));
+    let mut hashes = vec![disk.checkpoints.lock().unwrap()[&RING].state.root()];
+    while let Some(hash) = hashes.pop() {
+        let children: Vec<_> = map.node(&hash).unwrap().children().collect();
+        if children.is_empty() {
+            map.remove(&hash);
+        }
+        hashes.extend(children);
+    }
+}
+
+#[test]
+fn a_member_mends_a_damaged_map() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    copy(&mut world, false);
+    damage(&world, MEMBER);
+    copy(&mut world, true);
+}
+
+#[test]
+fn a_member_mends_damage_that_only_a_reader_meets() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    let snapshot = copy(&mut world, false);
+    world.tell(MEMBER, Event::Certified { snapshot, blocks: Vec::new() });
+    damage(&world, MEMBER);
+    assert_eq!(world.served(MEMBER), None);
+    world.run(ms(2000));
+    assert_eq!(world.cat(MEMBER, "file 7"), b"7");
+}
+
+#[test]
+fn a_secondary_copies_when_it_is_empty_or_damaged_or_far_behind() {
+    let mut world = with_files();
+    let server = world.ranked(HOME)[0];
+    world.wipe(server);
+    world.run(ms(300));
+    assert_eq!(world.cat(server, "file 7"), b"7");
+
+    damage(&world, server);
+    assert_eq!(world.served(server), None);
+    world.run(ms(300));
+    assert_eq!(world.cat(server, "file 8"), b"8");
+
+    world.silence(&[server]);
+    world.run(ms(3000));
+    world.save("file 9", b"changed");
+    world.run(ms(20_000));
+    world.silence(&[]);
+    world.run(ms(1500));
+    assert_eq!(world.cat(server, "file 9"), b"changed");
+}

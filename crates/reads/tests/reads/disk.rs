@@ -1,0 +1,81 @@
+//! A disk in memory, which insists that nodes come children first.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+use keel_machine::{Disk, Kept, Snapshot, Write};
+use keel_proof::content::ChunkId;
+use keel_proof::map::{MemoryNodes, Node, NodeSource};
+use keel_proof::state::State;
+use keel_proof::{Blob, Hash, RingId};
+
+#[derive(Default)]
+pub struct MemoryDisk {
+    nodes: Mutex<BTreeMap<RingId, Arc<MemoryNodes>>>,
+    /// Each with whether it is kept for good.
+    pub chunks: Mutex<BTreeMap<ChunkId, (Blob, bool)>>,
+    /// How many times a chunk was read or looked up.
+    pub lookups: AtomicUsize,
+    pub checkpoints: Mutex<BTreeMap<RingId, Snapshot>>,
+}
+
+impl MemoryDisk {
+    pub fn map(&self, ring: RingId) -> Arc<MemoryNodes> {
+        Arc::clone(self.nodes.lock().unwrap().entry(ring).or_default())
+    }
+
+    pub fn write(&self, write: Write) {
+        let keep = matches!(write, Write::Chunk(..));
+        match write {
+            Write::Chunk(id, bytes) | Write::Cache(id, bytes) => {
+                assert_eq!(Hash::of_bytes(&bytes), id.hash);
+                self.chunks.lock().unwrap().entry(id).or_insert((bytes, false)).1 |= keep;
+            }
+            Write::Nodes(ring, nodes) => {
+                let map = self.map(ring);
+                for (hash, bytes) in nodes {
+                    let node = Node::decode(bytes).unwrap();
+                    assert_eq!(node.hash(), hash);
+                    assert!(node.children().all(|child| map.node(&child).is_ok()));
+                    map.insert(Arc::new(node));
+                }
+            }
+            Write::Pin(..) | Write::Adopt(_) => {}
+            other => panic!("the tree has no business with {other:?}"),
+        }
+    }
+
+    pub fn checkpoint(&self, snapshot: Snapshot) {
+        let ring = snapshot.certificate.header.ring;
+        self.map(ring).flush(snapshot.state.map());
+        let state = State::stored(snapshot.state.root(), self.map(ring));
+        self.checkpoints.lock().unwrap().insert(ring, Snapshot { state, ..snapshot });
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource> {
+        self.map(ring)
+    }
+
+    fn chunk(&self, id: &ChunkId) -> Option<Blob> {
+        self.lookups.fetch_add(1, Ordering::Relaxed);
+        self.chunks.lock().unwrap().get(id).map(|(bytes, _)| bytes.clone())
+    }
+
+    fn kept(&self, id: &ChunkId) -> Option<Kept> {
+        self.lookups.fetch_add(1, Ordering::Relaxed);
+        let chunks = self.chunks.lock().unwrap();
+        let (bytes, _) = chunks.get(id).filter(|(_, kept)| *kept)?;
+        Some(Kept { size: bytes.len() as u64, lease: None })
+    }
+
+    fn kept_after(&self, _: Option<ChunkId>, _: usize) -> Vec<(ChunkId, Kept)> {
+        panic!("the tree has no business listing chunks")
+    }
+
+    fn nearly_full(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,365 @@
+//! Trees that build and mend themselves.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use keel_machine::{Event, Notice, RareEvent};
+use keel_proof::catalog::Record;
+use keel_proof::*;
+use keel_wire::Message;
+use keel_wire::reads::{ToMirror, ToReads};
+
+use crate::world::{HOME, MEMBERLESS, RING, World, between_mirrors, ms};
+
+fn edges(world: &World) -> BTreeSet<(ServerId, ServerId)> {
+    world
+        .traffic()
+        .filter(|(.., sent)| matches!(sent, ToMirror::Push(_)))
+        .map(|(from, to, _)| (from, to))
+        .collect()
+}
+
+/// Reads at these servers often enough to make them follow the ring.
+fn heat(world: &mut World, servers: &[ServerId]) {
+    for server in servers.iter().cycle().take(20 * servers.len()) {
+        let read = world.reading("absent");
+        world.start(*server, &read);
+    }
+}
+
+#[test]
+fn a_hot_ring_spreads_without_loading_the_members_and_shrinks_again() {
+    let mut world = World::new(12);
+    let all = world.ranked(HOME);
+    assert_eq!(world.served(all[11]), None);
+    heat(&mut world, &all);
+    world.run_busy(ms(6000));
+    world.sent.clear();
+    world.run_busy(ms(1000));
+    assert!(all.iter().all(|server| world.is_current(*server)));
+    let tree = edges(&world);
+    assert_eq!(tree.iter().filter(|(from, _)| from.0 < 5).count(), 5, "once to each site");
+    assert!(all.iter().all(|parent| tree.iter().filter(|(from, _)| from == parent).count() <= 4));
+
+    world.run(ms(62_000));
+    world.sent.clear();
+    world.run(ms(2000));
+    assert_eq!(edges(&world).len(), 10, "two followers at each site");
+}
+
+#[test]
+fn followers_get_through_loss_reordering_and_handovers_without_copying() {
+    let mut world = World::new(4);
+    world.sent.clear();
+    let mut count = 0;
+    world.meddler = Box::new(move |_, _, _| {
+        count += 1;
+        let [lost, late, ..] = Hash::of("dice", &count).0;
+        (lost > 50).then_some(ms(u64::from(late) / 2))
+    });
+    for member in 0..3 {
+        world.rekey(ServerId(member));
+        world.run_busy(ms(2000));
+    }
+    world.silence(&[]);
+    world.run_busy(ms(1000));
+    for server in [HOME, MEMBERLESS].map(|site| world.ranked(site)[1]) {
+        assert!(world.is_current(server));
+    }
+    assert!(!world.traffic().any(|(.., sent)| matches!(sent, ToMirror::Pin(_))));
+    assert!(world.blamed().is_empty());
+}
+
+/// Has every parent of the second follower at the home site do this to its pushes, in turn.
+fn survives(spoil: fn(&mut keel_wire::reads::Push) -> Option<u64>) -> [World; 2] {
+    [false, true].map(|member| {
+        let mut world = World::new(4);
+        let ranked = world.ranked(HOME);
+        let bad = if member { ServerId(0) } else { ranked[0] };
+        world.meddler = Box::new(move |from, _, message| match between_mirrors(message) {
+            Some(ToMirror::Push(push)) if from == bad => spoil(push).map(ms),
+            _ => Some(ms(0)),
+        });
+        world.run_busy(ms(2850));
+        assert!(world.is_current(ranked[1]));
+        world
+    })
+}
+
+#[test]
+fn a_parent_that_withholds_or_trails_is_left_within_three_seconds() {
+    survives(|_| None);
+    survives(|_| Some(1200));
+}
+
+#[test]
+fn a_parent_that_always_trails_a_little_or_skips_pushes_is_left_too() {
+    let skip =
+        |push: &mut keel_wire::reads::Push| (push.tip.certificate.header.hash().0[0] < 128).then_some(0);
+    let cases = [
+        (survives(|_| Some(300)), RareEvent::LeftTrailingParent),
+        (survives(skip), RareEvent::LeftSkippingParent),
+    ];
+    for (world, moves) in cases {
+        let left = |(_, notice): &(_, Notice)| matches!(notice, Notice::Rare(RING, why) if *why == moves);
+        assert!(world.iter().all(|world| world.notices.iter().any(left)), "{moves}");
+    }
+}
+
+#[test]
+fn one_slow_moment_moves_nobody() {
+    let mut world = World::new(4);
+    world.meddler = Box::new(|_, _, message| {
+        Some(ms(if let Some(ToMirror::Push(_)) = between_mirrors(message) { 250 } else { 0 }))
+    });
+    world.run_busy(ms(100));
+    world.silence(&[]);
+    world.run_busy(ms(3000));
+    assert!(!world.notices.iter().any(|(_, notice)| matches!(
+        notice,
+        Notice::Rare(RING, RareEvent::LeftTrailingParent | RareEvent::LeftSkippingParent)
+    )));
+}
+
+#[test]
+fn a_parent_that_alters_a_block_is_blamed_and_left() {
+    let worlds = survives(|push| {
+        push.blocks.iter_mut().for_each(|block| Arc::make_mut(block).batch.entries.clear());
+        Some(0)
+    });
+    assert!(worlds.iter().all(|world| world.blamed().len() == 1));
+}
+
+#[test]
+fn a_parent_that_keeps_sending_us_to_copy_is_left() {
+    for world in survives(|push| Some(0).inspect(|_| push.blocks.clear())) {
+        assert!(world.traffic().filter(|(.., sent)| matches!(sent, ToMirror::Pin(_))).count() < 20);
+    }
+}
+
+#[test]
+fn a_parent_that_would_send_us_to_copy_and_then_stall_holds_nobody_up() {
+    let mut world = World::new(1);
+    world.run(ms(10_000));
+    world.run_busy(ms(200));
+    world.meddler = Box::new(|from, _, message| {
+        match between_mirrors(message).filter(|_| from == ServerId(0)) {
+            Some(ToMirror::Push(push)) => push.blocks.clear(),
+            Some(ToMirror::Pinned(_)) => return None,
+            _ => {}
+        }
+        Some(ms(0))
+    });
+    world.run_busy(ms(300));
+    assert!(world.is_current(world.ranked(HOME)[0]));
+}
+
+#[test]
+fn a_parent_that_forges_a_chunk_is_left_though_its_pushes_are_true() {
+    let mut world = World::new(1);
+    let (parent, child) = (ServerId(0), world.ranked(HOME)[0]);
+    world.save("a", b"true");
+    world.run(ms(100));
+    world.meddler = Box::new(move |from, _, message| {
+        if let Some(ToMirror::Chunks(_, chunks)) = between_mirrors(message).filter(|_| from == parent) {
+            chunks[0].1 = Some(b"false".to_vec().into());
+        }
+        Some(ms(0))
+    });
+    assert_eq!(world.cat(child, "a"), b"true");
+    world.run_busy(ms(2500));
+    world.sent.clear();
+    world.run_busy(ms(2000));
+    assert!(world.is_current(child) && !edges(&world).contains(&(parent, child)));
+}
+
+#[test]
+fn a_child_mends_from_the_blocks_that_its_parent_has_room_for_and_else_copies() {
+    for (room, copies) in [(1 << 20, false), (2000, true)] {
+        let mut world = World::new(4);
+        let [parent, child] = [0, 1].map(|rank| world.ranked(HOME)[rank]);
+        world.keep(parent, room);
+        world.run(ms(10_000));
+        world.meddler = Box::new(move |_, to, _| (to != child).then_some(ms(0)));
+        world.run_busy(ms(1200));
+        world.sent.clear();
+        let is_witness = |message: &mut _| matches!(between_mirrors(message), Some(ToMirror::Compared(_)));
+        world.meddler = Box::new(move |_, _, message| (!is_witness(message)).then_some(ms(0)));
+        world.run_busy(ms(1000));
+        assert!(world.is_current(child));
+        assert_eq!(world.traffic().any(|(.., sent)| matches!(sent, ToMirror::Pin(_))), copies);
+    }
+}
+
+#[test]
+fn followers_settle_down_when_every_parent_is_slow() {
+    let mut world = World::new(1);
+    world.meddler = Box::new(|_, _, message| {
+        Some(ms(if let Some(ToMirror::Push(_)) = between_mirrors(message) { 1200 } else { 0 }))
+    });
+    world.run_busy(ms(30_000));
+    let moved =
+        |(_, notice): &&(_, Notice)| matches!(notice, Notice::Rare(RING, RareEvent::LeftTrailingParent));
+    let moves = world.notices.iter().filter(moved).count();
+    assert!(moves <= 5 * 8, "{moves} moves by five followers");
+}
+
+#[test]
+fn a_follower_returns_to_a_parent_that_recovers() {
+    let mut world = World::new(4);
+    let ranked = world.ranked(HOME);
+    world.silence(&ranked[..1]);
+    world.run_busy(ms(3000));
+    world.silence(&[]);
+    world.run_busy(ms(6000));
+    world.sent.clear();
+    world.run_busy(ms(500));
+    assert_eq!(
+        edges(&world).iter().filter(|(_, to)| *to == ranked[1]).collect::<Vec<_>>(),
+        [&(ranked[0], ranked[1])]
+    );
+}
+
+#[test]
+fn a_witness_that_forges_a_higher_header_moves_nobody() {
+    let mut world = World::new(2);
+    let before = edges(&world);
+    world.meddler = Box::new(|from, _, message| {
+        if let (ServerId(2), Some(ToMirror::Compared(tip))) = (from, between_mirrors(message)) {
+            Arc::make_mut(&mut tip.certificate.0).header.height.0 += 1000;
+        }
+        Some(ms(0))
+    });
+    world.run_busy(ms(4000));
+    assert_eq!(edges(&world), before);
+    assert_eq!(world.blamed(), [ServerId(2)].into());
+}
+
+#[test]
+fn an_answer_to_what_was_asked_before_a_restart_blames_nobody() {
+    for copying in [false, true] {
+        let mut world = World::new(1);
+        let server = world.ranked(MEMBERLESS)[0];
+        world.rekey(ServerId(0));
+        world.run_busy(ms(500));
+        // It is answered as when it still knew of the handover. Without pushes, it turns to witnesses.
+        world.meddler = Box::new(move |_, to, message| {
+            match between_mirrors(message) {
+                Some(ToMirror::Compare(known) | ToMirror::Pin(known)) => *known = Epoch(1),
+                Some(ToMirror::Push(_)) if to == server && !copying => return None,
+                _ => {}
+            }
+            Some(ms(0))
+        });
+        world.wipe(server);
+        world.run_busy(ms(3000));
+        assert!(world.blamed().is_empty());
+        world.silence(&[]);
+        world.run_busy(ms(6000));
+        assert!(world.is_current(server));
+    }
+}
+
+#[test]
+fn a_restarted_secondary_catches_up_before_it_answers_unless_it_is_cut_off() {
+    let mut world = World::new(1);
+    let server = world.ranked(MEMBERLESS)[0];
+    world.run_busy(ms(1000));
+    let stored = world.disks[&server].checkpoints.lock().unwrap()[&RING].certificate.header.height;
+    world.restart(server);
+    assert_eq!(world.served(server), None);
+    assert!(world.is_current(server));
+
+    world.silence(&[server]);
+    world.run(ms(3000));
+    world.restart(server);
+    world.run(ms(3600));
+    assert_eq!(world.served(server), Some(stored));
+}
+
+#[test]
+fn a_restarted_member_answers_nothing_until_its_ring_has_caught_up() {
+    let mut world = World::new(1);
+    let member = ServerId(1);
+    world.disks[&member].checkpoints.lock().unwrap().insert(RING, world.ring.snapshot.clone().unwrap());
+    world.lagging.insert(member);
+    world.restart(member);
+    world.run(ms(5000));
+    assert_eq!(world.served(member), None);
+    world.lagging.clear();
+    world.save("a", b"new");
+    assert!(world.is_current(member));
+}
+
+#[test]
+fn followers_go_through_a_recovery_even_one_that_loses_their_header() {
+    let mut world = World::new(4);
+    let server = world.ranked(HOME)[1];
+    world.ring.recover(world.ring.last.clone());
+    world.save("a", b"kept");
+    assert!(world.is_current(server));
+
+    let kept = world.ring.last.clone();
+    world.save("a", b"lost");
+    world.run_busy(ms(500));
+    world.ring.recover(kept);
+    world.run_busy(ms(1500));
+    assert!(world.is_current(server));
+    assert_eq!(world.cat(server, "a"), b"kept");
+    assert!(world.blamed().is_empty());
+}
+
+#[test]
+fn everyone_learns_a_new_layout() {
+    let mut world = World::new(6);
+    world.publish(Record::Site(Site { id: SiteId(9), name: "nairobi".into(), round_trips_ms: Vec::new() }));
+    world.run(ms(500));
+    let knows = |(server, event): &(ServerId, Event)| match event {
+        Event::Directory(directory) => directory.site_named("nairobi").map(|_| *server),
+        _ => None,
+    };
+    assert_eq!(
+        world.told.iter().filter_map(knows).collect::<BTreeSet<_>>().len(),
+        world.directory.servers.len()
+    );
+}
+
+#[test]
+fn a_secondary_with_little_memory_checkpoints_sooner() {
+    let mut world = World::new(1);
+    let server = world.ranked(MEMBERLESS)[0];
+    let stored =
+        |world: &World| world.disks[&server].checkpoints.lock().unwrap()[&RING].certificate.header.height;
+    world.store_after(server, 5);
+    assert!(world.is_current(server));
+    let before = stored(&world);
+    (0..6).for_each(|file| world.save(&file.to_string(), b"x"));
+    world.run(ms(1000));
+    assert!(stored(&world) > before);
+}
+
+#[test]
+fn the_followers_of_an_idle_ring_ask_seldom_and_still_leave_a_parent_that_hides_a_save() {
+    let mut world = World::new(4);
+    world.run(ms(2000));
+    world.sent.clear();
+    world.run(ms(16_000));
+    let [parent, child, ..] = world.ranked(HOME)[..] else { unreachable!() };
+    let asks = |(from, _, message): &&(ServerId, ServerId, Message)| {
+        *from == child && matches!(message, Message::Reads(ToReads::Mirror { ring: RING, .. }))
+    };
+    assert_eq!(world.sent.iter().filter(asks).count(), 4, "its parent and a witness, twice each");
+
+    world.save("a", b"first");
+    assert!(world.is_current(child), "it has kept its seat");
+    world.run(ms(4000));
+    world.sent.clear();
+    while !world.sent.iter().any(|sent| asks(&sent)) {
+        world.run(ms(10));
+    }
+    world.run(ms(200));
+    world.silence(&[parent]);
+    world.save("a", b"second");
+    world.run(ms(2500));
+    assert!(world.is_current(child));
+}

@@ -1,0 +1,109 @@
+//! Messages to the part of a primary that takes in large content and gives receipts for it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::content::{ChunkId, Content, Slice};
+use keel_proof::{Blob, Delegation, Epoch, Hash, Height, ProjectId, RingId, ServerId, Time};
+
+use crate::{Lane, Tag};
+
+/// The most hashes in one offer.
+pub const OFFER_HASHES: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToChunks {
+    /// From a client, which must be one of the project's writers.
+    Upload(Uploader, Step),
+    /// From another member of the ring, or a server that is joining it or has left it.
+    Member {
+        ring: RingId,
+        chunk: ChunkId,
+        message: Transfer,
+    },
+    /// From another member, which asks for proof that the receiver still has some content.
+    Challenge(Tag, Challenge),
+    Response(Tag, Response),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Uploader {
+    pub tag: Tag,
+    pub delegation: Delegation,
+    pub ring: RingId,
+    /// The newest epoch that the client knows.
+    pub epoch: Epoch,
+    pub project: ProjectId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Step {
+    /// Asks which of these chunks the receiver holds, and is answered by `HeldChunks`. With a `source`, the receiver also
+    /// fetches the missing chunks, from that member if possible, and reports each as it arrives.
+    Offer { hashes: Vec<Hash>, source: Option<ServerId> },
+    /// Keep this chunk, and push it along these relays. Answered by `HeldChunks`.
+    Put { relays: Vec<Relay>, bytes: Blob },
+    /// Answered by a receipt, once every chunk has arrived and is synced.
+    GetReceipt { content: Content, source: Option<ServerId> },
+}
+
+/// One hop of the route that the client chose for its chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Relay {
+    pub from: ServerId,
+    pub to: ServerId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Transfer {
+    /// A chunk that was not asked for, with the hops that it has yet to make.
+    Push {
+        bytes: Blob,
+        relays: Vec<Relay>,
+    },
+    /// Asks for the chunk. With `wait`, a member that is itself about to get the chunk answers once the chunk has
+    /// arrived.
+    Want {
+        wait: bool,
+    },
+    Here(Blob),
+    Lack,
+    /// Says that the chunk will follow. This is sent at once on the lane for small messages, so its delay shows the
+    /// asker how long small messages queue.
+    Coming,
+    /// From a server that has left the ring: asks the receiver to fetch this chunk of an unfinished upload, before the
+    /// sender deletes the chunk.
+    Take,
+    /// The answer to `Take`, if the member has the chunk by then.
+    Taken,
+}
+
+/// Names one byte of a chunk of a kept version, which the challenged member must prove that it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Challenge {
+    pub ring: RingId,
+    pub chunk: ChunkId,
+    pub offset: u64,
+    /// When the version was saved.
+    pub saved: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Slice(Slice),
+    /// The sender lacks the chunk. The height is that of the sender's header, at which the version may have expired.
+    Lack(Height),
+    /// The sender is behind, or is still fetching the ring's content.
+    NotYet,
+}
+
+impl ToChunks {
+    /// Messages without content use another lane than chunks, so that they do not queue behind the chunks.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Upload(_, Step::Put { .. })
+            | Self::Member { message: Transfer::Push { .. } | Transfer::Here(_), .. } => Lane::Bulk,
+            Self::Upload(..) | Self::Member { .. } | Self::Challenge(..) | Self::Response(..) => {
+                Lane::Batches
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Messages to a primary's part in its rings.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::{BatchSignature, EpochChange, Evidence, PublicKey, ServerId, SiteId, View};
+use keel_proof::{
+    Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, QuorumCert, RequestKey, RingId, VoteTarget,
+};
+
+use crate::admin::Instruction;
+use crate::{Lane, Tag};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToConsensus {
+    /// From a client: an update, with its content.
+    Submit { reply_to: ReplyTo, update: Update, intent: Intent },
+    /// From a client: answer once this request has a certified outcome. With `early`, also send the
+    /// commit vote as it is cast, so that a client with no member nearby can assemble the certificate.
+    Await { reply_to: ReplyTo, request: RequestKey, early: bool },
+    /// From a server with fresh reads waiting: attest your position under this nonce.
+    Attest { ring: RingId, nonce: Hash },
+    /// From another member.
+    Member { ring: RingId, epoch: Epoch, message: ToMember },
+    /// From another primary, many times a second: it is alive, and stands here in the rings they share.
+    Heartbeat(Vec<Progress>, Echo),
+    /// From an operator: report on your seats.
+    GetStatus(Tag),
+    /// From an operator: carry out this proven order, and report on that seat.
+    AdminOrder(Tag, Box<Instruction>),
+    /// From a client: answer as for `Await`, and if you lack this author's request, say whether you have room for it.
+    /// A retry takes this form, so that content is never sent again unasked.
+    Offer { reply_to: ReplyTo, request: RequestKey, author: PublicKey },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Intent {
+    /// Have the update ordered, and answer as for `Await`. A member that does not lead forwards the update at once.
+    Order,
+    /// The leader was sent the update too, from this site. Forward it only if the leader does not propose it in time.
+    Witness(SiteId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplyTo {
+    pub tag: Tag,
+    pub ring: RingId,
+    /// The newest epoch that the client knows.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Update {
+    pub entry: Entry,
+    /// The request's inline content, or empty if it has none.
+    pub content: Blob,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToMember {
+    /// Unsigned: the link vouches for it.
+    Propose {
+        view: View,
+        full_block: FullBlock,
+    },
+    Vote(Vote),
+    /// `guaranteed`: the sender times the leader on it whatever the load.
+    Forward {
+        update: Update,
+        guaranteed: bool,
+    },
+    /// "I would rather be in this view." The sender keeps voting.
+    Complain(View),
+    ViewChange {
+        signed: ViewChange,
+        lock: Option<Arc<QuorumCert>>,
+    },
+    NewView(NewView),
+    /// Asks for the block with this header, and its ancestors higher than `above`.
+    Fetch {
+        header: Hash,
+        above: Height,
+    },
+    /// Newest first. Empty if the sender does not hold the block.
+    Fetched {
+        header: Hash,
+        full_blocks: Vec<FullBlock>,
+    },
+    /// Asks for a `SyncInfo`.
+    GetSyncInfo {
+        nonce: Hash,
+    },
+    SyncInfo(Box<SyncInfo>),
+    /// The votes that the sender has for one position, which are not all for one header.
+    RelayedVotes(Vec<(ServerId, Vote)>),
+    Evidence(Box<Evidence>),
+    /// To the leader: the sender holds these requests, and has not seen them proposed.
+    Have(Vec<RequestKey>),
+    /// From the leader: forward these requests, which it lacks and has room for.
+    Wanted(Vec<RequestKey>),
+    /// Asks for the final blocks higher than `above`, to about the height `up_to`.
+    FetchRange {
+        above: Height,
+        up_to: Height,
+    },
+    /// Oldest first, with the certificate of the last. Empty if the sender does not have the first.
+    Range {
+        above: Height,
+        full_blocks: Vec<FullBlock>,
+        certificate: Option<Certificate>,
+    },
+}
+
+/// A block, with one blob for each entry: its inline content, or empty if it has none or was not saved.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullBlock {
+    pub block: Arc<Block>,
+    pub contents: Vec<Blob>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub phase: Phase,
+    pub vote_target: VoteTarget,
+    pub batch_signature: BatchSignature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ViewChange {
+    pub view: View,
+    pub lock: Option<VoteTarget>,
+    pub batch_signature: BatchSignature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewView {
+    pub view: View,
+    /// From 2f+1 members, in rising order of server.
+    pub changes: Vec<(ServerId, ViewChange)>,
+    /// The proof of the highest lock among them. Without one, the base is where the epoch began.
+    pub base: Option<Arc<QuorumCert>>,
+}
+
+/// All that a member can prove about where its ring stands.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SyncInfo {
+    pub nonce: Hash,
+    /// From the asker's epoch on.
+    pub epoch_changes: Vec<EpochChange>,
+    pub certificate: Option<Certificate>,
+    pub lock: Option<Arc<QuorumCert>>,
+    /// The asker's own latest votes and view change, which show it a disk that was rolled back.
+    pub your_votes: Vec<Vote>,
+    pub your_view_change: Option<ViewChange>,
+}
+
+/// A member's own word, used only to decide whom to ask for proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub ring: RingId,
+    pub epoch: Epoch,
+    pub view: View,
+    pub certified: Height,
+    /// Whether it is caught up and voting, and so fit to lead.
+    pub fit: bool,
+    /// It leads, and has more requests than it can propose.
+    pub busy: bool,
+    /// Its link has lately been too narrow for what it had to propose, in this ring or another.
+    pub link_is_full: bool,
+    /// The delay that it measures, and so allows the leader on each save.
+    pub delay_ms: u16,
+    /// It has synced the content of every version that was saved before this epoch.
+    pub stocked: Option<Epoch>,
+}
+
+/// Lets two servers time their round trip by their heartbeats. Each clock counts microseconds from any moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Echo {
+    pub mine: u64,
+    /// The receiver's last reading, plus the time since it came.
+    pub yours: Option<u64>,
+}
+
+impl FullBlock {
+    fn content_bytes(&self) -> usize {
+        self.contents.iter().map(|content| content.len()).sum()
+    }
+}
+
+impl ToMember {
+    /// Every variant is named, so that a new message with content cannot go uncounted.
+    fn save_content_bytes(&self) -> usize {
+        match self {
+            Self::Propose { full_block, .. } => full_block.content_bytes(),
+            Self::Forward { update, .. } => update.content.len(),
+            Self::Fetched { full_blocks, .. } | Self::Range { full_blocks, .. } => {
+                full_blocks.iter().map(FullBlock::content_bytes).sum()
+            }
+            Self::Vote(_)
+            | Self::Complain(_)
+            | Self::ViewChange { .. }
+            | Self::NewView(_)
+            | Self::Fetch { .. }
+            | Self::FetchRange { .. }
+            | Self::GetSyncInfo { .. }
+            | Self::SyncInfo(_)
+            | Self::RelayedVotes(_)
+            | Self::Have(_)
+            | Self::Wanted(_)
+            | Self::Evidence(_) => 0,
+        }
+    }
+}
+
+impl ToConsensus {
+    pub(crate) fn save_content_bytes(&self) -> usize {
+        match self {
+            Self::Submit { update, .. } => update.content.len(),
+            Self::Member { message, .. } => message.save_content_bytes(),
+            _ => 0,
+        }
+    }
+
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Submit { .. }
+            | Self::Offer { .. }
+            | Self::Await { .. }
+            | Self::GetStatus(_)
+            | Self::AdminOrder(..) => Lane::Batches,
+            Self::Member { message: ToMember::Propose { .. } | ToMember::Forward { .. }, .. } => {
+                Lane::Batches
+            }
+            Self::Member { message: ToMember::Fetched { .. } | ToMember::Range { .. }, .. } => Lane::Bulk,
+            Self::Member { .. } | Self::Attest { .. } | Self::Heartbeat(..) => Lane::Votes,
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Messages to the part of a server, primary or secondary, that holds certified state and serves it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::content::ChunkId;
+use keel_proof::limits::INLINE_BYTES;
+use keel_proof::map::NodeId;
+use keel_proof::{Attestation, Blob, Block, Certificate, Delegation, Epoch, Hash, Height, Query, RingId};
+use keel_proof::{EpochChange, Time};
+
+use crate::{Lane, Tag};
+
+/// The most nodes that a read may name as held. That is enough for two paths from the root, in a map of any size.
+pub const MOST_HELD_NODES: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToReads {
+    Read(Box<Read>),
+    /// From a client, answered with a slice.
+    ReadChunk {
+        tag: Tag,
+        delegation: Delegation,
+        ring: RingId,
+        chunk: ChunkId,
+        span: Span,
+    },
+    /// A member's answer to `Attest`.
+    Attested {
+        ring: RingId,
+        epoch: Epoch,
+        nonce: Hash,
+        attestation: Attestation,
+    },
+    /// From another server.
+    Mirror {
+        ring: RingId,
+        message: ToMirror,
+    },
+    /// From an operator: say what you hold.
+    GetStatus(Tag),
+}
+
+/// A client's query, with the conditions that the answer must meet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Read {
+    pub tag: Tag,
+    pub delegation: Delegation,
+    pub ring: RingId,
+    /// The newest epoch that the client knows.
+    pub epoch: Epoch,
+    /// The client accepts no lower header. A server that is slightly behind holds the read briefly.
+    pub floor: Height,
+    /// The client accepts no header with an earlier time.
+    pub not_before: Time,
+    /// A random number makes the read fresh: the answer must then come with the members' attestations of that number.
+    pub nonce: Option<Hash>,
+    pub query: Query,
+    /// Send these bytes of the version found too, if its content is a single chunk.
+    pub span: Option<Span>,
+    /// For how long the client wants the answer. A server drops a read that has waited longer for its turn. This is
+    /// not a time of day, since the two clocks may differ by more.
+    pub patience_ms: u16,
+    pub held: Held,
+}
+
+/// What the client has from earlier answers, which a server may leave out of this one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Held {
+    /// The header whose certificate the client has checked.
+    pub header: Option<(Epoch, Height)>,
+    /// At most [`MOST_HELD_NODES`].
+    pub nodes: Vec<NodeId>,
+}
+
+/// The bytes from `start` up to, and not including, `end`, as far as they exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    pub start: u64,
+    pub end: u64,
+}
+
+/// Between two servers that hold one ring's state. Neither believes the other.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToMirror {
+    /// Asks the receiver to push its new blocks to the sender for a while longer. `held` is the sender's height. With
+    /// `mend`, the blocks that were sent past that height did not arrive. With `idle`, the ring is saving nothing, and
+    /// the sender will not ask again for several seconds.
+    Follow {
+        held: Option<Height>,
+        mend: bool,
+        idle: bool,
+    },
+    Push(Push),
+    /// Asks for `Compared`, with the epoch changes from this epoch on.
+    Compare(Epoch),
+    Compared(Tip),
+    /// Asks the receiver to keep its newest state for the sender to copy, and to answer `Pinned`.
+    Pin(Epoch),
+    Pinned(Tip),
+    /// Asks for nodes of the pinned state with this root.
+    FetchNodes {
+        root: Hash,
+        hashes: Vec<Hash>,
+    },
+    /// The answer to `FetchNodes`. It is empty if the sender no longer holds that state.
+    Nodes {
+        root: Hash,
+        nodes: Vec<(Hash, Blob)>,
+    },
+    FetchChunks(Purpose, Vec<ChunkId>),
+    /// `None` for a chunk that the sender could not get.
+    Chunks(Purpose, Vec<(ChunkId, Option<Blob>)>),
+    /// From a child: a reader waits for this height, so push it as soon as you have it.
+    Hurry(Height),
+    /// From a parent that is about to stop, so that the child finds another parent.
+    Farewell,
+}
+
+/// Certified blocks, from a parent to its child.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Push {
+    /// Oldest first, ending in the tip's header. Empty if the child has them, or is too far behind.
+    pub blocks: Vec<Arc<Block>>,
+    /// The certificate of the last block, with any changes of epoch among the blocks.
+    pub tip: Tip,
+    /// Whether the parent holds later blocks already.
+    pub more: bool,
+}
+
+/// A certified header, with the changes of epoch that lead to its committee.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tip {
+    pub epoch_changes: Vec<EpochChange>,
+    pub certificate: Certificate,
+}
+
+/// Why chunks are asked for, which decides how urgently they are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    /// A reader is waiting.
+    Read,
+    /// A member is refilling its disk. Such requests may be made to wait.
+    Copy,
+    /// A reader is waiting for part of a large file, and may have many more chunks on their way.
+    Stream,
+}
+
+impl ToReads {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Read(_) | Self::GetStatus(_) => Lane::Batches,
+            Self::ReadChunk { .. } => Lane::Bulk,
+            Self::Attested { .. } => Lane::Votes,
+            // A reader waits for these, and the bulk lane is tuned for throughput: it may pause, or be full of a copy.
+            Self::Mirror { message: ToMirror::Chunks(Purpose::Read, chunks), .. }
+                if chunks
+                    .iter()
+                    .flat_map(|(_, bytes)| bytes)
+                    .all(|bytes| bytes.len() as u64 <= INLINE_BYTES) =>
+            {
+                Lane::Batches
+            }
+            Self::Mirror { message: ToMirror::Nodes { .. } | ToMirror::Chunks(..), .. } => Lane::Bulk,
+            Self::Mirror { .. } => Lane::Batches,
+        }
+    }
+}
