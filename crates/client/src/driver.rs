@@ -41,7 +41,7 @@ struct State {
 }
 
 /// Cancels an operation whose caller stopped waiting.
-struct Abandon<'a>(&'a Driver, Tag);
+struct CancelOnDrop<'a>(&'a Driver, Tag);
 
 impl Driver {
     pub fn spawn(core: Core, endpoint: Endpoint, layout_outdated: Arc<Notify>) -> Arc<Self> {
@@ -79,9 +79,9 @@ impl Driver {
             state.waiters.insert(tag, sender);
             tag
         });
-        let abandon = Abandon(self, tag);
+        let cancel_on_drop = CancelOnDrop(self, tag);
         let result = receiver.await.expect("the core finishes whatever it starts");
-        std::mem::forget(abandon);
+        std::mem::forget(cancel_on_drop);
         result
     }
 
@@ -207,7 +207,7 @@ impl Drop for Driver {
     }
 }
 
-impl Drop for Abandon<'_> {
+impl Drop for CancelOnDrop<'_> {
     fn drop(&mut self) {
         let mut state = lock(&self.0.state);
         state.core.cancel(self.1);

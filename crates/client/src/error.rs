@@ -10,8 +10,8 @@ use crate::{PrivacyError, Ticket};
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The update may yet apply. Submit it again, or ask for it by its key.
-    #[error("not known to be saved, and it may yet apply (request {request}): {account}")]
-    Unknown { request: Ticket, account: Account },
+    #[error("not known to be saved, and it may yet apply (request {request}): {report}")]
+    Unknown { request: Ticket, report: FailureReport },
     /// Certified: the request's lifetime ended before the ring took it.
     #[error("the request expired and will never apply; it is safe to make a new one")]
     Expired,
@@ -22,11 +22,11 @@ pub enum Error {
     Unfinished(Box<Error>),
     /// Nothing was submitted.
     #[error("not saved: too few of the ring's members took the content: {0}")]
-    NotStored(Account),
+    NotStored(FailureReport),
     #[error("no server gave an answer in time: {0}")]
-    Unavailable(Account),
+    Unavailable(FailureReport),
     #[error("every answer failed verification: {0}")]
-    Unverified(Account),
+    Unverified(FailureReport),
     #[error(
         "ring {ring} was recovered from height {kept}, but you have seen height {seen}, so saved work was lost; \
          tell the administrators, and remove the file `memory` from your profile to accept the loss"
@@ -72,14 +72,14 @@ pub enum Class {
 
 /// What the servers did instead of answering.
 #[derive(Clone, Debug, Default)]
-pub struct Account {
+pub struct FailureReport {
     /// The commit votes that reached us and the number needed, if any did.
     pub signatures: Option<(usize, usize)>,
-    pub witnesses: Vec<Witness>,
+    pub servers: Vec<ServerReport>,
 }
 
 #[derive(Clone, Debug)]
-pub struct Witness {
+pub struct ServerReport {
     pub server: ServerId,
     /// The server's name and its site's.
     pub name: String,
@@ -157,10 +157,10 @@ fn complaint(why: &Invalid) -> String {
     }
 }
 
-impl Account {
+impl FailureReport {
     /// The error of a read that ran out of time. One honest word makes it an outage, not a forgery.
     pub(crate) fn into_failed_read(self) -> Error {
-        let server_errors = || self.witnesses.iter().map(|witness| &witness.server_error);
+        let server_errors = || self.servers.iter().map(|entry| &entry.server_error);
         let lied = server_errors().any(|server_error| matches!(server_error, ServerError::Lied(_)));
         let explained = server_errors()
             .any(|server_error| matches!(server_error, ServerError::Declined(_) | ServerError::Stale(_)));
@@ -168,15 +168,15 @@ impl Account {
     }
 }
 
-impl fmt::Display for Account {
+impl fmt::Display for FailureReport {
     /// Servers that did the same are named together.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut groups: Vec<(String, Vec<&str>)> = Vec::new();
-        for witness in &self.witnesses {
-            let server_error = witness.server_error.to_string();
+        for entry in &self.servers {
+            let server_error = entry.server_error.to_string();
             match groups.iter_mut().find(|(same, _)| *same == server_error) {
-                Some((_, names)) => names.push(&witness.name),
-                None => groups.push((server_error, vec![&witness.name])),
+                Some((_, names)) => names.push(&entry.name),
+                None => groups.push((server_error, vec![&entry.name])),
             }
         }
         let signatures = self.signatures.map(|(found, needed)| format!("{found} of {needed} signatures"));

@@ -40,7 +40,7 @@ mod ticket;
 
 pub use crate::core::{Recency, SignedUpdate};
 pub use certified::Certified;
-pub use error::{Account, Class, Error, ServerError, Witness};
+pub use error::{Class, Error, FailureReport, ServerError, ServerReport};
 pub use etag::{ETAG_LABEL, Md5};
 pub use floor_store::FloorStore;
 pub use handle::{Access, Change, ChangesPage, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};

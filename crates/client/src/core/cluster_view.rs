@@ -30,7 +30,7 @@ pub struct ClusterView {
     draws: u64,
     rings: BTreeMap<RingId, Ring>,
     /// Whether some keys may have gone to another ring since the core last looked.
-    pub(super) redrawn: bool,
+    pub(super) ranges_changed: bool,
     /// The founded rings whose links are worth keeping open, with those of their child rings.
     in_use: BTreeSet<RingId>,
     /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
@@ -44,7 +44,7 @@ pub struct ClusterView {
     pub(crate) poor_relays: BanList,
     pub(crate) detours: BTreeMap<RingId, Detours>,
     /// The rings whose gates may have someone to admit.
-    pub(super) stirred: Vec<RingId>,
+    pub(super) windows_to_check: Vec<RingId>,
     /// The rings that have changed their view since the core last looked.
     pub(super) new_leaders: Vec<RingId>,
 }
@@ -88,7 +88,7 @@ impl ClusterView {
             entropy,
             draws: 0,
             rings: BTreeMap::new(),
-            redrawn: false,
+            ranges_changed: false,
             in_use: BTreeSet::from([RingId::CATALOG]),
             routes: BTreeMap::new(),
             servers: Servers::default(),
@@ -97,7 +97,7 @@ impl ClusterView {
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
             detours: BTreeMap::new(),
-            stirred: Vec::new(),
+            windows_to_check: Vec::new(),
             new_leaders: Vec::new(),
         };
         cluster_view.amend(directory);
@@ -135,7 +135,7 @@ impl ClusterView {
         for id in Vec::from_iter(self.rings.iter().filter(|(_, ring)| !ring.disowned).map(|(id, _)| *id)) {
             self.adopt_child_rings(id, Epoch(0));
         }
-        self.redrawn = true;
+        self.ranges_changed = true;
     }
 
     /// Learns of the rings that split off from this one, and of theirs.
@@ -156,7 +156,7 @@ impl ClusterView {
                 self.rings.insert(id, ring);
             }
             self.ring(id).disowned = false;
-            self.redrawn = true;
+            self.ranges_changed = true;
             self.adopt_child_rings(id, Epoch(0));
         }
     }
@@ -227,7 +227,7 @@ impl ClusterView {
     }
 
     pub(crate) fn ring(&mut self, id: RingId) -> &mut Ring {
-        self.rings.get_mut(&id).expect("errands run only in known rings")
+        self.rings.get_mut(&id).expect("tasks run only in known rings")
     }
 
     pub(crate) fn committee(&self, id: RingId) -> &Arc<Committee> {
@@ -257,7 +257,7 @@ impl ClusterView {
         known: Epoch,
         certificate: &Certificate,
     ) -> Result<Verified<Certificate>, ServerError> {
-        let ring = self.rings.get_mut(&id).expect("errands run only in known rings");
+        let ring = self.rings.get_mut(&id).expect("tasks run only in known rings");
         let (header, expected) = (&certificate.header, ring.committee().epoch);
         if header.epoch < ring.epoch_chain.first_epoch() {
             return Err(ServerError::Retired);

@@ -39,7 +39,7 @@ pub use session::{Floor, Session, SignedUpdate};
 use task::{Ctx, Step, Task};
 
 /// An operation that takes this long may be asking members that have all been replaced.
-const DOUBT_AFTER: Duration = Duration::from_secs(2);
+const CHECK_LAYOUT_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub enum Operation {
@@ -92,8 +92,8 @@ pub enum Done {
     Read(Certified<Reading>),
     /// To an update or a recall.
     Updated(Certified<Outcome>),
-    Stocked,
-    Claimed(Vec<Receipt>),
+    ChunkStored,
+    Receipts(Vec<Receipt>),
     Fetched(Blob),
 }
 
@@ -120,7 +120,7 @@ pub struct Core {
     /// For each operation that has begun again in another ring: the tag of its present task.
     rerouted: BTreeMap<Tag, Tag>,
     last_tag: Tag,
-    next_doubt: Instant,
+    next_layout_check: Instant,
     introductions: Introductions,
 }
 
@@ -159,7 +159,7 @@ impl Core {
             timers: BTreeSet::new(),
             rerouted: BTreeMap::new(),
             last_tag: Tag(0),
-            next_doubt: Instant::default(),
+            next_layout_check: Instant::default(),
             introductions: Introductions::default(),
         }
     }
@@ -202,9 +202,9 @@ impl Core {
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
         self.reroute(now, out);
         self.tell_of_new_leaders(now, out);
-        while let Some(&ring) = self.cluster_view.stirred.last() {
+        while let Some(&ring) = self.cluster_view.windows_to_check.last() {
             let Some(tag) = self.cluster_view.ring(ring).update_window.admit() else {
-                self.cluster_view.stirred.pop();
+                self.cluster_view.windows_to_check.pop();
                 continue;
             };
             let Some(Pending {
@@ -232,7 +232,7 @@ impl Core {
                     None
                 });
             }
-            self.cluster_view.stirred.push(ring);
+            self.cluster_view.windows_to_check.push(ring);
         }
     }
 
@@ -244,7 +244,7 @@ impl Core {
                 None => {
                     let ring = ctx.cluster_view.ring_of(&prepared.request().key)?;
                     ctx.cluster_view.ring(ring).update_window.queue(prepared.request().author, ctx.tag);
-                    ctx.cluster_view.stirred.push(ring);
+                    ctx.cluster_view.windows_to_check.push(ring);
                     Box::new(QueuedUpdate(prepared))
                 }
             },
@@ -280,7 +280,7 @@ impl Core {
         self.rerouted.remove(&call.tag);
         if admitted {
             self.cluster_view.ring(ring).update_window.left();
-            self.cluster_view.stirred.push(ring);
+            self.cluster_view.windows_to_check.push(ring);
         }
         Some(call)
     }
@@ -327,10 +327,10 @@ impl Core {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         let due: Vec<Tag> = self.timers.range(..=(now.instant, Tag(u64::MAX))).map(|(_, tag)| *tag).collect();
         for tag in due {
-            if now.instant.since(self.pending[&tag].call.began) > DOUBT_AFTER
-                && self.next_doubt <= now.instant
+            if now.instant.since(self.pending[&tag].call.began) > CHECK_LAYOUT_AFTER
+                && self.next_layout_check <= now.instant
             {
-                self.next_doubt = now.instant + DOUBT_AFTER;
+                self.next_layout_check = now.instant + CHECK_LAYOUT_AFTER;
                 out.push(Output::LayoutOutdated);
             }
             if self.pending[&tag].call.deadline <= now.instant {
@@ -344,7 +344,7 @@ impl Core {
 
     /// When to poll next.
     pub fn deadline(&self) -> Option<Instant> {
-        let admission = self.cluster_view.stirred.first().map(|_| Instant::default());
+        let admission = self.cluster_view.windows_to_check.first().map(|_| Instant::default());
         admission.or(self.timers.first().map(|(at, _)| *at))
     }
 

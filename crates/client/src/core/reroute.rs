@@ -29,7 +29,7 @@ pub(super) fn key_of(query: &Query) -> Result<Key, Error> {
 
 impl Core {
     pub(super) fn reroute(&mut self, now: Now, out: &mut Vec<Output>) {
-        if !std::mem::take(&mut self.cluster_view.redrawn) {
+        if !std::mem::take(&mut self.cluster_view.ranges_changed) {
             return;
         }
         let moved =

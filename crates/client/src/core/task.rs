@@ -9,7 +9,7 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use super::{ClusterView, Done, Output};
-use crate::{Account, Error, ServerError, Witness};
+use crate::{Error, FailureReport, ServerError, ServerReport};
 
 /// `Some` ends the task.
 pub(crate) type Step = Option<Result<Done, Error>>;
@@ -121,19 +121,19 @@ impl ServerErrors {
     }
 
     /// What the troublesome did, and that the rest of `awaited` did nothing.
-    pub fn account(
+    pub fn report(
         &self,
         cluster_view: &ClusterView,
         awaited: impl IntoIterator<Item = ServerId>,
-    ) -> Account {
+    ) -> FailureReport {
         let mut server_errors = self.0.clone();
         for server in awaited {
             let nothing =
                 if cluster_view.is_down(server) { ServerError::Unreachable } else { ServerError::Silent };
             server_errors.entry(server).or_insert(nothing);
         }
-        let witness =
-            |(server, server_error)| Witness { server, name: cluster_view.name(server), server_error };
-        Account { signatures: None, witnesses: server_errors.into_iter().map(witness).collect() }
+        let entry =
+            |(server, server_error)| ServerReport { server, name: cluster_view.name(server), server_error };
+        FailureReport { signatures: None, servers: server_errors.into_iter().map(entry).collect() }
     }
 }

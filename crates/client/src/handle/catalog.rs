@@ -104,7 +104,7 @@ impl Client {
 
     /// For a project whose ring turned us away, as it does once a project is removed. If that is why, the name
     /// is learnt anew. Nothing is retried, since a new project of that name may be someone else's.
-    pub(super) async fn doubt(&self, id: ProjectId) -> Result<(), Error> {
+    pub(super) async fn check_not_removed(&self, id: ProjectId) -> Result<(), Error> {
         let name = lock(&self.0.records).projects().find(|it| it.id == id).map(|it| it.name.clone());
         let Some(name) = name else { return Ok(()) };
         match tokio::time::timeout(LAYOUT_PATIENCE, self.look_up_project(&name, Recency::Fresh)).await {

@@ -94,7 +94,7 @@ impl Client {
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
             kept_warm: AtomicBool::new(false),
         });
-        tokio::spawn(tend(Arc::downgrade(&shared), layout_outdated));
+        tokio::spawn(maintain(Arc::downgrade(&shared), layout_outdated));
         Self(shared)
     }
 
@@ -145,7 +145,7 @@ impl Client {
 }
 
 /// Keeps links warm and the directory current, for as long as the client lives.
-async fn tend(shared: Weak<Shared>, layout_outdated: Arc<Notify>) {
+async fn maintain(shared: Weak<Shared>, layout_outdated: Arc<Notify>) {
     loop {
         let outdated = tokio::time::timeout(REWARM, layout_outdated.notified()).await.is_ok();
         let Some(client) = shared.upgrade().map(Client) else { return };
@@ -199,9 +199,9 @@ impl User {
         }
         let done = driver.run(&self.session, operation, self.patience.unwrap_or(usual_patience)).await;
         match &done {
-            Err(Error::Denied) => Box::pin(self.client.doubt(key.project)).await?,
+            Err(Error::Denied) => Box::pin(self.client.check_not_removed(key.project)).await?,
             Ok(Done::Updated(outcome)) if outcome.value == Outcome::Refused(Refusal::NoProject) => {
-                _ = Box::pin(self.client.doubt(key.project)).await;
+                _ = Box::pin(self.client.check_not_removed(key.project)).await;
             }
             _ => {}
         }

@@ -23,8 +23,8 @@ impl Stage {
     /// The member that was last offered the chunk first. It answers that it holds it, or that it is behind.
     fn entry_answers(&mut self, held: bool) {
         let entry = self.sent()[0].0;
-        let stock = Reply::HeldChunks { held: vec![Hash::of_bytes(BYTES)], lacking: Vec::new() };
-        self.reply(entry, if held { stock } else { Reply::Declined(Declined::Behind(None)) });
+        let put_chunks = Reply::HeldChunks { held: vec![Hash::of_bytes(BYTES)], lacking: Vec::new() };
+        self.reply(entry, if held { put_chunks } else { Reply::Declined(Declined::Behind(None)) });
     }
 
     fn patience(&self) -> Duration {

@@ -211,7 +211,7 @@ impl Line<'_> {
     fn or_note<T>(&mut self, result: Result<T, Error>) -> Option<T> {
         // The line names the request already. Without it, like errors read alike and can be counted.
         let describe = |error| match error {
-            Error::Unknown { account, .. } => account.to_string(),
+            Error::Unknown { report, .. } => report.to_string(),
             error => error.to_string(),
         };
         result.map_err(|error| self.record.error = Some(describe(error))).ok()

@@ -16,7 +16,7 @@ use keel_proof::ServerId;
 use super::window::PROMPT;
 
 /// How long a way is used before it is judged.
-const STINT: Duration = Duration::from_secs(3);
+const SAMPLE_TIME: Duration = Duration::from_secs(3);
 
 /// How long a judgement stands.
 const MEMORY: Duration = Duration::from_secs(120);
@@ -25,7 +25,7 @@ const MEMORY: Duration = Duration::from_secs(120);
 pub(super) type Hop = Vec<ServerId>;
 
 /// How one chunk reached a quorum.
-pub(super) struct Passage {
+pub(super) struct ChunkTiming {
     pub began: Instant,
     pub bytes: u64,
     pub slowest: Hop,
@@ -40,11 +40,11 @@ pub(crate) struct Detours {
     /// The rate for which we have settled.
     usual: Option<u64>,
     judged: Instant,
-    stint: Stint,
+    sample: Sample,
 }
 
 #[derive(Default)]
-struct Stint {
+struct Sample {
     /// The time in which some chunk was under way, and when that last ended.
     busy: Duration,
     busy_until: Instant,
@@ -58,17 +58,17 @@ impl Detours {
         now < self.judged + MEMORY && self.avoided.iter().flatten().any(|end| *end == server)
     }
 
-    pub(super) fn note(&mut self, now: Instant, faults: usize, passage: Passage) {
+    pub(super) fn note(&mut self, now: Instant, faults: usize, timing: ChunkTiming) {
         if now >= self.judged + MEMORY {
-            *self = Self { judged: passage.began, ..Self::default() };
+            *self = Self { judged: timing.began, ..Self::default() };
         }
         // It took the way that has been judged already.
-        if passage.began < self.judged {
+        if timing.began < self.judged {
             return;
         }
-        self.stint.add(now, passage);
-        if self.stint.busy >= STINT
-            && let Some((hop, rate)) = std::mem::take(&mut self.stint).bottleneck()
+        self.sample.add(now, timing);
+        if self.sample.busy >= SAMPLE_TIME
+            && let Some((hop, rate)) = std::mem::take(&mut self.sample).bottleneck()
             && self.usual.is_none_or(|usual| rate < usual / 2)
         {
             self.judge(hop, rate, faults);
@@ -91,8 +91,8 @@ impl Detours {
     }
 }
 
-impl Stint {
-    fn add(&mut self, now: Instant, Passage { began, bytes, slowest }: Passage) {
+impl Sample {
+    fn add(&mut self, now: Instant, ChunkTiming { began, bytes, slowest }: ChunkTiming) {
         self.busy += now.since(began.max(self.busy_until));
         self.busy_until = now;
         self.bytes += bytes;
@@ -121,9 +121,9 @@ mod tests {
         let mut seconds = 0;
         for second in (from_s..from_s + 60).step_by(2) {
             let (began, hops) = (Instant(Duration::from_secs(second)), detours.avoided.len());
-            let passage =
-                Passage { began, bytes: 2_000_000 * rates[hops], slowest: vec![ServerId(hops as u32)] };
-            detours.note(began + Duration::from_secs(2), FAULTS, passage);
+            let timing =
+                ChunkTiming { began, bytes: 2_000_000 * rates[hops], slowest: vec![ServerId(hops as u32)] };
+            detours.note(began + Duration::from_secs(2), FAULTS, timing);
             seconds += if hops > 0 { 2 } else { 0 };
         }
         (detours.avoided.len(), seconds)

@@ -30,7 +30,7 @@ pub(crate) struct GetReceipts {
     /// The members that have said that the bytes arrived.
     holders: BTreeSet<ServerId>,
     /// Those that could get a chunk from nobody.
-    wanting: BTreeSet<ServerId>,
+    lacking_chunks: BTreeSet<ServerId>,
     receipts: BTreeMap<ServerId, Receipt>,
 }
 
@@ -43,8 +43,8 @@ impl GetReceipts {
         bytes: Option<Blob>,
     ) -> Result<Self, Error> {
         let quorum_call = QuorumCall::new(ctx, session, key, Shape::Tree)?;
-        let (holders, wanting, receipts) = Default::default();
-        Ok(Self { quorum_call, content, bytes, holders, wanting, receipts })
+        let (holders, lacking_chunks, receipts) = Default::default();
+        Ok(Self { quorum_call, content, bytes, holders, lacking_chunks, receipts })
     }
 
     fn put(&self, ctx: &mut Ctx, to: ServerId, relays: &[chunks::Relay]) {
@@ -60,7 +60,7 @@ impl GetReceipts {
         }
         self.receipts.insert(from, receipt);
         let enough = self.receipts.len() == self.quorum_call.committee.quorum();
-        enough.then(|| Ok(Done::Claimed(self.receipts.values().cloned().collect())))
+        enough.then(|| Ok(Done::Receipts(self.receipts.values().cloned().collect())))
     }
 
     /// One receipt that the ring would not take spoils the update, so it must outlast any request.
@@ -79,12 +79,12 @@ impl GetReceipts {
     fn on_declined(&mut self, ctx: &mut Ctx, from: ServerId, why: Declined) -> Step {
         self.holders.remove(&from);
         if why == Declined::NoContent && self.bytes.is_none() {
-            self.wanting.insert(from);
+            self.lacking_chunks.insert(from);
         }
         self.quorum_call.declined(ctx, from, why);
         let committee = &self.quorum_call.committee;
-        let is_lost =
-            committee.servers().filter(|server| self.wanting.contains(server)).count() >= committee.quorum();
+        let is_lost = committee.servers().filter(|server| self.lacking_chunks.contains(server)).count()
+            >= committee.quorum();
         if is_lost || self.quorum_call.is_hopeless() {
             Some(Err(self.give_up(ctx)))
         } else {
@@ -94,7 +94,7 @@ impl GetReceipts {
 
     /// The first round rests on the entry member.
     fn failed(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
-        let stuck = self.quorum_call.rounds == 1 && server == self.quorum_call.way.entry;
+        let stuck = self.quorum_call.rounds == 1 && server == self.quorum_call.relay_plan.entry;
         if stuck || self.quorum_call.is_outdated(ctx) { self.advance(ctx) } else { None }
     }
 }
@@ -107,19 +107,19 @@ impl Task for GetReceipts {
             self.quorum_call.blame(ctx, |server| self.receipts.contains_key(&server));
         }
         self.quorum_call.next_round(ctx, |_| false);
-        let QuorumCall { committee, way, rounds, .. } = &self.quorum_call;
+        let QuorumCall { committee, relay_plan, rounds, .. } = &self.quorum_call;
         if *rounds == 1 {
-            self.put(ctx, way.entry, &way.relays);
+            self.put(ctx, relay_plan.entry, &relay_plan.relays);
         }
         for server in committee.servers().filter(|server| !self.receipts.contains_key(server)) {
             if *rounds > 1 && !self.holders.contains(&server) && !ctx.cluster_view.is_down(server) {
                 self.put(ctx, server, &[]);
             }
-            let source = way.source_of(server);
+            let source = relay_plan.source_of(server);
             self.quorum_call.send(ctx, server, chunks::Step::GetReceipt { content: self.content, source });
         }
         let size = self.bytes.as_ref().map_or(0, |bytes| bytes.len() as u32);
-        let usual = way.quorum_time + BYTE_TIME * size + ctx.cluster_view.save_slack.allowed();
+        let usual = relay_plan.quorum_time + BYTE_TIME * size + ctx.cluster_view.save_slack.allowed();
         let from = if *rounds == 1 { ctx.now.instant } else { self.quorum_call.after_a_pause(ctx) };
         self.quorum_call.wake = from + usual;
         None

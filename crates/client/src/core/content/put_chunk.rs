@@ -13,7 +13,7 @@ use keel_proof::{Key, ServerId};
 use keel_wire::chunks;
 use keel_wire::reply::{Declined, Reply};
 
-use super::detours::Passage;
+use super::detours::ChunkTiming;
 use super::quorum_call::QuorumCall;
 use super::relays::Shape;
 use crate::Error;
@@ -64,16 +64,17 @@ impl PutChunk {
     }
 
     fn offer(&self, ctx: &mut Ctx, to: ServerId) {
-        let source = self.quorum_call.way.source_of(to);
+        let source = self.quorum_call.relay_plan.source_of(to);
         self.quorum_call.send(ctx, to, chunks::Step::Offer { hashes: vec![self.chunk.hash], source });
     }
 
     fn offer_to_the_rest(&self, ctx: &mut Ctx) {
-        let rest = self.quorum_call.way.relays.iter().filter(|relay| !self.holders.contains_key(&relay.to));
+        let rest =
+            self.quorum_call.relay_plan.relays.iter().filter(|relay| !self.holders.contains_key(&relay.to));
         rest.for_each(|relay| self.offer(ctx, relay.to));
     }
 
-    fn on_stock(&mut self, ctx: &mut Ctx, from: ServerId, held: bool) -> Step {
+    fn on_held_chunks(&mut self, ctx: &mut Ctx, from: ServerId, held: bool) -> Step {
         if held {
             self.holders.entry(from).or_insert(ctx.now.instant);
         }
@@ -81,10 +82,10 @@ impl PutChunk {
         if committee.servers().filter(|server| self.holders.contains_key(server)).count()
             >= committee.quorum()
         {
-            self.note_passage(ctx, from);
-            return Some(Ok(Done::Stocked));
+            self.note_timing(ctx, from);
+            return Some(Ok(Done::ChunkStored));
         }
-        if from != self.quorum_call.way.entry {
+        if from != self.quorum_call.relay_plan.entry {
             return None;
         }
         if held && self.stage != Stage::Spreading {
@@ -110,14 +111,15 @@ impl PutChunk {
     }
 
     /// A chunk that needed more rounds has had its relays blamed already.
-    fn note_passage(&self, ctx: &mut Ctx, last: ServerId) {
-        let (QuorumCall { committee, way, rounds: 1, .. }, now) = (&self.quorum_call, ctx.now.instant) else {
+    fn note_timing(&self, ctx: &mut Ctx, last: ServerId) {
+        let (QuorumCall { committee, relay_plan, rounds: 1, .. }, now) = (&self.quorum_call, ctx.now.instant)
+        else {
             return;
         };
         let reached = |server| self.holders.get(&server).unwrap_or(&now).since(self.began);
-        let (bytes, slowest) = (self.chunk.bytes.len() as u64, way.slowest_hop(last, reached));
+        let (bytes, slowest) = (self.chunk.bytes.len() as u64, relay_plan.slowest_hop(last, reached));
         let detours = ctx.cluster_view.detours.entry(committee.ring).or_default();
-        detours.note(now, committee.faults(), Passage { began: self.began, bytes, slowest });
+        detours.note(now, committee.faults(), ChunkTiming { began: self.began, bytes, slowest });
     }
 
     /// Whether too many members are down or behind for this round to reach a quorum.
@@ -144,7 +146,7 @@ impl Task for PutChunk {
         // Whoever says that they hold it has had the chance to pass it on.
         self.quorum_call.next_round(ctx, |server| self.holders.contains_key(&server));
         self.stage = Stage::Offered;
-        self.offer(ctx, self.quorum_call.way.entry);
+        self.offer(ctx, self.quorum_call.relay_plan.entry);
         // One of f+1 holders is honest. With fewer, the rest would search in vain, and be waiting for a silent
         // member when the chunk does arrive.
         if self.holders.len() > self.quorum_call.committee.faults() {
@@ -157,7 +159,7 @@ impl Task for PutChunk {
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
         match reply {
             Reply::HeldChunks { held, .. } => {
-                return self.on_stock(ctx, from, held.contains(&self.chunk.hash));
+                return self.on_held_chunks(ctx, from, held.contains(&self.chunk.hash));
             }
             Reply::Declined(why) => {
                 self.behind.extend(matches!(why, Declined::Behind(_) | Declined::NoContent).then_some(from));
@@ -165,7 +167,7 @@ impl Task for PutChunk {
             }
             _ => {}
         }
-        let stuck = from == self.quorum_call.way.entry || self.cannot_spread(ctx);
+        let stuck = from == self.quorum_call.relay_plan.entry || self.cannot_spread(ctx);
         if stuck || self.quorum_call.is_blocked() || self.quorum_call.is_outdated(ctx) {
             self.hurry(ctx);
         }
@@ -173,7 +175,7 @@ impl Task for PutChunk {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
-        if server == self.quorum_call.way.entry || self.cannot_spread(ctx) {
+        if server == self.quorum_call.relay_plan.entry || self.cannot_spread(ctx) {
             self.hurry(ctx);
         }
         None

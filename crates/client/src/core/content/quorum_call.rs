@@ -10,7 +10,7 @@ use keel_wire::Message;
 use keel_wire::chunks::{Step, ToChunks, Uploader};
 use keel_wire::reply::Declined;
 
-use super::relays::{Shape, Way};
+use super::relays::{RelayPlan, Shape};
 use crate::core::Session;
 use crate::core::task::{Ctx, ServerErrors};
 use crate::{Error, ServerError};
@@ -29,7 +29,7 @@ pub(super) struct QuorumCall {
     pub project: ProjectId,
     pub committee: Arc<Committee>,
     shape: Shape,
-    pub way: Way,
+    pub relay_plan: RelayPlan,
     /// How many have begun.
     pub rounds: u32,
     pub wake: Instant,
@@ -45,7 +45,7 @@ impl QuorumCall {
             session,
             project: key.project,
             shape,
-            way: plan(ctx, shape, &committee, |_| false),
+            relay_plan: plan(ctx, shape, &committee, |_| false),
             committee,
             rounds: 0,
             wake: ctx.now.instant,
@@ -58,14 +58,14 @@ impl QuorumCall {
     pub fn next_round(&mut self, ctx: &mut Ctx, passed_over: impl Fn(ServerId) -> bool) {
         if self.rounds > 0 {
             self.committee = Arc::clone(ctx.cluster_view.committee(self.committee.ring));
-            self.way = plan(ctx, self.shape, &self.committee, passed_over);
+            self.relay_plan = plan(ctx, self.shape, &self.committee, passed_over);
         }
         self.rounds += 1;
         self.refusers.clear();
     }
 
     pub fn blame(&self, ctx: &mut Ctx, prompt: impl Fn(ServerId) -> bool) {
-        for server in self.way.suspects(self.committee.faults(), prompt) {
+        for server in self.relay_plan.suspects(self.committee.faults(), prompt) {
             ctx.cluster_view.poor_relays.ban(ctx.now.instant, server, PASSED_OVER_FOR);
         }
     }
@@ -115,13 +115,18 @@ impl QuorumCall {
 
     pub fn failure(&self, ctx: &Ctx, done: impl Fn(ServerId) -> bool) -> Error {
         let awaited = self.committee.servers().filter(|server| !done(*server));
-        let mut account = self.server_errors.account(ctx.cluster_view, awaited);
-        account.witnesses.retain(|witness| !done(witness.server));
-        Error::NotStored(account)
+        let mut report = self.server_errors.report(ctx.cluster_view, awaited);
+        report.servers.retain(|entry| !done(entry.server));
+        Error::NotStored(report)
     }
 }
 
-fn plan(ctx: &mut Ctx, shape: Shape, committee: &Committee, passed_over: impl Fn(ServerId) -> bool) -> Way {
+fn plan(
+    ctx: &mut Ctx,
+    shape: Shape,
+    committee: &Committee,
+    passed_over: impl Fn(ServerId) -> bool,
+) -> RelayPlan {
     let now = ctx.now.instant;
     let is_fit = |ctx: &Ctx, server| {
         ctx.cluster_view.is_usable(now, server)
@@ -135,5 +140,5 @@ fn plan(ctx: &mut Ctx, shape: Shape, committee: &Committee, passed_over: impl Fn
         ctx.cluster_view.detours.remove(&committee.ring);
     }
     let delay = |from, to| ctx.cluster_view.directory().delay(from, to);
-    Way::plan(shape, committee, ctx.cluster_view.site(), delay, |server| is_fit(ctx, server))
+    RelayPlan::plan(shape, committee, ctx.cluster_view.site(), delay, |server| is_fit(ctx, server))
 }

@@ -18,14 +18,14 @@ pub(super) enum Shape {
     Chain,
 }
 
-pub(super) struct Way {
+pub(super) struct RelayPlan {
     pub entry: ServerId,
     pub relays: Vec<Relay>,
     /// When the network alone would have brought a quorum's replies.
     pub quorum_time: Duration,
 }
 
-impl Way {
+impl RelayPlan {
     /// Only the members that are `fit` pass chunks on, unless none is.
     pub fn plan(
         shape: Shape,
@@ -108,7 +108,7 @@ mod tests {
         &[146, 150, 90, 150, 150, 150, 0],
     ];
 
-    fn way(shape: Shape, client: u16, unfit: &[u32]) -> Way {
+    fn relay_plan(shape: Shape, client: u16, unfit: &[u32]) -> RelayPlan {
         let member = |id: u16| {
             let key = PublicKey([0; 32]);
             Member { server: ServerId(id.into()), site: SiteId(id), identity: key, voting: key }
@@ -117,7 +117,7 @@ mod tests {
         let delay = |SiteId(a), SiteId(b)| {
             Duration::from_millis(ROUND_TRIPS_MS[usize::from(a.max(b))][usize::from(a.min(b))]) / 2
         };
-        Way::plan(shape, &plan.committee(ClusterId::default()), SiteId(client), delay, |server| {
+        RelayPlan::plan(shape, &plan.committee(ClusterId::default()), SiteId(client), delay, |server| {
             !unfit.contains(&server.0)
         })
     }
@@ -125,36 +125,43 @@ mod tests {
     #[test]
     fn from_every_site_the_bytes_enter_each_other_continent_once() {
         for (shape, client) in (0..7).flat_map(|client| [(Shape::Tree, client), (Shape::Chain, client)]) {
-            let way = way(shape, client, &[]);
-            assert_eq!((way.entry, way.relays.len()), (ServerId(client.into()), 6));
-            assert_eq!(way.relays.iter().filter(|relay| relay.from.0 / 3 != relay.to.0 / 3).count(), 2);
+            let relay_plan = relay_plan(shape, client, &[]);
+            assert_eq!((relay_plan.entry, relay_plan.relays.len()), (ServerId(client.into()), 6));
+            assert_eq!(
+                relay_plan.relays.iter().filter(|relay| relay.from.0 / 3 != relay.to.0 / 3).count(),
+                2
+            );
         }
-        assert_eq!(way(Shape::Tree, 0, &[]).quorum_time, Duration::from_millis(107));
+        assert_eq!(relay_plan(Shape::Tree, 0, &[]).quorum_time, Duration::from_millis(107));
     }
 
     #[test]
     fn in_a_chain_each_member_sends_once_but_for_the_unfit() {
-        let senders =
-            |unfit| Vec::from_iter(way(Shape::Chain, 0, unfit).relays.iter().map(|relay| relay.from.0));
+        let senders = |unfit| {
+            Vec::from_iter(relay_plan(Shape::Chain, 0, unfit).relays.iter().map(|relay| relay.from.0))
+        };
         assert_eq!(senders(&[]), [0, 1, 2, 6, 3, 4]);
         assert_eq!(senders(&[1, 6]), [0, 0, 2, 2, 3, 4]);
     }
 
     #[test]
     fn an_unfit_member_gets_the_bytes_and_passes_none_on() {
-        let way = way(Shape::Tree, 0, &[0, 3]);
-        assert_eq!((way.entry, way.relays.len()), (ServerId(1), 6));
-        assert!(way.relays.iter().all(|relay| ![0, 3].contains(&relay.from.0)));
+        let relay_plan = relay_plan(Shape::Tree, 0, &[0, 3]);
+        assert_eq!((relay_plan.entry, relay_plan.relays.len()), (ServerId(1), 6));
+        assert!(relay_plan.relays.iter().all(|relay| ![0, 3].contains(&relay.from.0)));
     }
 
     #[test]
     fn only_the_hops_at_which_an_upload_stopped_are_blamed() {
         let suspects =
-            |late: &[u32]| way(Shape::Tree, 0, &[]).suspects(2, |server| !late.contains(&server.0));
+            |late: &[u32]| relay_plan(Shape::Tree, 0, &[]).suspects(2, |server| !late.contains(&server.0));
         assert_eq!(suspects(&[3, 4, 5]), [ServerId(3)]);
         assert_eq!(suspects(&[0, 1, 2, 3, 4, 5, 6]), [ServerId(0)]);
         assert!(suspects(&[4, 5]).contains(&ServerId(3)));
         assert!(suspects(&[1, 2, 3, 4, 5, 6]).contains(&ServerId(0)));
-        assert_eq!(way(Shape::Chain, 0, &[]).suspects(2, |server| server.0 == 0), [ServerId(0), ServerId(1)]);
+        assert_eq!(
+            relay_plan(Shape::Chain, 0, &[]).suspects(2, |server| server.0 == 0),
+            [ServerId(0), ServerId(1)]
+        );
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Save {
     prepared: SignedUpdate,
     content: Content,
     phase: Box<dyn Task>,
-    claiming: bool,
+    is_getting_receipts: bool,
     renewals: u32,
 }
 
@@ -33,19 +33,19 @@ impl Save {
         prepared: SignedUpdate,
         content: Content,
     ) -> Result<Self, Error> {
-        let claiming = !prepared.has_receipts();
-        let phase = phase(ctx, &session, &prepared, content, claiming)?;
-        Ok(Self { session, prepared, content, phase, claiming, renewals: 0 })
+        let is_getting_receipts = !prepared.has_receipts();
+        let phase = phase(ctx, &session, &prepared, content, is_getting_receipts)?;
+        Ok(Self { session, prepared, content, phase, is_getting_receipts, renewals: 0 })
     }
 
     fn follow(&mut self, ctx: &mut Ctx, step: Step) -> Step {
         match step? {
-            Ok(Done::Claimed(receipts)) => self.prepared.set_receipts(receipts),
-            Err(_) if !self.claiming && self.renewals < RENEWALS => self.renewals += 1,
-            result => return Some(result.map_err(|error| self.doubt(error))),
+            Ok(Done::Receipts(receipts)) => self.prepared.set_receipts(receipts),
+            Err(_) if !self.is_getting_receipts && self.renewals < RENEWALS => self.renewals += 1,
+            result => return Some(result.map_err(|error| self.unknown_if_submitted(error))),
         }
-        self.claiming = !self.claiming;
-        match phase(ctx, &self.session, &self.prepared, self.content, self.claiming) {
+        self.is_getting_receipts = !self.is_getting_receipts;
+        match phase(ctx, &self.session, &self.prepared, self.content, self.is_getting_receipts) {
             Ok(next) => self.phase = next,
             Err(error) => return Some(Err(error)),
         }
@@ -53,10 +53,10 @@ impl Save {
     }
 
     /// A request that once had receipts may have reached the ring.
-    fn doubt(&self, error: Error) -> Error {
+    fn unknown_if_submitted(&self, error: Error) -> Error {
         match error {
-            Error::NotStored(account) if self.prepared.has_receipts() => {
-                Error::Unknown { request: self.prepared.ticket(), account }
+            Error::NotStored(report) if self.prepared.has_receipts() => {
+                Error::Unknown { request: self.prepared.ticket(), report }
             }
             error => error,
         }
@@ -68,9 +68,9 @@ fn phase(
     session: &Session,
     prepared: &SignedUpdate,
     content: Content,
-    claiming: bool,
+    is_getting_receipts: bool,
 ) -> Result<Box<dyn Task>, Error> {
-    Ok(if claiming {
+    Ok(if is_getting_receipts {
         Box::new(GetReceipts::new(ctx, session.clone(), &prepared.request().key, content, prepared.chunk())?)
     } else {
         let ring = ctx.cluster_view.ring_of(&prepared.request().key)?;
@@ -79,7 +79,7 @@ fn phase(
 }
 
 /// The slower members are still answering the claim when the update goes out.
-fn is_of_a_depot(reply: &Reply) -> bool {
+fn is_reply_to_an_upload(reply: &Reply) -> bool {
     matches!(
         reply,
         Reply::HeldChunks { .. }
@@ -95,7 +95,7 @@ impl Task for Save {
     }
 
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
-        if !self.claiming && is_of_a_depot(&reply) {
+        if !self.is_getting_receipts && is_reply_to_an_upload(&reply) {
             return None;
         }
         let step = self.phase.hear(ctx, from, reply);
@@ -113,6 +113,6 @@ impl Task for Save {
 
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
         let error = self.phase.give_up(ctx);
-        self.doubt(error)
+        self.unknown_if_submitted(error)
     }
 }

@@ -20,11 +20,11 @@ use keel_proof::{PublicKey, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 
-use super::overtaken::Debt;
+use super::overtaken::LateServer;
 use super::route::Urgency;
 use crate::core::Done;
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
-use crate::{Account, Error, ServerError};
+use crate::{Error, FailureReport, ServerError};
 
 /// Between two rounds of the servers.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -50,8 +50,8 @@ pub(crate) trait Question: Send {
     fn judge(&self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError>;
 
     /// The deadline has passed.
-    fn unanswered(&self, _: &Ctx, account: Account) -> Error {
-        account.into_failed_read()
+    fn unanswered(&self, _: &Ctx, report: FailureReport) -> Error {
+        report.into_failed_read()
     }
 }
 
@@ -122,7 +122,7 @@ impl<Q: Question> Task for HedgedRequest<Q> {
 
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
         let tried = self.tried(ctx);
-        self.question.unanswered(ctx, self.server_errors.account(ctx.cluster_view, tried))
+        self.question.unanswered(ctx, self.server_errors.report(ctx.cluster_view, tried))
     }
 }
 
@@ -167,8 +167,8 @@ impl<Q: Question> HedgedRequest<Q> {
 
     fn ask_next(&mut self, ctx: &mut Ctx) {
         let now = ctx.now.instant;
-        while let Some(debt) = ctx.cluster_view.overtaken.next_missed(now) {
-            ctx.cluster_view.route(debt.ring, debt.fresh).0.missed(now, debt.server);
+        while let Some(late_server) = ctx.cluster_view.overtaken.next_missed(now) {
+            ctx.cluster_view.route(late_server.ring, late_server.fresh).0.missed(now, late_server.server);
         }
         let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
         let urgency =
@@ -208,7 +208,7 @@ impl<Q: Question> HedgedRequest<Q> {
         }
         for &late in self.late.iter().filter(|late| **late != server) {
             if by_member {
-                ctx.cluster_view.overtaken.note(now, Debt { tag: ctx.tag, server: late, ring, fresh });
+                ctx.cluster_view.overtaken.note(now, LateServer { tag: ctx.tag, server: late, ring, fresh });
             } else {
                 ctx.cluster_view.route(ring, fresh).0.missed(now, late);
             }

@@ -14,9 +14,9 @@ const GRACE: Duration = Duration::from_millis(40);
 
 /// Oldest first. Only hedged reads come here, and those are few.
 #[derive(Default)]
-pub(crate) struct Overtaken(VecDeque<(Instant, Debt)>);
+pub(crate) struct Overtaken(VecDeque<(Instant, LateServer)>);
 
-pub(crate) struct Debt {
+pub(crate) struct LateServer {
     pub tag: Tag,
     pub server: ServerId,
     pub ring: RingId,
@@ -24,15 +24,15 @@ pub(crate) struct Debt {
 }
 
 impl Overtaken {
-    pub fn note(&mut self, now: Instant, debt: Debt) {
-        self.0.push_back((now + GRACE, debt));
+    pub fn note(&mut self, now: Instant, late_server: LateServer) {
+        self.0.push_back((now + GRACE, late_server));
     }
 
     pub fn answered(&mut self, server: ServerId, tag: Tag) {
-        self.0.retain(|(_, debt)| (debt.server, debt.tag) != (server, tag));
+        self.0.retain(|(_, late_server)| (late_server.server, late_server.tag) != (server, tag));
     }
 
-    pub fn next_missed(&mut self, now: Instant) -> Option<Debt> {
-        self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, debt)| debt)
+    pub fn next_missed(&mut self, now: Instant) -> Option<LateServer> {
+        self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, late_server)| late_server)
     }
 }

@@ -19,7 +19,7 @@ use super::hedged_request::{HedgedRequest, Question};
 use super::proof_cache::CachedParts;
 use crate::core::task::Ctx;
 use crate::core::{Done, Floor, Reading, Recency, Session};
-use crate::{Account, Certified, Error, ServerError, Ticket};
+use crate::{Certified, Error, FailureReport, ServerError, Ticket};
 
 pub(crate) struct Read {
     session: Session,
@@ -47,9 +47,9 @@ impl Read {
     ) -> Result<HedgedRequest<Self>, Error> {
         let ring = ctx.cluster_view.ring_of(&key)?;
         // ⚠ The user's floor for this key may be in a ring that we have not heard of.
-        let astray =
+        let saw_unknown_ring =
             session.saw_child_ring(|it| it.founded() == ring.founded() && !ctx.cluster_view.knows(it));
-        let recency = if astray { Recency::Fresh } else { recency };
+        let recency = if saw_unknown_ring { Recency::Fresh } else { recency };
         let (not_before, nonce) = match recency {
             Recency::Fresh => (Time(0), Some(ctx.cluster_view.draw())),
             Recency::Within(max_stale) => (ctx.now.time - max_stale, None),
@@ -112,14 +112,14 @@ impl Read {
     ) -> Result<Result<Done, Error>, ServerError> {
         let (found, evidence) = answer.split();
         let bytes = self.bytes(&found, slice)?;
-        Ok(self.witness(ctx, &evidence).and_then(|()| match self.query {
+        Ok(self.raise_floor(ctx, &evidence).and_then(|()| match self.query {
             Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, evidence),
             _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
         }))
     }
 
     /// Raises the user's floor, unless the ring has lost what it stood on.
-    fn witness<T>(&self, ctx: &Ctx, answer: &Certified<T>) -> Result<(), Error> {
+    fn raise_floor<T>(&self, ctx: &Ctx, answer: &Certified<T>) -> Result<(), Error> {
         ctx.cluster_view.check_kept(self.ring, self.floor)?;
         ctx.cluster_view.check_inherited(self.ring, &self.session)?;
         self.session.saw(&answer.certificate.header);
@@ -189,20 +189,20 @@ impl Question for Read {
                 if denial.value != Found::Right(None) {
                     return Err(Invalid::Malformed("it denies a right that its proof shows").into());
                 }
-                Ok(self.witness(ctx, &denial).and(Err(Error::Denied)))
+                Ok(self.raise_floor(ctx, &denial).and(Err(Error::Denied)))
             }
             Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
             _ => Err(Invalid::Malformed("it is no reply to a read").into()),
         }
     }
 
-    fn unanswered(&self, ctx: &Ctx, account: Account) -> Error {
+    fn unanswered(&self, ctx: &Ctx, report: FailureReport) -> Error {
         match (ctx.cluster_view.check_kept(self.ring, self.floor), &self.query) {
             (Err(loss), _) => loss,
             (_, &Query::Outcome(request)) => {
-                Error::Unknown { request: Ticket::new(&self.key, request), account }
+                Error::Unknown { request: Ticket::new(&self.key, request), report }
             }
-            _ => account.into_failed_read(),
+            _ => report.into_failed_read(),
         }
     }
 }
@@ -213,6 +213,6 @@ fn recalled(ticket: Ticket, found: &Found, evidence: Certified<()>) -> Result<Do
     match found {
         Found::Outcome(Some(outcome)) => Ok(Done::Updated(evidence.with(*outcome))),
         _ if request.expires < time && time < request.expires + OUTCOME_RETENTION => Err(Error::Expired),
-        _ => Err(Error::Unknown { request: ticket, account: Account::default() }),
+        _ => Err(Error::Unknown { request: ticket, report: FailureReport::default() }),
     }
 }

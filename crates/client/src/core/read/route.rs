@@ -22,23 +22,23 @@ use crate::core::cluster_view::Servers;
 use crate::core::lateness::Slack;
 
 /// A spare has to copy the ring, which a restart or a slow moment of the followers is not worth.
-const DESERTION: Duration = Duration::from_secs(2);
+const USE_SPARE_AFTER: Duration = Duration::from_secs(2);
 /// How many of the followers at the reader's own site are tried before going further.
 const OWN_FOLLOWERS: usize = 2;
 
 pub(crate) struct Route {
-    stops: Vec<Stop>,
+    candidates: Vec<Candidate>,
     /// How many of the first stops are at the reader's site.
     local: usize,
     slack: Slack,
     /// Since when no follower at the reader's site has been fit to ask.
-    deserted_since: Option<Instant>,
+    followers_unfit_since: Option<Instant>,
     spread: Spread,
 }
 
-struct Stop {
+struct Candidate {
     server: ServerId,
-    duty: Duty,
+    role: Role,
     /// What the network alone makes an answer take.
     least: Duration,
     /// What it adds if the server must first fetch the content.
@@ -47,7 +47,7 @@ struct Stop {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Duty {
+enum Role {
     Follower,
     Member,
     Spare,
@@ -87,10 +87,10 @@ impl Route {
         let spread =
             Spread::over(if spreads { &[] } else { directory.placement(from).ranked(committee.ring) });
         let mut route = Self {
-            stops: Vec::new(),
+            candidates: Vec::new(),
             local: 0,
             slack: Slack::for_reads(fresh),
-            deserted_since: None,
+            followers_unfit_since: None,
             spread,
         };
         for site in sites {
@@ -99,9 +99,9 @@ impl Route {
             to_members.sort_unstable();
             let attest = if fresh { to_members[committee.quorum() - 1] } else { Duration::ZERO };
             let least = 2 * directory.delay(from, site) + attest;
-            let stop = |(server, duty)| Stop {
+            let candidate = |(server, role)| Candidate {
                 server,
-                duty,
+                role,
                 least,
                 fetch: to_members[0],
                 peer_health: PeerHealth::default(),
@@ -111,11 +111,11 @@ impl Route {
             if committee.ring == RingId::CATALOG {
                 let primaries = directory.primaries().filter(|server| server.site == site);
                 let spare = primaries.map(|server| server.id).find(|id| committee.member(*id).is_err());
-                servers.extend(spare.map(|server| (server, Duty::Spare)));
+                servers.extend(spare.map(|server| (server, Role::Spare)));
             }
-            route.stops.extend(servers.into_iter().map(stop));
+            route.candidates.extend(servers.into_iter().map(candidate));
             if site == from {
-                route.local = route.stops.len();
+                route.local = route.candidates.len();
             }
         }
         route
@@ -123,11 +123,11 @@ impl Route {
 
     /// The servers at the reader's site, or else the nearest.
     pub fn nearest(&self) -> impl Iterator<Item = ServerId> + '_ {
-        self.stops.iter().take(self.local.max(1)).map(|stop| stop.server)
+        self.candidates.iter().take(self.local.max(1)).map(|candidate| candidate.server)
     }
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> + '_ {
-        self.stops.iter().map(|stop| stop.server)
+        self.candidates.iter().map(|candidate| candidate.server)
     }
 
     /// The best server that is reachable and not yet `asked`.
@@ -138,52 +138,58 @@ impl Route {
         urgency: Urgency,
         asked: impl Fn(ServerId) -> bool,
     ) -> Option<Choice> {
-        for stop in self.stops.iter_mut().filter(|stop| !asked(stop.server)) {
-            if servers.hedges.is_silent(now, stop.server) && !servers.is_down(stop.server) {
-                stop.peer_health.doubt(now);
+        for candidate in self.candidates.iter_mut().filter(|candidate| !asked(candidate.server)) {
+            if servers.hedges.is_silent(now, candidate.server) && !servers.is_down(candidate.server) {
+                candidate.peer_health.doubt(now);
             }
         }
-        let deserted = self.is_deserted(now, servers);
-        let open = (self.stops.iter().enumerate())
-            .filter(|(_, stop)| !asked(stop.server) && !servers.is_down(stop.server))
-            .map(|(index, stop)| {
-                let is_unfit = stop.peer_health.is_avoided(now) || stop.is_suspect(now, servers, urgency);
-                ((servers.is_shunned(now, stop.server), is_unfit, !self.suits(index, urgency)), index)
+        let needs_spare = self.needs_spare(now, servers);
+        let open = (self.candidates.iter().enumerate())
+            .filter(|(_, candidate)| !asked(candidate.server) && !servers.is_down(candidate.server))
+            .map(|(index, candidate)| {
+                let is_unfit =
+                    candidate.peer_health.is_avoided(now) || candidate.is_suspect(now, servers, urgency);
+                ((servers.is_shunned(now, candidate.server), is_unfit, !self.suits(index, urgency)), index)
             });
         let (rank, best) = open.clone().min()?;
-        let is = |duty, index: usize| index < self.local && self.stops[index].duty == duty;
-        let spare = open.clone().filter(|_| deserted && is(Duty::Member, best));
-        let index = spare.filter(|(its_rank, index)| *its_rank <= rank && is(Duty::Spare, *index)).min();
+        let is = |role, index: usize| index < self.local && self.candidates[index].role == role;
+        let spare = open.clone().filter(|_| needs_spare && is(Role::Member, best));
+        let index = spare.filter(|(its_rank, index)| *its_rank <= rank && is(Role::Spare, *index)).min();
         let own = self.spread.choice_of(now, &urgency.user);
         let own = open
             .clone()
-            .find(|(its_rank, index)| *its_rank <= rank && Some(self.stops[*index].server) == own);
-        let stop = &mut self.stops[own.or(index).map_or(best, |(_, index)| index)];
-        stop.peer_health.asked(now);
+            .find(|(its_rank, index)| *its_rank <= rank && Some(self.candidates[*index].server) == own);
+        let candidate = &mut self.candidates[own.or(index).map_or(best, |(_, index)| index)];
+        candidate.peer_health.asked(now);
         Some(Choice {
-            server: stop.server,
-            has_poor_record: stop.peer_health.is_poor(),
-            network: stop.least + stop.fetch,
+            server: candidate.server,
+            has_poor_record: candidate.peer_health.is_poor(),
+            network: candidate.least + candidate.fetch,
             slack: self.slack.allowed(),
         })
     }
 
     pub fn on_crowded(&mut self, now: Instant, server: ServerId) {
         if let Some(next) = self.spread.on_crowded(now, server).filter(|next| !self.is_local(*next)) {
-            let Stop { least, fetch, .. } = self.stops[0];
-            let stop =
-                Stop { server: next, duty: Duty::Spare, least, fetch, peer_health: PeerHealth::default() };
-            self.stops.insert(self.local, stop);
+            let Candidate { least, fetch, .. } = self.candidates[0];
+            let candidate = Candidate {
+                server: next,
+                role: Role::Spare,
+                least,
+                fetch,
+                peer_health: PeerHealth::default(),
+            };
+            self.candidates.insert(self.local, candidate);
             self.local += 1;
         }
     }
 
     fn suits(&self, index: usize, Urgency { late, is_bulk, .. }: Urgency) -> bool {
-        let (stop, is_local) = (&self.stops[index], index < self.local);
-        stop.duty == Duty::Member
+        let (candidate, is_local) = (&self.candidates[index], index < self.local);
+        candidate.role == Role::Member
             || match late {
                 0 => is_local || !is_bulk || self.local == 0,
-                1 => is_local && stop.fetch.is_zero(),
+                1 => is_local && candidate.fetch.is_zero(),
                 _ => false,
             }
     }
@@ -196,36 +202,42 @@ impl Route {
         urgency: Urgency,
         chosen: ServerId,
     ) -> Option<ServerId> {
-        let stop = self.stops.iter_mut().take_while(|stop| stop.server != chosen).find(|stop| {
-            let is_usable = !servers.is_down(stop.server) && !servers.is_shunned(now, stop.server);
-            let is_due = stop.peer_health.is_doubted() && !stop.peer_health.is_avoided(now);
-            is_usable && is_due && stop.is_suspect(now, servers, urgency)
-        })?;
-        stop.peer_health.asked(now);
-        Some(stop.server)
+        let candidate = self.candidates.iter_mut().take_while(|candidate| candidate.server != chosen).find(
+            |candidate| {
+                let is_usable =
+                    !servers.is_down(candidate.server) && !servers.is_shunned(now, candidate.server);
+                let is_due = candidate.peer_health.is_doubted() && !candidate.peer_health.is_avoided(now);
+                is_usable && is_due && candidate.is_suspect(now, servers, urgency)
+            },
+        )?;
+        candidate.peer_health.asked(now);
+        Some(candidate.server)
     }
 
-    fn is_deserted(&mut self, now: Instant, servers: &Servers) -> bool {
-        let mut followers = self.stops[..self.local].iter().filter(|stop| stop.duty == Duty::Follower);
-        let unfit = followers.all(|Stop { server, peer_health, .. }| {
+    fn needs_spare(&mut self, now: Instant, servers: &Servers) -> bool {
+        let mut followers =
+            self.candidates[..self.local].iter().filter(|candidate| candidate.role == Role::Follower);
+        let unfit = followers.all(|Candidate { server, peer_health, .. }| {
             peer_health.is_doubted() || servers.is_down(*server) || servers.is_shunned(now, *server)
         });
-        self.deserted_since = unfit.then(|| self.deserted_since.unwrap_or(now));
-        self.deserted_since.is_some_and(|since| now.since(since) >= DESERTION)
+        self.followers_unfit_since = unfit.then(|| self.followers_unfit_since.unwrap_or(now));
+        self.followers_unfit_since.is_some_and(|since| now.since(since) >= USE_SPARE_AFTER)
     }
 
     pub fn is_local_member(&self, server: ServerId) -> bool {
-        self.stops[..self.local].iter().any(|stop| stop.server == server && stop.duty == Duty::Member)
+        self.candidates[..self.local]
+            .iter()
+            .any(|candidate| candidate.server == server && candidate.role == Role::Member)
     }
 
     pub fn is_local(&self, server: ServerId) -> bool {
-        self.stops[..self.local].iter().any(|stop| stop.server == server)
+        self.candidates[..self.local].iter().any(|candidate| candidate.server == server)
     }
 
     /// The server was late, or would not answer.
     pub fn missed(&mut self, now: Instant, server: ServerId) {
-        if let Some(stop) = self.stop(server) {
-            stop.peer_health.missed(now);
+        if let Some(candidate) = self.candidate(server) {
+            candidate.peer_health.missed(now);
         }
     }
 
@@ -233,24 +245,24 @@ impl Route {
     /// explain, and whether it was in time.
     pub fn answered(&mut self, server: ServerId, asked: Instant, took: Duration) -> Option<(Duration, bool)> {
         let allowed = self.slack.allowed();
-        let stop = self.stop(server)?;
-        let excess = took.saturating_sub(stop.least + stop.fetch);
+        let candidate = self.candidate(server)?;
+        let excess = took.saturating_sub(candidate.least + candidate.fetch);
         // A late answer pays off no debt, or a reader with few tokens would never leave a server that is always late.
         if excess <= allowed {
-            stop.peer_health.answered(asked);
+            candidate.peer_health.answered(asked);
         } else {
-            stop.peer_health.answered_late(asked);
+            candidate.peer_health.answered_late(asked);
         }
         self.slack.observe(excess);
         Some((excess, excess <= allowed))
     }
 
-    fn stop(&mut self, server: ServerId) -> Option<&mut Stop> {
-        self.stops.iter_mut().find(|stop| stop.server == server)
+    fn candidate(&mut self, server: ServerId) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.server == server)
     }
 }
 
-impl Stop {
+impl Candidate {
     /// Whether its answer is not worth waiting for. A server with a poor record is waited for only if the read
     /// has a token with which to leave it again.
     fn is_suspect(&self, now: Instant, servers: &Servers, urgency: Urgency) -> bool {
@@ -267,14 +279,14 @@ fn servers_at(
     committee: &Committee,
     own: bool,
     skip: usize,
-) -> Vec<(ServerId, Duty)> {
+) -> Vec<(ServerId, Role)> {
     let (followers, spares) =
         placement.ranked(committee.ring).split_at(placement.followers(committee.ring).len());
     let member = committee.members.iter().find(|member| member.site == site);
     let (following, spare) = if own { (OWN_FOLLOWERS, 1) } else { (1, 0) };
     let followers = followers.iter().cycle().skip(skip).take(following.min(followers.len()));
-    (followers.map(|server| (*server, Duty::Follower)))
-        .chain(member.map(|member| (member.server, Duty::Member)))
-        .chain(spares.iter().take(spare).map(|server| (*server, Duty::Spare)))
+    (followers.map(|server| (*server, Role::Follower)))
+        .chain(member.map(|member| (member.server, Role::Member)))
+        .chain(spares.iter().take(spare).map(|server| (*server, Role::Spare)))
         .collect()
 }

@@ -246,7 +246,7 @@ impl Update {
             Found::Outcome(Some(value)) => {
                 Ok(Certified { value, certificate, proof, age: Duration::ZERO, server })
             }
-            _ => Err(Invalid::Malformed("its head does not hold the request")),
+            _ => Err(Invalid::Malformed("its header does not hold the request")),
         }
     }
 
@@ -345,8 +345,8 @@ impl Task for Update {
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
         let committee = ctx.cluster_view.committee(self.ring);
         let awaited = committee.servers().filter(|server| !self.tally.has_voted(*server));
-        let mut account = self.server_errors.account(ctx.cluster_view, awaited);
-        account.signatures = Some((self.tally.best(), committee.quorum())).filter(|(found, _)| *found > 0);
-        Error::Unknown { request: self.prepared.ticket(), account }
+        let mut report = self.server_errors.report(ctx.cluster_view, awaited);
+        report.signatures = Some((self.tally.best(), committee.quorum())).filter(|(found, _)| *found > 0);
+        Error::Unknown { request: self.prepared.ticket(), report }
     }
 }

@@ -92,7 +92,7 @@ impl Task for QueuedUpdate {
         let ring = ctx.cluster_view.ring_of(&self.0.request().key).ok();
         let members: Vec<_> =
             ring.iter().flat_map(|ring| ctx.cluster_view.committee(*ring).servers()).collect();
-        let account = ServerErrors::default().account(ctx.cluster_view, members);
-        Error::Unknown { request: self.0.ticket(), account }
+        let report = ServerErrors::default().report(ctx.cluster_view, members);
+        Error::Unknown { request: self.0.ticket(), report }
     }
 }

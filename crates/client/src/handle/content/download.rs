@@ -37,7 +37,8 @@ impl User {
         sink: impl AsyncWrite + Unpin,
     ) -> Result<(), Error> {
         let (found, pieces) = mpsc::channel(PIECES_AHEAD);
-        tokio::try_join!(self.walk(key, content, range, found), self.pour(key, pieces, sink)).map(drop)
+        tokio::try_join!(self.walk(key, content, range, found), self.fetch_pieces(key, pieces, sink))
+            .map(drop)
     }
 
     /// Fills a draft with this content, and syncs it. What an earlier download left in the draft is
@@ -130,7 +131,7 @@ impl User {
     }
 
     /// Fetches a window of pieces at a time, and writes them in order.
-    async fn pour(
+    async fn fetch_pieces(
         &self,
         key: &Key,
         mut pieces: mpsc::Receiver<Piece>,

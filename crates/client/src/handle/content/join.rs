@@ -33,7 +33,7 @@ impl User {
             return self.relay(from, ranges, to).await;
         }
         match self.index(to, ranges.to_vec()).await {
-            Ok(roots) => self.claim(to, roots).await,
+            Ok(roots) => self.get_receipts(to, roots).await,
             Err(error) => Err(self.explain(to, error).await),
         }
     }
@@ -70,8 +70,8 @@ impl User {
             chunks.into_iter().for_each(|chunk| trees.push(&encoder, chunk, &mut indexes));
         }
         let roots = trees.finish(&self.encoder(key.project).await?, &mut indexes);
-        let stocked = stream::iter(indexes).map(|index| self.stock_chunk(key, index));
-        stocked.buffer_unordered(AT_ONCE).try_for_each(|_| async { Ok(()) }).await?;
+        let stored = stream::iter(indexes).map(|index| self.put_chunk(key, index));
+        stored.buffer_unordered(AT_ONCE).try_for_each(|_| async { Ok(()) }).await?;
         Ok(roots)
     }
 
@@ -86,7 +86,7 @@ impl User {
                     let bytes = self.fetch(key, chunk, range).await?;
                     let (roots, cut) = self.encoder(key.project).await?.chunk(bytes);
                     chunk = roots.readers;
-                    self.stock_chunk(key, cut).await?;
+                    self.put_chunk(key, cut).await?;
                 }
                 chunks.push(chunk);
             }

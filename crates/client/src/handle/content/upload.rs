@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::core::{Done, Operation};
 use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
-use crate::{Account, Error, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE};
+use crate::{Error, FailureReport, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE};
 
 /// A member that fell behind in an upload may have all of it still to fetch, at 5 MB a second.
 const BYTES_A_SECOND: u64 = 5_000_000;
@@ -106,12 +106,12 @@ impl User {
         if start.len() as u64 <= Encoder::chunk_bytes(key.project) {
             return self.stage_chunk(key, start.into()).await;
         }
-        let stocked = tokio::select! {
-            stocked = self.stock(key, start, source) => stocked,
+        let stored = tokio::select! {
+            stored = self.put_chunks(key, start, source) => stored,
             denial = self.denial(key) => return Err(denial),
         };
-        match stocked {
-            Ok(roots) => self.claim(key, roots).await,
+        match stored {
+            Ok(roots) => self.get_receipts(key, roots).await,
             Err(error) => Err(self.explain(key, error).await),
         }
     }
@@ -156,13 +156,13 @@ impl User {
             return self.relay(from, &[(content, WHOLE)], to).await;
         }
         match Roots::of(from.project, content) {
-            Some(roots) => self.claim(to, roots).await,
+            Some(roots) => self.get_receipts(to, roots).await,
             None => self.stage_joined(from, &[(content, WHOLE)], to).await,
         }
     }
 
     /// Puts every chunk on a quorum, a window of them at a time. `buffer` holds the first bytes.
-    async fn stock(
+    async fn put_chunks(
         &self,
         key: &Key,
         mut buffer: Vec<u8>,
@@ -176,13 +176,13 @@ impl User {
             buffer.clear();
             for chunk in chunks.drain(..) {
                 window.begin(chunk.size());
-                under_way.push(self.stock_chunk(key, chunk));
+                under_way.push(self.put_chunk(key, chunk));
             }
             // A source in memory is always ready, and hashing a window of it would hold up other tasks.
             tokio::task::yield_now().await;
             tokio::select! {
                 biased;
-                Some(stocked) = under_way.next() => stocked.map(|(bytes, took)| window.end(bytes, took))?,
+                Some(stored) = under_way.next() => stored.map(|(bytes, took)| window.end(bytes, took))?,
                 read = source.read_buf(&mut buffer), if window.has_room() => {
                     if read.map_err(unreadable)? == 0 {
                         break;
@@ -191,23 +191,23 @@ impl User {
             }
         }
         let roots = builder.finish(&self.encoder(key.project).await?, &mut chunks);
-        under_way.extend(chunks.into_iter().map(|chunk| self.stock_chunk(key, chunk)));
+        under_way.extend(chunks.into_iter().map(|chunk| self.put_chunk(key, chunk)));
         while under_way.next().await.transpose()?.is_some() {}
         Ok(roots)
     }
 
-    pub(super) async fn stock_chunk(&self, key: &Key, chunk: Outgoing) -> Result<(u64, Duration), Error> {
+    pub(super) async fn put_chunk(&self, key: &Key, chunk: Outgoing) -> Result<(u64, Duration), Error> {
         let (bytes, chunk, began) = (chunk.size(), chunk.into_chunk(), Instant::now());
         self.persist(key, Operation::PutChunk { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
         Ok((bytes, began.elapsed()))
     }
 
-    pub(super) async fn claim(&self, key: &Key, roots: Roots) -> Result<Staged, Error> {
+    pub(super) async fn get_receipts(&self, key: &Key, roots: Roots) -> Result<Staged, Error> {
         let content = roots.stored;
         let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
         match self.persist(key, Operation::GetReceipts { key: key.clone(), content }, patience).await {
-            Ok(Done::Claimed(receipts)) => Ok(Staged::new(key.project, roots, Blob::default(), receipts)),
-            Ok(_) => unreachable!("a claim ends in receipts"),
+            Ok(Done::Receipts(receipts)) => Ok(Staged::new(key.project, roots, Blob::default(), receipts)),
+            Ok(_) => unreachable!("GetReceipts ends in receipts"),
             Err(error) => Err(self.explain(key, error).await),
         }
     }
@@ -219,13 +219,13 @@ impl User {
         loop {
             let began = Instant::now();
             match self.run(key, operation.clone(), patience).await {
-                Err(Error::NotStored(account))
+                Err(Error::NotStored(report))
                     if self.patience.is_none()
                         && began.elapsed() >= patience
-                        && account.witnesses.len() < awaited
-                        && are_mostly_just_late(&account) =>
+                        && report.servers.len() < awaited
+                        && are_mostly_just_late(&report) =>
                 {
-                    awaited = account.witnesses.len();
+                    awaited = report.servers.len();
                 }
                 result => return result,
             }
@@ -234,11 +234,9 @@ impl User {
 
     /// Members' word that the user may not write is no refusal until a certificate bears it out.
     pub(in crate::handle) async fn explain(&self, key: &Key, error: Error) -> Error {
-        let Error::NotStored(account) = &error else { return error };
-        let said = account
-            .witnesses
-            .iter()
-            .any(|said| said.server_error == ServerError::Declined(Declined::NotWriter));
+        let Error::NotStored(report) = &error else { return error };
+        let said =
+            report.servers.iter().any(|said| said.server_error == ServerError::Declined(Declined::NotWriter));
         if said && self.right(key.project, Recency::Fresh).await.is_ok_and(|right| right < Some(Right::Write))
         {
             return Error::Refused(Refusal::Denied);
@@ -247,14 +245,14 @@ impl User {
     }
 }
 
-fn are_mostly_just_late(account: &Account) -> bool {
-    let late = account.witnesses.iter().filter(|said| {
+fn are_mostly_just_late(report: &FailureReport) -> bool {
+    let late = report.servers.iter().filter(|said| {
         matches!(
             said.server_error,
             ServerError::Silent | ServerError::Declined(Declined::NoContent | Declined::Busy)
         )
     });
-    2 * late.count() > account.witnesses.len()
+    2 * late.count() > report.servers.len()
 }
 
 enum Opened {
