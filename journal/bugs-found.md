@@ -182,7 +182,7 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Cause.** A stretched timeout ended only when every timed block was brisk, and blocks that must be fetched never are. The
   seed stopped failing with unrelated changes, so we showed this in a scenario: a save took 3.3 to 4.4 s, and now takes 0.9.
 - **Fix.** One brisk block ends the stretch (a9a8810).
-- **Test.** `a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow` in `crates/sim/tests/views.rs`.
+- **Test.** `a_leader_cannot_keep_its_backoff_by_making_some_blocks_slow` in `crates/sim/tests/views.rs`.
 
 ## A writer's floods deposed honest leaders
 
@@ -402,7 +402,7 @@ profile before each request and writes it before each answer, with one write for
   evidence that would end the stretch was in the hands of the one who gained by it.
 - **Fix.** The stretch no longer moves the bound. It is patience, spent while the leader is late, so any leader gets 2.8 s of
   lateness in all (`consensus/src/replica/patience.rs`). A network that really is slow is now measured (`consensus/src/drag.rs`).
-- **Test.** `a_leader_cannot_keep_its_stretch_by_making_every_block_slow` in `crates/sim/tests/views.rs`, and the planted bug
+- **Test.** `a_leader_cannot_keep_its_backoff_by_making_every_block_slow` in `crates/sim/tests/views.rs`, and the planted bug
   `watch-stretch-is-never-spent`. The fix changes the seed's course, so its passing now shows little.
 
 ## A slow leader starved a ring whose members were short of cores
@@ -636,4 +636,4 @@ unlocks before it closes. The test is unchanged.
   result waited for a sync. The size then stayed too low until the next census, an hour later. In the simulator, members were 8 to 20% short. No content was at risk,
   since the collector has its own rule for such saves.
 - **Fix.** The census adds the saves that land behind it, and says up to which height it has counted. The member adds the blocks above that height.
-- **Test.** `a_rings_size_includes_what_was_saved_during_its_census`. The test that failed is unchanged.
+- **Test.** `a_rings_size_includes_what_was_saved_during_its_reconciliation`. The test that failed is unchanged.

@@ -43,7 +43,7 @@ In the simulator, on the lab's map, a user at the home saved 50 times a second w
 
 A server also no longer stops while a member is a stray ([bugs-found.md](bugs-found.md)). The 525 ms has not been measured again.
 We first had every outgoing leader do this, deposed or not. Then
-`a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow` failed, and we did not find out why.
+`a_leader_cannot_keep_its_backoff_by_making_some_blocks_slow` failed, and we did not find out why.
 
 ## Votes and proposals are never sent again
 

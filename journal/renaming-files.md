@@ -29,7 +29,7 @@ would have refused half a move. A project that keeps no history can move files e
 The collector walks the versions in order of path, and relied on one fact: content gets to a new path only by a save, which carries it or has a lease on it.
 A move has neither. Move `z` to `a` while the walk is at `m`, in a project that keeps no history, and the walk meets that content under neither name. Every member
 could then discard a file that was saved. This was found by reading the collector's list of reasons before writing the move. With the defence taken out,
-`content_that_moves_behind_a_census_is_spared` loses the chunk in the simulator.
+`content_that_moves_behind_a_reconciliation_is_spared` loses the chunk in the simulator.
 
 Leasing the content again, as after a save, would make a request of a hundred bytes write a lease for each chunk of a 100 GB file. Instead, a walk that is under way notes
 what moves, and goes through that at its end. Moves after that need no note, since they can only move what is safe already. So a stream of moves cannot keep a walk from ending.

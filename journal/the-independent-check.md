@@ -231,7 +231,7 @@ These changes to tests since 8e28821 were read, and their old forms were not run
 | `mend` asks `keel status` for up to 15 s. | **As strict on what is promised.** It changes what is excused: an unanswered update to a ring of four, from the loss until `recover` ends. The old script demanded an answer of a ring with no quorum, and never tried the recovery. The excuse is wider than it need be, as before: it covers the command line's and S3's updates to any ring of four, however long the recovery takes. |
 | `a_certificate_ends_a_save_raises_the_floor_and_names_the_leader` | **As strict, of a client that has changed.** Every old assertion stands, and one is new. But the last now comes after eight more certificates, so it no longer shows that one is enough to name the leader. |
 | The demo's secondaries have 256 MiB. | **As strict as when `floods_and_deaf_connections…` was written:** the same flood, setting and limit. It had failed, at 281 MiB, because the default had grown to 1 GiB. No test floods a secondary of that default size. |
-| `a_leader_cannot_keep_its_stretch_by_making_every_block_slow` | **Another attack,** rewritten twice. The limit went from 8 s to 15 and then to 6, and the ring can no longer pass by going home. But half of the proposals now get through, and half of all fetches are lost where the leader used to ignore them. The old attack is no longer tried. |
+| `a_leader_cannot_keep_its_backoff_by_making_every_block_slow` | **Another attack,** rewritten twice. The limit went from 8 s to 15 and then to 6, and the ring can no longer pass by going home. But half of the proposals now get through, and half of all fetches are lost where the leader used to ignore them. The old attack is no longer tried. |
 | `watch-no-probation` is caught by a test of the client, not by a trial. | The same planted bug, and the trial is unchanged. Nothing now shows that the trial needs probation. |
 | The simulated disk orders checkpoints by epoch, then height. | As strict. It follows the real store, which has a new test of a recovery that goes back. |
 | The log's crash test also carries chunks, in up to 180 steps, not 120. | Stricter. It closes a gap: chunks had met torn writes only in the simulator. |

@@ -32,9 +32,9 @@ pub use batch::{Summary, batch};
 pub use check::{Verdict, Violation};
 pub use history::{Ask, Call, CallId, History, Moment, Told};
 pub use rng::SeededRng;
-pub use shape::{DAWN, Shape, key};
+pub use shape::{START_TIME, Shape, key};
 pub use storm::{Faults, Report, storm};
 pub use world::{
-    Backup, Capacity, Damage, Detail, Guise, Job, Misses, Node, Processors, Sim, SiteLink, Switchboard,
-    Weather,
+    Backup, Capacity, Damage, Detail, Identity, Job, Misses, NetworkFaults, Node, Processors, Sim,
+    SimTransport, SiteLink,
 };

@@ -31,7 +31,7 @@ impl SeededRng {
     }
 
     /// As [`Self::percent`], for a chance that need not be whole.
-    pub fn rarely(&mut self, percent: f64) -> bool {
+    pub fn fractional_percent(&mut self, percent: f64) -> bool {
         percent > 0.0 && 100.0 * self.0.f64() < percent
     }
 

@@ -14,7 +14,7 @@ use keel_proof::{ServerId, Site, SiteId, Time};
 use crate::{Capacity, Processors, SeededRng};
 
 /// The wall clock when a run begins.
-pub const DAWN: Time = Time(1_800_000_000_000_000);
+pub const START_TIME: Time = Time(1_800_000_000_000_000);
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -130,7 +130,7 @@ impl Shape {
         };
         Founding {
             name: "simulated".into(),
-            time: DAWN,
+            time: START_TIME,
             administrators: Administrators { keys: [key("administrator", 0).public()].into(), threshold: 1 },
             sites: (0..sites).map(site).collect(),
             rings: self.rings().into_iter().map(plan).collect(),

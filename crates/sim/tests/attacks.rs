@@ -8,7 +8,7 @@ use std::time::Duration;
 use keel_adversary::{Attack, Tally};
 use keel_client::core::Recency;
 use keel_proof::{Condition, Key, Outcome, RingId, ServerId, SiteId};
-use keel_sim::{Ask, Call, Detail, Guise, Shape, Sim};
+use keel_sim::{Ask, Call, Detail, Identity, Shape, Sim};
 
 const RING: RingId = RingId(1);
 const STEP: Duration = Duration::from_millis(50);
@@ -33,8 +33,8 @@ fn withstand(seed: u64, attack: Attack, faults: usize, time: Duration) -> (Durat
     let mut sim = Sim::new(seed, shape.clone(), Detail::Nothing);
     sim.run_for(ONSET);
     let leader = sim.leader(RING);
-    let gang: Vec<_> = (leader.0..).take(faults).chain([shape.sites() as u32]).map(ServerId).collect();
-    let (tallies, began, earlier) = (sim.attack(&gang, attack), sim.now(), sim.history.calls.len());
+    let liars: Vec<_> = (leader.0..).take(faults).chain([shape.sites() as u32]).map(ServerId).collect();
+    let (tallies, began, earlier) = (sim.attack(&liars, attack), sim.now(), sim.history.calls.len());
 
     let mut deposed = false;
     for turn in 0..time.div_duration_f64(STEP) as usize {
@@ -126,17 +126,17 @@ fn deceit_costs_time_only() {
 #[test]
 fn every_kind_of_message_is_forged_from_every_role_and_does_no_harm() {
     let shape = Shape { spares: vec![SiteId(0)], ..Shape::tolerating(1) };
-    let [member, secondary, other_primary] = [ServerId(2), ServerId(4), shape.spare(0)].map(Guise::Server);
-    let guises = [member, secondary, other_primary, Guise::Writer, Guise::Stranger];
+    let [member, secondary, other_primary] = [ServerId(2), ServerId(4), shape.spare(0)].map(Identity::Server);
+    let identities = [member, secondary, other_primary, Identity::Writer, Identity::Stranger];
     let mut sim = Sim::new(0, shape, Detail::Nothing);
-    sim.forge_as(&guises);
+    sim.forge_as(&identities);
     for round in 0..1000 {
         let save = Ask::Save(sim.file("notes"), sim.rng.bytes(100).into(), Condition::Always);
         assert!(matches!(sim.call(round % 4, save).outcome(), Some(Outcome::Saved(_))));
         assert!(sim.call(round % 4, Ask::read(sim.file("notes"), Recency::Fresh)).told().is_some());
-        if guises.iter().all(|guise| sim.kinds_unforged(*guise) == 0) {
+        if identities.iter().all(|identity| sim.kinds_unforged(*identity) == 0) {
             return assert_eq!(sim.check(), Ok(()));
         }
     }
-    panic!("kinds that were never forged: {:?}", guises.map(|guise| sim.kinds_unforged(guise)));
+    panic!("kinds that were never forged: {:?}", identities.map(|identity| sim.kinds_unforged(identity)));
 }

@@ -14,13 +14,13 @@ const RING: RingId = RingId(1);
 
 fn revoke(censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
     let mut sim = Sim::new(1, Shape::tolerating(2), Detail::Nothing);
-    let (operator, villain, leader) = (sim.auditor(), 1, sim.leader(RING));
+    let (operator, revoked_user, leader) = (sim.auditor(), 1, sim.leader(RING));
     // As in real life, the administrator has no right in the project.
     let unshare = Op::Share { grants: vec![(key("user", operator as u32).public(), None)] };
     assert!(sim.call(0, Ask::Administer(sim.file(""), unshare)).outcome().is_some());
 
     let record =
-        Record::User(User { key: key("user", villain).public(), name: "mallory".into(), revoked: true });
+        Record::User(User { key: key("user", revoked_user).public(), name: "mallory".into(), revoked: true });
     let order = Order::new(sim.directory.cluster, Command::Publish(vec![(VersionNumber(0), record.clone())]));
     let publish =
         Ask::Administer(record.key(), Op::Order(Box::new(order.signed_by(&key("administrator", 0)))));
@@ -47,7 +47,7 @@ fn revoke(censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
         outcome = sim.call(operator, Ask::Administer(sim.file(""), import.clone())).outcome();
     }
     let save = Ask::Save(sim.file("loot"), vec![1].into(), Condition::Always);
-    let by_the_revoked = sim.call(villain as usize, save).outcome();
+    let by_the_revoked = sim.call(revoked_user as usize, save).outcome();
     (outcome, by_the_revoked, sim.rare.get(&RareEvent::DeposedLeader).copied().unwrap_or(0))
 }
 

@@ -357,7 +357,7 @@ fn upload_a_repetitive_file(sim: &mut Sim) -> Content {
         Uploader { tag: Tag(0), delegation, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
     for Chunk { bytes, .. } in chunks.into_iter().chain([root]) {
         let put = Message::Chunks(ToChunks::Upload(uploader, Step::Put { bytes, relays: Vec::new() }));
-        sim.shape.primaries().into_iter().for_each(|member| sim.pester(USER, member, put.clone()));
+        sim.shape.primaries().into_iter().for_each(|member| sim.inject_from_user(USER, member, put.clone()));
     }
     sim.run_for(secs(2));
     content
@@ -365,7 +365,7 @@ fn upload_a_repetitive_file(sim: &mut Sim) -> Content {
 
 /// Walking each of the 40 files would take the fill 29 s, and then the census 58 s.
 #[test]
-fn a_repetitive_file_under_many_names_delays_neither_the_fill_nor_the_census() {
+fn a_repetitive_file_under_many_names_delays_neither_backfill_nor_reconciliation() {
     let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });
     let (content, left_out) = (upload_a_repetitive_file(&mut sim), ServerId(3));
     for name in 0..40 {
@@ -378,10 +378,10 @@ fn a_repetitive_file_under_many_names_delays_neither_the_fill_nor_the_census() {
         is_upload && to == Node::Server(left_out)
     });
     save(&mut sim, &noise(1000, MANY_CHUNKS));
-    assert!(sim.run_until(secs(8), |sim| sim.holds_all(left_out)), "the fill is held up");
+    assert!(sim.run_until(secs(8), |sim| sim.holds_all(left_out)), "backfill is held up");
 
     sim.drop_chunks(left_out);
-    assert!(sim.run_until(secs(35), |sim| sim.holds_all(left_out)), "the census is held up");
+    assert!(sim.run_until(secs(35), |sim| sim.holds_all(left_out)), "reconciliation is held up");
 }
 
 #[test]
@@ -423,7 +423,7 @@ fn an_upload_soon_leaves_an_entry_member_that_only_says_it_has_the_chunks() {
 }
 
 #[test]
-fn a_long_census_of_one_ring_holds_up_no_other() {
+fn a_long_reconciliation_of_one_ring_holds_up_no_other() {
     let mut shape = Shape { secondaries: Vec::new(), projects: 2, ..Shape::tolerating(1) };
     // At this pace, a pass over the repetitive file takes more than a minute.
     shape.periods.tick = Duration::from_millis(500);
@@ -442,7 +442,7 @@ fn a_long_census_of_one_ring_holds_up_no_other() {
 }
 
 #[test]
-fn a_rings_size_includes_what_was_saved_during_its_census() {
+fn a_rings_size_includes_what_was_saved_during_its_reconciliation() {
     const FILES: usize = 400;
     const FILE_BYTES: usize = 64;
     let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };

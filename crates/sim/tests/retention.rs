@@ -17,9 +17,9 @@ fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-fn cluster(seed: u64, census_tick: Duration, limit: Setting) -> Sim {
+fn cluster(seed: u64, reconcile_tick: Duration, limit: Setting) -> Sim {
     let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
-    shape.periods.tick = census_tick;
+    shape.periods.tick = reconcile_tick;
     let mut sim = Sim::new(seed, shape, Detail::Nothing);
     let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![limit])));
     saved(&mut sim, call);
@@ -116,7 +116,7 @@ fn it_is_spared_after_a_restart_too() {
 }
 
 #[test]
-fn bytes_that_are_saved_again_behind_a_census_are_spared() {
+fn bytes_that_are_saved_again_behind_a_reconciliation_are_spared() {
     // The counting and the sweep of one census lie further apart than a pin lasts.
     let tick = secs(40);
     for wait in (0..4).map(|ticks| tick * ticks) {
@@ -134,7 +134,7 @@ fn bytes_that_are_saved_again_behind_a_census_are_spared() {
 }
 
 #[test]
-fn content_that_moves_behind_a_census_is_spared() {
+fn content_that_moves_behind_a_reconciliation_is_spared() {
     let tick = secs(40);
     for wait in (0..8).map(|ticks| tick * ticks) {
         let mut sim = cluster(1, tick, NO_HISTORY);
@@ -154,7 +154,7 @@ fn content_that_moves_behind_a_census_is_spared() {
 }
 
 #[test]
-fn what_a_slow_copy_has_fetched_is_spared_by_a_census_of_the_old_state() {
+fn what_a_slow_copy_has_fetched_is_spared_by_a_reconciliation_of_the_old_state() {
     let (mut sim, away) = (cluster(1, Duration::from_millis(50), NO_HISTORY), ServerId(3));
     sim.run_for(secs(3));
     sim.isolate(&[Node::Server(away)]);

@@ -10,7 +10,7 @@ use keel_machine::RareEvent;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Condition, Epoch, Op, RingId, ServerId};
 use keel_sim::trial::{CacheTrial, Congestion, Harm, Trial, Victims, congestion_rows, rows};
-use keel_sim::{Ask, Capacity, DAWN, Detail, Processors, Shape, Sim, key};
+use keel_sim::{Ask, Capacity, Detail, Processors, START_TIME, Shape, Sim, key};
 use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::{Message, Tag};
 
@@ -139,10 +139,11 @@ fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
     let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0) };
     for nonce in nonces {
         let op = Op::Delete { condition: Condition::Always };
-        let delete = session.prepare(DAWN + sim.now(), nonce, sim.file("a"), op, Blob::default()).unwrap();
+        let delete =
+            session.prepare(START_TIME + sim.now(), nonce, sim.file("a"), op, Blob::default()).unwrap();
         for member in to {
             let submit = ToConsensus::Submit { reply_to, update: delete.update(), intent: Intent::Order };
-            sim.pester(0, *member, Message::Consensus(submit));
+            sim.inject_from_user(0, *member, Message::Consensus(submit));
         }
     }
 }

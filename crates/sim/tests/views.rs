@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_machine::RareEvent;
 use keel_proof::{Condition, Phase, RingId, ServerId};
-use keel_sim::{Ask, Detail, Node, Shape, Sim, Weather};
+use keel_sim::{Ask, Detail, NetworkFaults, Node, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 
@@ -27,7 +27,7 @@ fn timed_save(sim: &mut Sim) -> Duration {
 }
 
 /// Many leaders fail in a row, through no fault of their own.
-fn stretched() -> Sim {
+fn with_long_backoff() -> Sim {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
     lose(&mut sim, |_, message| matches!(message, ToMember::Vote(vote) if vote.phase == Phase::Prepare));
     sim.run_for(Duration::from_secs(30));
@@ -82,7 +82,7 @@ fn saves_resume_however_far_the_locks_have_run_past_the_certificates() {
 
 #[test]
 fn timeouts_shrink_as_soon_as_votes_flow() {
-    let mut sim = stretched();
+    let mut sim = with_long_backoff();
     (0..10).for_each(|_| _ = timed_save(&mut sim));
     sim.cut_power(sim.leader(RING));
     assert!(timed_save(&mut sim) < Duration::from_millis(1500));
@@ -90,7 +90,7 @@ fn timeouts_shrink_as_soon_as_votes_flow() {
 
 #[test]
 fn even_the_longest_timeout_lets_saves_resume_within_five_seconds() {
-    let mut sim = stretched();
+    let mut sim = with_long_backoff();
     sim.cut_power(sim.leader(RING));
     assert!(timed_save(&mut sim) < Duration::from_secs(5));
 }
@@ -106,7 +106,7 @@ fn mute_the_leader(sim: &mut Sim) {
 #[test]
 fn a_leader_that_only_seems_alive_is_held_to_the_same_times() {
     for (saves_before, most_ms) in [(0, 5000), (10, 1500)] {
-        let mut sim = stretched();
+        let mut sim = with_long_backoff();
         (0..saves_before).for_each(|_| _ = timed_save(&mut sim));
         mute_the_leader(&mut sim);
         assert!(timed_save(&mut sim) < Duration::from_millis(most_ms));
@@ -114,9 +114,9 @@ fn a_leader_that_only_seems_alive_is_held_to_the_same_times() {
 }
 
 #[test]
-fn a_leader_cannot_keep_its_stretch_by_making_some_blocks_slow() {
+fn a_leader_cannot_keep_its_backoff_by_making_some_blocks_slow() {
     for one_in in [5, 7, 9, 11] {
-        let mut sim = stretched();
+        let mut sim = with_long_backoff();
         sim.lose(move |from, to, message| match (from, message) {
             (
                 Node::Server(leader),
@@ -159,8 +159,8 @@ fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
 /// Seed 61716. Only one follower gets every proposal, and the others' fetches often fail, so that one never sees
 /// votes flow. The leader does not complain of itself, so it takes all three.
 #[test]
-fn a_leader_cannot_keep_its_stretch_by_making_every_block_slow() {
-    let mut sim = stretched();
+fn a_leader_cannot_keep_its_backoff_by_making_every_block_slow() {
+    let mut sim = with_long_backoff();
     let (mut leader, mut fetches) = (None, [0; 4]);
     sim.lose(move |from, to, message| match (from, message) {
         (Node::Server(from), Message::Consensus(ToConsensus::Member { ring: RING, message, .. })) => {
@@ -185,7 +185,7 @@ fn a_leader_cannot_keep_its_stretch_by_making_every_block_slow() {
     timed_save(&mut sim);
     let (began, leader) = (sim.now(), sim.leader(RING));
     while sim.leader(RING) == leader {
-        assert!(sim.now() < began + Duration::from_secs(6), "it has had twice its stretch");
+        assert!(sim.now() < began + Duration::from_secs(6), "it has had twice its backoff");
         timed_save(&mut sim);
     }
 }
@@ -223,7 +223,7 @@ fn a_leader_that_stops_for_a_moment_keeps_its_place() {
 #[test]
 fn a_network_that_is_slower_than_configured_deposes_nobody() {
     let mut sim = Sim::new(0, Shape::tolerating(2), Detail::Faults);
-    sim.set_weather(Weather { jitter: Duration::from_millis(200), ..Weather::default() });
+    sim.set_network_faults(NetworkFaults { jitter: Duration::from_millis(200), ..NetworkFaults::default() });
     for _ in 0..100 {
         sim.ask(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always));
         sim.run_for(Duration::from_millis(100));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use keel_proof::{PublicKey, RingId, SecretKey, ServerId};
 
-use super::{Suspects, Verdict, Witness, require};
+use super::{Suspects, Verdict, VoteMonitor, require};
 
 /// The newest key for the other rings that each server has written to its vote log.
 #[derive(Default)]
@@ -19,7 +19,7 @@ impl LoggedKeys {
         &mut self,
         server: ServerId,
         record: &[u8],
-        witness: &Witness,
+        vote_monitor: &VoteMonitor,
         suspects: &Suspects,
     ) -> Verdict {
         let [.., newest, _catalog] = &keel_consensus::keys_in(record)[..] else { return Ok(()) };
@@ -27,9 +27,10 @@ impl LoggedKeys {
         let Some(given_up) = self.0.insert(server, newest).filter(|last| *last != newest) else {
             return Ok(());
         };
-        let names_it =
-            |ring: &RingId| witness.committee(*ring).member(server).is_ok_and(|it| it.voting == given_up);
-        let rings = Vec::from_iter(witness.rings().into_iter().filter(names_it));
+        let names_it = |ring: &RingId| {
+            vote_monitor.committee(*ring).member(server).is_ok_and(|it| it.voting == given_up)
+        };
+        let rings = Vec::from_iter(vote_monitor.rings().into_iter().filter(names_it));
         let is_excused = suspects.may_sign_anything(server) || suspects.damaged.contains(&server);
         require(rings.is_empty() || is_excused, "an intact member keeps its key", || {
             format!("s{server} gave up its key in {rings:?}")

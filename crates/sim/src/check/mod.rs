@@ -2,36 +2,36 @@
 //!
 //! | promise | checker |
 //! |---|---|
-//! | saved means 2f+1 signatures; nothing is saved without a quorum | `witness` |
-//! | what is saved survives f faults and a site | `kept`, and the audit at the end of a storm |
+//! | saved means 2f+1 signatures; nothing is saved without a quorum | `vote_monitor` |
+//! | what is saved survives f faults and a site | `durability`, and the audit at the end of a storm |
 //! | no version expires early | `expiry` |
-//! | one order of versions, and never a fork | `order`, `witness` |
+//! | one order of versions, and never a fork | `order`, `vote_monitor` |
 //! | reads never go backward; a fresh read reflects every save | `recency` |
 //! | forged data is never returned | `genuine` |
 //! | an update applies at most once, and only if its condition holds | `once` |
-//! | no honest member signs conflicting votes | `witness` |
+//! | no honest member signs conflicting votes | `vote_monitor` |
 //! | an honest member with an intact disk keeps its voting key | `keys` |
 
+mod durability;
 mod expiry;
 mod genuine;
-mod kept;
 mod keys;
+mod observation;
 mod once;
 mod order;
 mod recency;
-mod sighting;
 #[cfg(test)]
 mod tests;
-mod witness;
+mod vote_monitor;
 
 use std::collections::BTreeSet;
 use std::fmt;
 
 use keel_proof::ServerId;
 
-pub use kept::{kept, receipt_is_earned, saved_chunks};
+pub use durability::{is_durable, receipt_is_backed_by_disk, saved_chunks};
 pub use keys::LoggedKeys;
-pub use witness::Witness;
+pub use vote_monitor::VoteMonitor;
 
 use crate::Node;
 use crate::history::History;
@@ -55,15 +55,15 @@ pub struct Suspects {
 }
 
 pub fn history(history: &History) -> Verdict {
-    let updates = sighting::updates(history);
-    let sightings = sighting::all(history);
-    let ledger = order::one_order(&sightings)?;
-    genuine::only_what_was_written(history, &sightings, &updates)?;
+    let updates = observation::updates(history);
+    let observations = observation::all(history);
+    let ledger = order::one_order(&observations)?;
+    genuine::only_what_was_written(history, &observations, &updates)?;
     expiry::nothing_goes_early(history)?;
     once::at_most_once(history, &ledger, &updates)?;
-    let ceilings = recency::ceilings(history, &sightings, &ledger, &updates);
-    recency::never_backward(&sightings, &ceilings)?;
-    recency::fresh(&sightings, &ceilings)
+    let ceilings = recency::ceilings(history, &observations, &ledger, &updates);
+    recency::never_backward(&observations, &ceilings)?;
+    recency::fresh(&observations, &ceilings)
 }
 
 pub fn require(holds: bool, promise: &'static str, evidence: impl FnOnce() -> String) -> Verdict {

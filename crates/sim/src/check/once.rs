@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use keel_client::Error;
 use keel_proof::{Condition, Outcome, VersionNumber};
 
+use super::observation::Updates;
 use super::order::Ledger;
-use super::sighting::Updates;
 use super::{Verdict, require};
 use crate::history::{Ask, History};
 

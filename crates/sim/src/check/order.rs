@@ -4,19 +4,19 @@ use std::collections::BTreeMap;
 
 use keel_proof::{Key, RequestId, VersionNumber};
 
-use super::sighting::Sighting;
+use super::observation::Observation;
 use super::{Violation, require};
 
 /// The request that made each version that anyone saw.
 pub type Ledger = BTreeMap<(Key, VersionNumber), RequestId>;
 
-pub fn one_order(sightings: &[Sighting]) -> Result<Ledger, Violation> {
+pub fn one_order(observations: &[Observation]) -> Result<Ledger, Violation> {
     let mut first = BTreeMap::new();
-    for sighting in sightings.iter().filter(|sighting| sighting.request.is_some()) {
-        let earlier = *first.entry((sighting.key.clone(), sighting.number)).or_insert(sighting);
-        require(earlier.request == sighting.request, "one order of versions", || {
-            format!("{earlier} and {sighting}, made by different requests")
+    for observation in observations.iter().filter(|observation| observation.request.is_some()) {
+        let earlier = *first.entry((observation.key.clone(), observation.number)).or_insert(observation);
+        require(earlier.request == observation.request, "one order of versions", || {
+            format!("{earlier} and {observation}, made by different requests")
         })?;
     }
-    Ok(first.into_iter().filter_map(|(version, sighting)| Some((version, sighting.request?))).collect())
+    Ok(first.into_iter().filter_map(|(version, observation)| Some((version, observation.request?))).collect())
 }

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use keel_client::core::Recency;
 use keel_proof::{Found, Key, VersionNumber};
 
+use super::observation::{Observation, Updates, listed};
 use super::order::Ledger;
-use super::sighting::{Sighting, Updates, listed};
 use super::{Verdict, require};
 use crate::history::{Ask, Call, History, Moment, Told};
 
@@ -23,11 +23,11 @@ pub struct Ceiling<'a> {
 
 pub fn ceilings<'a>(
     history: &'a History,
-    sightings: &[Sighting<'a>],
+    observations: &[Observation<'a>],
     ledger: &Ledger,
     updates: &Updates,
 ) -> Vec<Ceiling<'a>> {
-    let latest = sightings.iter().filter(|sighting| sighting.latest);
+    let latest = observations.iter().filter(|observation| observation.latest);
     let mut ceilings: Vec<_> = latest
         .map(|seen| Ceiling { call: history.original(seen.call), key: seen.key.clone(), number: seen.number })
         .collect();
@@ -68,23 +68,27 @@ fn last_delete(key: &Key, by: Moment, ledger: &Ledger, updates: &Updates) -> Opt
     Some(last)
 }
 
-pub fn never_backward(sightings: &[Sighting], ceilings: &[Ceiling]) -> Verdict {
+pub fn never_backward(observations: &[Observation], ceilings: &[Ceiling]) -> Verdict {
     ceilings.iter().try_for_each(|ceiling| {
-        let own = sightings.iter().filter(|sighting| sighting.call.user == ceiling.call.user);
+        let own = observations.iter().filter(|observation| observation.call.user == ceiling.call.user);
         ceiling.check("never backward", own)
     })
 }
 
-pub fn fresh(sightings: &[Sighting], ceilings: &[Ceiling]) -> Verdict {
+pub fn fresh(observations: &[Observation], ceilings: &[Ceiling]) -> Verdict {
     let mut fresh =
         ceilings.iter().filter(|ceiling| !matches!(ceiling.call.ask.recency(), Some(Recency::Within(_))));
-    fresh.try_for_each(|ceiling| ceiling.check("fresh reads and updates see every save", sightings.iter()))
+    fresh.try_for_each(|ceiling| ceiling.check("fresh reads and updates see every save", observations.iter()))
 }
 
 impl Ceiling<'_> {
-    fn check<'a>(&self, promise: &'static str, sightings: impl Iterator<Item = &'a Sighting<'a>>) -> Verdict {
+    fn check<'a>(
+        &self,
+        promise: &'static str,
+        observations: impl Iterator<Item = &'a Observation<'a>>,
+    ) -> Verdict {
         let Call { user, ask, began, .. } = self.call;
-        let mut earlier = sightings.filter(|seen| seen.number > self.number && seen.ended < *began);
+        let mut earlier = observations.filter(|seen| seen.number > self.number && seen.ended < *began);
         earlier.try_for_each(|seen| {
             require(seen.key != self.key, promise, || {
                 format!(

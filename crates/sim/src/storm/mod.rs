@@ -1,9 +1,9 @@
 //! One seed's run: found a cluster, load it through a storm of faults, heal it with the liars left in,
 //! demand progress, cut all power, and read everything back.
 
-mod calm;
+mod healed;
+mod injector;
 mod load;
-mod mischief;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,8 +16,8 @@ use keel_proof::{Op, Setting, SiteId};
 
 use crate::check::{Verdict, Violation};
 use crate::{Ask, Capacity, Detail, Processors, SeededRng, Shape, Sim, SiteLink};
+use injector::FaultInjector;
 use load::Load;
-use mischief::Mischief;
 
 /// Each storm has at least this many new updates.
 const UPDATES: usize = 200;
@@ -57,18 +57,18 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
             Shape { cold_disks, offload_weight, ..shape(&mut rng) },
             detail,
         );
-        limit_history(&mut sim, &mut SeededRng::new(!seed));
-        rage(&mut sim, faults, &mut rng);
-        let calm = sim.check().and_then(|()| calm::recover(&mut sim)).and_then(|recovery| {
+        maybe_limit_history(&mut sim, &mut SeededRng::new(!seed));
+        run_load_and_faults(&mut sim, faults, &mut rng);
+        let after_healing = sim.check().and_then(|()| healed::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
-            calm::keep_up(&mut sim)
+            healed::sustain_saves(&mut sim)
                 // Before the audit, whose reads would make members fetch what they lack.
-                .and_then(|()| calm::hand_on(&mut sim))
-                .and_then(|()| calm::audit(&mut sim))
+                .and_then(|()| healed::finish_backfill(&mut sim))
+                .and_then(|()| healed::audit(&mut sim))
         });
         report.updates = sim.history.calls.iter().filter(|call| call.signed.is_some()).count();
         (report.digest, report.rare) = (sim.digest(), std::mem::take(&mut sim.rare));
-        sim.check().and(calm)
+        sim.check().and(after_healing)
     });
     report
 }
@@ -102,7 +102,7 @@ fn shape(rng: &mut SeededRng) -> Shape {
 }
 
 /// In some storms, old versions expire and their content is collected meanwhile.
-fn limit_history(sim: &mut Sim, rng: &mut SeededRng) {
+fn maybe_limit_history(sim: &mut Sim, rng: &mut SeededRng) {
     if rng.percent(20) {
         let limits = [(None, Some(0)), (None, Some(3)), (Some(2), None), (Some(30), Some(20))];
         let (keep_seconds, keep_versions) = rng.pick(&limits);
@@ -112,26 +112,26 @@ fn limit_history(sim: &mut Sim, rng: &mut SeededRng) {
 }
 
 /// Users' bursts and faults, each at random times.
-fn rage(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) {
+fn run_load_and_faults(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) {
     let length = rng.millis(3_000..8_000) * rng.pick(&[1, 1, 1, 3]);
-    let (mut load, mut mischief) = (Load::new(sim, rng.fork()), Mischief::new(sim, faults, rng.fork()));
+    let (mut load, mut injector) = (Load::new(sim, rng.fork()), FaultInjector::new(sim, faults, rng.fork()));
     let (mut next_burst, mut next_fault) = (sim.now(), sim.now() + rng.millis(0..500));
     let (burst_gap, fault_gap) = (length / 20, length / rng.within(2..12) as u32);
-    while load.updates < UPDATES || mischief.done == 0 {
-        let next = mischief.next_undo().into_iter().chain([next_burst, next_fault]).min();
+    while load.updates < UPDATES || injector.done == 0 {
+        let next = injector.next_undo().into_iter().chain([next_burst, next_fault]).min();
         sim.run_for(next.unwrap_or_default().saturating_sub(sim.now()));
-        mischief.undo_due(sim);
+        injector.undo_due(sim);
         if next_burst <= sim.now() {
             load.burst(sim);
             next_burst = sim.now() + rng.up_to(burst_gap);
         }
         if next_fault <= sim.now() {
-            mischief.strike(sim, length);
+            injector.inject(sim, length);
             next_fault = sim.now() + rng.up_to(fault_gap);
         }
     }
     sim.run_for(rng.millis(0..500));
-    mischief.end(sim);
+    injector.end(sim);
 }
 
 fn without_panic(run: impl FnOnce() -> Verdict) -> Verdict {

@@ -18,7 +18,7 @@ use keel_wire::{Message, Tag};
 
 use super::figures::{ONSET, p99, wait};
 use super::{HOME, JITTER, RING, WARM_UP};
-use crate::{Ask, CallId, Detail, Node, Shape, Sim, Told, Weather};
+use crate::{Ask, CallId, Detail, NetworkFaults, Node, Shape, Sim, Told};
 
 const SECONDARIES_A_SITE: usize = 4;
 const FILES: usize = 100;
@@ -28,7 +28,7 @@ const READS_A_TICK: u32 = 16;
 const PLAIN: Recency = Recency::Within(Duration::from_secs(5));
 
 /// The bar for a read's wait, and for the time that a save takes to spread.
-const PROMPT: Duration = Duration::from_millis(200);
+const BAR: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Victims {
@@ -82,30 +82,30 @@ impl CacheTrial {
     /// Where the nearest member is gone, content has to come from afar, and no bar holds for the wait.
     pub fn is_met_by(self, figures: CacheFigures) -> bool {
         let wait = figures.wait_with_member.max(figures.wait_without_member);
-        (wait <= PROMPT || matches!(self.victims, Victims::Members)) && figures.current_after <= ONSET
+        (wait <= BAR || matches!(self.victims, Victims::Members)) && figures.current_after <= ONSET
     }
 
     pub fn run(self, home: &str, length: Duration, seed: u64) -> CacheFigures {
         let mut shape = Shape { memberless: 1, ..Shape::tidewater(home) };
         shape.secondaries = sites(&shape).flat_map(|site| [site; SECONDARIES_A_SITE]).collect();
         let mut sim = Sim::new(seed, shape, Detail::Nothing);
-        sim.set_weather(Weather { jitter: JITTER, ..Weather::default() });
+        sim.set_network_faults(NetworkFaults { jitter: JITTER, ..NetworkFaults::default() });
         let ages = listen_to_surveys(&mut sim);
         while sim.now() < WARM_UP + ONSET {
             tick(&mut sim);
         }
 
         let (began, victims) = (sim.now(), self.victims.among(&sim));
-        self.harm.strike(&mut sim, &victims);
+        self.harm.inject(&mut sim, &victims);
         let spared = |server: &ServerId| !victims.contains(server) || matches!(self.harm, Harm::Wipe);
         let watched: Vec<_> = Victims::First(2).among(&sim).into_iter().filter(spared).collect();
         let mut current_after = Duration::ZERO;
         while sim.now() < began + length {
             for server in sim.shape.primaries().iter().chain(&watched) {
-                sim.pester(sim.auditor(), *server, Message::Reads(ToReads::GetStatus(Tag(0))));
+                sim.inject_from_user(sim.auditor(), *server, Message::Reads(ToReads::GetStatus(Tag(0))));
             }
             tick(&mut sim);
-            if trailing(&ages.borrow(), &watched) > PROMPT {
+            if trailing(&ages.borrow(), &watched) > BAR {
                 current_after = sim.now() - began;
             }
         }
@@ -173,7 +173,7 @@ impl Victims {
 }
 
 impl Harm {
-    fn strike(self, sim: &mut Sim, victims: &[ServerId]) {
+    fn inject(self, sim: &mut Sim, victims: &[ServerId]) {
         match self {
             Self::Kill => victims.iter().for_each(|server| sim.kill(*server)),
             Self::Pause => victims.iter().for_each(|server| sim.pause(*server)),

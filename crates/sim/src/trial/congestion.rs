@@ -35,7 +35,7 @@ pub struct Congestion {
     pub load: Load,
     /// Whether the load grows to its full size before the trial begins. If not, the ring is idle until then.
     pub ramps_up: bool,
-    pub fault: Option<Upset>,
+    pub fault: Option<Disruption>,
     pub length: Duration,
 }
 
@@ -48,7 +48,7 @@ pub enum Load {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Upset {
+pub enum Disruption {
     AllServersPause(Duration),
     /// To the end of the trial.
     HomeDegraded(SiteLink),
@@ -116,7 +116,7 @@ impl Congestion {
     }
 }
 
-impl Upset {
+impl Disruption {
     fn act(self, since_start: Duration, sim: &mut Sim) {
         let servers = sim.shape.servers().into_iter();
         match (self, since_start.checked_sub(FAULT_AT)) {
@@ -170,7 +170,7 @@ impl Run {
     /// In one tick, at this mean rate a second.
     fn arrivals(&mut self, per_s: f64) -> u32 {
         let mean = per_s * TICK.as_secs_f64();
-        mean as u32 + u32::from(self.sim.rng.rarely(100.0 * mean.fract()))
+        mean as u32 + u32::from(self.sim.rng.fractional_percent(100.0 * mean.fract()))
     }
 
     fn save(&mut self, user: usize) -> CallId {
@@ -230,7 +230,7 @@ impl Run {
                 .map(|start| copies(start, start + SPAN))
                 .fold(overall_copies, f64::max),
             recovery: match self.trial.fault {
-                Some(Upset::AllServersPause(length)) => recovery(FAULT_AT + length),
+                Some(Disruption::AllServersPause(length)) => recovery(FAULT_AT + length),
                 _ => None,
             },
             ..CongestionFigures::default()

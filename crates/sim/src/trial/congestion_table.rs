@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::congestion::SAVE_BYTES;
 use super::table::{HOMES, each_seed, ms};
-use super::{Congestion, CongestionFigures, Load, Upset};
+use super::{Congestion, CongestionFigures, Disruption, Load};
 use crate::{Capacity, Detail, Processors, SiteLink};
 
 /// With these, a ring holds about [`SLOW_PROCESSORS_HOLD`] saves a second.
@@ -61,11 +61,12 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         load: Load::Steady { saves_per_s: 500, reads_per_s: 1000 },
         ..campus
     };
-    let stampede = Congestion { fault: Some(Upset::AllServersPause(ms(2000))), length: ms(21_000), ..crowd };
+    let stampede =
+        Congestion { fault: Some(Disruption::AllServersPause(ms(2000))), length: ms(21_000), ..crowd };
     // These clients get 1,900 saves a second out of the slow processors, which is 20% more than they ask for.
     let load = Load::Steady { saves_per_s: 1600, reads_per_s: 1000 };
     let short_of_cores = Congestion { processors: SLOW_PROCESSORS, load, ..stampede };
-    let degraded = Upset::HomeDegraded(SiteLink { mbit_s: Some(100), loss_percent: 1.0 });
+    let degraded = Disruption::HomeDegraded(SiteLink { mbit_s: Some(100), loss_percent: 1.0 });
     let row = |name, trial, bar| CongestionRow { name, trial, bar };
     vec![
         row(
@@ -140,7 +141,7 @@ fn cells(row: &CongestionRow, figures: &CongestionFigures) -> String {
     let [excess, light_excess] = [figures.excess, figures.light_excess].map(|it| it.as_millis());
     let recovery = match (figures.recovery, row.trial.fault) {
         (Some(time), _) => format!("{:.1}", time.as_secs_f64()),
-        (None, Some(Upset::AllServersPause(_))) => "none".into(),
+        (None, Some(Disruption::AllServersPause(_))) => "none".into(),
         (None, _) => String::new(),
     };
     format!(

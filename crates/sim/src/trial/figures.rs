@@ -31,7 +31,7 @@ impl Figures {
         let saves: Vec<_> = sim.history.calls.iter().filter(|call| ended(call) >= began).collect();
         let settled = || saves.iter().filter(|call| call.began.at >= began + ONSET);
         Self {
-            excess: p99(settled().map(|call| wait(call).saturating_sub(path(sim, call)))),
+            excess: p99(settled().map(|call| wait(call).saturating_sub(network_time(sim, call)))),
             wait: p99(settled().map(|call| wait(call))),
             longest_wait: saves.iter().map(|call| wait(call)).max().unwrap_or_default(),
             stall: stall(&saves),
@@ -52,11 +52,11 @@ pub(super) fn wait(call: &Call) -> Duration {
 /// A call that is still open counts with its wait so far.
 pub(super) fn excess(sim: &Sim, call: &Call) -> Duration {
     let ended = call.ended.as_ref().map_or(sim.now(), |(ended, _)| ended.at);
-    (ended - call.began.at).saturating_sub(path(sim, call))
+    (ended - call.began.at).saturating_sub(network_time(sim, call))
 }
 
 /// What the network alone costs under the home leader.
-fn path(sim: &Sim, call: &Call) -> Duration {
+fn network_time(sim: &Sim, call: &Call) -> Duration {
     let committee = &sim.directory.rings[&RING];
     let site = SiteId((call.user % sim.shape.sites()) as u16);
     sim.directory.save_time(committee, committee.members[0].site, site, committee.quorum())

@@ -9,10 +9,10 @@ use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::{Message, Tag};
 
 use super::{HOME, RING};
-use crate::{Ask, DAWN, Sim, key};
+use crate::{Ask, START_TIME, Sim, key};
 
 /// Long enough for the leader's window to shrink again, and for the servers to stop counting as busy.
-const LULL: Duration = Duration::from_millis(2500);
+const WAVE_INTERVAL: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Flood {
@@ -43,15 +43,15 @@ impl Flood {
             let condition = if nth % 2 == 0 { Condition::Always } else { Condition::Absent };
             let op = Op::Save { condition, content, metadata: Metadata::new() };
             let (session, file) = (sim.rng.pick(&sessions), sim.file("flood"));
-            let save = session.prepare(DAWN + sim.now(), nth as u64, file, op, bytes.clone());
+            let save = session.prepare(START_TIME + sim.now(), nth as u64, file, op, bytes.clone());
             let update = save.expect("the flood is of valid saves").update();
             let to = sim.rng.pick(&followers);
-            sim.pester(
+            sim.inject_from_user(
                 0,
                 to,
                 Message::Consensus(ToConsensus::Submit { reply_to, update, intent: Intent::Order }),
             );
         }
-        LULL
+        WAVE_INTERVAL
     }
 }

@@ -19,13 +19,13 @@ use keel_proof::{Condition, RingId, ServerId};
 
 pub use caches::{CacheFigures, CacheTrial, Harm, Victims};
 pub use comparison::comparison;
-pub use congestion::{Congestion, CongestionFigures, Load, Upset};
+pub use congestion::{Congestion, CongestionFigures, Disruption, Load};
 pub use congestion_table::{CongestionRow, congestion_rows, congestion_table};
 pub use figures::Figures;
 pub use flood::Flood;
 pub use table::{Row, cache_table, rows, table};
 
-use crate::{Ask, Capacity, Detail, Shape, Sim, Weather};
+use crate::{Ask, Capacity, Detail, NetworkFaults, Shape, Sim};
 
 const RING: RingId = RingId(1);
 const HOME: ServerId = ServerId(1);
@@ -82,7 +82,7 @@ impl Trial {
             shape.sign_time = Duration::from_millis(80);
         }
         let mut sim = Sim::new(self.seed, shape, detail);
-        sim.set_weather(Weather { jitter: JITTER, ..Weather::default() });
+        sim.set_network_faults(NetworkFaults { jitter: JITTER, ..NetworkFaults::default() });
         if let Fault::Flood(flood) = self.fault {
             flood.enrol(&mut sim);
         }
@@ -91,7 +91,7 @@ impl Trial {
 
         let mut figures = Figures::default();
         let (began, mut leader, mut next_wave) = (sim.now(), HOME, sim.now());
-        self.strike(&mut sim);
+        self.inject(&mut sim);
         self.load(&mut sim, self.length, |sim| {
             match self.fault {
                 Fault::LeaderKilled | Fault::LeaderPaused if sim.now() > began + self.length / 2 => {
@@ -119,7 +119,7 @@ impl Trial {
         figures.measure(&sim, began)
     }
 
-    fn strike(self, sim: &mut Sim) {
+    fn inject(self, sim: &mut Sim) {
         let [next, after_next] = [ServerId(HOME.0 + 1), ServerId(HOME.0 + 2)];
         match self.fault {
             Fault::None | Fault::SlowSigners | Fault::DisksStall(_) | Fault::Flood(_) => {}

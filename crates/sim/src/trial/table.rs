@@ -26,23 +26,23 @@ pub(super) fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
 }
 
-fn attacked(it: &Figures) -> bool {
+fn attack_is_contained(it: &Figures) -> bool {
     it.excess <= ms(400) && it.longest_wait <= ms(2000) && it.honest_deposed == 0
 }
 
-fn unshaken(it: &Figures) -> bool {
+fn is_unaffected(it: &Figures) -> bool {
     it.excess <= ms(400) && it.replaced.is_none()
 }
 
-fn back_soon(it: &Figures) -> bool {
+fn home_leader_returns(it: &Figures) -> bool {
     it.stall <= ms(1000) && it.is_home
 }
 
-fn survived(it: &Figures) -> bool {
+fn survives_two_faults(it: &Figures) -> bool {
     it.stall <= ms(2000) && it.wait <= ms(600) && it.honest_deposed == 0
 }
 
-fn in_place(it: &Figures) -> bool {
+fn leader_keeps_its_place(it: &Figures) -> bool {
     it.stall <= ms(1000) && it.replaced.is_none()
 }
 
@@ -51,36 +51,36 @@ pub fn rows() -> Vec<Row> {
     let slow = |delay| Fault::Leaders(Attack::SlowLeader { delay: Some(ms(delay)) });
     let flood = |keys, saves, bytes| Fault::Flood(Flood { keys, saves, bytes });
     vec![
-        row("no fault", Fault::None, unshaken as fn(&Figures) -> bool),
-        row("slow, searching", Fault::Leaders(Attack::SlowLeader { delay: None }), attacked),
-        row("slow, searching rashly", Fault::Leaders(Attack::RashLeader), attacked),
-        row("slow by 100 ms", slow(100), attacked),
-        row("slow by 200 ms", slow(200), attacked),
-        row("slow by 300 ms", slow(300), attacked),
-        row("slow by 500 ms", slow(500), attacked),
-        row("slow by 2 s", slow(2000), attacked),
-        row("imitate a full link", Fault::Leaders(Attack::ImitateCongestion), attacked),
-        row("fill its own link", Fault::Leaders(Attack::FillOwnLink), attacked),
-        row("censor", Fault::Leaders(Attack::Censor), attacked),
-        row("equivocate", Fault::Leaders(Attack::Equivocate), attacked),
-        row("starve", Fault::Leaders(Attack::Starve), attacked),
-        row("false busy", Fault::Leaders(Attack::FalseBusy), attacked),
-        row("lie", Fault::Leaders(Attack::Lie), attacked),
-        row("replay old", Fault::Leaders(Attack::ReplayOld), attacked),
-        row("followers lie", Fault::Followers(Attack::Lie), unshaken),
-        row("followers replay", Fault::Followers(Attack::ReplayOld), unshaken),
-        row("leader killed", Fault::LeaderKilled, back_soon),
-        row("leader paused", Fault::LeaderPaused, back_soon),
-        row("site lost + liar", Fault::SiteLostAndLiar, survived),
-        row("leader wiped + liar", Fault::WipedAndLiar { wiped: 1, liar: 2 }, survived),
-        row("next wiped + lying leader", Fault::WipedAndLiar { wiped: 2, liar: 1 }, survived),
-        row("two followers, wiped + liar", Fault::WipedAndLiar { wiped: 2, liar: 3 }, in_place),
-        row("disks stall by 100 ms", Fault::DisksStall(ms(100)), in_place),
-        row("disks stall by 250 ms", Fault::DisksStall(ms(250)), in_place),
-        row("80 ms signers", Fault::SlowSigners, unshaken),
-        row("flood, small saves", flood(1, 4000, 16), in_place),
-        row("flood, large saves", flood(1, 600, 60_000), in_place),
-        row("flood, 200 keys", flood(200, 300, 60_000), in_place),
+        row("no fault", Fault::None, is_unaffected as fn(&Figures) -> bool),
+        row("slow, searching", Fault::Leaders(Attack::SlowLeader { delay: None }), attack_is_contained),
+        row("slow, searching rashly", Fault::Leaders(Attack::RashLeader), attack_is_contained),
+        row("slow by 100 ms", slow(100), attack_is_contained),
+        row("slow by 200 ms", slow(200), attack_is_contained),
+        row("slow by 300 ms", slow(300), attack_is_contained),
+        row("slow by 500 ms", slow(500), attack_is_contained),
+        row("slow by 2 s", slow(2000), attack_is_contained),
+        row("imitate a full link", Fault::Leaders(Attack::ImitateCongestion), attack_is_contained),
+        row("fill its own link", Fault::Leaders(Attack::FillOwnLink), attack_is_contained),
+        row("censor", Fault::Leaders(Attack::Censor), attack_is_contained),
+        row("equivocate", Fault::Leaders(Attack::Equivocate), attack_is_contained),
+        row("starve", Fault::Leaders(Attack::Starve), attack_is_contained),
+        row("false busy", Fault::Leaders(Attack::FalseBusy), attack_is_contained),
+        row("lie", Fault::Leaders(Attack::Lie), attack_is_contained),
+        row("replay old", Fault::Leaders(Attack::ReplayOld), attack_is_contained),
+        row("followers lie", Fault::Followers(Attack::Lie), is_unaffected),
+        row("followers replay", Fault::Followers(Attack::ReplayOld), is_unaffected),
+        row("leader killed", Fault::LeaderKilled, home_leader_returns),
+        row("leader paused", Fault::LeaderPaused, home_leader_returns),
+        row("site lost + liar", Fault::SiteLostAndLiar, survives_two_faults),
+        row("leader wiped + liar", Fault::WipedAndLiar { wiped: 1, liar: 2 }, survives_two_faults),
+        row("next wiped + lying leader", Fault::WipedAndLiar { wiped: 2, liar: 1 }, survives_two_faults),
+        row("two followers, wiped + liar", Fault::WipedAndLiar { wiped: 2, liar: 3 }, leader_keeps_its_place),
+        row("disks stall by 100 ms", Fault::DisksStall(ms(100)), leader_keeps_its_place),
+        row("disks stall by 250 ms", Fault::DisksStall(ms(250)), leader_keeps_its_place),
+        row("80 ms signers", Fault::SlowSigners, is_unaffected),
+        row("flood, small saves", flood(1, 4000, 16), leader_keeps_its_place),
+        row("flood, large saves", flood(1, 600, 60_000), leader_keeps_its_place),
+        row("flood, 200 keys", flood(200, 300, 60_000), leader_keeps_its_place),
     ]
 }
 

@@ -6,16 +6,16 @@ use keel_proof::{Blob, Entry, RequestKey};
 use keel_wire::Message;
 use keel_wire::consensus::{FullBlock, ToConsensus, ToMember};
 
-use crate::check::Witness;
+use crate::check::VoteMonitor;
 
 #[derive(Default)]
 pub struct Copies(BTreeMap<RequestKey, u32>);
 
 impl Copies {
-    pub fn count(&mut self, message: &Message, witness: &Witness) {
+    pub fn count(&mut self, message: &Message, vote_monitor: &VoteMonitor) {
         for (entry, _) in contents(message).into_iter().filter(|(_, content)| !content.is_empty()) {
             let request = &entry.signed.request;
-            if witness.ordered_in(request).is_none() {
+            if vote_monitor.ordered_in(request).is_none() {
                 *self.0.entry(request.request_key()).or_default() += 1;
             }
         }

@@ -14,7 +14,7 @@ use keel_store::log::{Files, Log, MemoryFiles};
 use keel_store::{Checkpoint, Pins};
 use parking_lot::Mutex;
 
-use super::memory::{Memory, Misses, Reader};
+use super::page_cache::{Misses, PageCache, Reader};
 use crate::SeededRng;
 
 /// Small, so that every run fills and reuses segments, and evicts from the cache.
@@ -54,7 +54,7 @@ struct Contents {
     nearly_full: bool,
     scrubbed: Option<Blob>,
     /// `None` if all of the disk fits in memory.
-    memory: Option<Memory>,
+    page_cache: Option<PageCache>,
 }
 
 #[derive(Clone, Default)]
@@ -75,13 +75,13 @@ impl SimulatedDisk {
     }
 
     /// For the start of a process.
-    pub fn empty_memory(&self, is_cold: bool) {
-        self.contents.lock().memory = is_cold.then(Memory::default);
+    pub fn reset_page_cache(&self, is_cold: bool) {
+        self.contents.lock().page_cache = is_cold.then(PageCache::default);
     }
 
     /// Since the start of the process.
     pub fn misses(&self) -> Misses {
-        self.contents.lock().memory.as_ref().map(|memory| memory.misses).unwrap_or_default()
+        self.contents.lock().page_cache.as_ref().map(|page_cache| page_cache.misses).unwrap_or_default()
     }
 
     /// Gives the reader as it was after its lookups.
@@ -93,7 +93,10 @@ impl SimulatedDisk {
 
     pub fn swap_reader(&self, reader: Reader) -> Reader {
         let mut contents = self.contents.lock();
-        contents.memory.as_mut().map_or(reader, |memory| std::mem::replace(&mut memory.reader, reader))
+        contents
+            .page_cache
+            .as_mut()
+            .map_or(reader, |page_cache| std::mem::replace(&mut page_cache.reader, reader))
     }
 
     pub fn log_contains(&self, bytes: &[u8]) -> bool {
@@ -178,15 +181,16 @@ impl SimulatedDisk {
     }
 
     /// Makes a write that was applied survive a crash.
-    pub fn harden(&self, write: &Write) {
+    pub fn make_durable(&self, write: &Write) {
         let contents = &mut *self.contents.lock();
         match write {
             Write::Chunk(id, _) | Write::Adopt(id) => {
                 _ = contents.chunks.entry(*id).and_modify(|chunk| chunk.synced = true)
             }
             Write::Lease(id, _) => {
-                let harden = |chunk: &mut Chunk| (chunk.synced, chunk.synced_lease) = (true, chunk.lease);
-                contents.chunks.entry(*id).and_modify(harden);
+                let make_durable =
+                    |chunk: &mut Chunk| (chunk.synced, chunk.synced_lease) = (true, chunk.lease);
+                contents.chunks.entry(*id).and_modify(make_durable);
             }
             Write::Nodes(..) => contents.unsynced_nodes.clear(),
             _ => {}
@@ -196,13 +200,13 @@ impl SimulatedDisk {
     pub fn checkpoint(&self, snapshot: &Snapshot) {
         let (ring, header) = (snapshot.ring(), &snapshot.certificate.header);
         if ring != ring.founded() && !self.contents.lock().heights.contains_key(&ring) {
-            self.copy_borrowed_nodes(snapshot);
+            self.copy_inherited_nodes(snapshot);
         }
         let contents = &mut *self.contents.lock();
         if contents.heights.get(&ring) <= Some(&(header.epoch, header.height)) {
             for node in snapshot.state.map().unflushed() {
                 node.mark_flushed();
-                contents.memory.iter_mut().for_each(|memory| memory.insert(node.hash()));
+                contents.page_cache.iter_mut().for_each(|page_cache| page_cache.insert(node.hash()));
                 contents.nodes.insert((ring, node.hash()), node);
             }
             contents.unsynced_nodes.clear();
@@ -212,7 +216,7 @@ impl SimulatedDisk {
     }
 
     /// The store does this a little at a time.
-    fn copy_borrowed_nodes(&self, snapshot: &Snapshot) {
+    fn copy_inherited_nodes(&self, snapshot: &Snapshot) {
         let (source, mut wanted) = (snapshot.state.map().pin(), vec![snapshot.state.root()]);
         while let Some(hash) = wanted.pop() {
             if let Ok(node) = source.node(&hash) {
@@ -293,7 +297,7 @@ impl SimulatedDisk {
 
 impl Contents {
     fn may_read(&mut self, item: Hash) -> bool {
-        self.memory.as_mut().is_none_or(|memory| memory.read(item))
+        self.page_cache.as_mut().is_none_or(|page_cache| page_cache.read(item))
     }
 }
 
@@ -338,7 +342,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn is_cold(&self) -> bool {
-        self.contents.lock().memory.is_some()
+        self.contents.lock().page_cache.is_some()
     }
 
     fn try_in_memory(&self, lookup: &Lookup) -> bool {

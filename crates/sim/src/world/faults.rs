@@ -11,11 +11,11 @@ use keel_wire::Message;
 
 use super::host::{Host, Reach, Side};
 use super::process::{Process, Task};
-use super::{Damage, Detail, Happening, Node, Sim, SimulatedDisk, SiteLink, Weather};
+use super::{Damage, Detail, NetworkFaults, Node, Sim, SimEvent, SimulatedDisk, SiteLink};
 use crate::shape::key;
 
 /// How long a user takes to learn that a connection broke or came back.
-const LINK_NEWS: Duration = Duration::from_millis(80);
+const LINK_NOTICE_DELAY: Duration = Duration::from_millis(80);
 
 /// A server's disk as it once was.
 pub struct Backup(ServerId, SimulatedDisk);
@@ -27,7 +27,7 @@ impl Sim {
         if self.is_running(server) {
             return;
         }
-        self.tell_of(format_args!("s{server} starts"));
+        self.trace_fault(format_args!("s{server} starts"));
         for index in self.all_hosts_of(server) {
             let (host, mut effects) = (&mut self.hosts[index], Vec::new());
             let context = Context {
@@ -41,7 +41,7 @@ impl Sim {
                 sign_time: self.shape.sign_time,
                 sync_time: self.shape.sync_time,
             };
-            host.started = self.agenda.now;
+            host.started = self.event_queue.now;
             let (now, disk, rng) = (host.clock(host.started), host.disk.clone(), host.rng.fork());
             host.process =
                 Some(Process::start(now, context, disk, &host.adversary, &self.shape, rng, &mut effects));
@@ -52,14 +52,14 @@ impl Sim {
 
     /// Its connections close. What the log has written survives, synced or not.
     pub fn kill(&mut self, server: ServerId) {
-        self.tell_of(format_args!("s{server} is killed"));
+        self.trace_fault(format_args!("s{server} is killed"));
         self.stop(server, false);
         self.tell_users(server, false);
     }
 
     /// As SIGTERM does: it hands over its leaderships, and then exits.
     pub fn stop_gracefully(&mut self, server: ServerId) {
-        self.tell_of(format_args!("s{server} is asked to stop"));
+        self.trace_fault(format_args!("s{server} is asked to stop"));
         for part in [Part::Reads, Part::Consensus] {
             self.run_task(server.0 as usize, Task::Input(part, Input::Event(Event::Stop)));
         }
@@ -67,12 +67,12 @@ impl Sim {
 
     /// Nobody is told, and any unsynced sector may be lost.
     pub fn cut_power(&mut self, server: ServerId) {
-        self.tell_of(format_args!("s{server} loses power"));
+        self.trace_fault(format_args!("s{server} loses power"));
         self.stop(server, true);
     }
 
     pub fn pause(&mut self, server: ServerId) {
-        self.tell_of(format_args!("s{server} is paused"));
+        self.trace_fault(format_args!("s{server} is paused"));
         self.change(server, |host| {
             host.paused = host.paused.take().or(host.process.as_ref().map(|_| Vec::new()))
         });
@@ -81,19 +81,19 @@ impl Sim {
     pub fn resume(&mut self, server: ServerId) {
         for index in self.all_hosts_of(server) {
             let Some(held) = self.hosts[index].paused.take() else { continue };
-            self.tell_of(format_args!("s{server} resumes"));
+            self.trace_fault(format_args!("s{server} resumes"));
             held.into_iter().for_each(|task| self.run_task(index, task));
         }
     }
 
     pub fn set_clock(&mut self, server: ServerId, ahead_ms: i64) {
-        self.tell_of(format_args!("s{server}'s clock is {ahead_ms} ms ahead"));
+        self.trace_fault(format_args!("s{server}'s clock is {ahead_ms} ms ahead"));
         self.change(server, |host| host.skew_ms = ahead_ms);
     }
 
     /// Until the server is next started.
     pub fn slow_disk(&mut self, server: ServerId, lag: Duration) {
-        self.tell_of(format_args!("s{server}'s syncs are up to {lag:?} late"));
+        self.trace_fault(format_args!("s{server}'s syncs are up to {lag:?} late"));
         self.change(server, |host| host.process.iter_mut().for_each(|process| process.storage.lag = lag));
     }
 
@@ -119,7 +119,7 @@ impl Sim {
 
     fn tell_users(&mut self, server: ServerId, up: bool) {
         (0..self.users.len())
-            .for_each(|user| self.agenda.after(LINK_NEWS, Happening::Link { user, server, up }));
+            .for_each(|user| self.event_queue.after(LINK_NOTICE_DELAY, SimEvent::Link { user, server, up }));
     }
 }
 
@@ -127,14 +127,14 @@ impl Sim {
 impl Sim {
     pub fn wipe(&mut self, server: ServerId) {
         self.kill(server);
-        self.tell_of(format_args!("s{server}'s disk is wiped"));
+        self.trace_fault(format_args!("s{server}'s disk is wiped"));
         self.suspects.damaged.insert(server);
         self.change(server, |host| host.disk = SimulatedDisk::default());
     }
 
     pub fn damage(&mut self, server: ServerId, damage: Damage) {
         self.kill(server);
-        self.tell_of(format_args!("s{server}'s disk is damaged: {damage:?}"));
+        self.trace_fault(format_args!("s{server}'s disk is damaged: {damage:?}"));
         self.suspects.damaged.insert(server);
         // After a power cut, damage to the very last group cannot be told from a torn write.
         self.suspects.forgetful.extend((damage == Damage::Log).then_some(server));
@@ -143,7 +143,7 @@ impl Sim {
 
     pub fn roll_back(&mut self, Backup(server, disk): &Backup) {
         self.kill(*server);
-        self.tell_of(format_args!("s{server}'s disk is rolled back"));
+        self.trace_fault(format_args!("s{server}'s disk is rolled back"));
         self.suspects.damaged.insert(*server);
         self.suspects.forgetful.insert(*server);
         self.change(*server, |host| host.disk = disk.copy());
@@ -151,34 +151,34 @@ impl Sim {
 
     /// The server runs on, and is told that its disk is nearly full.
     pub fn fill_disk(&mut self, server: ServerId) {
-        self.tell_of(format_args!("s{server}'s disk is nearly full"));
+        self.trace_fault(format_args!("s{server}'s disk is nearly full"));
         self.change(server, |host| host.disk.fill());
     }
 
     /// The server runs on, and is told nothing.
     pub fn drop_chunks(&mut self, server: ServerId) {
-        self.tell_of(format_args!("s{server}'s disk drops every chunk"));
+        self.trace_fault(format_args!("s{server}'s disk drops every chunk"));
         self.suspects.damaged.insert(server);
         self.change(server, |host| host.disk.drop_chunks());
     }
 
     /// As [`Damage::Chunks`], but the server runs on.
     pub fn rot_chunks(&mut self, server: ServerId) {
-        self.tell_of(format_args!("s{server}'s chunks rot"));
+        self.trace_fault(format_args!("s{server}'s chunks rot"));
         self.suspects.damaged.insert(server);
         self.change(server, |host| host.disk.damage(Damage::Chunks, &mut host.rng));
     }
 
     /// The server runs on, and is told nothing. Gives how many Merkle nodes had this text.
     pub fn drop_nodes_with(&mut self, server: ServerId, text: &str) -> usize {
-        self.tell_of(format_args!("s{server}'s disk drops the nodes with {text:?}"));
+        self.trace_fault(format_args!("s{server}'s disk drops the nodes with {text:?}"));
         self.suspects.damaged.insert(server);
         self.hosts[server.0 as usize].disk.drop_nodes_with(text)
     }
 
     /// The server runs on.
     pub fn back_up(&mut self, server: ServerId) -> Backup {
-        self.tell_of(format_args!("s{server}'s disk is backed up"));
+        self.trace_fault(format_args!("s{server}'s disk is backed up"));
         let disk = self.hosts[server.0 as usize].disk.copy();
         disk.crash(true, &mut self.rng);
         Backup(server, disk)
@@ -186,27 +186,27 @@ impl Sim {
 
     /// From now on, the checkers expect this server's disk to be as good as any.
     pub fn trust_disk_again(&mut self, server: ServerId) {
-        self.tell_of(format_args!("s{server} is whole again"));
+        self.trace_fault(format_args!("s{server} is whole again"));
         self.suspects.damaged.remove(&server);
     }
 }
 
 /// The network.
 impl Sim {
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.tell_of(format_args!("{weather:?}"));
-        self.network.weather = weather;
+    pub fn set_network_faults(&mut self, network_faults: NetworkFaults) {
+        self.trace_fault(format_args!("{network_faults:?}"));
+        self.network.faults = network_faults;
     }
 
     /// Changes a site's link to the other sites. `None` restores it. The shape must have links.
     pub fn degrade(&mut self, site: SiteId, link: Option<SiteLink>) {
-        self.tell_of(format_args!("the link of site {site} is {link:?}"));
+        self.trace_fault(format_args!("the link of site {site} is {link:?}"));
         self.links.as_mut().expect("the shape has links").degrade(site, link);
     }
 
     /// Loses all that any of `from` sends to any of `to`.
     pub fn cut(&mut self, from: &[Node], to: &[Node]) {
-        self.tell_of(format_args!("{} cannot reach {}", names(from), names(to)));
+        self.trace_fault(format_args!("{} cannot reach {}", names(from), names(to)));
         self.network.cuts.extend(from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))));
     }
 
@@ -224,7 +224,7 @@ impl Sim {
 
     /// Undoes every cut and every filter.
     pub fn reconnect(&mut self) {
-        self.tell_of(format_args!("everyone can reach everyone"));
+        self.trace_fault(format_args!("everyone can reach everyone"));
         self.network.cuts.clear();
         self.network.filters.clear();
     }
@@ -240,13 +240,13 @@ impl Sim {
     }
 
     /// Sends a message on a user's connection, behind its client's back.
-    pub fn pester(&mut self, user: usize, to: ServerId, message: Message) {
+    pub fn inject_from_user(&mut self, user: usize, to: ServerId, message: Message) {
         self.send(Peer::Client(self.users[user].link), None, Peer::Server(to), message);
     }
 
     /// Breaks all of a user's connections, and makes new ones.
     pub fn redial(&mut self, user: usize) {
-        self.tell_of(format_args!("u{user} redials"));
+        self.trace_fault(format_args!("u{user} redials"));
         self.links.iter_mut().for_each(|links| links.disconnect(Node::User(user)));
         let old = self.users[user].link;
         self.users[user].link.number += self.users.len() as u64;
@@ -257,7 +257,7 @@ impl Sim {
         }
         for server in self.shape.servers() {
             for up in [false, self.is_running(server)] {
-                self.agenda.after(Duration::ZERO, Happening::Link { user, server, up });
+                self.event_queue.after(Duration::ZERO, SimEvent::Link { user, server, up });
             }
         }
     }
@@ -271,7 +271,7 @@ impl Sim {
         let campaign = Campaign { attack, window: Time(0)..Time(u64::MAX), accomplices };
         let mut tallies = Vec::new();
         for &server in servers {
-            self.tell_of(format_args!("s{server} attacks: {attack:?}"));
+            self.trace_fault(format_args!("s{server} attacks: {attack:?}"));
             self.suspects.liars.insert(server);
             self.change(server, |host| tallies.push(host.adversary.plan(campaign.clone())));
         }
@@ -281,7 +281,7 @@ impl Sim {
     /// From now on `audience` talks to the second of every pair of twins, and everyone else to the first.
     pub fn split_twins(&mut self, audience: &[Node]) {
         let twins: Vec<_> = self.shape.twins.iter().copied().map(Node::Server).collect();
-        self.tell_of(format_args!("the twins of {} talk to {}", names(&twins), names(audience)));
+        self.trace_fault(format_args!("the twins of {} talk to {}", names(&twins), names(audience)));
         let others = self.nodes().into_iter().filter(|node| !audience.contains(node));
         let first_reach: BTreeSet<_> = others.chain(twins.clone()).collect();
         let second_reach: BTreeSet<_> = audience.iter().copied().chain(twins).collect();
@@ -309,7 +309,7 @@ impl Sim {
         self.hosts.iter_mut().filter(|host| host.server == server).for_each(change);
     }
 
-    pub(crate) fn tell_of(&self, fault: std::fmt::Arguments) {
+    pub(crate) fn trace_fault(&self, fault: std::fmt::Arguments) {
         self.say(Detail::Faults, format_args!("** {fault}"));
     }
 }

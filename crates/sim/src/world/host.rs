@@ -11,7 +11,7 @@ use super::Node;
 use super::disk::SimulatedDisk;
 use super::process::{Process, Task};
 use crate::SeededRng;
-use crate::shape::DAWN;
+use crate::shape::START_TIME;
 
 pub struct Host {
     pub server: ServerId,
@@ -64,7 +64,7 @@ impl Host {
     }
 
     pub fn clock(&self, now: Duration) -> Now {
-        let time = Time((DAWN + now).0.saturating_add_signed(self.skew_ms * 1000));
+        let time = Time((START_TIME + now).0.saturating_add_signed(self.skew_ms * 1000));
         Now { instant: Instant(now - self.started), time }
     }
 

@@ -1,15 +1,15 @@
 //! The simulated world, and the loop that runs it: take the next event, and plan what follows from it.
 
-mod agenda;
 mod copies;
 mod disk;
+mod event_queue;
 mod faults;
 mod forger;
 mod host;
 mod links;
-mod memory;
 mod network;
 mod operator;
+mod page_cache;
 mod process;
 mod processor;
 mod script;
@@ -32,29 +32,29 @@ use keel_wire::Message;
 pub use disk::Damage;
 pub(crate) use disk::SimulatedDisk;
 pub use faults::Backup;
-pub use forger::Guise;
+pub use forger::Identity;
 pub use links::{Capacity, SiteLink};
-pub use memory::Misses;
-pub use network::{Node, Weather};
-pub use operator::{Job, Switchboard};
+pub use network::{NetworkFaults, Node};
+pub use operator::{Job, SimTransport};
+pub use page_cache::Misses;
 pub use processor::Processors;
 pub use trace::Detail;
 
-use crate::check::{self, LoggedKeys, Suspects, Violation, Witness};
+use crate::check::{self, LoggedKeys, Suspects, Violation, VoteMonitor};
 use crate::history::{CallId, History, Told};
-use crate::shape::DAWN;
+use crate::shape::START_TIME;
 use crate::{SeededRng, Shape};
-use agenda::Agenda;
 use copies::Copies;
+use event_queue::EventQueue;
 use forger::{Forger, is_forgers};
 use host::Host;
 use links::Links;
 use network::Network;
-use operator::AtWork;
+use operator::RunningJob;
 use process::{Effect, Task};
 use trace::Trace;
 use traffic::{Envelope, InTransit};
-use user::{Deed, User};
+use user::{User, UserEffect};
 
 /// Within a site.
 const LOCAL_DELAY: Duration = Duration::from_micros(200);
@@ -77,7 +77,7 @@ pub struct Sim {
     pub rare: BTreeMap<RareEvent, u64>,
     /// The checkers' own. Each run of a server has another, and so has each user.
     verifier: Verifier,
-    agenda: Agenda<Happening>,
+    event_queue: EventQueue<SimEvent>,
     network: Network,
     links: Option<Links<InTransit>>,
     /// Counted only where links are finite.
@@ -85,20 +85,20 @@ pub struct Sim {
     /// In order of server, and then the twins.
     hosts: Vec<Host>,
     users: Vec<User>,
-    operator: Option<AtWork>,
+    operator: Option<RunningJob>,
     forger: Option<Forger>,
     /// The leader of the newest view that each server has begun in each ring.
     leaders: BTreeMap<(RingId, ServerId), ServerId>,
     /// Of each server's newest certificate in each ring.
     finals: BTreeMap<(RingId, ServerId), Position>,
     suspects: Suspects,
-    witness: Witness,
+    vote_monitor: VoteMonitor,
     logged_keys: LoggedKeys,
     violations: Vec<Violation>,
     trace: Trace,
 }
 
-enum Happening {
+enum SimEvent {
     Task { host: usize, run: u32, task: Task },
     Transit(links::Step),
     Arrival(Envelope),
@@ -110,20 +110,20 @@ enum Happening {
 impl Sim {
     /// Returns whether there was anything to do until then.
     fn step(&mut self, limit: Duration) -> bool {
-        let Some(happening) = self.agenda.next(limit) else { return false };
+        let Some(event) = self.event_queue.next(limit) else { return false };
         let now = self.clock();
         self.trace.mix(now.time);
-        match happening {
-            Happening::Task { host, run, task } if run == self.hosts[host].run => self.run_task(host, task),
-            Happening::Task { .. } => {}
-            Happening::Operate => self.run_operator(),
-            Happening::Transit(step) => self.run_links(step),
-            Happening::Arrival(envelope) => self.deliver(envelope),
-            Happening::Poll { user } => self.run_user(user, |user| {
+        match event {
+            SimEvent::Task { host, run, task } if run == self.hosts[host].run => self.run_task(host, task),
+            SimEvent::Task { .. } => {}
+            SimEvent::Operate => self.run_operator(),
+            SimEvent::Transit(step) => self.run_links(step),
+            SimEvent::Arrival(envelope) => self.deliver(envelope),
+            SimEvent::Poll { user } => self.run_user(user, |user| {
                 user.next_poll.take_if(|due| *due <= now.instant);
                 user.core.poll(now, &mut user.outputs);
             }),
-            Happening::Link { user, server, up } => {
+            SimEvent::Link { user, server, up } => {
                 self.run_user(user, |user| user.core.link(now, server, up, &mut user.outputs));
             }
         }
@@ -132,7 +132,7 @@ impl Sim {
 
     /// The true time, which is what users' clocks show.
     fn clock(&self) -> Now {
-        Now { instant: Instant(self.agenda.now), time: DAWN + self.agenda.now }
+        Now { instant: Instant(self.event_queue.now), time: START_TIME + self.event_queue.now }
     }
 
     fn deliver(&mut self, Envelope { from, side, to, message }: Envelope) {
@@ -150,7 +150,7 @@ impl Sim {
                 }
             }
             (Peer::Server(server), _, _, Message::Reply(tag, reply)) if tag >= operator::FIRST_TAG => {
-                self.operator.iter().for_each(|operator| operator.hear(server, tag, reply.clone()));
+                self.operator.iter().for_each(|operator| operator.on_reply(server, tag, reply.clone()));
             }
             (Peer::Server(server), Peer::Client(link), _, Message::Reply(tag, reply)) => {
                 self.run_user(self.user_of(link), |user| {
@@ -165,7 +165,7 @@ impl Sim {
 
     fn run_task(&mut self, index: usize, task: Task) {
         let (host, mut effects) = (&mut self.hosts[index], Vec::new());
-        let now = host.clock(self.agenda.now);
+        let now = host.clock(self.event_queue.now);
         match (&mut host.paused, &mut host.process) {
             (Some(held), _) => held.push(task),
             (None, Some(process)) => process.run(now, task, &mut effects),
@@ -178,7 +178,9 @@ impl Sim {
         let Host { server, run, .. } = self.hosts[host];
         for effect in effects {
             match effect {
-                Effect::Later(delay, task) => self.agenda.after(delay, Happening::Task { host, run, task }),
+                Effect::Later(delay, task) => {
+                    self.event_queue.after(delay, SimEvent::Task { host, run, task })
+                }
                 Effect::Outward(Action::Send(to, message)) => self.send_from(host, to, message),
                 Effect::Outward(Action::Broadcast(servers, message)) => {
                     servers
@@ -192,11 +194,12 @@ impl Sim {
                 Effect::Outward(Action::Tell(_, Event::Stored { project, content, .. }))
                     if !self.suspects.damaged.contains(&server) =>
                 {
-                    let earned = check::receipt_is_earned(server, &self.hosts[host].disk, project, content);
+                    let earned =
+                        check::receipt_is_backed_by_disk(server, &self.hosts[host].disk, project, content);
                     self.violations.extend(earned.err());
                 }
                 Effect::Outward(Action::Write(Write::Record(record))) => {
-                    let kept = self.logged_keys.logged(server, &record, &self.witness, &self.suspects);
+                    let kept = self.logged_keys.logged(server, &record, &self.vote_monitor, &self.suspects);
                     self.violations.extend(kept.err());
                 }
                 Effect::Outward(_) => {}
@@ -213,9 +216,9 @@ impl Sim {
             Detail::Calls,
             format_args!("s{server} ring {ring}: {height} is final (epoch {epoch}, view {view})"),
         );
-        blocks.iter().for_each(|block| self.witness.note_order(block));
+        blocks.iter().for_each(|block| self.vote_monitor.note_order(block));
         let headers = blocks.iter().map(|block| &block.header).chain([header]);
-        self.violations.extend(self.witness.finalized(server, &snapshot.epoch_chain, headers).err());
+        self.violations.extend(self.vote_monitor.finalized(server, &snapshot.epoch_chain, headers).err());
     }
 
     fn notice(&mut self, server: ServerId, notice: Notice) {
@@ -255,11 +258,11 @@ impl Sim {
         if to == Peer::Server(server) {
             if let Some(part) = Part::of(&message) {
                 let task = Task::Input(part, Input::Message(to, message));
-                self.agenda.after(LOCAL_DELAY, Happening::Task { host: index, run, task });
+                self.event_queue.after(LOCAL_DELAY, SimEvent::Task { host: index, run, task });
             }
         } else if self.hosts[index].speaks_to(self.node(to)) {
             self.violations
-                .extend(self.witness.sent(self.agenda.now, server, &message, &self.suspects).err());
+                .extend(self.vote_monitor.sent(self.event_queue.now, server, &message, &self.suspects).err());
             self.send(Peer::Server(server), self.hosts[index].side(), to, message);
         }
     }
@@ -267,17 +270,17 @@ impl Sim {
     fn run_user(&mut self, index: usize, act: impl FnOnce(&mut User)) {
         let (now, user) = (self.clock(), &mut self.users[index]);
         act(user);
-        let (deeds, link) = (user.digest(now), user.link);
+        let (effects, link) = (user.take_effects(now), user.link);
         if let Some(due) = user.core.deadline().filter(|due| user.next_poll.is_none_or(|next| *due < next)) {
             user.next_poll = Some(due);
-            self.agenda.after(due.since(now.instant), Happening::Poll { user: index });
+            self.event_queue.after(due.since(now.instant), SimEvent::Poll { user: index });
         }
-        for deed in deeds {
-            match deed {
-                Deed::Send(server, message) => {
+        for effect in effects {
+            match effect {
+                UserEffect::Send(server, message) => {
                     self.send(Peer::Client(link), None, Peer::Server(server), message)
                 }
-                Deed::End(id, result) => self.end_call(index, id, result),
+                UserEffect::End(id, result) => self.end_call(index, id, result),
             }
         }
     }
@@ -290,14 +293,14 @@ impl Sim {
             Err(error) => say(format_args!("fails: {error}")),
         }
         self.trace.mix((id.0, result.is_ok()));
-        self.history.end(self.agenda.now, id, result);
+        self.history.end(self.event_queue.now, id, result);
         let call = self.history.call(id);
-        let signed = self.witness.check_certificate(call, &self.verifier, &self.suspects);
-        self.violations.extend(signed.and(self.check_kept(call)).err());
+        let signed = self.vote_monitor.check_certificate(call, &self.verifier, &self.suspects);
+        self.violations.extend(signed.and(self.check_durable(call)).err());
     }
 
     fn say(&self, detail: Detail, words: std::fmt::Arguments) {
-        self.trace.say(detail, self.agenda.now, words);
+        self.trace.say(detail, self.event_queue.now, words);
     }
 
     /// The server's host, and its twin's.

@@ -17,7 +17,7 @@ pub enum Node {
 
 /// Applies to every link. The default delivers everything, once, on time and in order.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct NetworkFaults {
     pub loss_percent: u64,
     pub duplicate_percent: u64,
     /// Each message is up to this much late, so that they pass each other.
@@ -30,7 +30,7 @@ pub struct Weather {
 pub type Filter = Box<dyn FnMut(Node, Node, &Message) -> bool>;
 
 pub struct Network {
-    pub weather: Weather,
+    pub faults: NetworkFaults,
     /// From and to.
     pub cuts: BTreeSet<(Node, Node)>,
     pub filters: Vec<Filter>,
@@ -39,23 +39,23 @@ pub struct Network {
 
 impl Network {
     pub fn new(rng: SeededRng) -> Self {
-        Self { weather: Weather::default(), cuts: BTreeSet::new(), filters: Vec::new(), rng }
+        Self { faults: NetworkFaults::default(), cuts: BTreeSet::new(), filters: Vec::new(), rng }
     }
 
     /// How late each copy of the message arrives.
-    pub fn fate(&mut self, from: Node, to: Node, message: &Message) -> [Option<Duration>; 2] {
+    pub fn delays_of_copies(&mut self, from: Node, to: Node, message: &Message) -> [Option<Duration>; 2] {
         if self.cuts.contains(&(from, to))
             || self.filters.iter_mut().any(|loses| loses(from, to, message))
-            || self.rng.percent(self.weather.loss_percent)
+            || self.rng.percent(self.faults.loss_percent)
         {
             return [None; 2];
         }
-        [Some(self.lateness()), self.rng.percent(self.weather.duplicate_percent).then(|| self.lateness())]
+        [Some(self.lateness()), self.rng.percent(self.faults.duplicate_percent).then(|| self.lateness())]
     }
 
     fn lateness(&mut self) -> Duration {
-        let straggles = self.rng.percent(self.weather.straggler_percent);
-        self.rng.up_to(if straggles { Duration::from_secs(3) } else { self.weather.jitter })
+        let straggles = self.rng.percent(self.faults.straggler_percent);
+        self.rng.up_to(if straggles { Duration::from_secs(3) } else { self.faults.jitter })
     }
 }
 

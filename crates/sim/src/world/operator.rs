@@ -16,21 +16,21 @@ use keel_proof::{Key, Op, Outcome, ProjectId, ServerId, Time};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
-use super::{Happening, Sim};
+use super::{Sim, SimEvent};
 use crate::history::{Ask, CallId};
 
 /// The auditor's own tags stay below this.
 pub const FIRST_TAG: Tag = Tag(1 << 62);
 
-const TURN: Duration = Duration::from_millis(20);
-const PATIENCE: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An operator's [`Transport`] into the simulator.
 #[derive(Clone, Default)]
-pub struct Switchboard(Rc<RefCell<Board>>);
+pub struct SimTransport(Rc<RefCell<TransportState>>);
 
 #[derive(Default)]
-struct Board {
+struct TransportState {
     now: Time,
     asked: u64,
     outgoing: Vec<(ServerId, Message)>,
@@ -41,8 +41,8 @@ struct Board {
     outcomes: BTreeMap<u64, Option<Outcome>>,
 }
 
-pub struct AtWork {
-    board: Switchboard,
+pub struct RunningJob {
+    state: SimTransport,
     job: Pin<Box<dyn Future<Output = ()>>>,
 }
 
@@ -53,16 +53,16 @@ impl Sim {
     /// Begins a job, which goes on as time passes. One that is still running is interrupted.
     pub fn operate<T: 'static>(
         &mut self,
-        job: impl AsyncFnOnce(Operator<Switchboard>) -> T + 'static,
+        job: impl AsyncFnOnce(Operator<SimTransport>) -> T + 'static,
     ) -> Job<T> {
-        let (board, result) = (Switchboard::default(), Rc::new(RefCell::new(None)));
+        let (state, result) = (SimTransport::default(), Rc::new(RefCell::new(None)));
         // So that a late reply to an earlier job is not taken for one to this.
-        board.0.borrow_mut().asked = self.now().as_micros() as u64;
+        state.0.borrow_mut().asked = self.now().as_micros() as u64;
         let (operator, slot) =
-            (Operator::new(Arc::clone(&self.directory), board.clone()), Rc::clone(&result));
+            (Operator::new(Arc::clone(&self.directory), state.clone()), Rc::clone(&result));
         let job = Box::pin(async move { drop(slot.replace(Some(job(operator).await))) });
-        if self.operator.replace(AtWork { board, job }).is_none() {
-            self.agenda.after(TURN, Happening::Operate);
+        if self.operator.replace(RunningJob { state, job }).is_none() {
+            self.event_queue.after(POLL_INTERVAL, SimEvent::Operate);
         }
         Job(result)
     }
@@ -78,68 +78,68 @@ impl Sim {
     }
 
     pub(super) fn run_operator(&mut self) {
-        let Some(mut at_work) = self.operator.take() else { return };
-        let board = Rc::clone(&at_work.board.0);
-        board.borrow_mut().now = self.clock().time;
-        if at_work.job.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+        let Some(mut running) = self.operator.take() else { return };
+        let state = Rc::clone(&running.state.0);
+        state.borrow_mut().now = self.clock().time;
+        if running.job.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
             return;
         }
-        self.operator = Some(at_work);
-        self.agenda.after(TURN, Happening::Operate);
-        let (board, auditor) = (&mut *board.borrow_mut(), self.auditor());
-        for (server, message) in board.outgoing.drain(..) {
+        self.operator = Some(running);
+        self.event_queue.after(POLL_INTERVAL, SimEvent::Operate);
+        let (state, auditor) = (&mut *state.borrow_mut(), self.auditor());
+        for (server, message) in state.outgoing.drain(..) {
             self.send(Peer::Client(self.users[auditor].link), None, Peer::Server(server), message);
         }
-        for (number, key, op) in board.to_submit.drain(..) {
-            board.submitted.push((number, self.ask(auditor, Ask::Administer(key, op))));
+        for (number, key, op) in state.to_submit.drain(..) {
+            state.submitted.push((number, self.ask(auditor, Ask::Administer(key, op))));
         }
         for (number, call) in
-            board.submitted.extract_if(.., |(_, call)| self.history.call(*call).ended.is_some())
+            state.submitted.extract_if(.., |(_, call)| self.history.call(*call).ended.is_some())
         {
-            board.outcomes.insert(number, self.history.call(call).outcome());
+            state.outcomes.insert(number, self.history.call(call).outcome());
         }
     }
 }
 
-impl AtWork {
-    pub fn hear(&self, from: ServerId, tag: Tag, reply: Reply) {
-        let board = &mut *self.board.0.borrow_mut();
-        board.replies.insert((from, tag), (reply, board.now));
+impl RunningJob {
+    pub fn on_reply(&self, from: ServerId, tag: Tag, reply: Reply) {
+        let state = &mut *self.state.0.borrow_mut();
+        state.replies.insert((from, tag), (reply, state.now));
     }
 }
 
-impl Switchboard {
+impl SimTransport {
     fn begin(&self, key: Key, op: Op) -> u64 {
-        let board = &mut *self.0.borrow_mut();
-        board.asked += 1;
-        board.to_submit.push((board.asked, key, op));
-        board.asked
+        let state = &mut *self.0.borrow_mut();
+        state.asked += 1;
+        state.to_submit.push((state.asked, key, op));
+        state.asked
     }
 
-    async fn until<T>(&self, mut ready: impl FnMut(&mut Board) -> Option<T>) -> T {
+    async fn until<T>(&self, mut ready: impl FnMut(&mut TransportState) -> Option<T>) -> T {
         poll_fn(|_| ready(&mut self.0.borrow_mut()).map_or(Poll::Pending, Poll::Ready)).await
     }
 }
 
-impl Transport for Switchboard {
+impl Transport for SimTransport {
     fn now(&self) -> Time {
         self.0.borrow().now
     }
 
     async fn ask(&self, questions: Vec<(ServerId, Question)>) -> Vec<Option<Heard>> {
         let send = |(server, question): (ServerId, Question)| {
-            let board = &mut *self.0.borrow_mut();
-            board.asked += 1;
-            let tag = Tag(FIRST_TAG.0 + board.asked);
-            board.outgoing.push((server, question.into_message(tag)));
+            let state = &mut *self.0.borrow_mut();
+            state.asked += 1;
+            let tag = Tag(FIRST_TAG.0 + state.asked);
+            state.outgoing.push((server, question.into_message(tag)));
             (server, tag)
         };
         let (began, calls) = (self.now(), Vec::from_iter(questions.into_iter().map(send)));
-        self.until(|board| {
-            let over =
-                board.now >= began + PATIENCE || calls.iter().all(|call| board.replies.contains_key(call));
+        self.until(|state| {
+            let over = state.now >= began + REPLY_TIMEOUT
+                || calls.iter().all(|call| state.replies.contains_key(call));
             let heard =
-                |call| board.replies.remove(call).map(|(reply, at)| Heard { reply, took: at.since(began) });
+                |call| state.replies.remove(call).map(|(reply, at)| Heard { reply, took: at.since(began) });
             over.then(|| calls.iter().map(heard).collect())
         })
         .await
@@ -147,7 +147,7 @@ impl Transport for Switchboard {
 
     async fn submit(&self, op: Op) -> Result<(), Error> {
         let number = self.begin(Key::new(ProjectId::CATALOG, ""), op);
-        match self.until(|board| board.outcomes.remove(&number)).await {
+        match self.until(|state| state.outcomes.remove(&number)).await {
             Some(Outcome::Saved(_)) => Ok(()),
             _ => Err(Error::Unavailable(Default::default())),
         }
@@ -155,13 +155,13 @@ impl Transport for Switchboard {
 
     async fn is_decided(&self, key: Key, op: Op) -> bool {
         let (number, end) = (self.begin(key, op), self.now() + STOPPED_AFTER);
-        self.until(|board| board.outcomes.remove(&number).or((board.now >= end).then_some(None)))
+        self.until(|state| state.outcomes.remove(&number).or((state.now >= end).then_some(None)))
             .await
             .is_some()
     }
 
     async fn pause(&self, time: Duration) {
         let end = self.now() + time;
-        self.until(|board| (board.now >= end).then_some(())).await;
+        self.until(|state| (state.now >= end).then_some(())).await;
     }
 }

@@ -15,8 +15,8 @@ use keel_store::Job;
 use keel_wire::Message;
 
 use super::disk::SimulatedDisk;
-use super::memory::Reader;
-use super::processor::{Letter, NetworkThreads, PartThread, Processors};
+use super::page_cache::Reader;
+use super::processor::{AdmittedMessage, NetworkThreads, PartThread, Processors};
 use super::storage::{Finish, Storage};
 use crate::{SeededRng, Shape};
 
@@ -49,7 +49,7 @@ pub struct Process {
     /// When the signer is next free.
     signer_free: Instant,
     /// How long the parts take to hear each other.
-    mail_time: Duration,
+    inter_part_delay: Duration,
     prefetch_time: Duration,
     rng: SeededRng,
     actions: Vec<Action>,
@@ -72,14 +72,14 @@ impl Process {
         mut rng: SeededRng,
         out: &mut Vec<Effect>,
     ) -> Self {
-        disk.empty_memory(shape.cold_disks.is_some());
+        disk.reset_page_cache(shape.cold_disks.is_some());
         let (log, unflushed, recovered) = disk.recover(&context.directory, &context.verifier);
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
             vec![(Part::Reads, Box::new(ReadServer::new(context.clone(), &recovered, now)))];
         if context.directory.servers[&context.me].role == Role::Primary {
-            let primary =
+            let consensus =
                 Consensus::new(context.clone(), &recovered, now).offloading_from(shape.offload_weight);
-            machines.push((Part::Consensus, Box::new(primary)));
+            machines.push((Part::Consensus, Box::new(consensus)));
             machines.push((Part::Chunks, Box::new(ChunkServer::new(context.clone(), now, shape.periods))));
         }
         out.extend(machines.iter().map(|(part, _)| Effect::Later(Duration::ZERO, Task::Poll(*part))));
@@ -98,18 +98,18 @@ impl Process {
             admission: Admission::new(context.directory.clone()),
             context,
             signer_free: now.instant,
-            mail_time: rng.millis(0..2),
+            inter_part_delay: rng.millis(0..2),
             rng,
             actions: Vec::new(),
         }
     }
 
     pub fn run(&mut self, now: Now, task: Task, out: &mut Vec<Effect>) {
-        let is_depots = matches!(
+        let is_chunk_server = matches!(
             task,
             Task::Input(Part::Chunks, _) | Task::Poll(Part::Chunks) | Task::FinishStep(Part::Chunks)
         );
-        self.storage.disk.swap_reader(if is_depots { Reader::Depot } else { Reader::Machine });
+        self.storage.disk.swap_reader(if is_chunk_server { Reader::ChunkServer } else { Reader::Machine });
         match task {
             Task::Input(part, Input::Message(from, message)) if from != Peer::Server(self.context.me) => {
                 self.admit(now, part, from, message, out);
@@ -149,7 +149,7 @@ impl Process {
         match self.admission.admit(now.instant, (from, account), &message, bytes) {
             Ok(()) if self.processors.is_none() => self.handle(now, part, Input::Message(from, message), out),
             Ok(()) => {
-                if self.network.receive(part, Letter { from, account, message }) {
+                if self.network.receive(part, AdmittedMessage { from, account, message }) {
                     self.finish_reading(now, out);
                 }
             }
@@ -165,10 +165,10 @@ impl Process {
     /// Hands over what the network's threads were reading, and has them read the next message.
     fn finish_reading(&mut self, now: Now, out: &mut Vec<Effect>) {
         let Some(processors) = self.processors else { return };
-        if let Some((part, letter)) = self.network.finish_reading()
+        if let Some((part, admitted)) = self.network.finish_reading()
             && let Some(at) = self.thread_of(part)
         {
-            self.threads[at].timed.mailbox.post(now.instant, letter);
+            self.threads[at].timed.mailbox.post(now.instant, admitted);
             self.wake(now, at, out);
         }
         let time = self.network.begin_reading(now, processors, &self.context.verifier, &mut self.admission);
@@ -270,7 +270,10 @@ impl Process {
                     out.extend(output.map(|it| Effect::Later(time, Task::Input(part, Input::Computed(it)))));
                 }
                 Action::Tell(part, ref event) => {
-                    out.push(Effect::Later(self.mail_time, Task::Input(part, Input::Event(event.clone()))));
+                    out.push(Effect::Later(
+                        self.inter_part_delay,
+                        Task::Input(part, Input::Event(event.clone())),
+                    ));
                     out.push(Effect::Outward(action));
                 }
                 action => out.push(Effect::Outward(action)),

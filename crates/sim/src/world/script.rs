@@ -14,14 +14,14 @@ use keel_proof::{
 };
 use keel_proof::{Epoch, Position, SiteId, Verifier, VersionNumber};
 
-use super::agenda::Agenda;
+use super::event_queue::EventQueue;
 use super::host::{Host, Reach};
 use super::links::Links;
 use super::network::Network;
 use super::trace::Trace;
 use super::user::User;
 use super::{Detail, Node, Sim};
-use crate::check::{self, Suspects, Verdict, Witness};
+use crate::check::{self, Suspects, Verdict, VoteMonitor};
 use crate::history::{Ask, Call, CallId, History, Told};
 use crate::shape::key;
 use crate::{SeededRng, Shape};
@@ -52,11 +52,11 @@ impl Sim {
             network: Network::new(rng.fork()),
             links: shape.links.map(|capacity| Links::new(capacity, rng.fork())),
             copies: Default::default(),
-            witness: Witness::new(&directory),
+            vote_monitor: VoteMonitor::new(&directory),
             projects: Vec::new(),
             history: History::default(),
             rare: BTreeMap::new(),
-            agenda: Agenda::new(),
+            event_queue: EventQueue::new(),
             leaders: BTreeMap::new(),
             finals: BTreeMap::new(),
             suspects: Suspects::default(),
@@ -121,7 +121,7 @@ impl Sim {
         let (now, nonce) = (self.clock(), self.history.calls.len());
         self.say(Detail::Calls, format_args!("u{user} #{nonce} asks {ask:?}"));
         let signed = self.users[user].sign(now, nonce as u64, &ask);
-        let id = self.history.begin(self.agenda.now, user, ask, signed);
+        let id = self.history.begin(self.event_queue.now, user, ask, signed);
         self.users[user].begin(now, id, &self.history);
         self.run_user(user, |_| {});
         id
@@ -146,7 +146,7 @@ impl Sim {
 
     /// Returns whether the condition came true within `limit`. It is tested after every event.
     pub fn run_until(&mut self, limit: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
-        let limit = self.agenda.now + limit;
+        let limit = self.event_queue.now + limit;
         while !condition(self) {
             if !self.step(limit) {
                 return false;
@@ -157,7 +157,7 @@ impl Sim {
 
     /// Since the founding.
     pub fn now(&self) -> Duration {
-        self.agenda.now
+        self.event_queue.now
     }
 
     /// Since the server's last start.
@@ -181,16 +181,16 @@ impl Sim {
 
     /// Those that were founded, the catalog first, and then those that have split off.
     pub fn rings(&self) -> Vec<RingId> {
-        self.witness.rings()
+        self.vote_monitor.rings()
     }
 
     pub fn range(&self, ring: RingId) -> &KeyRange {
-        &self.witness.committee(ring).range
+        &self.vote_monitor.committee(ring).range
     }
 
     /// In the newest epoch that any server has entered.
     pub fn members(&self, ring: RingId) -> Vec<ServerId> {
-        self.witness.committee(ring).servers().collect()
+        self.vote_monitor.committee(ring).servers().collect()
     }
 
     /// Has a user read the catalog's layout, as the real client does before it uses a ring.
@@ -234,10 +234,10 @@ impl Sim {
     pub fn has_voted_since(&self, server: ServerId, time: Duration) -> bool {
         self.rings().iter().filter(|ring| self.members(**ring).contains(&server)).all(|ring| {
             let lately = |last: &BTreeMap<_, Duration>| last.get(&(server, *ring)) >= Some(&time);
-            lately(&self.witness.last_votes)
-                || lately(&self.witness.last_fit)
+            lately(&self.vote_monitor.last_votes)
+                || lately(&self.vote_monitor.last_fit)
                     && self.is_liar(self.leader(*ring))
-                    && self.witness.last_rise.get(&(server, *ring)).is_some_and(|(at, _)| *at >= time)
+                    && self.vote_monitor.last_rise.get(&(server, *ring)).is_some_and(|(at, _)| *at >= time)
         })
     }
 
@@ -252,7 +252,7 @@ impl Sim {
     }
 
     pub fn committee(&self, ring: RingId) -> &keel_proof::Committee {
-        self.witness.committee(ring)
+        self.vote_monitor.committee(ring)
     }
 
     pub fn holds_nothing_of(&self, server: ServerId, project: ProjectId) -> bool {
@@ -283,7 +283,7 @@ impl Sim {
                 self.suspects.check_accusation(Node::User(user), Node::Server(server), "it lied")?;
             }
         }
-        self.history.calls.iter().try_for_each(|call| self.check_kept(call))?;
+        self.history.calls.iter().try_for_each(|call| self.check_durable(call))?;
         check::history(&self.history)
     }
 
@@ -293,27 +293,27 @@ impl Sim {
     }
 
     /// Whether each ring's present members have what was saved, with no help from those who have left.
-    pub fn check_handed_on(&self) -> Verdict {
-        self.history.calls.iter().try_for_each(|call| self.check_kept_since(call, Epoch(u64::MAX)))
+    pub fn check_current_members_hold_saves(&self) -> Verdict {
+        self.history.calls.iter().try_for_each(|call| self.check_durable_since(call, Epoch(u64::MAX)))
     }
 
-    pub(super) fn check_kept(&self, call: &Call) -> Verdict {
+    pub(super) fn check_durable(&self, call: &Call) -> Verdict {
         let (Some(Told::Outcome(told)), Some(signed)) = (call.told(), &self.history.original(call).signed)
         else {
             return Ok(());
         };
         // A user may hear of a block before any server tells its other parts.
-        let ordered = self.witness.ordered_in(signed.request()).unwrap_or(told.certificate.header.epoch);
-        self.check_kept_since(call, ordered)
+        let ordered = self.vote_monitor.ordered_in(signed.request()).unwrap_or(told.certificate.header.epoch);
+        self.check_durable_since(call, ordered)
     }
 
-    fn check_kept_since(&self, call: &Call, epoch: Epoch) -> Verdict {
+    fn check_durable_since(&self, call: &Call, epoch: Epoch) -> Verdict {
         let Ask::Save(key, ..) = &self.history.original(call).ask else { return Ok(()) };
-        let floor_stores = self.witness.floor_stores(key, epoch);
+        let committees = self.vote_monitor.committees_since(key, epoch);
         let disk_of = |server: ServerId| &self.hosts[server.0 as usize].disk;
-        check::kept(
+        check::is_durable(
             &check::saved_chunks(&self.history, call, self.now()),
-            &floor_stores,
+            &committees,
             disk_of,
             &self.suspects,
         )

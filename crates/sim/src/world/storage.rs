@@ -176,7 +176,7 @@ impl Storage {
     fn finish_lane_commit(&mut self, now: Instant, part: Part, out: &mut Vec<Effect>) {
         let commit = self.lanes.entry(part).or_default().in_flight.take();
         let Commit { writes, ticket, flushes, checkpoints } = commit.expect("a commit was begun");
-        writes.iter().for_each(|write| self.disk.harden(write));
+        writes.iter().for_each(|write| self.disk.make_durable(write));
         (0..flushes).for_each(|_| self.wal_writer.flushed());
         out.extend(ticket.map(|ticket| report(part, Input::Synced(ticket))));
         for (ticket, snapshots) in checkpoints {

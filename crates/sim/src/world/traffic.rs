@@ -10,7 +10,7 @@ use keel_wire::{Lane, Message};
 use super::forger::is_forgers;
 use super::host::Side;
 use super::links::{End, Outcome, Route, Step};
-use super::{Detail, Happening, LOCAL_DELAY, Node, Sim};
+use super::{Detail, LOCAL_DELAY, Node, Sim, SimEvent};
 
 /// A frame's length, and the header and tag of a TLS record.
 const FRAMING_BYTES: u64 = 26;
@@ -36,12 +36,12 @@ impl Sim {
         let Some((here, there)) = self.end(sender).zip(self.end(receiver)) else { return };
         let delay = self.directory.delay(here.site, there.site).max(LOCAL_DELAY);
         let route = Route { from: here, to: there, lane: lane_of(&message), delay };
-        let [first, second] = self.network.fate(sender, receiver, &message);
+        let [first, second] = self.network.delays_of_copies(sender, receiver, &message);
         let arrow = if first.is_some() { "->" } else { "-x" };
         self.say(Detail::Messages, format_args!("{sender} {arrow} {receiver} {message:?}"));
         self.trace.mix((sender, receiver));
         let envelope = Envelope { from, side, to, message };
-        self.show_forger(&envelope);
+        self.show_to_forger(&envelope);
         if let Some(late) = second {
             self.carry(route, envelope.clone(), late);
         }
@@ -52,11 +52,11 @@ impl Sim {
 
     fn carry(&mut self, route: Route, envelope: Envelope, late: Duration) {
         let Some(links) = &mut self.links else {
-            return self.agenda.after(route.delay + late, Happening::Arrival(envelope));
+            return self.event_queue.after(route.delay + late, SimEvent::Arrival(envelope));
         };
         let (bytes, mut outcomes) = (size_of(&envelope.message), Vec::new());
-        self.copies.count(&envelope.message, &self.witness);
-        if !links.send(self.agenda.now, route, bytes, (envelope, late), &mut outcomes) {
+        self.copies.count(&envelope.message, &self.vote_monitor);
+        if !links.send(self.event_queue.now, route, bytes, (envelope, late), &mut outcomes) {
             *self.rare.entry(RareEvent::DroppedMessage).or_default() += 1;
         }
         self.plan(outcomes);
@@ -64,15 +64,21 @@ impl Sim {
 
     pub(super) fn run_links(&mut self, step: Step) {
         let mut outcomes = Vec::new();
-        self.links.as_mut().expect("links planned the step").resume(self.agenda.now, step, &mut outcomes);
+        self.links.as_mut().expect("links planned the step").resume(
+            self.event_queue.now,
+            step,
+            &mut outcomes,
+        );
         self.plan(outcomes);
     }
 
     fn plan(&mut self, outcomes: Vec<Outcome<InTransit>>) {
         for outcome in outcomes {
             match outcome {
-                Outcome::Later(delay, step) => self.agenda.after(delay, Happening::Transit(step)),
-                Outcome::Arrived((envelope, late)) => self.agenda.after(late, Happening::Arrival(envelope)),
+                Outcome::Later(delay, step) => self.event_queue.after(delay, SimEvent::Transit(step)),
+                Outcome::Arrived((envelope, late)) => {
+                    self.event_queue.after(late, SimEvent::Arrival(envelope))
+                }
                 Outcome::Measured(route, queueing, bytes) => {
                     if let (Node::Server(from), Node::Server(to)) = (route.from.node, route.to.node) {
                         let (host, _) = self.hosts_of(from);

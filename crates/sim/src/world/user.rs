@@ -20,31 +20,31 @@ use crate::history::{Ask, CallId, History, Told};
 use crate::shape::key;
 
 /// The deadlines that the `keel` command has.
-const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
-const READ_PATIENCE: Duration = Duration::from_secs(10);
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct User {
     pub site: SiteId,
     pub link: Link,
     pub core: Core,
-    /// Where the core's outputs go, until [`User::digest`].
+    /// Where the core's outputs go, until [`User::take_effects`].
     pub outputs: Vec<Output>,
     pub next_poll: Option<Instant>,
     session: Session,
     /// Reads the layout, which is no call of the user's.
-    visitor: Session,
+    anonymous: Session,
     layout_read: Option<Tag>,
     under_way: BTreeMap<Tag, (CallId, Stage)>,
 }
 
-pub enum Deed {
+pub enum UserEffect {
     Send(ServerId, Message),
     End(CallId, Result<Told, Error>),
 }
 
 enum Stage {
     /// These chunks go ahead of the request.
-    Stocking(SignedUpdate, Vec<Chunk>),
+    Uploading(SignedUpdate, Vec<Chunk>),
     Asking,
     Reading(Key, Range<u64>),
     /// With the pages so far.
@@ -69,7 +69,7 @@ impl User {
             outputs: Vec::new(),
             next_poll: None,
             session: Session::new(key("user", number), directory.cluster, &link.key),
-            visitor: Session::new(key("link", number), directory.cluster, &link.key),
+            anonymous: Session::new(key("link", number), directory.cluster, &link.key),
             layout_read: None,
             under_way: BTreeMap::new(),
         }
@@ -102,7 +102,7 @@ impl User {
                     }
                     _ => Vec::new(),
                 };
-                return self.stock(now, id, signed(), ahead);
+                return self.upload_then_submit(now, id, signed(), ahead);
             }
             Ask::Recall(_) => {
                 let (key, request) = (signed().request().key.clone(), signed().request_key());
@@ -125,25 +125,25 @@ impl User {
     }
 
     /// Takes the core's outputs, and starts the next step of any call that has one.
-    pub fn digest(&mut self, now: Now) -> Vec<Deed> {
-        let mut deeds = Vec::new();
+    pub fn take_effects(&mut self, now: Now) -> Vec<UserEffect> {
+        let mut effects = Vec::new();
         while !self.outputs.is_empty() {
             for output in std::mem::take(&mut self.outputs) {
                 match output {
-                    Output::Send(server, message) => deeds.push(Deed::Send(server, message)),
+                    Output::Send(server, message) => effects.push(UserEffect::Send(server, message)),
                     Output::Finished(tag, done) if self.layout_read == Some(tag) => {
                         self.learn_layout(done.ok())
                     }
                     Output::Finished(tag, done) => {
                         let (id, stage) = self.under_way.remove(&tag).expect("an operation finishes once");
                         let result = done.map(|done| self.advance(now, id, stage, done)).transpose();
-                        deeds.extend(result.map(|result| Deed::End(id, result)));
+                        effects.extend(result.map(|result| UserEffect::End(id, result)));
                     }
                     Output::LayoutOutdated => self.read_layout(now),
                 }
             }
         }
-        deeds
+        effects
     }
 
     pub fn read_layout(&mut self, now: Now) {
@@ -156,9 +156,9 @@ impl User {
                 deleted: false,
                 limit: PAGE_ITEMS,
             };
-            let read = Operation::Read { query, span: None, recency: Recency::Within(READ_PATIENCE) };
+            let read = Operation::Read { query, span: None, recency: Recency::Within(READ_TIMEOUT) };
             self.layout_read =
-                Some(self.core.start(now, &self.visitor, read, READ_PATIENCE, &mut self.outputs));
+                Some(self.core.start(now, &self.anonymous, read, READ_TIMEOUT, &mut self.outputs));
         }
     }
 
@@ -187,8 +187,8 @@ impl User {
     fn advance(&mut self, now: Now, id: CallId, stage: Stage, done: Done) -> Option<Told> {
         match (stage, done) {
             (_, Done::Updated(outcome)) => Some(Told::Outcome(outcome)),
-            (Stage::Stocking(signed, ahead), _) => {
-                self.stock(now, id, signed, ahead);
+            (Stage::Uploading(signed, ahead), _) => {
+                self.upload_then_submit(now, id, signed, ahead);
                 None
             }
             (
@@ -248,11 +248,11 @@ impl User {
         );
     }
 
-    fn stock(&mut self, now: Now, id: CallId, signed: SignedUpdate, mut ahead: Vec<Chunk>) {
+    fn upload_then_submit(&mut self, now: Now, id: CallId, signed: SignedUpdate, mut ahead: Vec<Chunk>) {
         match ahead.pop() {
             Some(chunk) => {
                 let key = signed.request().key.clone();
-                self.start(now, id, Operation::PutChunk { key, chunk }, Stage::Stocking(signed, ahead));
+                self.start(now, id, Operation::PutChunk { key, chunk }, Stage::Uploading(signed, ahead));
             }
             None => self.start(now, id, Operation::Update(signed), Stage::Asking),
         }
@@ -269,8 +269,8 @@ impl User {
 
     fn start(&mut self, now: Now, id: CallId, operation: Operation, stage: Stage) {
         let reads = matches!(operation, Operation::Read { .. } | Operation::Recall { .. });
-        let patience = if reads { READ_PATIENCE } else { UPDATE_PATIENCE };
-        let tag = self.core.start(now, &self.session, operation, patience, &mut self.outputs);
+        let timeout = if reads { READ_TIMEOUT } else { UPDATE_TIMEOUT };
+        let tag = self.core.start(now, &self.session, operation, timeout, &mut self.outputs);
         self.under_way.insert(tag, (id, stage));
     }
 }

@@ -185,7 +185,7 @@ fn a_secondary_cannot_make_a_rings_past_members_erase_their_keys() {
     let proven_order = ProvenOrder::new(founding_summary, Vec::new(), order);
     let instruction = Instruction { ring: child_ring, proven_order, epoch_changes, prepared: None };
     for victim in &founders {
-        sim.pester(
+        sim.inject_from_user(
             1,
             *victim,
             Message::Consensus(ToConsensus::AdminOrder(Tag(u64::MAX / 8), Box::new(instruction.clone()))),

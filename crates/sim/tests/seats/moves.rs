@@ -12,7 +12,7 @@ use keel_proof::VersionNumber;
 use keel_proof::{
     BatchSignature, Blob, Certificate, Claim, Header, Outcome, Phase, QuorumCert, RingId, ServerId,
 };
-use keel_sim::{Ask, CallId, DAWN, Node, Sim, Told, key};
+use keel_sim::{Ask, CallId, Node, START_TIME, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reads::ToReads;
@@ -195,7 +195,7 @@ fn answer_with_stolen_keys(sim: &mut Sim, user: usize, mut answer: keel_proof::A
         user,
         Ask::Read { key: sim.file("file"), version: None, range: 0..0, recency: Recency::Within(secs(1)) },
     );
-    let header = Header { time: DAWN + sim.now(), ..answer.certificate.header.clone() };
+    let header = Header { time: START_TIME + sim.now(), ..answer.certificate.header.clone() };
     let view = answer.certificate.view;
     let statement =
         sim.directory.rings[&RING].statement(Claim::Vote(Phase::Commit, header.vote_target(view)));
@@ -263,10 +263,10 @@ fn a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it(
     let ordered_in = told_in(sim.history.call(CallId(save)));
     assert!(told_in(sim.call(1, Ask::Recall(CallId(save)))) > ordered_in);
     assert_eq!(sim.check(), Ok(()));
-    assert_eq!(sim.check_handed_on().unwrap_err().promise, "saved content is on 2f+1 disks");
+    assert_eq!(sim.check_current_members_hold_saves().unwrap_err().promise, "saved content is on 2f+1 disks");
 
     sim.reconnect();
-    assert!(sim.run_until(JOB, |sim| sim.check_handed_on().is_ok()));
+    assert!(sim.run_until(JOB, |sim| sim.check_current_members_hold_saves().is_ok()));
 }
 
 #[test]

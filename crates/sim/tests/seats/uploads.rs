@@ -22,7 +22,7 @@ fn upload(sim: &mut Sim) -> Content {
     for chunk in chunks {
         let put =
             Message::Chunks(ToChunks::Upload(uploader, Step::Put { bytes: chunk.bytes, relays: Vec::new() }));
-        sim.members(RING).into_iter().for_each(|member| sim.pester(USER, member, put.clone()));
+        sim.members(RING).into_iter().for_each(|member| sim.inject_from_user(USER, member, put.clone()));
     }
     sim.run_for(secs(2));
     content

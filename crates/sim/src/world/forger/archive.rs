@@ -9,7 +9,7 @@ use super::piece::{Piece, Visitor};
 use crate::{Node, SeededRng};
 
 /// How many different pieces of one type are kept from one sender.
-const SHELF: usize = 16;
+const SAMPLES_KEPT: usize = 16;
 
 /// Each shelf is a `Vec` of the type that its key names, oldest first.
 #[derive(Default)]
@@ -43,11 +43,11 @@ impl Archive {
     fn draw<T: Piece>(&self, victim: Node, rng: &mut SeededRng) -> Option<T> {
         let name = type_name::<T>();
         let of_victim = self.0.get(&(name, victim)).filter(|_| rng.percent(50));
-        let shelf = of_victim.or_else(|| {
-            let shelves = self.0.range((name, Node::FIRST)..).take_while(|((kept, _), _)| *kept == name);
-            rng.shuffled(shelves.map(|(_, shelf)| shelf).collect()).pop()
+        let samples = of_victim.or_else(|| {
+            let all_samples = self.0.range((name, Node::FIRST)..).take_while(|((kept, _), _)| *kept == name);
+            rng.shuffled(all_samples.map(|(_, samples)| samples).collect()).pop()
         })?;
-        Some(rng.pick(shelf.downcast_ref::<Vec<T>>()?))
+        Some(rng.pick(samples.downcast_ref::<Vec<T>>()?))
     }
 }
 
@@ -55,14 +55,15 @@ impl Visitor for Collector<'_> {
     /// A full shelf loses one of its later pieces, so the earliest stay for the whole run.
     fn visit<T: Piece>(&mut self, piece: &mut T) {
         if !T::NAMES_A_KIND {
-            let shelf = self.archive.0.entry((type_name::<T>(), self.sender));
-            let shelf = shelf.or_insert_with(|| Box::new(Vec::<T>::new()));
-            let shelf = shelf.downcast_mut::<Vec<T>>().expect("a shelf holds the type that its key names");
-            if !shelf.contains(piece) {
-                if shelf.len() == SHELF {
-                    shelf.remove(SHELF / 4 + self.rng.below(SHELF - SHELF / 4));
+            let samples = self.archive.0.entry((type_name::<T>(), self.sender));
+            let samples = samples.or_insert_with(|| Box::new(Vec::<T>::new()));
+            let samples =
+                samples.downcast_mut::<Vec<T>>().expect("samples are of the type that their key names");
+            if !samples.contains(piece) {
+                if samples.len() == SAMPLES_KEPT {
+                    samples.remove(SAMPLES_KEPT / 4 + self.rng.below(SAMPLES_KEPT - SAMPLES_KEPT / 4));
                 }
-                shelf.push(piece.clone());
+                samples.push(piece.clone());
             }
         }
         piece.visit_parts(self);

@@ -18,7 +18,7 @@ use keel_proof::{Delegation, ServerId};
 use keel_wire::Message;
 
 use super::traffic::Envelope;
-use super::{Detail, Happening, Node, Sim};
+use super::{Detail, Node, Sim, SimEvent};
 use crate::{SeededRng, key};
 use archive::Archive;
 use kind::{BLANKS, Kind, Subject};
@@ -30,14 +30,14 @@ const FORGERIES: u64 = 4;
 const MOST_PIECES: u64 = 32;
 
 /// A forgery arrives within this time.
-const HASTE: Duration = Duration::from_millis(10);
+const MAX_FORGERY_DELAY: Duration = Duration::from_millis(10);
 
 /// The forger's connections are numbered from here, far above those of honest users.
 const FIRST_LINK: u64 = 1 << 40;
 
 /// Who a forgery comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Guise {
+pub enum Identity {
     /// A member, another primary or a secondary. It counts as a liar.
     Server(ServerId),
     /// A connection with the pass of a user who may write to every project.
@@ -50,13 +50,13 @@ pub struct Forger {
     senders: Vec<Sender>,
     archive: Archive,
     overheard: BTreeMap<(Node, Subject), u64>,
-    sent: BTreeSet<(Guise, Kind)>,
+    sent: BTreeSet<(Identity, Kind)>,
     rng: SeededRng,
 }
 
 #[derive(Clone, Copy)]
 struct Sender {
-    guise: Guise,
+    identity: Identity,
     peer: Peer,
     delegation: Option<Delegation>,
 }
@@ -66,30 +66,30 @@ struct OwnDelegation(Delegation);
 
 impl Sim {
     /// From now on, genuine pieces are collected for [`Self::forge_as`].
-    pub fn overhear(&mut self) {
+    pub fn start_eavesdropping(&mut self) {
         let (senders, archive, overheard, sent) = Default::default();
         self.forger.get_or_insert_with(|| Forger { senders, archive, overheard, sent, rng: self.rng.fork() });
     }
 
     /// From now on, forgeries come in these guises too.
-    pub fn forge_as(&mut self, guises: &[Guise]) {
-        self.tell_of(format_args!("forgeries come from {guises:?}"));
-        self.overhear();
-        for &guise in guises {
-            if let Guise::Server(server) = guise {
+    pub fn forge_as(&mut self, identities: &[Identity]) {
+        self.trace_fault(format_args!("forgeries come from {identities:?}"));
+        self.start_eavesdropping();
+        for &identity in identities {
+            if let Identity::Server(server) = identity {
                 self.suspects.liars.insert(server);
             }
-            let sender = self.sender(guise);
+            let sender = self.sender(identity);
             self.forger.iter_mut().for_each(|forger| forger.senders.push(sender));
         }
     }
 
     /// How many kinds of message have not been forged in this guise.
-    pub fn kinds_unforged(&self, guise: Guise) -> usize {
-        BLANKS.len() - self.forger.iter().flat_map(|it| &it.sent).filter(|(by, _)| *by == guise).count()
+    pub fn kinds_unforged(&self, identity: Identity) -> usize {
+        BLANKS.len() - self.forger.iter().flat_map(|it| &it.sent).filter(|(by, _)| *by == identity).count()
     }
 
-    pub(super) fn show_forger(&mut self, genuine: &Envelope) {
+    pub(super) fn show_to_forger(&mut self, genuine: &Envelope) {
         let Some(mut forger) = self.forger.take() else { return };
         let mut message = genuine.message.clone();
         let count = forger.overheard.entry((self.node(genuine.to), Subject::of(&mut message))).or_default();
@@ -108,7 +108,7 @@ impl Sim {
                 format_args!("{} => {} {message:?}", self.node(*from), self.node(*to)),
             );
             if from != to {
-                self.agenda.after(forger.rng.up_to(HASTE), Happening::Arrival(forgery));
+                self.event_queue.after(forger.rng.up_to(MAX_FORGERY_DELAY), SimEvent::Arrival(forgery));
             }
         }
         self.forger = Some(forger);
@@ -133,29 +133,32 @@ impl Sim {
         let mut candidates = rng.shuffled(senders.iter().collect()).into_iter();
         let in_its_role = candidates.clone().find(|sender| role(sender.peer) == role(genuine.from));
         let sender = in_its_role.filter(|_| !is_from_scratch && rng.percent(80)).or(candidates.next());
-        let Sender { guise, peer: from, delegation } = *sender.expect("the forger has a guise");
+        let Sender { identity, peer: from, delegation } = *sender.expect("the forger has an identity");
         if is_from_scratch {
             // Forgeries grow rare as a run goes on, so chance alone may never reach the last kind.
-            let is_new = |blank: &&Message| !sent.contains(&(guise, Subject::of(&mut (*blank).clone()).kind));
+            let is_new =
+                |blank: &&Message| !sent.contains(&(identity, Subject::of(&mut (*blank).clone()).kind));
             message = BLANKS.iter().find(is_new).cloned().unwrap_or(message);
         }
         archive.splice(&mut message, self.node(to), percent, rng);
         if let Some(delegation) = delegation.filter(|_| rng.percent(80)) {
             message.visit_parts(&mut OwnDelegation(delegation));
         }
-        sent.insert((guise, Subject::of(&mut message).kind));
+        sent.insert((identity, Subject::of(&mut message).kind));
         Envelope { from, side: None, to, message }
     }
 
-    fn sender(&self, guise: Guise) -> Sender {
-        let (user, nth) = match guise {
-            Guise::Server(server) => return Sender { guise, peer: Peer::Server(server), delegation: None },
-            Guise::Writer => (key("user", 1), 0),
-            Guise::Stranger => (key("stranger", 0), 1),
+    fn sender(&self, identity: Identity) -> Sender {
+        let (user, nth) = match identity {
+            Identity::Server(server) => {
+                return Sender { identity, peer: Peer::Server(server), delegation: None };
+            }
+            Identity::Writer => (key("user", 1), 0),
+            Identity::Stranger => (key("stranger", 0), 1),
         };
         let link = Link { number: FIRST_LINK + u64::from(nth), key: key("forger's link", nth).public() };
         Sender {
-            guise,
+            identity,
             peer: Peer::Client(link),
             delegation: Some(Delegation::new(&user, self.directory.cluster, &link.key)),
         }

@@ -294,8 +294,11 @@ impl<T> Links<T> {
     ) -> Duration {
         let [here, there] = [route.from.site, route.to.site].map(|site| self.site_link(site).loss_percent);
         let loss_percent = if route.from.site == route.to.site { 0.0 } else { here.max(there) };
-        let mut losses =
-            |_| std::iter::repeat_with(|| self.rng.rarely(loss_percent)).take_while(|lost| *lost).count();
+        let mut losses = |_| {
+            std::iter::repeat_with(|| self.rng.fractional_percent(loss_percent))
+                .take_while(|lost| *lost)
+                .count()
+        };
         let most_losses = (0..bytes.div_ceil(PAYLOAD_BYTES)).map(&mut losses).max().unwrap_or(0);
         let Some(Connection { in_order_at, has_overflowed, .. }) = self.connections.get_mut(&id) else {
             return Duration::ZERO;

@@ -1,7 +1,7 @@
 use keel_proof::ServerId;
 
 use super::*;
-use crate::world::agenda::Agenda;
+use crate::world::event_queue::EventQueue;
 
 const DELAY: Duration = Duration::from_millis(25);
 const MB: u64 = 1_000_000;
@@ -9,7 +9,7 @@ const MB: u64 = 1_000_000;
 /// Primaries at sites of their own. Messages are numbers.
 struct Bench {
     links: Links<u32>,
-    agenda: Agenda<Step>,
+    event_queue: EventQueue<Step>,
     /// In order of arrival, with the time in milliseconds.
     arrived: Vec<(u32, u128)>,
 }
@@ -18,22 +18,22 @@ impl Bench {
     fn new(primary_mbit_s: Option<u64>, loss_percent: f64) -> Self {
         let site = SiteLink { mbit_s: None, loss_percent };
         let links = Links::new(Capacity { primary_mbit_s, site, ..Capacity::default() }, SeededRng::new(0));
-        Self { links, agenda: Agenda::new(), arrived: Vec::new() }
+        Self { links, event_queue: EventQueue::new(), arrived: Vec::new() }
     }
 
     fn send(&mut self, [from, to]: [u16; 2], lane: Lane, bytes: u64, number: u32) -> bool {
         let end = |n: u16| End { node: Node::Server(ServerId(n.into())), site: SiteId(n), is_primary: true };
         let (route, mut out) = (Route { from: end(from), to: end(to), lane, delay: DELAY }, Vec::new());
-        let is_taken = self.links.send(self.agenda.now, route, bytes, number, &mut out);
+        let is_taken = self.links.send(self.event_queue.now, route, bytes, number, &mut out);
         self.note(out);
         is_taken
     }
 
     fn run_for(&mut self, seconds: u64) {
-        let limit = self.agenda.now + Duration::from_secs(seconds);
-        while let Some(step) = self.agenda.next(limit) {
+        let limit = self.event_queue.now + Duration::from_secs(seconds);
+        while let Some(step) = self.event_queue.next(limit) {
             let mut out = Vec::new();
-            self.links.resume(self.agenda.now, step, &mut out);
+            self.links.resume(self.event_queue.now, step, &mut out);
             self.note(out);
         }
     }
@@ -41,8 +41,8 @@ impl Bench {
     fn note(&mut self, out: Vec<Outcome<u32>>) {
         for outcome in out {
             match outcome {
-                Outcome::Later(delay, step) => self.agenda.after(delay, step),
-                Outcome::Arrived(number) => self.arrived.push((number, self.agenda.now.as_millis())),
+                Outcome::Later(delay, step) => self.event_queue.after(delay, step),
+                Outcome::Arrived(number) => self.arrived.push((number, self.event_queue.now.as_millis())),
                 Outcome::Measured(..) => {}
             }
         }

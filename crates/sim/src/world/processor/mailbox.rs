@@ -10,16 +10,16 @@ use keel_machine::admission::Account;
 use keel_machine::{Backlog, GroupFairQueue, Input, Instant, Next};
 use keel_wire::Lane;
 
-use super::Letter;
+use super::AdmittedMessage;
 
 const SERVER_RUN: Budget = Budget { messages: 512, time: Duration::from_millis(4) };
 const CLIENT_RUN: Budget = Budget { messages: 128, time: Duration::from_millis(2) };
 
 const FIRST_TURN: Duration = Duration::from_micros(10);
 
-pub type Line = (Account, Lane);
+pub type QueueId = (Account, Lane);
 
-fn group_of((account, lane): Line) -> Line {
+fn group_of((account, lane): QueueId) -> QueueId {
     (account.group(), lane)
 }
 
@@ -28,15 +28,15 @@ pub struct Mailbox {
     own: VecDeque<Input>,
     /// How many of those belong to the present run.
     own_in_run: usize,
-    servers: Lines,
-    clients: Lines,
+    servers: Queues,
+    clients: Queues,
 }
 
 #[derive(Default)]
-struct Lines {
-    lines: BTreeMap<Line, Backlog<Letter>>,
+struct Queues {
+    queues: BTreeMap<QueueId, Backlog<AdmittedMessage>>,
     /// Each line once, but for the one that is being handled.
-    turns: GroupFairQueue<Line, Line, ()>,
+    turns: GroupFairQueue<QueueId, QueueId, ()>,
     messages: usize,
     /// What is left of the present run.
     budget: Budget,
@@ -54,60 +54,60 @@ impl Mailbox {
         self.own.push_back(input);
     }
 
-    pub fn post(&mut self, now: Instant, letter: Letter) {
-        let line = (letter.account, letter.message.lane());
-        let Lines { lines, turns, messages, .. } = self.lines_of(line);
-        let letters = lines.entry(line).or_insert_with(|| {
-            turns.push_costing(group_of(line), line, (), FIRST_TURN.as_nanos() as usize);
+    pub fn post(&mut self, now: Instant, admitted: AdmittedMessage) {
+        let queue = (admitted.account, admitted.message.lane());
+        let Queues { queues, turns, messages, .. } = self.queues_of(queue);
+        let backlog = queues.entry(queue).or_insert_with(|| {
+            turns.push_costing(group_of(queue), queue, (), FIRST_TURN.as_nanos() as usize);
             Backlog::default()
         });
-        let patience = letter.message.patience();
-        letters.push(now, letter, patience);
+        let patience = admitted.message.patience();
+        backlog.push(now, admitted, patience);
         *messages += 1;
     }
 
     /// Returns whether the run has any input.
     pub fn begin_run(&mut self) -> bool {
         self.own_in_run = self.own.len();
-        for (lines, most) in [(&mut self.servers, SERVER_RUN), (&mut self.clients, CLIENT_RUN)] {
-            lines.budget = Budget { messages: lines.messages.min(most.messages), ..most };
+        for (queues, most) in [(&mut self.servers, SERVER_RUN), (&mut self.clients, CLIENT_RUN)] {
+            queues.budget = Budget { messages: queues.messages.min(most.messages), ..most };
         }
         self.own_in_run + self.servers.messages + self.clients.messages > 0
     }
 
     /// A peer's message comes with its line, which gets no further turn until [`Self::handled`].
-    pub fn next_of_run(&mut self, now: Instant) -> Option<(Input, Option<Line>)> {
+    pub fn next_of_run(&mut self, now: Instant) -> Option<(Input, Option<QueueId>)> {
         if self.own_in_run > 0 {
             self.own_in_run -= 1;
             return Some((self.own.pop_front()?, None));
         }
-        let (line, letter) = self.servers.pop(now).or_else(|| self.clients.pop(now))?;
-        Some((Input::Message(letter.from, letter.message), Some(line)))
+        let (queue, admitted) = self.servers.pop(now).or_else(|| self.clients.pop(now))?;
+        Some((Input::Message(admitted.from, admitted.message), Some(queue)))
     }
 
-    pub fn handled(&mut self, line: Line, took: Duration) {
-        let Lines { turns, budget, .. } = self.lines_of(line);
-        turns.push_costing(group_of(line), line, (), took.as_nanos() as usize);
+    pub fn handled(&mut self, queue: QueueId, took: Duration) {
+        let Queues { turns, budget, .. } = self.queues_of(queue);
+        turns.push_costing(group_of(queue), queue, (), took.as_nanos() as usize);
         budget.time = budget.time.saturating_sub(took);
     }
 
-    fn lines_of(&mut self, (account, _): Line) -> &mut Lines {
+    fn queues_of(&mut self, (account, _): QueueId) -> &mut Queues {
         if matches!(account, Account::Server(_)) { &mut self.servers } else { &mut self.clients }
     }
 }
 
-impl Lines {
-    fn pop(&mut self, now: Instant) -> Option<(Line, Letter)> {
+impl Queues {
+    fn pop(&mut self, now: Instant) -> Option<(QueueId, AdmittedMessage)> {
         while self.budget.messages > 0 && !self.budget.time.is_zero() {
-            let (line, ()) = self.turns.pop()?;
-            while let Some(next) = self.lines.get_mut(&line)?.pop(now) {
+            let (queue, ()) = self.turns.pop()?;
+            while let Some(next) = self.queues.get_mut(&queue)?.pop(now) {
                 self.messages -= 1;
-                if let Next::Handle(letter) = next {
+                if let Next::Handle(admitted) = next {
                     self.budget.messages -= 1;
-                    return Some((line, letter));
+                    return Some((queue, admitted));
                 }
             }
-            self.lines.remove(&line);
+            self.queues.remove(&queue);
         }
         None
     }

@@ -17,7 +17,7 @@ use keel_wire::Message;
 pub use costs::Processors;
 
 use super::traffic::size_of;
-use mailbox::{Line, Mailbox};
+use mailbox::{Mailbox, QueueId};
 
 /// On a real server all clients together have eight turns of 0.5 ms, on two threads, before a server is read again.
 const CLIENTS_TURN: Duration = Duration::from_millis(2);
@@ -25,7 +25,7 @@ const CLIENTS_TURN: Duration = Duration::from_millis(2);
 const MESSAGES_IN_A_SERVERS_TURN: usize = 32;
 
 /// A message that was admitted.
-pub struct Letter {
+pub struct AdmittedMessage {
     pub from: Peer,
     pub account: Account,
     pub message: Message,
@@ -34,12 +34,12 @@ pub struct Letter {
 /// The threads of the network, taken together.
 #[derive(Default)]
 pub struct NetworkThreads {
-    from_servers: FairQueue<Line, (Part, Letter)>,
-    from_clients: FairQueue<Line, (Part, Letter)>,
+    from_servers: FairQueue<QueueId, (Part, AdmittedMessage)>,
+    from_clients: FairQueue<QueueId, (Part, AdmittedMessage)>,
     /// How many messages are left of the servers' turn. The clients' turn follows it.
     servers_turn: usize,
     clients_turn_ends: Instant,
-    reading: Option<(Part, Letter)>,
+    reading: Option<(Part, AdmittedMessage)>,
     free_at: Instant,
 }
 
@@ -55,15 +55,15 @@ pub struct PartThread {
 
 impl NetworkThreads {
     /// Returns whether they were idle, and must be given their next step.
-    pub fn receive(&mut self, part: Part, letter: Letter) -> bool {
-        let line = (letter.account, letter.message.lane());
-        let is_server = matches!(letter.account, Account::Server(_));
+    pub fn receive(&mut self, part: Part, admitted: AdmittedMessage) -> bool {
+        let queue = (admitted.account, admitted.message.lane());
+        let is_server = matches!(admitted.account, Account::Server(_));
         let unread = if is_server { &mut self.from_servers } else { &mut self.from_clients };
-        unread.push(line, (part, letter));
+        unread.push(queue, (part, admitted));
         self.reading.is_none()
     }
 
-    pub fn finish_reading(&mut self) -> Option<(Part, Letter)> {
+    pub fn finish_reading(&mut self) -> Option<(Part, AdmittedMessage)> {
         self.reading.take()
     }
 
@@ -76,7 +76,7 @@ impl NetworkThreads {
         admission: &mut Admission,
     ) -> Option<Duration> {
         let next = self.next_to_read(now.instant)?;
-        let (_, Letter { from, account, message }) = self.reading.insert(next);
+        let (_, AdmittedMessage { from, account, message }) = self.reading.insert(next);
         let work = Work::of(|| _ = verifier.preverify(message.users_entries()));
         admission.charge(now.instant, (*from, *account), processors.time_for(work));
         let time = processors.on_the_network(work, 1, size_of(message));
@@ -84,7 +84,7 @@ impl NetworkThreads {
         Some(self.free_at.since(now.instant))
     }
 
-    fn next_to_read(&mut self, now: Instant) -> Option<(Part, Letter)> {
+    fn next_to_read(&mut self, now: Instant) -> Option<(Part, AdmittedMessage)> {
         if self.servers_turn == 0 {
             if now < self.clients_turn_ends && !self.from_clients.is_empty() {
                 return Some(self.from_clients.pop()?.1);
@@ -128,16 +128,16 @@ impl PartThread {
         }
         let next = self.mailbox.next_of_run(now.instant);
         self.must_poll = next.is_some();
-        let (input, line) = next.unzip();
+        let (input, queue) = next.unzip();
         let sender = if let Some(Input::Message(from, _)) = input { Some(from) } else { None };
         let work = Work::of(|| match input {
             Some(input) => machine.handle(now, input, &mut self.actions),
             None => machine.poll(now, &mut self.actions),
         });
         let time = processors.on_a_part(work, &self.actions);
-        if let Some((from, line)) = sender.zip(line.flatten()) {
-            self.mailbox.handled(line, time);
-            admission.charge(now.instant, (from, line.0), time);
+        if let Some((from, queue)) = sender.zip(queue.flatten()) {
+            self.mailbox.handled(queue, time);
+            admission.charge(now.instant, (from, queue.0), time);
         }
         self.time_spent += time;
         Some(time)
@@ -153,15 +153,15 @@ mod tests {
 
     #[test]
     fn a_vote_waits_for_a_whole_turn_of_a_crowd_of_clients_and_no_longer() {
-        let letter = |account| Letter {
+        let admitted = |account| AdmittedMessage {
             from: Peer::Server(ServerId(0)),
             account,
             message: Message::Consensus(ToConsensus::Attest { ring: RingId(0), nonce: Hash::default() }),
         };
         let (mut threads, server) = (NetworkThreads::default(), Account::Server(ServerId(0)));
-        (0..1000).for_each(|_| _ = threads.receive(Part::Consensus, letter(Account::Strangers)));
+        (0..1000).for_each(|_| _ = threads.receive(Part::Consensus, admitted(Account::Strangers)));
         threads.next_to_read(Instant::default());
-        threads.receive(Part::Consensus, letter(server));
+        threads.receive(Part::Consensus, admitted(server));
         let mut times = (1..).map(|read| read * Duration::from_micros(100));
         let waited = times.find(|time| threads.next_to_read(Instant(*time)).unwrap().1.account == server);
         assert_eq!(waited, Some(CLIENTS_TURN));

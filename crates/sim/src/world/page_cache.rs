@@ -9,7 +9,7 @@ const CAPACITY: usize = 256;
 
 /// The least recently used item is evicted.
 #[derive(Clone, Default)]
-pub struct Memory {
+pub struct PageCache {
     last_use: BTreeMap<Hash, u64>,
     by_last_use: BTreeMap<u64, Hash>,
     pub reader: Reader,
@@ -22,7 +22,7 @@ pub enum Reader {
     Machine,
     Prefetch,
     /// Its thread serves no vote and no read, so its reads are left out.
-    Depot,
+    ChunkServer,
     /// A machine that will not wait.
     Trial {
         was_refused: bool,
@@ -37,14 +37,14 @@ pub struct Misses {
     pub prefetched: u64,
 }
 
-impl Memory {
+impl PageCache {
     /// False if the item is not in memory, and the reader will not wait for it.
     pub fn read(&mut self, item: Hash) -> bool {
         if !self.last_use.contains_key(&item) {
             match &mut self.reader {
                 Reader::Machine => self.misses.stalls += 1,
                 Reader::Prefetch => self.misses.prefetched += 1,
-                Reader::Depot => return true,
+                Reader::ChunkServer => return true,
                 Reader::Trial { was_refused } => {
                     *was_refused = true;
                     return false;

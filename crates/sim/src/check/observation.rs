@@ -12,7 +12,7 @@ pub type Updates<'a> = BTreeMap<RequestId, &'a Call>;
 
 /// A user was told that a file has this version. 0 says that it has none.
 #[derive(Clone)]
-pub struct Sighting<'a> {
+pub struct Observation<'a> {
     pub call: &'a Call,
     pub ended: Moment,
     pub key: Key,
@@ -27,14 +27,14 @@ pub fn updates(history: &History) -> Updates<'_> {
     history.calls.iter().filter_map(|call| Some((call.signed.as_ref()?.request_key().id, call))).collect()
 }
 
-pub fn all(history: &History) -> Vec<Sighting<'_>> {
-    let sightings = history.calls.iter().flat_map(|call| of_call(history, call).unwrap_or_default());
-    sightings.filter(|sighting| sighting.key.project != ProjectId::CATALOG).collect()
+pub fn all(history: &History) -> Vec<Observation<'_>> {
+    let observations = history.calls.iter().flat_map(|call| of_call(history, call).unwrap_or_default());
+    observations.filter(|observation| observation.key.project != ProjectId::CATALOG).collect()
 }
 
-fn of_call<'a>(history: &'a History, call: &'a Call) -> Option<Vec<Sighting<'a>>> {
+fn of_call<'a>(history: &'a History, call: &'a Call) -> Option<Vec<Observation<'a>>> {
     let (original, ended) = (history.original(call), call.ended.as_ref()?.0);
-    let sighting = |key: &Key, number, request, latest| Sighting {
+    let observation = |key: &Key, number, request, latest| Observation {
         call,
         ended,
         key: key.clone(),
@@ -42,16 +42,17 @@ fn of_call<'a>(history: &'a History, call: &'a Call) -> Option<Vec<Sighting<'a>>
         request,
         latest,
     };
-    let of =
-        |key: &Key, version: &Version, latest| sighting(key, version.number, Some(version.request), latest);
-    let none = |key| sighting(key, VersionNumber(0), None, true);
+    let of = |key: &Key, version: &Version, latest| {
+        observation(key, version.number, Some(version.request), latest)
+    };
+    let none = |key| observation(key, VersionNumber(0), None, true);
     Some(match (&original.ask, call.told()?) {
         (Ask::Save(key, ..) | Ask::Delete(key, _), Told::Outcome(outcome)) => match outcome.value {
             Outcome::Saved(number) => {
-                vec![sighting(key, number, Some(original.signed.as_ref()?.request_key().id), true)]
+                vec![observation(key, number, Some(original.signed.as_ref()?.request_key().id), true)]
             }
             Outcome::Conflict { latest, .. } | Outcome::Absent(latest) => {
-                vec![sighting(key, latest, None, true)]
+                vec![observation(key, latest, None, true)]
             }
             Outcome::Refused(_) | Outcome::Applied(_) | Outcome::Repeated(_) => return None,
         },
@@ -80,7 +81,7 @@ pub fn listed(found: &Found) -> impl Iterator<Item = (&str, &Version)> {
     })
 }
 
-impl fmt::Display for Sighting<'_> {
+impl fmt::Display for Observation<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,

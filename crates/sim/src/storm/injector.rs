@@ -13,13 +13,13 @@ use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::{Lane, Message};
 
 use super::Faults;
-use crate::{Backup, Damage, Guise, Node, SeededRng, Sim, SiteLink, Weather, key};
+use crate::{Backup, Damage, Identity, NetworkFaults, Node, SeededRng, Sim, SiteLink, key};
 
 /// The ring makes a server wait twice as long for each new key, so more would outlast the run.
 const LOST_LOGS: u32 = 2;
 const SPLITS: usize = 3;
 
-pub struct Mischief {
+pub struct FaultInjector {
     pub done: usize,
     /// Each seed leaves out some kinds, so that the others have room to combine.
     kinds: Vec<Kind>,
@@ -33,7 +33,7 @@ pub struct Mischief {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
-    Weather,
+    NetworkFaults,
     Partition,
     Selective,
     Crash,
@@ -54,7 +54,7 @@ enum Kind {
 }
 
 enum Undo {
-    Weather,
+    NetworkFaults,
     Reconnect,
     Start(ServerId),
     Resume(ServerId),
@@ -64,20 +64,20 @@ enum Undo {
     SplitTwins(Vec<Node>),
 }
 
-impl Mischief {
+impl FaultInjector {
     pub fn new(sim: &mut Sim, faults: Faults, mut rng: SeededRng) -> Self {
         let kinds = Self::draw_kinds(sim, faults, &mut rng);
         if kinds.contains(&Kind::Forge) {
-            sim.overhear();
+            sim.start_eavesdropping();
         }
         let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
         let (lost_logs, backups, undos) = Default::default();
-        let mut mischief = Self { done: 0, kinds, faulty, lost_logs, backups, undos, rng };
+        let mut injector = Self { done: 0, kinds, faulty, lost_logs, backups, undos, rng };
         if faults == Faults::Forgeries {
-            let liar = mischief.rng.pick(&sim.shape.primaries());
-            mischief.forge(sim, liar);
+            let liar = injector.rng.pick(&sim.shape.primaries());
+            injector.forge(sim, liar);
         }
-        mischief
+        injector
     }
 
     fn draw_kinds(sim: &Sim, faults: Faults, rng: &mut SeededRng) -> Vec<Kind> {
@@ -87,8 +87,19 @@ impl Mischief {
             return moves.chain([Split, Split, Crash, Crash, Partition]).collect();
         }
         let all = [
-            Weather, Partition, Selective, Crash, Blackout, Pause, Clock, SlowDisk, Redial, Wipe, RollBack,
-            Damage, Attack,
+            NetworkFaults,
+            Partition,
+            Selective,
+            Crash,
+            Blackout,
+            Pause,
+            Clock,
+            SlowDisk,
+            Redial,
+            Wipe,
+            RollBack,
+            Damage,
+            Attack,
         ];
         let mut kinds = rng.some(45, all.into_iter().chain([Attack, RollBack, Selective]));
         kinds.push(if sim.shape.twins.is_empty() { rng.pick(&[Crash, Partition]) } else { Twins });
@@ -100,12 +111,12 @@ impl Mischief {
     }
 
     /// Starts one fault, which mostly lasts a moment and sometimes all of `longest`.
-    pub fn strike(&mut self, sim: &mut Sim, longest: Duration) {
+    pub fn inject(&mut self, sim: &mut Sim, longest: Duration) {
         let most = self.rng.pick(&[longest / 50, longest / 10, longest / 4, longest / 4, longest]);
         let until = sim.now() + self.rng.up_to(most);
         let victim = self.victim(sim);
         let undos = match self.rng.pick(&self.kinds) {
-            Kind::Weather => self.spoil_weather(sim),
+            Kind::NetworkFaults => self.impair_network(sim),
             Kind::Partition => self.partition(sim, victim),
             Kind::Selective => self.lose_one_kind(sim),
             Kind::Crash => vec![self.crash(sim, victim)],
@@ -129,8 +140,8 @@ impl Mischief {
                 Vec::new()
             }
             kind @ (Kind::Wipe | Kind::RollBack | Kind::Damage) => {
-                let victim = self.affordable(sim, victim);
-                self.spoil_disk(sim, victim, kind).into_iter().collect()
+                let victim = self.faulty_within_f(sim, victim);
+                self.damage_disk(sim, victim, kind).into_iter().collect()
             }
             Kind::Attack => self.attack(sim, victim),
             Kind::Forge => self.forge(sim, victim),
@@ -167,7 +178,7 @@ impl Mischief {
     }
 
     /// `wanted` if f allows it to be faulty, or else a primary that is faulty already.
-    fn affordable(&mut self, sim: &mut Sim, wanted: ServerId) -> ServerId {
+    fn faulty_within_f(&mut self, sim: &mut Sim, wanted: ServerId) -> ServerId {
         let whole = |server: &ServerId, wiped: &mut Option<Duration>| {
             wiped.is_some_and(|at| sim.has_voted_since(*server, at) && sim.holds_all(*server))
         };
@@ -203,7 +214,7 @@ impl Mischief {
         if !sim.is_operating() || self.rng.percent(10) {
             let mut leavers = sim.members(self.rng.pick(&sim.rings()));
             leavers.retain(|server| sim.shape.spares.contains(&sim.directory.servers[server].site));
-            sim.tell_of(format_args!("the operator replaces {leavers:?}"));
+            sim.trace_fault(format_args!("the operator replaces {leavers:?}"));
             sim.operate(async move |operator| {
                 let moves = operator.plan_replacement(&operator.survey().await, &leavers)?;
                 operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
@@ -222,7 +233,7 @@ impl Mischief {
             let file = format!("file{}", self.rng.below(6));
             let at = Some(Key::new(sim.projects[ring.founded().0 as usize - 1], file))
                 .filter(|_| self.rng.percent(50));
-            sim.tell_of(format_args!("the operator splits ring {ring} at {at:?}"));
+            sim.trace_fault(format_args!("the operator splits ring {ring} at {at:?}"));
             sim.operate(async move |operator| {
                 let split = operator.plan_split(&operator.survey().await, ring, at)?;
                 operator.split(&vec![key("administrator", 0)], &[split]).await
@@ -235,14 +246,14 @@ impl Mischief {
         Vec::new()
     }
 
-    fn spoil_weather(&mut self, sim: &mut Sim) -> Vec<Undo> {
-        sim.set_weather(Weather {
+    fn impair_network(&mut self, sim: &mut Sim) -> Vec<Undo> {
+        sim.set_network_faults(NetworkFaults {
             loss_percent: self.rng.pick(&[0, 1, 5, 25]),
             duplicate_percent: self.rng.pick(&[0, 5, 30]),
             jitter: Duration::from_millis(self.rng.pick(&[0, 10, 60, 400])),
             straggler_percent: self.rng.pick(&[0, 1, 10]),
         });
-        vec![Undo::Weather]
+        vec![Undo::NetworkFaults]
     }
 
     fn degrade(&mut self, sim: &mut Sim, victim: ServerId) -> Vec<Undo> {
@@ -300,12 +311,12 @@ impl Mischief {
             ("prepares", |it| matches!(it, ToMember::Vote(vote) if vote.phase == keel_proof::Phase::Prepare)),
             ("commits", |it| matches!(it, ToMember::Vote(vote) if vote.phase == keel_proof::Phase::Commit)),
             ("new views", |it| matches!(it, ToMember::NewView(_) | ToMember::ViewChange { .. })),
-            ("standings", |it| matches!(it, ToMember::SyncInfo(_))),
+            ("sync info", |it| matches!(it, ToMember::SyncInfo(_))),
         ];
         let (name, in_class) = self.rng.pick(&CLASSES);
         let (chance, bulk) = (self.rng.pick(&[40, 75, 100]), self.rng.percent(30));
         let deaf = self.rng.some(chance, sim.shape.servers().into_iter().map(Node::Server));
-        sim.tell_of(format_args!("{deaf:?} get no {name}{}", if bulk { " and no bulk" } else { "" }));
+        sim.trace_fault(format_args!("{deaf:?} get no {name}{}", if bulk { " and no bulk" } else { "" }));
         sim.lose(move |_, to, message| {
             let in_class =
                 matches!(message, Message::Consensus(ToConsensus::Member { message, .. }) if in_class(message));
@@ -314,7 +325,7 @@ impl Mischief {
         vec![Undo::Reconnect]
     }
 
-    fn spoil_disk(&mut self, sim: &mut Sim, victim: ServerId, kind: Kind) -> Option<Undo> {
+    fn damage_disk(&mut self, sim: &mut Sim, victim: ServerId, kind: Kind) -> Option<Undo> {
         let lost_logs = self.lost_logs.entry(victim).or_default();
         let wiped = matches!(kind, Kind::Wipe).then(|| sim.now());
         self.faulty.entry(victim).and_modify(|since| *since = since.and(wiped));
@@ -356,33 +367,35 @@ impl Mischief {
             Attack::Mutate,
             Attack::Mutate,
         ]);
-        let gang = self.gang(sim, first);
-        sim.attack(&gang, attack);
+        let liars = self.pick_liars(sim, first);
+        sim.attack(&liars, attack);
         Vec::new()
     }
 
     fn forge(&mut self, sim: &mut Sim, first: ServerId) -> Vec<Undo> {
-        let servers = self.gang(sim, first).into_iter().map(Guise::Server);
-        sim.forge_as(&Vec::from_iter(servers.chain([Guise::Writer, Guise::Stranger])));
+        let servers = self.pick_liars(sim, first).into_iter().map(Identity::Server);
+        sim.forge_as(&Vec::from_iter(servers.chain([Identity::Writer, Identity::Stranger])));
         Vec::new()
     }
 
     /// Servers that may lie from now on: `first` if f allows it, and some others.
-    fn gang(&mut self, sim: &mut Sim, first: ServerId) -> Vec<ServerId> {
-        let mut gang = Vec::new();
+    fn pick_liars(&mut self, sim: &mut Sim, first: ServerId) -> Vec<ServerId> {
+        let mut liars = Vec::new();
         for wanted in [first].into_iter().chain(self.rng.some(30, sim.shape.servers())) {
-            let server = self.affordable(sim, wanted);
+            let server = self.faulty_within_f(sim, wanted);
             self.faulty.entry(server).and_modify(|since| *since = None);
-            gang.extend((!gang.contains(&server)).then_some(server));
+            if !liars.contains(&server) {
+                liars.push(server);
+            }
         }
-        gang
+        liars
     }
 }
 
 impl Undo {
     fn apply(self, sim: &mut Sim) {
         match self {
-            Self::Weather => sim.set_weather(Weather::default()),
+            Self::NetworkFaults => sim.set_network_faults(NetworkFaults::default()),
             Self::SplitTwins(audience) => sim.split_twins(&audience),
             Self::Reconnect => sim.reconnect(),
             Self::Start(server) => sim.start(server),

@@ -32,11 +32,11 @@ pub fn saved_chunks(history: &History, call: &Call, now: Duration) -> Vec<ChunkI
     hashes.into_iter().map(|hash| ChunkId { project: key.project, hash }).collect()
 }
 
-/// Some one of the `floor_stores` has the chunks on 2f+1 of its own members: the committee that ordered them, or
+/// Some one of the `committees` has the chunks on 2f+1 of its own members: the committee that ordered them, or
 /// one that took over from it. A faulty member counts as having a copy, since it is among the f that may not.
-pub fn kept<'a>(
+pub fn is_durable<'a>(
     chunks: &[ChunkId],
-    floor_stores: &[&Committee],
+    committees: &[&Committee],
     disk_of: impl Fn(ServerId) -> &'a SimulatedDisk,
     suspects: &Suspects,
 ) -> Verdict {
@@ -44,17 +44,17 @@ pub fn kept<'a>(
     let lacks = |server: &ServerId| !faulty(*server) && !chunks.iter().all(|id| disk_of(*server).holds(id));
     let lacking = |committee: &Committee| committee.servers().filter(lacks).collect::<Vec<_>>();
     require(
-        floor_stores.iter().any(|it| lacking(it).len() <= it.faults()),
+        committees.iter().any(|it| lacking(it).len() <= it.faults()),
         "saved content is on 2f+1 disks",
         || {
-            let by_epoch: Vec<_> = floor_stores.iter().map(|it| (it.epoch, lacking(it))).collect();
+            let by_epoch: Vec<_> = committees.iter().map(|it| (it.epoch, lacking(it))).collect();
             format!("{by_epoch:?} lack some of {chunks:?}")
         },
     )
 }
 
 /// A member vouches for content only once all of it is synced.
-pub fn receipt_is_earned(
+pub fn receipt_is_backed_by_disk(
     server: ServerId,
     disk: &SimulatedDisk,
     project: ProjectId,

@@ -23,8 +23,8 @@ use crate::history::{Call, Told};
 
 const CONSISTENT: &str = "no conflicting votes";
 
-pub struct Witness {
-    seats: BTreeMap<(ServerId, RingId, Epoch), Signed>,
+pub struct VoteMonitor {
+    seats: BTreeMap<(ServerId, RingId, Epoch), SignedByMember>,
     /// When each member last sent a vote, and last said that it was fit to.
     pub last_votes: BTreeMap<(ServerId, RingId), Duration>,
     pub last_fit: BTreeMap<(ServerId, RingId), Duration>,
@@ -41,12 +41,12 @@ pub struct Witness {
 
 /// All that one member signed in one epoch.
 #[derive(Default)]
-struct Signed {
+struct SignedByMember {
     votes: BTreeMap<(Phase, Position), Hash>,
     entered: View,
 }
 
-impl Witness {
+impl VoteMonitor {
     pub fn new(directory: &Directory) -> Self {
         let epoch_chains =
             directory.rings.keys().filter_map(|ring| Some((*ring, directory.epoch_chain(*ring)?))).collect();
@@ -72,7 +72,7 @@ impl Witness {
 
     /// The committees that have held the key from this epoch on, through any splits. The newest is always one,
     /// since a user may hear of an epoch first.
-    pub fn floor_stores(&self, key: &Key, since: Epoch) -> Vec<&Committee> {
+    pub fn committees_since(&self, key: &Key, since: Epoch) -> Vec<&Committee> {
         let later = self.epoch_chains.values().flat_map(|epoch_chain| {
             let epochs = (since.min(epoch_chain.committee().epoch).0..).map(Epoch);
             epochs.map_while(|epoch| epoch_chain.committee_at(epoch))
@@ -130,7 +130,7 @@ impl Witness {
             }
             _ => return Ok(()),
         };
-        let on_one_chain = !matches!(claim, Claim::Vote(Phase::Prepare, vote_target) if self.strays(server, ring, epoch, vote_target));
+        let on_one_chain = !matches!(claim, Claim::Vote(Phase::Prepare, vote_target) if self.is_off_chain(server, ring, epoch, vote_target));
         let consistent = self.seats.entry((server, ring, epoch)).or_default().add(claim) && on_one_chain;
         require(consistent || suspects.may_sign_anything(server), CONSISTENT, || {
             format!("at {now:.4?} s{server} signed {claim:?} in ring {ring}, epoch {epoch}")
@@ -139,7 +139,7 @@ impl Witness {
 
     /// Whether a prepare vote descends neither from the member's last in the view, nor from a header at
     /// least as high that enough members voted for to have been prepared.
-    fn strays(
+    fn is_off_chain(
         &self,
         server: ServerId,
         ring: RingId,
@@ -156,10 +156,10 @@ impl Witness {
             // A header that was never seen proposed cannot be judged.
             let Some(parent) = self.parents.get(&header) else { return false };
             header = *parent;
-            let backs = |server: &ServerId| {
+            let voted_for = |server: &ServerId| {
                 votes_of(*server).is_some_and(|it| it.get(&prepare(Height(height))) == Some(&header))
             };
-            if backs(&server) || committee.servers().filter(backs).count() > committee.faults() {
+            if voted_for(&server) || committee.servers().filter(voted_for).count() > committee.faults() {
                 return false;
             }
         }
@@ -189,7 +189,7 @@ impl Witness {
     fn check_final(&mut self, header: &Header, who: impl Fn() -> String) -> Verdict {
         let first = self.finals.entry((header.ring, header.height)).or_insert_with(|| header.clone());
         require(first == header, "never a fork", || {
-            format!("{} has another head {} in ring {}", who(), header.height, header.ring)
+            format!("{} has another header {} in ring {}", who(), header.height, header.ring)
         })
     }
 
@@ -214,11 +214,12 @@ impl Witness {
                 .seats
                 .get(&(*server, header.ring, header.epoch))
                 .is_some_and(|it| it.committed(vote_target));
-            let sealed = committee
+            let verified = committee
                 .member(*server)
                 .and_then(|member| verifier.batch_signature(&member.voting, &statement, batch_signature));
-            signers
-                .extend((sealed.is_ok() && (cast || suspects.may_sign_anything(*server))).then_some(server));
+            signers.extend(
+                (verified.is_ok() && (cast || suspects.may_sign_anything(*server))).then_some(server),
+            );
         }
         require(3 * signers.len() > 2 * committee.members.len(), "2f+1 signatures", || {
             format!("u{} believed {vote_target:?} on the word of {signers:?}", call.user)
@@ -226,7 +227,7 @@ impl Witness {
     }
 }
 
-impl Signed {
+impl SignedByMember {
     /// Returns whether it is consistent with the rest.
     fn add(&mut self, claim: Claim) -> bool {
         match claim {

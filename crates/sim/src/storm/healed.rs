@@ -10,13 +10,13 @@ use crate::check::{Verdict, Violation, require};
 use crate::history::{Ask, CallId};
 
 /// Allows for f liars to lead in turn, each with a timeout that the storm has stretched.
-const RECOVERY: Duration = Duration::from_secs(15);
+const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
 
 /// Includes a copy of the state and a new voting key.
-const REJOINING: Duration = Duration::from_secs(20);
+const REJOIN_LIMIT: Duration = Duration::from_secs(20);
 
 /// Includes a search for content that fails, and the next.
-const FILLING: Duration = Duration::from_secs(60);
+const BACKFILL_LIMIT: Duration = Duration::from_secs(60);
 
 const ROUNDS: u32 = 6;
 
@@ -25,16 +25,18 @@ const ROUND: Duration = Duration::from_millis(600);
 
 /// Every ring saves again soon. Returns how soon.
 pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
-    sim.tell_of(format_args!("the storm is over"));
+    sim.trace_fault(format_args!("the storm is over"));
     let healed = sim.now();
     let probes = probe(sim, 0);
-    let saved = sim.run_until(RECOVERY, |sim| all_saved(sim, &probes));
-    require(saved, "saves resume", || format!("not within {RECOVERY:?} of the healing at {healed:.4?}"))?;
+    let saved = sim.run_until(RECOVERY_LIMIT, |sim| all_saved(sim, &probes));
+    require(saved, "saves resume", || {
+        format!("not within {RECOVERY_LIMIT:?} of the healing at {healed:.4?}")
+    })?;
     Ok(sim.now() - healed)
 }
 
 /// Users in turn save at a rate, and every honest member comes back to vote.
-pub fn keep_up(sim: &mut Sim) -> Verdict {
+pub fn sustain_saves(sim: &mut Sim) -> Verdict {
     let began = sim.now();
     let round = ROUND + (sim.shape.sign_time + sim.shape.sync_time) * 4;
     // Each liar may get to lead, and be deposed, once more.
@@ -45,7 +47,7 @@ pub fn keep_up(sim: &mut Sim) -> Verdict {
         require(saved, "saves keep a rate", || format!("{ROUNDS} from {began:.4?} took over {allowed:?}"))?;
     }
     for server in sim.shape.primaries() {
-        let left = (began + REJOINING).saturating_sub(sim.now());
+        let left = (began + REJOIN_LIMIT).saturating_sub(sim.now());
         let votes = sim.is_liar(server) || sim.run_until(left, |sim| sim.has_voted_since(server, began));
         require(votes, "honest members vote again", || format!("s{server} has not since {began:.4?}"))?;
     }
@@ -76,12 +78,12 @@ pub fn audit(sim: &mut Sim) -> Verdict {
 }
 
 /// What was saved before a handover does not rest on the leavers for long.
-pub fn hand_on(sim: &mut Sim) -> Verdict {
-    let end = sim.now() + FILLING;
-    while sim.check_handed_on().is_err() && sim.now() < end {
+pub fn finish_backfill(sim: &mut Sim) -> Verdict {
+    let end = sim.now() + BACKFILL_LIMIT;
+    while sim.check_current_members_hold_saves().is_err() && sim.now() < end {
         sim.run_for(ROUND);
     }
-    sim.check_handed_on()
+    sim.check_current_members_hold_saves()
 }
 
 fn read_all(sim: &mut Sim, reads: Vec<Ask>) -> Verdict {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-pub struct Agenda<T> {
+pub struct EventQueue<T> {
     pub now: Duration,
     /// When, in what order, and in which slot. Events are large, so they stay out of the heap.
     due: BinaryHeap<Reverse<(Duration, u64, usize)>>,
@@ -13,7 +13,7 @@ pub struct Agenda<T> {
     planned: u64,
 }
 
-impl<T> Agenda<T> {
+impl<T> EventQueue<T> {
     pub fn new() -> Self {
         Self { now: Duration::ZERO, due: BinaryHeap::new(), slots: Vec::new(), free: Vec::new(), planned: 0 }
     }
