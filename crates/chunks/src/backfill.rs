@@ -1,4 +1,7 @@
-//! Filling in the content of saves that were certified on other members' receipts.
+//! Backfill: fetching the content of saves that were certified on other members' receipts.
+//!
+//! A save needs receipts from only 2f+1 members, so the other f may not have its content when its block becomes
+//! final.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,22 +14,24 @@ use keel_proof::{Block, ProjectId, RingId, Time};
 use crate::ctx::Ctx;
 use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 
+/// The most saves that may wait. Beyond that, a reconciliation of the whole ring finds what is missing.
 const QUEUED: usize = 64 * 1024;
-/// Most saves need one tick, so this allows for 6,400 large saves a second.
+/// How many saves are gathered at once. Most need one tick, so this allows for 6,400 large saves a second.
 const AT_ONCE: usize = 128;
 const TICK: Duration = Duration::from_millis(20);
-/// In each tick, for one save and for all together.
+/// How many chunks are looked up in each tick, for one save and for all saves together.
 const STEPS: usize = 64;
 const STEPS_IN_ALL: usize = 16 * STEPS;
 
-/// The upload may still be on its way to us.
+/// The wait before a missing chunk is fetched, since the upload may still be on its way to us.
 const GRACE: Duration = Duration::from_millis(250);
 
-/// Gatherings of one ring that begin within such a period of its time skip each other's chunks. It is well
-/// under a receipt's lifetime, so the first one's lease still covers the last one's save.
+/// Gatherings of one ring that begin in the same period of the ring's time skip the subtrees that another has
+/// visited. The period is well under a receipt's lifetime, so the lease from the first gathering still covers the
+/// save of the last.
 const SHARING_PERIOD: Duration = Duration::from_secs(60);
 
-/// A ring, and the number of a sharing period.
+/// The gatherings that share one `Visited` set: those of one ring and one [`SHARING_PERIOD`], given by its number.
 type Group = (RingId, u64);
 
 #[derive(Default)]
@@ -38,12 +43,13 @@ pub struct Backfill {
 }
 
 impl Backfill {
-    /// False if there was no room for all of it.
+    /// Queues the large content that these final blocks saved. Returns false if there was no room for all of it.
     pub fn queue(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) -> bool {
         let entries = blocks.iter().flat_map(|block| &block.batch.entries);
         for request in entries.map(|entry| &entry.signed.request) {
             let Some(content) = request.large_content() else { continue };
-            // An outcome too old to be remembered may have been a save.
+            // Skip a request only if it is known to have failed. If its outcome has been dropped already, it may
+            // have succeeded.
             let outcome = snapshot.state.outcome(&request.request_key());
             if matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
                 continue;
@@ -56,7 +62,7 @@ impl Backfill {
         true
     }
 
-    /// The rings in which something could not be had.
+    /// Returns the rings for which some chunk could not be fetched.
     pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) -> Vec<RingId> {
         let mut failed = Vec::new();
         if self.deadline().is_none_or(|at| now < at) {
@@ -66,7 +72,8 @@ impl Backfill {
         while self.gatherings.len() < AT_ONCE
             && let Some((ring, project, content)) = self.queued.pop_front()
         {
-            // The lease guards against a census that passed this version's place before it was saved.
+            // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
+            // pass from collecting the chunks.
             let until = ctx.receipt_end(ring);
             let terms = Terms { lease: Some(Lease::Saved(until)), source: None, fetch_from: now + GRACE };
             let group = group_of(ring, ctx);
@@ -88,7 +95,7 @@ impl Backfill {
         failed
     }
 
-    /// Keeps the groups that a gathering is in, and those that a queued save may yet join.
+    /// Drops the `Visited` sets of groups that have no gathering, and that no queued save can still join.
     fn forget_idle_groups(&mut self, ctx: &Ctx) {
         self.visited.retain(|group, _| {
             let is_open = !self.queued.is_empty() && *group == group_of(group.0, ctx);

@@ -1,11 +1,12 @@
-//! Asking the other members for random bytes of what they must keep, so that one which dropped data is found.
+//! Storage challenges: asking other members for random bytes of what they must keep, to find a member that has
+//! dropped data.
 //!
-//! - A challenge names one byte of a version that has had time to spread. The answer is checked against the
-//!   chunk's hash.
-//! - A member that lacks the chunk has failed only if the version is still kept at the member's own header.
-//! - One that is behind, or still taking stock, says so. That is no failure, and nor is silence, but a long
-//!   run of either is reported too.
-//! - A verdict is our own word. It goes to the operator, and changes nothing in the ring.
+//! - A challenge names one byte of a version that is old enough to have reached every member. The answer is checked
+//!   against the chunk's hash.
+//! - A member that lacks the chunk has failed only if the ring still keeps the version at that member's height.
+//! - A member that is behind, or has not yet checked its own chunks, says so. Neither that nor silence is a
+//!   failure, but a long run of either is reported too.
+//! - A verdict is only this server's opinion. It is shown to the operator, and changes nothing in the ring.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,36 +22,40 @@ use keel_wire::{Message, Tag};
 use crate::Periods;
 use crate::ctx::Ctx;
 
+/// How long a challenge waits for its verdict.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// Most of a map's sections hold no versions, so it takes several draws to find one.
+/// How many times to try for a random version. Most sections of a map hold no versions, so it takes several tries.
 const DRAWS: usize = 16;
 
 /// A member's failures are forgotten once it has passed this many challenges in a row.
 const REDEEMED_AFTER: u64 = 100;
-/// A member is doubted once it has left this many in a row unanswered.
+/// A member is reported once it has left this many challenges in a row unanswered.
 const EVASIVE_AFTER: u64 = 20;
 
+/// Sends challenges, and keeps each other member's record.
 pub struct Challenger {
     open: BTreeMap<Tag, Open>,
     records: BTreeMap<ServerId, Record>,
-    /// What the ring part was last told.
+    /// The list that was last sent to the consensus part, which puts it in status reports.
     doubts: Vec<Doubt>,
     rng: SeededRng,
     next_tick: Instant,
     periods: Periods,
 }
 
+/// A challenge that has no verdict yet.
 struct Open {
     ring: RingId,
     member: ServerId,
     sample_version: SampleVersion,
     piece: Piece,
-    /// The header at which the member said that it lacks the chunk.
+    /// Set if the member said that it lacks the chunk: the height that the member had reached.
     lacked_at: Option<Height>,
     until: Instant,
 }
 
+/// How one member has done in its challenges.
 #[derive(Default)]
 struct Record {
     failed: u64,
@@ -62,11 +67,11 @@ enum Verdict {
     Passed,
     Failed,
     Unanswered,
-    /// The member need not keep the chunk any more.
+    /// The member no longer has to keep the chunk: it has left the ring, or the version is gone.
     Moot,
 }
 
-/// Its seed is secret, so no member knows what it will be asked.
+/// A hash chain. Its seed is secret, so no member can predict what it will be asked.
 struct SeededRng(Hash);
 
 impl Challenger {
@@ -110,7 +115,7 @@ impl Challenger {
         self.next_tick
     }
 
-    /// `None` if the dice fell on nothing that is fit for a challenge.
+    /// Picks a random ring, version, member and byte. `None` if the pick is not fit for a challenge.
     fn choose(&mut self, now: Instant, ctx: &Ctx) -> Option<Open> {
         let ring = self.rng.pick(ctx.seats.rings().collect())?;
         let Snapshot { epoch_chain, certificate, state } = ctx.seats.get(ring)?;
@@ -150,10 +155,10 @@ impl Challenger {
     }
 }
 
-/// Answers a fellow member. True if we lack the chunk. It is then for a census to say whether we need it: on a
-/// challenger's word, we would bring back chunks that have expired.
+/// Answers another member's challenge. Returns true if we answered that we lack the chunk. A reconciliation must
+/// then decide whether we need it: fetching it on the challenger's word could bring back chunks that have expired.
 ///
-/// `stocked` says that we believe that we have all the ring's content, as of our header.
+/// `has_all_content` tells whether we believe that we have all the ring's content, as of our latest header.
 pub fn respond(
     now: Instant,
     (from, tag): (ServerId, Tag),
@@ -180,7 +185,8 @@ pub fn respond(
 }
 
 impl Open {
-    /// For one that has had no answer, or the answer that the member lacks the chunk.
+    /// The verdict on a challenge that is unanswered, or whose answer was that the member lacks the chunk. `None`
+    /// while it is too early to tell. A lack is judged only once we have reached the member's height.
     fn verdict(&self, now: Instant, ctx: &Ctx) -> Option<Verdict> {
         let sits = ctx.seats.shares(self.member, self.ring, self.sample_version.project);
         let Some(Snapshot { epoch_chain, certificate, state }) = ctx.seats.get(self.ring).filter(|_| sits)
@@ -203,7 +209,7 @@ impl Record {
 }
 
 impl SeededRng {
-    /// 0 if there is no choice.
+    /// A random number below `choices`, or 0 if `choices` is 0.
     fn below(&mut self, choices: u64) -> u64 {
         self.0 = Hash::of("keel/challenge/1", &self.0);
         u64::from_le_bytes(*self.0.0.first_chunk().expect("a hash has 32 bytes")) % choices.max(1)
@@ -215,7 +221,8 @@ impl SeededRng {
     }
 }
 
-/// The chunk with this byte of the version, if we have it ourselves, and so know that it can be had.
+/// The chunk that holds this byte of the version. `None` unless we have the chunk ourselves, since a member cannot
+/// be blamed for a chunk that may not exist.
 fn piece_at(SampleVersion { project, content, .. }: &SampleVersion, offset: u64, ctx: &Ctx) -> Option<Piece> {
     let id = |hash| ChunkId { project: *project, hash };
     let mut walk = Walk::range(*content, offset..offset + 1).ok()?;

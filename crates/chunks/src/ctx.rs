@@ -1,6 +1,7 @@
-//! What all the depot's work shares, and how chunks pass between members.
+//! The state that all the tasks of the chunks part share, and the messages that carry chunks between members.
 //!
-//! A chunk is kept only after its hash is checked, and only if it was asked for or is pushed by a fellow member.
+//! A chunk from another server is stored only after its hash is checked, and only if we asked for it or a fellow
+//! member pushed it.
 
 use std::time::Duration;
 
@@ -15,16 +16,19 @@ use crate::fetch::Fetcher;
 use crate::local_chunks::LocalChunks;
 use crate::seats::Seats;
 
-/// Well over a request's lifetime. The chunks of a version that expires sooner stay this long all the same.
+/// How long a receipt is valid, which is well over a request's lifetime. Chunks are kept this long even if their
+/// version expires sooner.
 pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(300);
 
 pub struct Ctx {
     pub seats: Seats,
     pub local_chunks: LocalChunks,
     pub fetcher: Fetcher,
+    /// The length of an upload's lease.
     lease: Duration,
 }
 
+/// The action that sends another member a message about one chunk.
 pub fn transfer(to: ServerId, ring: RingId, chunk: ChunkId, message: Transfer) -> Action {
     Action::Send(Peer::Server(to), Message::Chunks(ToChunks::Member { ring, chunk, message }))
 }
@@ -44,26 +48,31 @@ impl Ctx {
         self.seats.time(ring).unwrap_or_default() + RECEIPT_LIFETIME
     }
 
-    /// Fetches a chunk, from `source` if it will, unless it has come by `at`. False if too many are wanted.
+    /// Starts fetching a chunk at `at`, unless it has arrived by then. `source` is asked first, if given. Returns
+    /// false if too many chunks are wanted already, or there is nobody to ask.
     pub fn want(&mut self, at: Instant, ring: RingId, chunk: ChunkId, source: Option<ServerId>) -> bool {
         let sources = [self.seats.others(ring, source), self.seats.leavers(ring, self.lease)].concat();
         self.fetcher.want(at, ring, chunk, sources, source.is_some())
     }
 
-    /// If this fails, the next census finds the chunk missing.
+    /// Fetches a chunk again that was lost or damaged. If that fails, the next reconciliation finds it missing.
     pub fn mend(&mut self, now: Instant, ring: RingId, chunk: ChunkId) {
         if !self.local_chunks.disk.keeps(&chunk) {
             self.want(now, ring, chunk, None);
         }
     }
 
-    /// Keeps a chunk whose hash is checked, and passes it to those who wait for it.
+    /// Stores a chunk whose hash has been checked, and sends it on to the members that are waiting for it.
     pub fn keep(&mut self, now: Instant, ring: RingId, chunk: ChunkId, bytes: Blob, out: &mut Vec<Action>) {
         self.fetcher.arrived(chunk, &bytes, out);
         self.local_chunks.put(now, chunk, bytes, self.upload_lease(ring), out);
     }
 
-    /// Each relay is made once, and none into us is passed on, so a hostile plan cannot loop or multiply.
+    /// Pushes a chunk to the members that the client's relay plan has us send it to, along with the rest of the
+    /// plan.
+    ///
+    /// Only one relay to each member is kept, and relays to us are dropped, so a hostile plan cannot make a chunk
+    /// loop or multiply.
     pub fn push(&self, ring: RingId, chunk: ChunkId, bytes: &Blob, relays: &[Relay], out: &mut Vec<Action>) {
         let me = self.seats.me;
         let mut onward: Vec<_> = relays.iter().take(RING_MEMBERS).filter(|r| r.to != me).copied().collect();
@@ -77,6 +86,7 @@ impl Ctx {
         }
     }
 
+    /// Handles another server's message about one chunk.
     pub fn on_transfer(
         &mut self,
         now: Instant,
@@ -108,7 +118,8 @@ impl Ctx {
             Transfer::Take => self.take_over(now, from, ring, chunk, out),
             Transfer::Push { bytes, relays } => {
                 self.push(ring, chunk, &bytes, &relays, out);
-                // A push that trails its save would lease the chunk anew, for an upload that is over.
+                // A push can arrive after its save. Storing a chunk that we have would then renew the lease of an
+                // upload that is over.
                 if !self.local_chunks.disk.nearly_full() && self.local_chunks.kept(&chunk).is_none() {
                     self.keep(now, ring, chunk, bytes, out);
                 }
@@ -116,7 +127,8 @@ impl Ctx {
         }
     }
 
-    /// A leaver repeats its request until it is told that we have the chunk.
+    /// Handles a former member's request to take over a chunk of an unfinished upload. The former member repeats
+    /// the request until we answer that we have the chunk.
     fn take_over(
         &mut self,
         now: Instant,
@@ -141,12 +153,14 @@ impl Ctx {
         }
     }
 
+    /// Answers a request for a chunk of a ring that we have left, and whose chunks we are still deleting.
     pub fn serve_as_leaver(&self, to: ServerId, ring: RingId, chunk: ChunkId, out: &mut Vec<Action>) {
         let bytes = self.local_chunks.read(&chunk);
         out.extend(bytes.is_some().then(|| transfer(to, ring, chunk, Transfer::Coming)));
         out.push(transfer(to, ring, chunk, bytes.map_or(Transfer::Lack, Transfer::Here)));
     }
 
+    /// Answers a request for a chunk. With `wait`, a chunk that we are still fetching is sent on when it arrives.
     fn serve(
         &mut self,
         now: Instant,

@@ -1,8 +1,9 @@
-//! Getting chunks from the other members.
+//! Fetching chunks from the other members.
 //!
-//! - A chunk is asked of one member at a time, and of the next if that one lacks it, lies or is silent.
-//! - Each member is asked for a [`Window`] of chunks. That is all the flow control there is.
-//! - After two rounds of the members a chunk is no longer wanted, which tells whoever wanted it.
+//! - A chunk is requested from one member at a time. The next member is asked if that one lacks the chunk, sends
+//!   wrong bytes or is silent.
+//! - Each member is asked for at most a [`Window`] of chunks at once. There is no other flow control.
+//! - Once every member has failed twice, the chunk is given up. Callers see that it is neither wanted nor stored.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,14 +17,16 @@ use keel_wire::chunks::Transfer;
 use crate::ctx::transfer;
 use crate::window::Window;
 
+/// The most chunks that may be wanted at once.
 const MAX_WANTS: usize = 32 * 1024;
 const ROUNDS: usize = 2;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(300);
 
-/// A member that delivers nothing for this long, and two round trips, is silent.
+/// A member counts as silent if it delivers nothing for this long, plus two round trips.
 const SILENCE: Duration = Duration::from_secs(2);
-/// A member that delivers other chunks has dropped this one.
+/// A request counts as dropped after this long, even if the member is delivering other chunks.
 const DROPPED: Duration = Duration::from_secs(10);
+/// How long a member that was silent or lied is asked last.
 const SHUNNED_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -32,32 +35,38 @@ pub struct Fetcher {
     sources: BTreeMap<ServerId, Source>,
     /// The sources that are asked last.
     shunned: BanList,
-    /// The wants that rest, by when they are asked for next.
+    /// The wanted chunks that are not queued at any source yet, by the time at which they will be.
     resting: BTreeSet<(Instant, ChunkId)>,
-    /// The chunks that arrived or were given up on, since this was last taken.
+    /// The chunks that have arrived or been given up on. The intake empties this list.
     pub settled: Vec<ChunkId>,
 }
 
+/// A chunk that is being fetched.
 struct Want {
     ring: RingId,
     sources: Vec<ServerId>,
-    /// How many times a source has failed it.
+    /// How many requests for the chunk have failed. This also selects the source that is asked now.
     failures: usize,
-    /// Whether a client said that the first source is getting it.
+    /// Whether the client said that the first source is receiving the chunk, so that it is worth waiting for.
     relayed: bool,
-    /// The members that get it from us as soon as it comes.
+    /// The members that we have promised to send the chunk to as soon as it arrives.
     promised: BTreeSet<ServerId>,
+    /// The chunk's time in [`Fetcher::resting`], if it is there.
     rests_until: Option<Instant>,
 }
 
+/// A server that chunks are fetched from.
 struct Source {
     round_trip: Duration,
     window: Window,
+    /// The chunks that wait for room in the window.
     queued: VecDeque<ChunkId>,
+    /// The outstanding requests, with the time at which each was sent.
     asked: BTreeMap<ChunkId, Instant>,
-    /// Its last delivery, or when it was first asked after being idle.
+    /// When the source last delivered a chunk, or when it was first asked after being idle.
     heard: Instant,
-    /// A member that was only held up is forgiven when it delivers again, but not over and over.
+    /// A delivery lifts the source's ban, since the source may only have been delayed. That can happen again only
+    /// from this time on.
     forgivable_from: Instant,
 }
 
@@ -87,12 +96,13 @@ impl Fetcher {
         self.wants.contains_key(chunk)
     }
 
-    /// Whether more can be wanted at another server's bidding, without crowding out uploads and repairs.
+    /// Whether we can fetch more chunks at another server's request without crowding out uploads and repairs.
     pub fn has_room_to_spare(&self) -> bool {
         self.wants.len() < MAX_WANTS / 8
     }
 
-    /// Starts asking at `at`. False if the chunk cannot be wanted now.
+    /// Starts fetching a chunk at `at`. `sources` are the servers to ask in turn, with the round trip to each.
+    /// Returns false if there is no room, or no source.
     pub fn want(
         &mut self,
         at: Instant,
@@ -109,7 +119,8 @@ impl Fetcher {
         }
         let mut sources: Vec<_> = sources.into_iter().map(|(server, _)| server).collect();
         let is_shunned = |server: &ServerId| self.shunned.contains(at, *server);
-        // Waiting for any other than the source that was planned could close a circle of members that wait.
+        // Wait only for the source that the client planned. Waiting for another could form a cycle of members that
+        // wait for each other.
         let relayed = relayed && !is_shunned(&sources[0]);
         sources.sort_by_key(is_shunned);
         let promised = BTreeSet::new();
@@ -119,18 +130,21 @@ impl Fetcher {
         true
     }
 
-    /// Undertakes to pass a chunk on, if it is on its way to us.
+    /// Promises to send a chunk to `to` when it arrives. Returns false unless the first request for the chunk is
+    /// still under way, to some server other than `to`.
     pub fn promise(&mut self, chunk: ChunkId, to: ServerId) -> bool {
         let want = self.wants.get_mut(&chunk).filter(|want| want.failures == 0 && want.source() != to);
         want.map(|want| want.promised.insert(to)).is_some()
     }
 
+    /// Handles a source's acknowledgement of a request, which measures the round trip.
     pub fn on_coming(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
         let Some(asked) = source.asked.get(&chunk) else { return };
         source.window.on_echo(now, now.since(*asked));
     }
 
+    /// Records that a source delivered a chunk, and adjusts the source's window.
     pub fn delivered(&mut self, now: Instant, from: ServerId, chunk: ChunkId) {
         let Some(source) = self.sources.get_mut(&from) else { return };
         if source.forgivable_from <= now && self.shunned.contains(now, from) {
@@ -142,7 +156,7 @@ impl Fetcher {
         source.heard = now;
     }
 
-    /// However it came.
+    /// Stops fetching a chunk that has arrived by any route, and sends it to the members that it was promised to.
     pub fn arrived(&mut self, chunk: ChunkId, bytes: &Blob, out: &mut Vec<Action>) {
         let Some(want) = self.wants.remove(&chunk) else { return };
         if let Some(at) = want.rests_until {
@@ -161,7 +175,7 @@ impl Fetcher {
         }
     }
 
-    /// Asks others for all that this member owes, and asks it last for a while.
+    /// Moves all of this member's requests to other sources, and asks this member last for a while.
     pub fn shun(&mut self, now: Instant, server: ServerId, out: &mut Vec<Action>) {
         let Some(source) = self.sources.get_mut(&server) else { return };
         self.shunned.ban(now, server, SHUNNED_FOR);
@@ -211,7 +225,7 @@ impl Fetcher {
         self.sources.values().filter_map(Source::deadline).chain(resting).min()
     }
 
-    /// The chunk must be in no source's queue or window.
+    /// Moves a chunk on to its next source, or gives it up. The chunk must not be in any source's queue or window.
     fn try_next(&mut self, now: Instant, chunk: ChunkId, out: &mut Vec<Action>) {
         let want = self.wants.get_mut(&chunk).expect("what was asked for is wanted");
         let broken = std::mem::take(&mut want.promised);

@@ -1,4 +1,5 @@
-//! Making sure that every chunk of some content is on the shelf, a bounded piece of work at a time.
+//! Gathering: walking the chunk tree of some content, and fetching every chunk that this server lacks. The walk
+//! advances a bounded number of steps at a time. Receipts, backfill and reconciliation all use it.
 
 use keel_machine::{Action, Instant, Lease};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
@@ -9,27 +10,29 @@ use crate::ctx::Ctx;
 /// The most chunks that one gathering waits for.
 const MISSING: usize = 64;
 
+/// The walk over one piece of content.
 pub struct Gathering {
     pub ring: RingId,
     walk: DistinctWalk,
     terms: Terms,
-    /// The chunks being fetched, each with the size that it must have. An index has none.
+    /// The chunks being fetched, each with the size that it must have. The size of an index chunk is not known.
     missing: Vec<(Hash, Option<u64>)>,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct Terms {
-    /// For every chunk. `None` for a version that was saved long ago.
+    /// The lease to put on every chunk. `None` for a version that was saved long ago, which needs none.
     pub lease: Option<Lease>,
+    /// The member to ask first.
     pub source: Option<ServerId>,
-    /// Nothing is fetched earlier, since it may be on its way.
+    /// No chunk is fetched before this time, since it may already be on its way.
     pub fetch_from: Instant,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Progress {
     Complete,
-    /// For the fetcher.
+    /// The gathering can go no further until the fetcher delivers a chunk.
     Waiting,
     OutOfSteps,
 }
@@ -38,13 +41,15 @@ pub enum Progress {
 pub enum Failure {
     /// No member gave us one of the chunks.
     Unavailable,
+    /// The fetcher has no room for more chunks.
     Busy,
+    /// The disk is nearly full.
     Full,
-    /// Its author's fault, and for good.
+    /// The chunk tree is invalid. That is its author's fault, and trying again cannot help.
     Malformed(Invalid),
 }
 
-/// The work that may still be done in this turn, and what it has met.
+/// The steps that gatherings may still take in this poll, and the chunks that they have come across.
 pub struct Shift {
     pub steps: usize,
     pub met: Vec<ChunkId>,
@@ -61,7 +66,8 @@ impl Gathering {
         Ok(Self { ring, walk: DistinctWalk::new(project, content)?, terms, missing: Vec::new() })
     }
 
-    /// What is below the `visited` indexes is left to the gatherings that reached them, unless one fails.
+    /// Continues the walk. Subtrees under the index chunks in `visited` are skipped, because another gathering
+    /// covers them. A failure clears `visited`, since that is then no longer true.
     pub fn advance(
         &mut self,
         now: Instant,
@@ -81,7 +87,8 @@ impl Gathering {
         ctx: &mut Ctx,
         out: &mut Vec<Action>,
     ) -> Result<Progress, Failure> {
-        // Whatever was fetched has been leased as an upload is.
+        // A fetched chunk was stored with an upload's long lease, which must be ended even if we add no lease of
+        // our own.
         let fetched = self.terms.lease.or(Some(Lease::Saved(ctx.receipt_end(self.ring))));
         for (hash, size) in std::mem::take(&mut self.missing) {
             if ctx.fetcher.wants(&self.id(hash)) {
@@ -106,7 +113,7 @@ impl Gathering {
         Ok(if self.missing.is_empty() { Progress::Complete } else { Progress::Waiting })
     }
 
-    /// Whether the chunk is here. If so, it is leased.
+    /// Returns whether the chunk is stored here. If it is, this checks its size and applies the lease.
     fn secure(
         &self,
         hash: Hash,
@@ -119,14 +126,15 @@ impl Gathering {
             Some(lease) => ctx.local_chunks.lease(self.id(hash), lease, out),
             None => ctx.local_chunks.size(&self.id(hash)),
         };
-        // Otherwise a reader would blame honest servers for slices that cannot verify.
+        // Refuse content with a wrong size. Otherwise its readers would blame honest servers for slices that cannot
+        // be verified.
         if found.zip(size).is_some_and(|(found, size)| found != size) {
             return Err(Failure::Malformed(Invalid::Malformed("a chunk is not of the size that is claimed")));
         }
         Ok(found.is_some())
     }
 
-    /// False if the index turns out to be damaged.
+    /// Descends into an index chunk. Returns false if the chunk turns out to be damaged.
     fn open(&mut self, hash: Hash, ctx: &Ctx) -> Result<bool, Failure> {
         let Some(index) = ctx.local_chunks.read(&self.id(hash)) else { return Ok(false) };
         self.walk.open(&index).map(|()| true).map_err(Failure::Malformed)

@@ -1,8 +1,9 @@
 //! Passing the chunks of unfinished uploads from a server that has left a ring to the ring's members.
 //!
-//! No version names these chunks yet, so a joiner's copy does not include them, and their writer may be reading
-//! from a pipe that cannot be read twice. The leaver asks each member to take each chunk until a quorum has.
-//! Nothing here was confirmed as saved, so the leaver gives up once the members make no progress.
+//! No version refers to these chunks yet, so a new member's state transfer does not include them. The client may be
+//! unable to send them again, for example if it reads from a pipe. So the leaving server asks every member to take
+//! each chunk, until a quorum has it. Nothing here was confirmed as saved, so the leaving server gives up once the
+//! members make no progress.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -47,7 +48,7 @@ impl Handoff {
         self.pending.entry(chunk).and_modify(|holders| _ = holders.insert(member));
     }
 
-    /// Gives the chunks that need not be kept for the members any longer.
+    /// Repeats the requests, and returns the chunks that may now be deleted.
     pub fn poll(&mut self, now: Instant, committee: &Committee, out: &mut Vec<Action>) -> Vec<ChunkId> {
         let is_taken = |_: &ChunkId, holders: &mut BTreeSet<_>| {
             self.has_given_up

@@ -1,7 +1,7 @@
-//! Uploads: the chunks that clients offer and put, and the receipts that they claim.
+//! Uploads: the chunks that clients offer and send, and the receipts that they ask for.
 //!
-//! ⚠ A receipt is asked of the ring part only after every chunk, and a lease on each that lasts as long
-//! as the receipt, is synced.
+//! ⚠ The consensus part is asked to sign a receipt only after every chunk is synced, together with a lease that
+//! lasts as long as the receipt (rule X2).
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,10 +20,10 @@ use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 const CLAIMS: Quota = Quota { each: 128, all: 1024 };
 const WATCHES: Quota = Quota { each: 2048, all: 16 * 1024 };
 
-/// For all claims in one poll. The users who have claims get equal shares.
+/// The gathering steps for all receipt requests in one poll. The users who have requests get equal shares.
 const POLL_STEPS: usize = 2 * CLAIMS.all;
 
-/// How long a file of one chunk is left to be pushed, before it is fetched.
+/// For a file of one chunk: how long to wait for a push before fetching the chunk.
 const PUSH_TIME: Duration = Duration::from_millis(800);
 
 /// How much may be waiting for one user, and for all together.
@@ -36,11 +36,12 @@ struct Quota {
 pub struct Intake {
     claims: BTreeMap<Client, Claim>,
     claims_begun: u64,
-    /// Whether some claim can get further without waiting.
+    /// Whether some receipt request can make progress without waiting.
     stirred: bool,
     /// The clients to tell when an offered chunk has been fetched.
     watches: BTreeMap<ChunkId, BTreeMap<Client, PublicKey>>,
     watches_by_user: BTreeMap<PublicKey, usize>,
+    /// The `Stored` events that wait for a sync, with that sync's ticket.
     unsynced: VecDeque<(Ticket, Event)>,
 }
 
@@ -48,20 +49,22 @@ pub struct Intake {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Client(Link, Tag);
 
-/// An upload whose writer has been checked.
+/// An upload whose user has been checked for the right to write.
 struct Upload {
     client: Client,
     user: PublicKey,
     uploader: Uploader,
 }
 
+/// A client's request for a receipt, while its content is being gathered.
 struct Claim {
     user: PublicKey,
-    /// A user's share of the steps goes to files of one index or none first, and then to the oldest claim. So only
-    /// one of the user's `visited` sets is growing at a time.
+    /// The order among one user's requests: files with at most one index chunk first, and then the oldest request.
+    /// So only one of the user's `visited` sets grows at a time.
     rank: (bool, u64),
     gathering: Gathering,
     visited: Visited,
+    /// What to tell the consensus part once the content is synced.
     stored: Event,
 }
 
@@ -78,6 +81,7 @@ impl Upload {
 }
 
 impl Intake {
+    /// Handles one message of an upload.
     pub fn on_step(
         &mut self,
         now: Instant,
@@ -100,6 +104,8 @@ impl Intake {
         out.extend(result.err().map(|why| client.reply(Reply::Declined(why))));
     }
 
+    /// Tells the client which of these chunks we have, and renews their leases. If the client names a `source`, we
+    /// fetch the others from that member, and tell the client as each arrives.
     fn offer(
         &mut self,
         now: Instant,
@@ -176,7 +182,7 @@ impl Intake {
         }
     }
 
-    /// What is being synced for this ring is about to be deleted, so it earns no receipt.
+    /// Drops the receipts that wait for a sync in a ring that we have left. Their chunks are about to be deleted.
     pub fn leave(&mut self, left: RingId) {
         self.unsynced.retain(|(_, stored)| !matches!(stored, Event::Stored { ring, .. } if *ring == left));
     }
@@ -242,6 +248,7 @@ impl Intake {
     }
 }
 
+/// Stores a chunk that a client sent, and pushes it on along the client's relay plan.
 fn put(
     now: Instant,
     upload: &Upload,

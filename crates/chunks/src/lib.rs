@@ -1,17 +1,20 @@
-//! The part of a primary that takes in large content, and keeps a member's content whole.
+//! The chunks part of a primary. It takes in large content, and keeps a member's copy of all content complete.
 //!
-//! Content too large to ride in a batch goes ahead of its update, so it never holds up agreement:
+//! Content that is too large to travel in a block is uploaded before its update, so it never holds up agreement:
 //!
-//! 1. The client sends each chunk to one member, and names the way on to the others (`intake`).
-//! 2. A file of one chunk is pushed along that way, which is quickest. The chunks of a larger file are
-//!    pulled along it, so each member sets its own pace. Whatever does not come is asked of the other
-//!    members in turn (`fetch`).
-//! 3. A member that has every chunk (`gather`) leases and syncs them, and the ring part signs a receipt.
+//! 1. The client sends each chunk to one member, with a plan for relaying it to the others (`intake`).
+//! 2. A file of one chunk is pushed along that plan, which is quickest. The chunks of a larger file are pulled, so
+//!    that each member sets its own pace. A chunk that does not arrive is requested from the other members in turn
+//!    (`fetch`).
+//! 3. A member that has every chunk (`gather`) leases and syncs them, and its consensus part signs a receipt.
 //!
-//! In the background, a member fetches what was certified without it (`backfill`), compares its chunks with
-//! the versions that need them and collects the rest (`reconciler`), reads them back (`scrub`), checks that the
-//! other members still have theirs (`challenge`), and deletes those of a ring that it has left (`purge`).
-//! Before that, it passes the ring's unfinished uploads to the members (`handoff`).
+//! In the background, a member:
+//!
+//! - fetches content that was saved on other members' receipts (`backfill`);
+//! - checks that it has every chunk of every version, and collects the chunks that no version needs (`reconcile`);
+//! - reads its chunks back to find damage (`scrub`);
+//! - checks that the other members still have their chunks (`challenge`);
+//! - deletes the chunks of a ring that it has left (`purge`), after passing unfinished uploads on (`handoff`).
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -45,6 +48,7 @@ use purge::Purge;
 use reconcile::Reconciler;
 use scrub::Scrub;
 
+/// The [`Machine`] of the chunks part.
 pub struct ChunkServer {
     ctx: Ctx,
     intake: Intake,
@@ -55,22 +59,25 @@ pub struct ChunkServer {
     purge: Purge,
 }
 
-/// How long things last. The simulator shortens them.
+/// The durations and rates of the background work. The simulator shortens them.
 #[derive(Clone, Copy, Debug)]
 pub struct Periods {
-    /// By the ring's time, for a chunk that is not saved yet: an upload may take, or be resumed within, this long.
+    /// How long a chunk of an unfinished upload is kept, by the ring's time. An upload must finish, or be resumed,
+    /// within this period.
     pub lease: Duration,
-    /// The rest after a census of a ring, and after a scrub of the disk.
+    /// The pause between two reconciliations of a ring, and between two scrubs of the disk.
     pub rest: Duration,
-    /// By the ring's time: how long a block's content outlasts its checkpoint, for members that catch up.
+    /// How long a block's content stays pinned after its checkpoint, by the ring's time. Members that are catching
+    /// up may still fetch the block.
     pub grace: Duration,
-    /// Between two steps of a census of an idle ring. The default comes to 8,000 versions a second.
+    /// The pause between two steps of reconciling an idle ring. The default comes to 8,000 versions a second.
     pub tick: Duration,
     /// The default goes through 40 TB of large files in a month.
     pub scrub_bytes_per_second: NonZero<u64>,
-    /// Between two challenges, to all other members together.
+    /// The pause between two challenges. Each challenge goes to one other member.
     pub challenge: Duration,
-    /// By the ring's time: how long a version has to reach every member, before any is challenged for it.
+    /// How old a version must be, by the ring's time, before members are challenged for it. Its content needs time
+    /// to reach every member.
     pub spread: Duration,
 }
 
@@ -182,7 +189,8 @@ impl Machine for ChunkServer {
         }
         self.scrub.poll(now, ctx, out);
         self.challenger.poll(now, ctx, out);
-        // After all that reads the shelf, which shows a discard only once it has been carried out.
+        // These two discard chunks, so they come after everything that looks chunks up: a discarded chunk still
+        // looks present until the action has been carried out.
         self.reconciler.poll(now, ctx, out);
         self.purge.poll(clocks, ctx, out);
         ctx.fetcher.ask(now, out);

@@ -10,19 +10,22 @@ use keel_proof::{Blob, RingId, Time};
 
 /// A new chunk stays in memory for the members that are about to ask for it.
 const RECENT_FOR: Duration = Duration::from_secs(2);
+/// The most memory that such chunks may take.
 const RECENT_BYTES: usize = 32 * 1024 * 1024;
 
-/// What no receipt waits for is synced all the same, or a power cut would undo a repair.
+/// A new chunk is synced within this time even if no receipt waits for it. Otherwise a power cut could undo a
+/// repair.
 const SYNC_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct LocalChunks {
     pub disk: Arc<dyn Disk>,
+    /// The newly written chunks, each with the end of its lease.
     recent: BTreeMap<ChunkId, (Blob, Time)>,
     arrivals: VecDeque<(Instant, ChunkId)>,
     recent_bytes: usize,
     ticket: Ticket,
     sync_by: Option<Instant>,
-    /// Offered to the disk in the last poll. It keeps those that are pinned.
+    /// The chunks that the last poll asked the disk to discard. The disk keeps those that are pinned.
     discarded: Vec<(RingId, ChunkId)>,
 }
 
@@ -47,15 +50,16 @@ impl LocalChunks {
         self.recent.get(id).map(|(bytes, _)| bytes.clone()).or_else(|| self.disk.chunk(id))
     }
 
-    /// The size of the chunk, if it is kept. It is then leased.
+    /// Leases a chunk and returns its size, or returns `None` if the chunk is not kept.
     pub fn lease(&self, id: ChunkId, lease: Lease, out: &mut Vec<Action>) -> Option<u64> {
         let kept = self.kept(&id)?;
-        // Even if it is leased for longer: another part may have written it since, and not synced it.
+        // Write the lease even if the chunk has a longer one, so that our next sync covers the chunk. Another part
+        // may have written it again and not synced it.
         out.push(Action::Write(Write::Lease(id, lease)));
         Some(kept.size)
     }
 
-    /// The caller has checked the hash.
+    /// Stores a chunk, unless it is kept already, and leases it. The caller has checked the hash.
     pub fn put(&mut self, now: Instant, id: ChunkId, bytes: Blob, lease: Lease, out: &mut Vec<Action>) {
         if self.lease(id, lease, out).is_none() {
             out.push(Action::Write(Write::Chunk(id, bytes.clone())));
@@ -72,7 +76,8 @@ impl LocalChunks {
         self.discarded.push((ring, id));
     }
 
-    /// Call it first in a poll, when the last poll's discards have been carried out.
+    /// Reports the chunks that the last poll really discarded. Call this first in a poll, when those actions have
+    /// been carried out.
     pub fn count_discards(&mut self, out: &mut Vec<Action>) {
         let gone = self.discarded.drain(..).filter(|(_, id)| !self.disk.keeps(id));
         out.extend(gone.map(|(ring, _)| Action::Notice(Notice::Rare(ring, RareEvent::ChunkCollected))));
@@ -88,7 +93,8 @@ impl LocalChunks {
         self.sync_by
     }
 
-    /// Call it last in a poll: until then, the disk may not show what was written.
+    /// Syncs if that is due, and drops old chunks from memory. Call this last in a poll, because the disk does not
+    /// show the chunks that were written during the poll.
     pub fn tidy(&mut self, now: Instant, out: &mut Vec<Action>) {
         if self.sync_by.is_some_and(|by| by <= now) {
             self.sync(out);
@@ -103,7 +109,7 @@ impl LocalChunks {
     }
 }
 
-/// A tiny chunk costs memory too.
+/// The memory that a chunk takes, with its bookkeeping.
 fn weight(bytes: &Blob) -> usize {
     bytes.len() + 256
 }

@@ -12,31 +12,32 @@ use keel_proof::{Committee, Hash, RingId, ServerId, Time};
 use crate::ctx::{Ctx, RECEIPT_LIFETIME};
 use crate::handoff::Handoff;
 
-/// About 5,000 chunks a second.
+/// [`STEPS`] chunks are looked at in each tick, which is about 5,000 chunks a second.
 const TICK: Duration = Duration::from_millis(50);
 const STEPS: usize = 256;
 
-/// The disk refuses to discard its newest chunks until it has indexed them, which it begins when the ring is left.
-/// So a scan that left chunks behind is repeated after a pause, up to this many times.
+/// The disk refuses to discard its newest chunks until it has indexed them, which it starts to do when the ring is
+/// left. So a scan that left chunks behind is repeated after a pause, up to this many times.
 const RESCANS: u32 = 3;
 const RESCAN_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Purge {
     rings: BTreeMap<RingId, LeftRing>,
-    /// The rings take turns.
+    /// The ring that was polled last, so that the rings take turns.
     polled_last: RingId,
     next_tick: Instant,
 }
 
 struct LeftRing {
-    /// The newest that was known when this server left.
+    /// The newest committee that was known when this server left.
     committee: Arc<Committee>,
-    /// The last chunk that was looked at. `None` once all have been.
+    /// The last chunk that the scan looked at. `None` once the scan has finished.
     after: Option<ChunkId>,
     handoff: Handoff,
-    /// Offered to the disk in the last poll.
+    /// The chunks that the last poll asked the disk to discard.
     discarded: Vec<ChunkId>,
+    /// Whether the disk refused to discard some chunk during this scan.
     has_leftovers: bool,
     rescans: u32,
     scans_from: Instant,
@@ -47,12 +48,12 @@ impl Purge {
         self.rings.insert(committee.ring, LeftRing::new(Arc::clone(committee), 0, Instant::default()));
     }
 
-    /// For a ring that we are joining again.
+    /// Stops deleting a ring's content, because we are joining the ring again.
     pub fn cancel(&mut self, ring: RingId) {
         self.rings.remove(&ring);
     }
 
-    /// Whether this chunk is of a ring that is being cleared. Its members may still fetch what is left.
+    /// Whether this chunk belongs to a ring that is being purged. That ring's members may still fetch what is left.
     pub fn covers(&self, ring: RingId, chunk: &ChunkId) -> bool {
         self.rings.get(&ring).is_some_and(|left| left.committee.range.meets(chunk.project))
     }
@@ -71,7 +72,8 @@ impl Purge {
         let announced = ctx.seats.directory.announcements.get(&ring).map(|it| &it.committee);
         let newest = announced.filter(|it| it.epoch > left.committee.epoch).unwrap_or(&left.committee);
         spent.extend(left.handoff.poll(now.instant, newest, out));
-        // A project that goes on in another ring of ours is left to that ring's census.
+        // If another of our rings has part of the project, it may need these chunks. Its reconciliation collects
+        // them.
         spent.retain(|chunk| ctx.seats.collector(chunk.project).is_none());
         out.extend(spent.iter().map(|chunk| Action::Write(Write::Discard(*chunk, Time(u64::MAX)))));
         left.discarded = spent;
@@ -98,14 +100,15 @@ impl LeftRing {
         Self { committee, after, handoff, discarded, has_leftovers, rescans, scans_from }
     }
 
-    /// Looks at the next chunks on the disk. Hands off those of uploads, and gives the rest.
+    /// Looks at the next chunks on the disk. Hands off the chunks of unfinished uploads, and returns the others.
     fn scan(&mut self, now: Now, ctx: &Ctx) -> Vec<ChunkId> {
         let Some(after) = self.after else { return Vec::new() };
         let (range, page) = (&self.committee.range, ctx.local_chunks.disk.kept_after(Some(after), STEPS));
         self.after = page.last().map(|(last, _)| *last).filter(|last| range.meets(last.project));
         let mut rest = Vec::new();
         for (chunk, kept) in page.into_iter().filter(|(chunk, _)| range.meets(chunk.project)) {
-            // Only an upload's lease outlasts a receipt. We no longer hear the ring's time, so our clock must do.
+            // Only an upload's lease lasts longer than a receipt. We no longer see the ring's headers, so we use
+            // our own clock in place of the ring's time.
             if kept.lease > Some(now.time + RECEIPT_LIFETIME) {
                 self.handoff.add(now.instant, chunk);
             } else {

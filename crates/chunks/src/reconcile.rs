@@ -1,20 +1,27 @@
-//! Comparing a ring's chunks with its versions: fetch what is missing, then collect what nothing needs.
+//! Reconciling a ring's chunks with its versions: fetching the chunks that are missing, and then collecting the
+//! garbage.
 //!
-//! A ring that drops many versions gets further passes, which only collect. They look up no file of one chunk, which
-//! is most of what a census costs.
+//! A *pass* is a mark and sweep. It walks all the ring's versions and marks their chunks as needed. If nothing was
+//! missing, it then sweeps the disk and discards the unmarked chunks. A ring that drops many versions gets extra
+//! passes that only collect. These do not look up files of one chunk on the disk, which is most of the cost of a
+//! full pass.
 //!
-//! ⚠ A chunk is discarded only if nothing can need it. Our own clock plays no part in any of these:
+//! ⚠ A chunk is discarded only if nothing can need it. None of these arguments depends on our own clock:
 //!
-//! - A version that lasts through the census is met by it, since a version only moves forward in its order.
-//! - A moved file may land behind the walk, and its old name may lose the content before the walk gets there. So the
-//!   content that moves during a walk is met at its end. A later move can only move content that is safe already.
-//! - A save that rests on our receipt is stamped no later than the lease's end. So if the lease ended before
-//!   the header at which the census began, the save is in that header's state.
-//! - A block's own content is pinned from before it is written until after we were told of the block, or of
-//!   a later header that rules it out. The blocks that we are told of during a census count as met.
-//! - While a state is being copied, all of the ring's chunks are pinned.
-//! - The rings of a project that has split share its chunks. One of them collects for all that we hold, and
-//!   meets their versions too. A ring that we sit in and have not been told of has pinned all its chunks.
+//! - A version that exists throughout the pass is marked, since a version only ever moves forward in the order of
+//!   the walk.
+//! - A moved file may land behind the walk, and its old name may lose the content before the walk gets there. So
+//!   content that moves during a walk is marked at the walk's end. A later move can only move content that is safe
+//!   already.
+//! - A save that relies on our receipt has a time no later than the end of the receipt's lease. So if the lease
+//!   ended before the header at which the pass began, the save is in that header's state.
+//! - Content that travels in a block is pinned before it is written. It stays pinned until after we are told of the
+//!   block, or of a later header that rules the block out. The content of blocks that become final during a pass is
+//!   marked.
+//! - During a state transfer, all of the ring's chunks are pinned.
+//! - The rings of a project that has split share the project's chunks. One of these rings collects for all that
+//!   this server holds, and its pass walks the versions of the others, its *neighbours*, too. If this server is a
+//!   member of a ring that this part has not yet been told of, all that ring's chunks are pinned (rule S4).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -30,36 +37,41 @@ use crate::Periods;
 use crate::ctx::Ctx;
 use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
 
+/// The work of one poll, in chunks looked up or swept.
 const STEPS: usize = 256;
 
-/// How many passes may be under way, so that a long one holds up no other ring. Each takes up to 16 MiB.
+/// How many passes may be under way at once, so that a long pass holds up no other ring. Each takes up to 16 MiB.
 const PASSES: usize = 4;
 
-/// A pass earns this many more steps for each update that its ring certifies meanwhile. It takes three steps for each
-/// version, so however busy the ring, the pass ends before a tenth of the versions have been replaced.
+/// A pass earns this many extra steps for each update that its ring certifies meanwhile. A version costs three
+/// steps, so however busy the ring is, the pass ends before a tenth of the versions have been replaced.
 const STEPS_PER_UPDATE: usize = 32;
 const MOST_EARNED: usize = 256 * STEPS;
 
-/// A pass that falls behind by more moved contents than this is given up, and tried again.
+/// If more moved contents than this wait to be marked, the pass skips its sweep and is tried again.
 const MOST_MOVED: usize = 256 * 1024;
 
 const SOON: Duration = Duration::from_secs(1);
 const AFTER_FAILURE: Duration = Duration::from_secs(30);
 
-/// A pass that only collects begins once the ring has dropped this fraction of what the last one counted.
+/// A pass that only collects begins once the ring has dropped an eighth of the bytes that the last pass counted.
 const RELEASED_ONE_IN: u64 = 8;
 
 pub struct Reconciler {
-    /// For each ring: the bytes that it had released when its last census began, and those that it counted.
+    /// For each ring's last pass: the ring's total of released bytes when the pass began, and the bytes that the
+    /// pass counted.
     last: BTreeMap<RingId, (u64, u64)>,
+    /// When each ring's next full pass is due.
     due: BTreeMap<RingId, Instant>,
     /// The rings that are due for a pass that only collects, and since when.
     wasteful: BTreeMap<RingId, Instant>,
-    /// No two are of rings that split from the same founded ring, and so share chunks.
+    /// The passes under way. There is at most one among the rings that descend from the same founded ring, since
+    /// those may share chunks.
     passes: VecDeque<Pass>,
-    /// What passes found. It is told once what they fetched is synced.
+    /// The results of passes. Each is reported to the consensus part once the chunks that the pass fetched are
+    /// synced.
     unsynced: BTreeMap<RingId, (Ticket, (Inventory, Height))>,
-    /// The rings of which that was told, and not taken back.
+    /// The rings whose result has been reported, and not withdrawn since.
     counted: BTreeSet<RingId>,
     salt: Hash,
     periods: Periods,
@@ -68,37 +80,40 @@ pub struct Reconciler {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     CheckAndCollect,
-    /// It cannot tell whether the ring lacks a chunk.
+    /// A cheaper pass, which cannot tell whether a chunk is missing.
     Collect,
 }
 
 struct Pass {
     ring: RingId,
     purpose: Purpose,
-    /// Of the certified header at which it began, or the earliest of the neighbours'.
+    /// The time of the certified header at which the pass began, or the earliest such time among the neighbours. A
+    /// chunk whose lease ended before this time may be discarded.
     time: Time,
-    /// The keys whose versions are still to be met: the ring's own, and then its neighbours'.
+    /// The key ranges that are still to be walked: the ring's own, and then its neighbours'.
     walks: VecDeque<(RingId, KeyRange)>,
-    /// Whether some chunks may not have been met, although the ring lacks none.
+    /// Whether the pass may have failed to mark some chunks, even if none is missing. It then must not sweep.
     in_doubt: bool,
+    /// The ring's total of released bytes when the pass began.
     released: u64,
     next_tick: Instant,
-    /// The steps that need not wait for a tick.
+    /// Extra steps from [`STEPS_PER_UPDATE`], which the pass may take without waiting for a tick.
     earned: usize,
-    /// In the first of the walks. `None` once all its versions have been met.
+    /// The position in the first of `walks`. `None` once all the versions of that range have been walked.
     bookmark: Option<Bookmark>,
-    /// The content that has moved since the first of the walks began.
+    /// The content that has moved since the present walk began.
     moved: BTreeSet<(ProjectId, Content)>,
     gatherings: VecDeque<Gathering>,
     visited: Visited,
     needed: Needed,
-    /// If anything is lacking, `needed` may be short.
+    /// The bytes counted, and the number of contents that are missing. If any is missing, `needed` may be
+    /// incomplete.
     found: Inventory,
     swept_to: Option<ChunkId>,
 }
 
-/// A set of chunks, as 2^27 bits. It may hold some that were never put in, which only spares them
-/// until a pass with another salt.
+/// The marked chunks, as a Bloom filter of 2^27 bits with one hash function. A false positive only spares a chunk
+/// until a later pass, which uses another salt.
 struct Needed {
     salt: Hash,
     pages: BTreeMap<[u8; 2], [u8; 256]>,
@@ -110,7 +125,7 @@ impl Reconciler {
         Self { last, due, wasteful, passes: VecDeque::new(), unsynced, counted, salt, periods }
     }
 
-    /// For blocks that have become final. Their versions may lie behind a pass that is under way.
+    /// Tells a pass under way about blocks that have become final, whose versions may lie behind its walk.
     pub fn take_in(&mut self, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
         let ring = snapshot.ring();
         let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring.founded() == ring.founded()) else {
@@ -129,7 +144,8 @@ impl Reconciler {
         }
     }
 
-    /// Releases the pins that have done their job, and sees whether a census would now be worth its cost.
+    /// Releases the pins that the checkpoint makes unnecessary, and schedules a pass if the ring has dropped enough
+    /// content to make one worth its cost.
     pub fn on_checkpoint(
         &mut self,
         now: Instant,
@@ -152,12 +168,14 @@ impl Reconciler {
         }
     }
 
-    /// What only that ring needed can go now.
+    /// Schedules passes to collect the shared chunks that only a ring which we have left needed.
     pub fn on_left(&mut self, now: Instant, committee: &Committee, ctx: &Ctx) {
         self.doubt(committee.ring);
         self.schedule_collectors(now, committee, ctx);
     }
 
+    /// Schedules a pass for each ring that collects a project at either end of this range. Only those projects can
+    /// be shared with other rings.
     fn schedule_collectors(&mut self, now: Instant, Committee { range, .. }: &Committee, ctx: &Ctx) {
         let shared =
             [range.start.project, range.end.project].into_iter().filter(|project| range.meets(*project));
@@ -166,20 +184,21 @@ impl Reconciler {
         }
     }
 
-    /// For a ring of which a neighbour's pass may have missed something.
+    /// Keeps any pass of a related ring from sweeping, because it may have missed some of this ring's chunks.
     fn doubt(&mut self, ring: RingId) {
         let is_kin = |pass: &&mut Pass| pass.ring != ring && pass.ring.founded() == ring.founded();
         self.passes.iter_mut().filter(is_kin).for_each(|pass| pass.in_doubt = true);
     }
 
-    /// For a ring with versions that we were never told of: a pass under way may have gone past them.
+    /// Begins a new pass soon, for a ring with versions that we were never told of. A pass under way may have gone
+    /// by them.
     pub fn start_over(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
         self.retract(ring, out);
         self.passes.retain(|pass| pass.ring != ring);
         self.schedule(ring, now + SOON);
     }
 
-    /// For a ring in which some content could not be had, nor so leased.
+    /// Schedules another pass, for a ring in which some content could not be fetched, and so was not leased either.
     pub fn retry(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
         self.retract(ring, out);
         if let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring == ring) {
@@ -188,7 +207,7 @@ impl Reconciler {
         self.hasten(now, ring);
     }
 
-    /// For a ring of which a chunk was missing, since others may be.
+    /// Brings the ring's next pass forward. One chunk was found missing, so others may be missing too.
     pub fn hasten(&mut self, now: Instant, ring: RingId) {
         self.schedule(ring, now + AFTER_FAILURE.min(self.periods.rest));
     }
@@ -231,6 +250,7 @@ impl Reconciler {
         self.passes.iter().map(Pass::deadline).chain(self.next_due().map(|(due, _)| due)).min()
     }
 
+    /// Withdraws the result of the ring's last pass.
     fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
         self.doubt(ring);
         self.unsynced.remove(&ring);
@@ -255,7 +275,7 @@ impl Reconciler {
             .min()
     }
 
-    /// A new pass, or else the one that has waited longest of those that may go on.
+    /// The pass to advance now: a new pass if one is due, and otherwise the ready pass that has waited longest.
     fn next_pass(&mut self, now: Instant, ctx: &Ctx) -> Option<Pass> {
         match self.next_due().filter(|(due, _)| *due <= now) {
             Some((_, ring)) => self.begin(now, ring, ctx),
@@ -270,7 +290,8 @@ impl Reconciler {
         self.salt = Hash::of("keel/census/1", &self.salt);
         let committee = ctx.seats.get(ring)?.epoch_chain.committee();
         let mut walks = VecDeque::from([(ring, committee.range.clone())]);
-        // The middle parts of a large project would each walk all the others for nothing.
+        // A ring that lies within one project walks its neighbours only if it is the project's collector. Otherwise
+        // each part of a large project would walk all the others, and then sweep nothing.
         let first = committee.range.start.project;
         if committee.range.whole_projects() != KeyRange::of(first) || ctx.seats.collector(first) == Some(ring)
         {
@@ -301,13 +322,13 @@ impl Pass {
         if self.earned >= STEPS { Instant::default() } else { self.next_tick }
     }
 
-    /// Whether it is still going through the ring's own versions.
+    /// Whether the pass is still walking the ring's own versions.
     fn is_counting(&self) -> bool {
         self.walks.front().is_some_and(|(ring, _)| *ring == self.ring)
     }
 
-    /// Adds the size of a save that the walk will not meet. An overwritten version may be met a second time in its
-    /// file's history, so the sum can be too high by what was overwritten during the pass.
+    /// Counts the size of a save that lies behind the walk. An overwritten version may be counted a second time in
+    /// its file's history, so the sum can be too high by what was overwritten during the pass.
     fn count_if_behind(&mut self, snapshot: &Snapshot, request: &Request) {
         let is_behind = self.ring == snapshot.ring()
             && self.is_counting()
@@ -322,7 +343,8 @@ impl Pass {
     fn note_moves(&mut self, snapshot: &Snapshot, request: &Request, moves: &[Move]) {
         let is_walking =
             self.bookmark.is_some() && self.walks.front().is_some_and(|(ring, _)| *ring == snapshot.ring());
-        // A refused move may name content that does not exist. An outcome too old to be remembered may have been a move.
+        // Skip a move only if it is known to have failed, since it may then name content that does not exist. If
+        // its outcome has been dropped already, it may have succeeded.
         let outcome = snapshot.state.outcome(&request.request_key());
         if !is_walking || matches!(outcome, Ok(Some(outcome)) if !outcome.is_applied()) {
             return;
@@ -334,7 +356,7 @@ impl Pass {
         }
     }
 
-    /// Gathers the next versions, if there are more.
+    /// Gathers and marks the next versions, if any remain.
     fn walk(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
         let Some((ring, range)) = self.walks.front().cloned() else { return };
         let (mut bytes, mut lacking) = (0, 0);
@@ -369,7 +391,7 @@ impl Pass {
         self.gatherings.retain_mut(|gathering| {
             match gathering.advance(now, &mut shift, visited, ctx, out) {
                 Ok(progress) => progress != Progress::Complete,
-                // Other versions may have left some of their chunks to this walk.
+                // Other versions may have skipped subtrees that this walk was expected to mark.
                 Err(Failure::Malformed(_)) => {
                     self.in_doubt = true;
                     false
@@ -389,12 +411,13 @@ impl Pass {
         }
     }
 
-    /// Looks at the next chunks on the disk. False once there are no more.
+    /// Looks at the next chunks on the disk, and discards those that are unmarked and no longer leased. Returns
+    /// false once the sweep has finished.
     fn sweep(&mut self, snapshot: &Snapshot, ctx: &mut Ctx, out: &mut Vec<Action>) -> bool {
         let range = &snapshot.epoch_chain.committee().range;
         let start = ChunkId { project: range.start.project, hash: Hash::default() };
         let page = ctx.local_chunks.disk.kept_after(self.swept_to.or(Some(start)), STEPS);
-        // Empty content is named by versions, but has no piece for a walk to meet.
+        // Spare the empty chunk. Versions refer to it, but a walk of empty content never marks it.
         let ours = page
             .iter()
             .filter(|(chunk, kept)| ctx.seats.collector(chunk.project) == Some(self.ring) && kept.size > 0);

@@ -1,7 +1,7 @@
-//! Reading back every kept chunk and then every ring's Merkle map, slowly, so that damage is mended before
-//! anyone needs the bytes.
+//! The scrub: slowly reading back every kept chunk, and then every ring's Merkle map, so that damage is repaired
+//! before anyone needs the bytes.
 //!
-//! A round may take a month, so its place is noted on the disk, and it goes on from there after a restart.
+//! A round may take a month, so the position is stored on the disk, and the scrub resumes there after a restart.
 
 use std::time::Duration;
 
@@ -14,18 +14,20 @@ use keel_proof::{RingId, encode};
 use crate::Periods;
 use crate::ctx::Ctx;
 
-/// A step stops at the first of these. A shorter one is paid for as if it had all the bytes.
+/// A step ends at whichever of these limits it reaches first. The pause after a step is at least the time for
+/// `STEP_BYTES`.
 const STEP_BYTES: u64 = 16 * 1024 * 1024 / 20;
 const STEP_CHUNKS: usize = 16;
 const STEP_ENTRIES: usize = 256;
 
-/// A server that has just started has better things to do.
+/// The delay before the first step, so that the scrub does not compete with startup.
 const AFTER_START: Duration = Duration::from_secs(5);
+/// How often the position is stored.
 const NOTE_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Scrub {
     place: Place,
-    /// What the disk has, and when it may next be told.
+    /// The position that is stored on the disk, and when it may next be updated.
     noted: (Place, Instant),
     next_step: Instant,
     periods: Periods,
@@ -35,7 +37,7 @@ pub struct Scrub {
 enum Place {
     /// After this chunk.
     Chunks(Option<ChunkId>),
-    /// In this ring's map, or at the start of the next if we do not hold it.
+    /// At this bookmark in this ring's map. If we do not hold the ring, at the start of the next ring's map.
     Map(RingId, Bookmark),
 }
 
@@ -65,7 +67,7 @@ impl Scrub {
         }
     }
 
-    /// Cuts the rest between two rounds short.
+    /// Cuts short the pause between two rounds.
     pub fn hasten(&mut self, now: Instant) {
         if self.place == START {
             self.next_step = self.next_step.min(now + AFTER_START);
@@ -77,7 +79,7 @@ impl Scrub {
     }
 }
 
-/// Gives the next place, and the bytes read.
+/// Checks the next chunks. Returns the next position, and the number of bytes read.
 fn read_chunks(now: Instant, after: Option<ChunkId>, ctx: &mut Ctx, out: &mut Vec<Action>) -> (Place, u64) {
     let (mut next, mut bytes) = (Place::Map(RingId::CATALOG, Bookmark::default()), 0);
     for (chunk, kept) in ctx.local_chunks.disk.kept_after(after, STEP_CHUNKS) {
@@ -85,7 +87,8 @@ fn read_chunks(now: Instant, after: Option<ChunkId>, ctx: &mut Ctx, out: &mut Ve
             break;
         }
         next = Place::Chunks(Some(chunk));
-        // Reading forgets a damaged chunk, so read none that we could not then ask anyone for.
+        // Reading a damaged chunk drops it from the store. So skip chunks that belong to none of our rings, which
+        // we could not fetch again.
         let Some(ring) = ctx.seats.ring_of(chunk.project) else { continue };
         bytes += kept.size;
         if !ctx.local_chunks.disk.is_sound(&chunk) {
@@ -101,7 +104,8 @@ fn read_map(ring: RingId, from: &Bookmark, ctx: &Ctx, out: &mut Vec<Action>) -> 
     let next_ring = later.map_or(START, |ring| Place::Map(ring, Bookmark::default()));
     match ctx.seats.get(ring).map(|snapshot| snapshot.state.read_back(from, STEP_ENTRIES)) {
         Some(Ok((bytes, rest))) => (rest.map_or(next_ring, |rest| Place::Map(ring, rest)), bytes as u64),
-        // The tree's copy checks the whole map.
+        // The reads part repairs the map with a state transfer, which checks every node, so we can skip the rest of
+        // this map.
         Some(Err(_)) => {
             out.push(Action::Tell(Part::Reads, Event::Damaged(ring)));
             (next_ring, 0)
@@ -114,7 +118,7 @@ fn read_map(ring: RingId, from: &Bookmark, ctx: &Ctx, out: &mut Vec<Action>) -> 
 mod tests {
     use super::*;
 
-    /// If this fails, raise the data folder's format with the bytes.
+    /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]
     fn the_bytes_of_a_note() {
         let chunk = ChunkId { project: keel_proof::ProjectId(1), hash: keel_proof::Hash([2; 32]) };

@@ -1,4 +1,4 @@
-//! The rings that this server sits in, or is about to, each at its latest certified header.
+//! The rings in which this server has a seat, or is about to have one, each at its latest certified header.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,8 +25,10 @@ impl Seats {
         Self { me, directory, verifier, snapshots: BTreeMap::new() }
     }
 
-    /// False if some blocks before these were never told, or if the range or the members have changed. A leaver
-    /// keeps its copy until we have counted ours afresh, and a joiner's count as a guest may be long past.
+    /// Moves a ring to a newer snapshot. Returns false if the ring must be reconciled afresh: this is its first
+    /// snapshot, some blocks were skipped, or its range or members have changed. A change of members counts because
+    /// a leaver keeps its copy until we have checked ours again (rule M3), and a joiner's last check may be long
+    /// past.
     pub fn advance(&mut self, snapshot: Snapshot, blocks: &[Arc<Block>]) -> bool {
         let header = &snapshot.certificate.header;
         let follows = header.height.0.saturating_sub(blocks.len() as u64);
@@ -43,7 +45,7 @@ impl Seats {
         self.snapshots.get(&ring)
     }
 
-    /// In rising order.
+    /// The rings, in the order of their ids.
     pub fn rings(&self) -> impl Iterator<Item = RingId> {
         self.snapshots.keys().copied()
     }
@@ -52,13 +54,14 @@ impl Seats {
         self.snapshots.remove(&ring);
     }
 
-    /// The first of the rings that we hold that may need this project's chunks. It collects them for all.
+    /// The ring whose passes collect this project's garbage: the first of our rings that has any part of the
+    /// project.
     pub fn collector(&self, project: ProjectId) -> Option<RingId> {
         let meets = |snapshot: &&Snapshot| snapshot.epoch_chain.committee().range.meets(project);
         self.snapshots.values().find(meets).map(Snapshot::ring)
     }
 
-    /// The other rings that we hold that share a project with this one, each with its keys in those projects.
+    /// Our other rings that share a project with this ring, each with its key range within the shared projects.
     pub fn neighbours(&self, Committee { ring, range, .. }: &Committee) -> Vec<(RingId, KeyRange)> {
         let projects = range.whole_projects();
         let others =
@@ -66,26 +69,29 @@ impl Seats {
         others.filter_map(|other| Some((other.ring, other.range.overlap(&projects)?))).collect()
     }
 
-    /// Whether we keep some of this project for this ring.
+    /// Whether this is one of our rings, and its range includes any part of the project.
     pub fn keeps(&self, ring: RingId, project: ProjectId) -> bool {
         self.get(ring).is_some_and(|snapshot| snapshot.epoch_chain.committee().range.meets(project))
     }
 
+    /// The ring's time: that of its latest certified header.
     pub fn time(&self, ring: RingId) -> Option<Time> {
         self.snapshots.get(&ring).map(|snapshot| snapshot.certificate.header.time)
     }
 
+    /// The first ring that has part of this project, and that we are a member of.
     pub fn ring_of(&self, project: ProjectId) -> Option<RingId> {
         self.snapshots.keys().copied().find(|ring| self.shares(self.me, *ring, project))
     }
 
-    /// Whether we and this server both keep the project for this ring.
+    /// Whether this is one of our rings, has part of the project, and has `server` as a member.
     pub fn shares(&self, server: ServerId, ring: RingId, project: ProjectId) -> bool {
         let committee = self.get(ring).map(|snapshot| snapshot.epoch_chain.committee());
         committee.is_some_and(|committee| committee.member(server).is_ok() && committee.range.meets(project))
     }
 
-    /// The other members with the round trip to each, `first` first and then the nearest.
+    /// The ring's other members, each with the round trip to it. `first` leads the list, and the rest follow from
+    /// nearest to furthest.
     pub fn others(&self, ring: RingId, first: Option<ServerId>) -> Vec<(ServerId, Duration)> {
         let Some(committee) = self.get(ring).map(|snapshot| snapshot.epoch_chain.committee()) else {
             return Vec::new();
@@ -98,8 +104,8 @@ impl Seats {
         others
     }
 
-    /// The servers that may have chunks which no member has: those who left when the members last changed, for a
-    /// recent file, and those who left within an upload's `lease`.
+    /// The former members that may have chunks which no member has. These are the servers that left within an
+    /// upload's `lease`, or if there are none, the servers that left most recently.
     pub fn leavers(&self, ring: RingId, lease: Duration) -> Vec<(ServerId, Duration)> {
         let recent = self.recent_leavers(ring, lease);
         if !recent.is_empty() {
@@ -108,14 +114,16 @@ impl Seats {
         self.departures(ring).map(|(_, gone)| gone).find(|gone| !gone.is_empty()).unwrap_or_default()
     }
 
-    /// With the round trip to each, the latest to leave first.
+    /// The former members that left within this time, each with the round trip to it. The latest to leave comes
+    /// first.
     pub fn recent_leavers(&self, ring: RingId, within: Duration) -> Vec<(ServerId, Duration)> {
         let (now, mut listed) = (self.time(ring).unwrap_or_default(), BTreeSet::new());
         let recent = self.departures(ring).take_while(|(ended, _)| now.since(*ended) <= within);
         recent.flat_map(|(_, gone)| gone).filter(|(server, _)| listed.insert(*server)).collect()
     }
 
-    /// For each past epoch, the latest first: when it ended, and those of its members who are members no longer.
+    /// For each past epoch, from the latest backwards: when it ended, and which of its members are no longer
+    /// members.
     fn departures(&self, ring: RingId) -> impl Iterator<Item = (Time, Vec<(ServerId, Duration)>)> {
         let known = self.get(ring).map(|it| &it.epoch_chain).zip(self.directory.servers.get(&self.me));
         known.into_iter().flat_map(move |(epoch_chain, me)| {
@@ -129,7 +137,8 @@ impl Seats {
         })
     }
 
-    /// The writer behind an upload. A right too new for us to have seen is declined, and the client asks again.
+    /// Checks that an upload comes from a user who may write to the project, and returns that user. If the right is
+    /// so new that we have not seen it yet, the upload is declined, and the client asks again.
     pub fn writer(&self, link: Link, uploader: &Uploader) -> Result<KnownUser, Declined> {
         let snapshot = self.snapshots.get(&uploader.ring).ok_or(Declined::Behind(None))?;
         let (committee, header) = (snapshot.epoch_chain.committee(), &snapshot.certificate.header);
@@ -145,6 +154,7 @@ impl Seats {
         KnownUser::in_project(&snapshot.state, uploader.project, user).map_err(behind)
     }
 
+    /// The refusal to send for an invalid upload.
     pub fn invalid(&self, ring: RingId, why: &Invalid) -> Declined {
         let epoch = self.get(ring).map(|snapshot| snapshot.epoch_chain.committee().epoch);
         Declined::Invalid(epoch.unwrap_or_default(), why.to_string())

@@ -1,4 +1,4 @@
-//! What a machine asks of the world. Its actions are started in order, and none blocks it.
+//! What a machine asks its driver to do. Actions are started in order, and the machine never blocks on one.
 
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
@@ -10,17 +10,19 @@ use crate::{Event, Job, Lease, Lookup, Notice, Part, Peer, PrefetchClass, Snapsh
 pub enum Action {
     /// Best effort: it is dropped if the link is down or too far behind.
     Send(Peer, Message),
-    /// As a `Send` to each, encoded once.
+    /// Like a `Send` to each of the servers, but the message is encoded only once.
     Broadcast(Vec<ServerId>, Message),
-    /// Reliable and in order. It is dropped only if this server has no such part.
+    /// Sends an event to another part of this server, reliably and in order. It is dropped only if the server has
+    /// no such part.
     Tell(Part, Event),
     Write(Write),
     /// Answered by `Synced` once all of this part's earlier writes are durable.
     Sync(Ticket),
-    /// Stores these states as their rings' latest, and is answered by `Checkpointed` once that and this
-    /// part's earlier writes are durable. A ring's checkpoint never moves to a lower epoch, or down within one.
+    /// Stores each snapshot as its ring's latest checkpoint. Answered by `Checkpointed` once the snapshots and this
+    /// part's earlier writes are durable. A ring's checkpoint never moves to a lower epoch, or to a lower height
+    /// within an epoch.
     Checkpoint(Ticket, Vec<Snapshot>),
-    /// Runs these lookups side by side, on other threads. Answered by `Prefetched`, for this ticket alone.
+    /// Runs these lookups in parallel, on other threads. Answered by `Prefetched`, which covers only this ticket.
     Prefetch(Ticket, PrefetchClass, Vec<Lookup>),
     /// Answered by `Signed`. A server makes one signature at a time.
     Sign(SecretKey, Hash),
@@ -29,47 +31,52 @@ pub enum Action {
     Notice(Notice),
 }
 
-/// A part's own rising number for a sync, a checkpoint or a prefetch. The answer to a sync or a checkpoint covers the
-/// lower ones of its kind.
+/// Matches a sync, a checkpoint or a prefetch to its answer. Each part counts its own tickets upwards. The answer
+/// to a sync also covers all syncs with lower tickets, and the same holds for checkpoints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
+/// A change to the server's storage. It is durable only after a later [`Action::Sync`] has been answered.
 #[derive(Clone, Debug)]
 pub enum Write {
     /// Appends to the vote log. After a crash, the log is a prefix of what was written, and every
     /// chunk that the part wrote before a surviving record is there too.
     Record(Blob),
-    /// Marks this place in the vote log.
+    /// Marks the present end of the vote log, for a later `Forget`.
     Mark,
-    /// The records before the latest mark are no longer needed. They may still be recovered.
+    /// Lets the log delete the records before the latest mark. A restart may still recover some of them.
     Forget,
-    /// The records so far hold a key that was given up. Once they are forgotten, no file may keep them.
+    /// Says that the records so far contain a retired voting key. Once they are forgotten, they must be erased from
+    /// every file.
     Shred,
-    /// Content to keep for good. The writer has checked its hash.
+    /// Stores a chunk durably, until it is discarded. The sender of the action has checked the hash.
     Chunk(ChunkId, Blob),
-    /// A kept chunk may not be discarded until a header stamped later than the end of its leases.
-    /// Once it is synced so is the chunk, whichever part wrote it.
+    /// Protects a kept chunk from `Discard` until the ring's time has passed the lease's end. Syncing the lease
+    /// also syncs the chunk, whichever part wrote the chunk.
     Lease(ChunkId, Lease),
-    /// Makes a kept chunk count as one of this part's writes, since another part may have written it and not synced it.
+    /// Makes this part's next sync cover a kept chunk, which another part may have written and not yet synced.
     Adopt(ChunkId),
-    /// Spares chunks, kept or yet to be written, for a header of this ring with this time. It takes effect at
-    /// once, and is not durable.
+    /// Protects chunks from `Discard`, even chunks that are not written yet, on behalf of a header of this ring
+    /// with this time. A pin takes effect at once, and is lost in a restart.
     Pin(RingId, Time, Pinned),
-    /// Some or all of the ring's pins for headers stamped before this time are released.
+    /// Allows the store to release the ring's pins whose times are before this time. The store may keep some of
+    /// them longer.
     Unpin(RingId, Time),
     /// Frees a kept chunk's space, unless it is pinned, or leased until this time or later.
     Discard(ChunkId, Time),
-    /// Content that may be evicted. The writer has checked its hash.
+    /// Puts a chunk in the cache, from which it may be evicted. The sender of the action has checked the hash.
     Cache(ChunkId, Blob),
     /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.
     Nodes(RingId, Vec<(Hash, Blob)>),
-    /// Releases a ring's pins. Deletes its checkpoint and all its nodes, once this part's earlier checkpoints are stored.
-    /// A later copy or checkpoint of the ring may call that off.
+    /// For a ring that this server has left. Releases the ring's pins, and deletes its checkpoint and all its nodes
+    /// once this part's earlier checkpoints are stored. Later nodes or a later checkpoint of the ring may cancel
+    /// the deletion.
     Abandon(RingId),
-    /// Replaces the note of how far the scrub has come. A crash may bring back an earlier one.
+    /// Stores the position that the scrub has reached. After a crash, an earlier position may come back.
     Scrubbed(Blob),
 }
 
+/// The chunks that a [`Write::Pin`] protects.
 #[derive(Clone, Debug)]
 pub enum Pinned {
     Chunks(Vec<ChunkId>),

@@ -1,15 +1,16 @@
-//! The messages of one account that wait for a part's thread, and which of them is next.
+//! One account's messages that wait for a part's thread, and the order in which they are handled.
 //!
-//! In a queue that stands, the oldest read is the one that its client has most likely asked elsewhere. Served oldest
-//! first, every read would be late, and clients' retries would keep it so. So while a queue stands the newest read
-//! goes first, and a read that has outwaited its client's patience is dropped. Other messages keep their order.
+//! In a standing queue (one that never drains), the oldest read is the one that its client has most likely sent to
+//! another server by now. Served oldest first, every read would be late, and the clients' retries would keep the
+//! queue long. So a standing queue serves the newest read first, and drops a read whose client has stopped waiting.
+//! Other messages keep their order.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Instant;
 
-/// A queue stands once its oldest message has waited this long, which is when clients begin to hedge.
+/// A queue counts as standing once its oldest message has waited this long, which is when clients begin to hedge.
 const STANDING: Duration = Duration::from_millis(40);
 
 pub struct Backlog<Item>(VecDeque<Waiting<Item>>);
@@ -20,6 +21,7 @@ struct Waiting<Item> {
     patience: Option<Duration>,
 }
 
+/// What to do with the message that was popped.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Next<Item> {
     Handle(Item),
@@ -33,7 +35,8 @@ impl<Item> Default for Backlog<Item> {
 }
 
 impl<Item> Backlog<Item> {
-    /// `patience` is the message's [own](keel_wire::Message::patience).
+    /// `patience` is how long the sender waits for an answer, or `None` for a message that must not be dropped or
+    /// reordered. It comes from [`keel_wire::Message::patience`].
     pub fn push(&mut self, now: Instant, item: Item, patience: Option<Duration>) {
         self.0.push_back(Waiting { item, arrived: now, patience });
     }
@@ -57,8 +60,8 @@ impl<Item> Waiting<Item> {
 mod tests {
     use super::*;
 
-    /// For 10 s, `offered` messages come and one is handled in each millisecond. Gives the waits of those handled,
-    /// in ms, and how many were left.
+    /// For 10 s, `offered` messages arrive and one is handled in each millisecond. Returns how long each handled
+    /// message waited, in ms, and how many messages were left.
     fn waits(offered: usize, patience: Option<Duration>) -> (Vec<u64>, usize) {
         let (mut backlog, mut waits) = (Backlog::default(), Vec::new());
         for ms in 0..10_000 {

@@ -1,19 +1,20 @@
-//! Time as an argument.
+//! The time, which a machine is given as an argument because it reads no clock.
 
 use std::ops::Add;
 use std::time::Duration;
 
 use keel_proof::Time;
 
+/// A reading of both of the server's clocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
-    /// For timers. It never goes back.
+    /// The monotonic clock, for timers.
     pub instant: Instant,
-    /// For stamps, expiry and staleness. It may be skewed, and may jump.
+    /// The wall clock, for timestamps, expiry and staleness. It may be wrong, and may jump.
     pub time: Time,
 }
 
-/// The time since some fixed moment of this process.
+/// A monotonic time, measured from some fixed moment in this process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Instant(pub Duration);
 

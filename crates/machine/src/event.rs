@@ -14,7 +14,7 @@ use keel_wire::admin::{Doubt, Inventory};
 use crate::admission::KnownUser;
 use crate::{Context, Link, Peer, RareEvent};
 
-/// A ring's state at a certified header: all that it takes to answer a query. Clones are cheap.
+/// Ends at the certificate's epoch, or at the next epoch if the certified header is a handover.
 #[derive(Clone)]
 pub struct Snapshot {
     /// Reaches the certificate's epoch, or the next one if the header is a handover.
@@ -24,12 +24,13 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// A child ring's first snapshot has a header of its parent.
+    /// The ring that this state belongs to. Do not take it from the header: a child ring's first snapshot has the
+    /// parent ring's handover as its header.
     pub fn ring(&self) -> RingId {
         self.epoch_chain.ring()
     }
 
-    /// The first snapshot of the ring that split off at `header`, if one did. `state` is that header's.
+    /// If `header` is a split, returns the first snapshot of the new child ring. `state` is the state at `header`.
     pub fn of_child_ring(
         context: &Context,
         parent: &EpochChain,
@@ -48,49 +49,56 @@ impl Snapshot {
     }
 }
 
+/// A message from one part of a server to another.
 #[derive(Clone)]
 pub enum Event {
-    /// Ring to tree and depot: these blocks, oldest first, are final and end in this snapshot. They
-    /// follow the last ones told, except after a start or a copy, when there may be a gap and no blocks.
+    /// Consensus to reads and chunks: these blocks, oldest first, are final and lead to this snapshot. They follow
+    /// on from the previous event's blocks, except after a restart or a state transfer, when there may be a gap and
+    /// no blocks.
     Certified { snapshot: Snapshot, blocks: Vec<Arc<Block>> },
-    /// Ring to depot: the ring's state as of this time is checkpointed, so no restart needs an earlier block.
+    /// Consensus to chunks: the ring's state as of this time is checkpointed, so no restart needs an earlier block.
     Checkpointed(RingId, Time),
-    /// Ring to tree: this member cannot catch up by blocks. Copy a recent state from the others, with
-    /// all its content. If `damaged`, a node on our own disk does not vouch for those below it.
-    /// It is repeated until it is answered.
+    /// Consensus to reads: this member is too far behind to catch up by fetching blocks. Copy a recent state from
+    /// the other members, with all its content. If `damaged` is set, finding a map node on our own disk does not
+    /// imply that its subtree is there too. The event is repeated until `Copied` answers it.
     Behind { epoch_chain: EpochChain, damaged: bool },
-    /// Tree to ring: this state is checkpointed, and all its content is synced.
+    /// Reads to consensus, in answer to `Behind`: this state is checkpointed, and all its content is synced.
     Copied(Snapshot),
-    /// Depot to ring: every chunk is synced and leased. Sign a receipt, and send it to this peer.
+    /// Chunks to consensus: every chunk of this content is synced and leased. Sign a receipt, and send it to this
+    /// peer.
     Stored { to: Peer, tag: Tag, ring: RingId, project: ProjectId, content: Content, expires: Time },
-    /// Any part to depot: a chunk that this member should keep is missing or damaged.
+    /// Any part to chunks: a chunk that this member should keep is missing or damaged.
     Lacking(RingId, ChunkId),
-    /// Tree to every other part, and to the network: the catalog changed the layout.
+    /// Reads to every other part, and to the network: the catalog has a new directory.
     Directory(Arc<Directory>),
-    /// Depot to ring: it has gone through all the ring's versions, and has added up the sizes of those that were saved
-    /// up to this height. With `None`, it must do so again.
+    /// Chunks to consensus: the result of checking all the ring's versions against the chunks on disk. Its byte
+    /// count covers the versions saved up to this height. `None` withdraws the last result until the check has been
+    /// repeated.
     Counted(RingId, Option<(Inventory, Height)>),
-    /// Depot to ring, for its reports: all the members that it doubts now.
+    /// Chunks to consensus, for status reports: the full list of members that fail or ignore storage challenges.
     Doubts(Vec<Doubt>),
-    /// Depot to tree: a node of this ring's map is missing or damaged.
+    /// Chunks to reads: a node of this ring's map is missing or damaged.
     Damaged(RingId),
-    /// Ring to tree and depot: the ring has certified a header without this server, which wants no seat in
-    /// it. Its data is to be deleted.
+    /// Consensus to reads and chunks: the ring has certified a header in an epoch without this server, and this
+    /// server is not trying to join. Delete the ring's data.
     Left(EpochChain),
-    /// To ring: the server is about to stop. Hand over every leadership, and then notice [`Notice::SteppedDown`].
+    /// The driver to consensus: the server is about to stop. Resign as leader in every ring, and then report
+    /// [`Notice::SteppedDown`].
     Stop,
 }
 
-/// For [admission](crate::admission), logs, metrics and the simulator's count of rare paths. No machine hears of one.
+/// Something that a machine reports for [admission](crate::admission), logs, metrics and the simulator's
+/// statistics. Notices are never delivered to a machine.
 #[derive(Clone, Debug)]
 pub enum Notice {
     /// A peer sent something that an honest one would not have. A peer that keeps doing so is throttled.
     Misbehaved { peer: Peer, why: Invalid },
-    /// This connection showed the pass of an administrator, an enrolled user, or a user with a right in a project.
+    /// This connection showed a delegation from an administrator, an enrolled user, or a user with a right in a
+    /// project.
     Recognised { link: Link, user: KnownUser },
     /// Another member could not show a chunk that it must keep. Its disk may be to blame.
     FailedChallenge(RingId, ServerId),
-    /// This member began a view. It may not be fit to vote yet.
+    /// This member began a view. It may not be allowed to vote yet, for example while it catches up.
     View { ring: RingId, epoch: Epoch, view: View, leader: ServerId },
     /// This member voted for the first time since it started.
     FirstVote(RingId, Epoch),

@@ -1,16 +1,21 @@
-//! How long a chunk stays although no version names it. All times are its ring's.
+//! Leases, which keep a chunk from being collected while no saved version refers to it. All times are the ring's
+//! time, as stamped in its headers, and not this server's clock.
 //!
-//! ⚠ A receipt is a promise, so its lease never shortens. An upload's lease is only a convenience. It is long,
-//! so that the upload can be resumed, and it ends with the save, so that space comes back when the version expires.
+//! ⚠ A receipt promises that a chunk is kept, so a receipt's lease can never be shortened. An upload's lease
+//! promises nothing. It is long so that the upload can be resumed, and the save ends it so that the space is freed
+//! when the version expires.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::Time;
 
+/// One lease, with the time at which it ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lease {
+    /// For a chunk of an unfinished upload.
     Upload(Time),
+    /// For a chunk that a receipt covers. Nothing can shorten this lease.
     Firm(Time),
-    /// A version names the chunk. This is a firm lease that ends the upload's.
+    /// For a chunk that a saved version refers to. It acts as a firm lease, and also ends the upload's lease.
     Saved(Time),
 }
 

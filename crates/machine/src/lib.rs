@@ -1,12 +1,15 @@
-//! The shape of all protocol logic: inputs in, actions out, with no IO and no clock.
+//! The interface of all protocol logic: a [`Machine`] takes inputs and returns actions. It does no IO and reads no
+//! clock.
 //!
-//! A server is up to three machines, its [`Part`]s. The real server runs them side by side, the simulator
-//! runs them in turn, and an adversary wraps them. Reads of the [`Disk`] are the one thing that a
-//! machine does for itself: what is read is named by its hash, so it cannot change an answer. A
-//! [`Prefetcher`] keeps those reads from waiting for the device.
+//! A server is made of up to three machines, its [`Part`]s. The real server runs each part on its own thread, the
+//! simulator runs them one after another, and tests wrap them to make faulty servers.
 //!
-//! Whoever asks servers that may be slow, as clients and secondaries do, keeps [`Hedges`] and each one's [`PeerHealth`].
-//! [`FairQueue`] is the fair queue that servers and clients share, and [`WindowedMax`] their memory of delays.
+//! Reading the [`Disk`] is the one thing that a machine does directly. Map nodes and chunks are named by their
+//! hashes, so the moment of a read cannot change its result. A [`Prefetcher`] keeps such reads from waiting for the
+//! device.
+//!
+//! The crate also has two things that several parts share: [`admission`] checks every incoming message, and
+//! [`flow`] has the queues, rate limits and hedging that servers and clients use.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -45,26 +48,31 @@ pub use prefetch::{Lookup, PrefetchClass, Prefetcher};
 pub use rare_event::RareEvent;
 pub use tcp_feedback::TcpFeedback;
 
+/// Protocol logic without IO. A driver feeds it inputs, and carries out the actions that it appends to `out`.
 pub trait Machine: Send {
+    /// Takes one input.
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>);
 
-    /// Called after every run of inputs, and at the deadline. Timers fire here, and work is batched here.
+    /// Called after each run of inputs, and at the deadline. A machine fires its timers here, and does the work
+    /// that it has batched up.
     fn poll(&mut self, now: Now, out: &mut Vec<Action>);
 
     /// When to poll next if no input comes.
     fn deadline(&self) -> Option<Instant>;
 }
 
+/// The machines that make up a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     /// Orders and certifies updates. Primaries only.
     Consensus,
-    /// Holds certified state and serves it. On a primary, it is the root of the tree.
+    /// Holds certified state and answers reads from it. On a primary, this part also feeds the secondaries.
     Reads,
-    /// Takes in large content, and keeps a member's content whole. Primaries only.
+    /// Takes in large content, and keeps a member's copy of all content complete. Primaries only.
     Chunks,
 }
 
+/// Something that happened outside a machine: a message, or the completion of an earlier [`Action`].
 #[derive(Clone)]
 pub enum Input {
     Message(Peer, Message),
@@ -72,17 +80,19 @@ pub enum Input {
     Gone(Link),
     /// From another part of this server.
     Event(Event),
+    /// Answers [`Action::Sync`].
     Synced(Ticket),
+    /// Answers [`Action::Checkpoint`].
     Checkpointed(Ticket),
-    /// Prefetches finish in any order.
+    /// Answers [`Action::Prefetch`]. Prefetches finish in any order.
     Prefetched(Ticket),
-    /// Signatures come back in the order in which they were asked for.
+    /// Answers [`Action::Sign`]. Signatures come back in the order in which they were asked for.
     Signed(Signature),
-    /// Jobs finish in any order.
+    /// Answers [`Action::Compute`]. Jobs finish in any order.
     Computed(JobOutput),
 }
 
-/// Who is at the other end, as the link proved.
+/// The other end of a connection, as authenticated by the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Peer {
     /// May be this server itself.
@@ -93,11 +103,13 @@ pub enum Peer {
 /// One connection of a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link {
+    /// Tells this connection from the server's other connections.
     pub number: u64,
+    /// The key that the client proved in the handshake. A user's delegation ties this key to the user.
     pub key: PublicKey,
 }
 
-/// What every part is made with.
+/// What each part of a server is given at its start.
 #[derive(Clone)]
 pub struct Context {
     pub me: ServerId,
@@ -108,7 +120,8 @@ pub struct Context {
     pub tcp_feedback: TcpFeedback,
     /// Secret, and different at every start. Keys, nonces and jitter are drawn from it.
     pub entropy: Hash,
-    /// How long the operator says that a signature and a sync take. Leaders are allowed for both.
+    /// The time that a signature and a sync take, as configured by the operator. A leader's deadlines allow for
+    /// both.
     pub sign_time: Duration,
     pub sync_time: Duration,
 }
@@ -122,24 +135,28 @@ pub struct Recovered {
     pub records: Vec<Blob>,
 }
 
-/// A write can be read here, by any part, once its action has been carried out.
+/// Read access to the server's storage. Every part can read a [`Write`] here once the action has been carried out.
+///
+/// A chunk is either *kept*, which means stored durably until it is discarded, or only *cached*.
 pub trait Disk: Send + Sync {
+    /// The nodes of a ring's Merkle map.
     fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource>;
 
-    /// Checked against its hash. A damaged chunk is forgotten, and is `None`.
+    /// Reads a kept or cached chunk, and checks its hash. A damaged chunk is dropped from the store, and gives
+    /// `None`.
     fn chunk(&self, id: &ChunkId) -> Option<Blob>;
 
-    /// As [`Self::chunk`], for a kept chunk, but past every cache.
+    /// Whether a kept chunk is intact on the device. Unlike [`Self::chunk`], this bypasses every cache.
     fn is_sound(&self, id: &ChunkId) -> bool {
         self.chunk(id).is_some()
     }
 
-    /// The last [`Write::Scrubbed`].
+    /// The scrub's position, as last stored by [`Write::Scrubbed`].
     fn scrubbed(&self) -> Option<Blob> {
         None
     }
 
-    /// `None` unless the chunk is kept for good, rather than cached. It is not read.
+    /// The size and lease of a kept chunk, without reading its bytes. `None` if the chunk is absent or only cached.
     fn kept(&self, id: &ChunkId) -> Option<Kept>;
 
     fn size(&self, id: &ChunkId) -> Option<u64> {
@@ -150,7 +167,7 @@ pub trait Disk: Send + Sync {
         self.size(id).is_some()
     }
 
-    /// The next kept chunks, in order.
+    /// Up to `limit` kept chunks whose ids follow `after`, in the order of their ids.
     fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Kept)>;
 
     /// Whether so little space is left that new content should be declined.
@@ -166,29 +183,31 @@ pub trait Disk: Send + Sync {
         true
     }
 
-    /// Runs lookups side by side, and returns after the last. It is for recovery, when nothing else can go on.
+    /// Runs lookups in parallel, and blocks until all have finished. Only for startup, when there is no other work
+    /// to hold up.
     fn prefetch_and_wait(&self, _: Vec<Lookup>) {}
 
-    /// For operators. `None` if the disk cannot tell.
+    /// Used and free space, for status reports. `None` if the disk cannot tell.
     fn space(&self) -> Option<Space> {
         None
     }
 }
 
+/// What the disk knows about a kept chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kept {
     pub size: u64,
-    /// When its leases end. `None` for a chunk that the depot never handled.
+    /// When the chunk's last [`Lease`] ends. `None` if it never had one, as with content that came inside a block.
     pub lease: Option<Time>,
 }
 
 impl Kept {
-    /// The lease of a chunk that may have had one, on a disk that has lost the record.
+    /// Reported for a chunk whose lease is unknown, because the disk lost the record of it.
     pub const LOST_LEASE: Time = Time(0);
 }
 
 impl Part {
-    /// Who handles a message. No part handles a reply.
+    /// The part that handles a message. `None` for a reply, which only clients receive.
     pub fn of(message: &Message) -> Option<Self> {
         match message {
             Message::Consensus(_) => Some(Self::Consensus),

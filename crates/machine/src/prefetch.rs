@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use crate::{Action, Disk, Ticket};
 
-/// The most lookups of one class that a part may have under way. This bounds both their queue and the memory of the waiting work.
+/// The most lookups of one class that a part may have under way. This bounds both the queue of lookups and the
+/// memory that the waiting work holds.
 const MOST_LOOKUPS: usize = 4096;
 
-/// Waiting work counts as one more lookup for each so many bytes that it holds.
+/// Waiting work counts as one more lookup for every this many bytes that it holds.
 const BYTES_PER_LOOKUP: usize = 8 * 1024;
 
 /// A dry run of some reads of the disk. It has no effect but on the caches.
@@ -28,16 +29,16 @@ pub enum PrefetchClass {
     Bulk,
 }
 
-/// A part's work that waits for its lookups.
+/// Holds a part's work, of type `T`, until the lookups for that work have finished.
 pub struct Prefetcher<T> {
     last: Ticket,
     waiting: BTreeMap<Ticket, Waiting<T>>,
-    /// By class.
+    /// The total load of the waiting work, indexed by [`PrefetchClass`].
     loads: [usize; 2],
 }
 
 struct Waiting<T> {
-    /// `None` once it is cancelled. Its load counts until its lookups finish.
+    /// `None` once the work is cancelled. The load still counts until the lookups finish.
     work: Option<T>,
     class: PrefetchClass,
     /// What it counts towards [`MOST_LOOKUPS`].
@@ -89,7 +90,8 @@ impl<T> Prefetcher<T> {
         None
     }
 
-    /// For [`Input::Prefetched`](crate::Input::Prefetched).
+    /// Returns the work whose lookups have finished, unless it was cancelled. Call this on
+    /// [`Input::Prefetched`](crate::Input::Prefetched).
     pub fn finish(&mut self, ticket: Ticket) -> Option<T> {
         let Waiting { work, class, load } = self.waiting.remove(&ticket)?;
         self.loads[class as usize] -= load;
@@ -98,7 +100,9 @@ impl<T> Prefetcher<T> {
 
     /// Drops waiting work, such as that of a client that has gone.
     pub fn cancel(&mut self, is_cancelled: impl Fn(&T) -> bool) {
-        self.waiting.values_mut().for_each(|it| drop(it.work.take_if(|work| is_cancelled(work))));
+        for waiting in self.waiting.values_mut() {
+            waiting.work.take_if(|work| is_cancelled(work));
+        }
     }
 }
 

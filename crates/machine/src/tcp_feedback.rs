@@ -1,7 +1,5 @@
-//! What TCP's acknowledgements show of the connections that carry this server's proposals.
-//!
-//! The connections write the figures, and the ring's machine reads them to pace its blocks. They decide only when a
-//! block is sent, so a wrong figure costs time and nothing else.
+//! The connections write the figures, and the consensus part reads them to pace its blocks. The figures decide only
+//! when a block is sent, so a wrong figure can cost time but not safety.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +14,7 @@ pub struct TcpFeedback(Arc<Mutex<Figures>>);
 
 #[derive(Default)]
 struct Figures {
-    /// For each other primary, the recent round trip to that primary less the shortest.
+    /// For each other primary, the queueing delay: the recent round trip minus the shortest round trip.
     queueing: BTreeMap<ServerId, Duration>,
     delivered_bytes: u64,
 }
@@ -28,7 +26,7 @@ impl TcpFeedback {
         figures.delivered_bytes += newly_delivered_bytes;
     }
 
-    /// The f+1-th longest queueing delay to these servers. Neither f liars nor f distant bottlenecks can raise it.
+    /// The (f+1)th longest queueing delay to these servers. Neither f liars nor f distant bottlenecks can raise it.
     pub fn queueing(&self, servers: impl Iterator<Item = ServerId>, faults: usize) -> Duration {
         let figures = self.0.lock();
         let mut delays = Vec::from_iter(servers.filter_map(|server| figures.queueing.get(&server).copied()));
@@ -36,7 +34,7 @@ impl TcpFeedback {
         delays.into_iter().nth_back(faults).unwrap_or_default()
     }
 
-    /// To all other primaries together, since the server started.
+    /// The bytes that all other primaries together have acknowledged since this server started.
     pub fn delivered_bytes(&self) -> u64 {
         self.0.lock().delivered_bytes
     }

@@ -1,10 +1,11 @@
-//! Who pays for a peer's messages, and how much each payer may use.
+//! The accounts that peers' messages are charged to, and how much processor time each account may use.
 //!
-//! Servers and known users have no fixed limit: they share each part's thread fairly, so a lone heavy user can
-//! have all of it. Keys and connections are free, so all other clients share three limited accounts.
+//! Servers and known users have no fixed limit. They share each part's thread fairly, so a heavy user who is alone
+//! can have all of it. Anyone can make new keys and connections, so all unknown clients share three limited
+//! accounts.
 //!
-//! An owner can give rights to any number of keys. So users are grouped by the founder of their project, whom the
-//! administrators enrolled, and whatever accounts share is first shared among groups.
+//! A project's owner can give rights to any number of keys. So users are grouped by their project's founder, whom
+//! the administrators enrolled, and a shared resource is divided first among groups and then within each group.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,32 +17,38 @@ use keel_proof::{ProjectId, PublicKey, ServerId};
 use crate::flow::{BanList, RateLimit};
 use crate::{Instant, Link, Peer};
 
-/// Allowances, in processor time a second.
+/// The processor time a second that a limited account may use, normally and while it is throttled.
 const ALLOWANCE: Duration = Duration::from_millis(200);
 const THROTTLED_ALLOWANCE: Duration = Duration::from_millis(10);
 const BURST_MS: u64 = 500;
 
-/// How long a peer is throttled after its last offence, or a server after the last that was not tolerated. A throttled member can still vote in a quiet ring.
+/// How long a peer stays throttled after an offence. A throttled member still has enough time to vote in a quiet
+/// ring.
 const THROTTLE: Duration = Duration::from_secs(10);
 
-/// Offences a second, by one server. A ring with more than f liars can make honest servers disagree on what is valid, a
-/// few times a second. That must not slow those servers in their other rings.
+/// How many offences a second a server may commit without being throttled. A ring with more than f liars can make
+/// honest servers disagree on what is valid, a few times a second. That must not slow those servers in their other
+/// rings.
 const TOLERATED_OFFENCES: u64 = 100;
 
-/// What a connection may use as a newcomer: enough to look up a project, and to show a right in it.
+/// The processor time that a connection may use as a newcomer: enough to look up a project and to show a right in
+/// it.
 const WELCOME: Duration = Duration::from_millis(2);
 
-/// At least this many of the most recently active connection keys are remembered with their users, for their next connections.
+/// At least this many of the most recently active connection keys are remembered with their users, so that a client
+/// that reconnects is recognised at once.
 const KNOWN_KEYS: usize = 16 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Account {
     Server(ServerId),
-    /// It pays for every connection that shows its pass. A connection that several users share is charged to the first.
+    /// Charged for every connection that shows this user's delegation. A connection that several users share is
+    /// charged to the first of them.
     User(KnownUser),
-    /// The cheap messages of connections that have cost little so far. A user's introduction therefore does not
-    /// wait behind strangers who flood.
+    /// The cheap messages of unknown connections that have cost little so far. With this separate account, the
+    /// first messages of a real user do not wait behind a flood from strangers.
     Newcomers,
+    /// All other messages of clients that are not known users.
     Strangers,
     /// Clients' connections that lately sent something invalid.
     Offenders,
@@ -68,7 +75,8 @@ impl KnownUser {
 }
 
 impl Account {
-    /// Names the accounts that together get one share: the users of one sponsor. Any other account is a group by itself.
+    /// The account that stands for this account's group. All users of one sponsor form a group, which gets one fair
+    /// share. Any other account is a group by itself.
     pub fn group(self) -> Self {
         match self {
             Self::User(user) => Self::User(KnownUser::alone(user.sponsor)),
@@ -77,6 +85,7 @@ impl Account {
     }
 }
 
+/// An open connection of a client.
 #[derive(Default)]
 struct Connection {
     /// Kept for as long as the connection is open, however many other keys come and go.
@@ -86,7 +95,7 @@ struct Connection {
 
 #[derive(Default)]
 pub(super) struct Accounts {
-    /// By the connection's key. When `users` is full, it replaces `earlier_users`.
+    /// The user behind each connection key. When `users` is full, it replaces `earlier_users` and starts empty.
     users: BTreeMap<PublicKey, KnownUser>,
     earlier_users: BTreeMap<PublicKey, KnownUser>,
     open: BTreeMap<Link, Connection>,
@@ -124,7 +133,8 @@ impl Accounts {
         self.users.entry(link.key).or_insert(user);
     }
 
-    /// Notes that a connection is open. One that has closed may still be charged or blamed, and leaves no trace.
+    /// Records that a connection is open. A closed connection may still be charged or blamed afterwards, but only
+    /// open ones have an entry, so nothing leaks.
     pub fn heard(&mut self, link: Link) {
         let user = self.user_of(link);
         self.open.entry(link).or_default().user = user;
@@ -150,7 +160,7 @@ impl Accounts {
         }
     }
 
-    /// `None` if the account is not charged for the time that its messages take.
+    /// The processor time a second that the account may use, or `None` if it has no limit.
     pub fn allowance(&self, now: Instant, account: Account) -> Option<Duration> {
         match account {
             Account::Server(server) => {
@@ -164,7 +174,8 @@ impl Accounts {
 
     pub fn charge(&mut self, now: Instant, peer: Peer, account: Account, cost: Duration) {
         if let (Peer::Client(link), Account::Newcomers) = (peer, account) {
-            // An introduction that succeeds is its user's cost, or a crowd of users would wait for the allowance.
+            // This message made its sender a known user. Do not charge the newcomers' account, or many users who
+            // connect at once would have to wait for its allowance.
             if self.user_of(link).is_some() {
                 return;
             }
@@ -175,7 +186,8 @@ impl Accounts {
         }
     }
 
-    /// Deferred work escapes the fair sharing of a thread, so even servers and known users have a limit on it.
+    /// Charges for work that a message causes later. The fair sharing of a thread does not see such work, so even
+    /// servers and known users have a limit on it.
     pub fn charge_deferred(&mut self, now: Instant, account: Account, work: Duration) {
         if self.limits.len() > KNOWN_KEYS {
             self.limits.retain(|_, limit| !limit.is_open(now));

@@ -1,11 +1,14 @@
-//! The one check that every message from the network passes, before any signature is checked or any part sees it.
+//! Admission: the check that every message from the network passes before any signature is checked or any part sees
+//! the message.
 //!
-//! - `table` says who may send each kind of message, how large it may be, and whether it must be an answer.
-//! - `accounts` says who pays for a message, and when that payer's next message may be read.
+//! - `table` says who may send each kind of message, how large it may be, and whether it must answer a request of
+//!   ours.
+//! - `accounts` says which account is charged for a message, and when that account's next message may be read.
 //!
-//! Admission learns from what the parts do: the questions that they send, the epochs that they certify, the
-//! users that they recognise and the peers that they catch. It may learn of an epoch after the ring part does, so it
-//! refuses only what it knows to be wrong, and a ring still checks its own members before it counts a vote.
+//! Admission learns by observing the parts' actions: the requests that they send, the epochs that they certify, the
+//! users that they recognise and the peers that they report. It may learn of an epoch later than the consensus part
+//! does. So it refuses only what it knows to be wrong, and consensus still checks membership before it counts a
+//! vote.
 
 mod accounts;
 mod table;
@@ -24,27 +27,29 @@ pub use self::accounts::{Account, KnownUser};
 use self::table::{Row, Sender, Topic};
 use crate::{Action, Event, Instant, Link, Notice, Peer};
 
-/// Every asker has given up on an answer that takes longer than this.
+/// How long after a request its answers are admitted. By then every part has given up waiting.
 const ANSWER_TIME: Duration = Duration::from_secs(60);
 
 /// The processor time that it takes to receive, decode and queue a message, with some to spare.
 const PER_MESSAGE: Duration = Duration::from_micros(10);
 const PER_BYTE: Duration = Duration::from_nanos(5);
 
-/// This comes to 100 kB a second for each user at each server, or about 3,000 rights.
+/// The extra charge for a [rationed](Row::is_rationed) message. It limits each user to 100 kB a second at each
+/// server, which is about 3,000 changed rights.
 const PER_RATIONED_BYTE: Duration = Duration::from_micros(2);
 
-/// The largest message that counts as cheap for a newcomer.
+/// The largest message that can be charged to [`Account::Newcomers`].
 const CHEAP_BYTES: usize = 8 * 1024;
 
 pub struct Admission {
     directory: Arc<Directory>,
     epoch_chains: BTreeMap<RingId, EpochChain>,
-    /// Until when each server's answers on each topic are taken.
+    /// For each server and topic that we have asked about, until when answers are admitted.
     expected: BTreeMap<(ServerId, Topic), Instant>,
     accounts: Accounts,
 }
 
+/// Why a message was not admitted.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Refusal {
     /// No honest peer sends this. The caller reports it as a [`Notice::Misbehaved`], which counts against the peer.
@@ -63,12 +68,12 @@ impl Admission {
         }
     }
 
-    /// Who pays for this peer's connection, and for its frames until they are decoded.
+    /// The account that is charged for this peer's connection, and for its frames until they are decoded.
     pub fn account(&self, now: Instant, peer: Peer) -> Account {
         self.accounts.of(now, peer)
     }
 
-    /// Who pays for this message.
+    /// The account that is charged for this message.
     pub fn payer(&self, now: Instant, peer: Peer, message: &Message, bytes: usize) -> Account {
         match self.account(now, peer) {
             Account::Newcomers if bytes > CHEAP_BYTES || !Row::of(message).deferred_work.is_zero() => {
@@ -78,12 +83,13 @@ impl Admission {
         }
     }
 
-    /// The account's next message must wait until then.
+    /// The earliest time at which the account's next message may be read.
     pub fn opens(&self, account: Account) -> Instant {
         self.accounts.opens(account)
     }
 
-    /// Whether the account is to be [charged](Self::charge) for the time that its messages take.
+    /// Whether the account has a limit on processor time. If so, the driver must time its messages, and
+    /// [charge](Self::charge) for them.
     pub fn is_limited(&self, now: Instant, account: Account) -> bool {
         self.accounts.allowance(now, account).is_some()
     }
@@ -120,7 +126,7 @@ impl Admission {
         }
     }
 
-    /// For the processor time that an admitted message took.
+    /// Charges the account for the processor time that a part spent on an admitted message.
     pub fn charge(&mut self, now: Instant, (from, account): (Peer, Account), cost: Duration) {
         self.accounts.charge(now, from, account, cost);
     }
@@ -129,7 +135,7 @@ impl Admission {
         self.accounts.gone(link);
     }
 
-    /// False only if [`Self::observe`] would ignore the action.
+    /// Whether the action must be shown to [`Self::observe`]. False only if that would ignore the action.
     pub fn is_concerned_by(action: &Action) -> bool {
         match action {
             Action::Send(_, message) | Action::Broadcast(_, message) => Row::of(message).asks.is_some(),
@@ -138,7 +144,8 @@ impl Admission {
         }
     }
 
-    /// Must be shown every action that concerns it, of every part, before the action is carried out.
+    /// Learns from an action of any part. Call this before the action is carried out, so that an answer cannot
+    /// arrive before admission expects it.
     pub fn observe(&mut self, now: Instant, action: &Action) {
         match action {
             Action::Send(Peer::Server(to), message) => self.expect_answers(now, &[*to], message),

@@ -12,43 +12,48 @@ use keel_wire::{FRAME_BYTES, Message};
 use self::Sender::*;
 use self::Topic::*;
 
-/// Holds the largest request, list of hashes or set of votes, and a heartbeat for 6,000 rings.
+/// The size limit that fits the largest request, list of hashes or set of votes, or a heartbeat for 6,000 rings.
 const SMALL: usize = 256 * 1024;
-/// Holds one chunk.
+/// The size limit for a message with one chunk.
 const CHUNK: usize = CHUNK_BYTES as usize + SMALL;
-/// For messages with blocks, several chunks, or a ring's chain of epochs.
+/// The size limit for a message with blocks, several chunks, or a ring's epoch chain.
 const LARGE: usize = FRAME_BYTES;
 
-/// A place in the signer's next batch.
+/// The cost of one more statement in the signer's next batch.
 const A_BATCH_SIGNATURE: Duration = Duration::from_micros(20);
-/// A certificate and a chain of epochs, on the link back.
+/// The cost of sending back a certificate and an epoch chain.
 const A_CERTIFICATE: Duration = Duration::from_micros(40);
 
-/// A place in a block, which every member executes.
+/// The cost of one more request in a block, which every member executes.
 const A_SAVE: Duration = Duration::from_micros(200);
-/// The same, for a request that may carry certificates or orders to check.
+/// The cost of a request that may carry certificates or orders, which every member must check.
 const AN_OPERATION: Duration = Duration::from_millis(2);
-/// A page of a listing or a history, or a report on a seat, on the link back.
+/// The cost of sending back a page of a listing or a history, or a status report.
 const A_PAGE: Duration = Duration::from_micros(200);
 
+/// The rules for one kind of message.
 pub(super) struct Row {
     pub sender: Sender,
-    /// On the wire.
+    /// The largest size that the message may have on the wire.
     pub most_bytes: usize,
+    /// When we send this message, we expect answers on this topic.
     pub asks: Option<Topic>,
-    /// The message is taken only from a server that we lately asked about this topic.
+    /// The message is admitted only from a server that we recently asked about this topic.
     pub answers: Option<Topic>,
-    /// The processor time that the message causes after it has been handled, where no timing sees it.
+    /// The processor time that the message causes after its handler has returned, which timing the handler would
+    /// miss.
     pub deferred_work: Duration,
-    /// Even a known user may send only so many bytes of these. They are rare, such as changes of rights, and one
-    /// can keep every member busy for longer than a leader's smallest window is meant to.
+    /// Whether even a known user is limited in how many bytes of such messages they may send. These are rare
+    /// requests, such as changes of rights. A single one can keep every member busy for longer than a leader's
+    /// smallest window of requests is meant to.
     pub is_rationed: bool,
 }
 
+/// Who may send a kind of message.
 #[derive(Clone, Copy)]
 pub(super) enum Sender {
-    /// Whoever is not a listed server. A user's rights are in a ring's state, so the part that holds the
-    /// state judges them. Until then the client is charged as a stranger.
+    /// Any peer that is not a server in the directory. A user's rights are in a ring's state, so the part that
+    /// holds the state checks them. Until it has, the client is charged as a newcomer or a stranger.
     Client,
     /// Any listed server.
     Server,
@@ -175,7 +180,7 @@ fn to_mirror(follower: Sender, message: &ToMirror) -> Row {
     }
 }
 
-/// These name no epoch, so the depot itself checks who shares a project with it.
+/// These messages name no epoch, so the chunks part checks for itself whether the sender is a fellow member.
 fn to_chunks(message: &ToChunks) -> Row {
     match message {
         ToChunks::Upload(_, Step::Offer { .. } | Step::GetReceipt { .. }) => from(Client, SMALL),

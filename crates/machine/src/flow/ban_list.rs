@@ -1,4 +1,4 @@
-//! Peers that are out of favour for a while. The owner of a list decides what a ban means.
+//! Peers that are banned for a limited time. The owner of a list decides what a ban means.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -8,11 +8,11 @@ use keel_proof::ServerId;
 
 use crate::Instant;
 
-/// How long a server that was caught lying, about anything, is asked last. Such a ban only steers whom we
-/// turn to or wait for: every answer is verified, whoever gives it.
+/// How long a server that was caught in any lie is asked last. Such a ban only affects which servers we ask or wait
+/// for: every answer is verified, whoever gives it.
 pub const LIAR_BAN: Duration = Duration::from_secs(64);
 
-/// A clean record for this many times the last term starts the doubling afresh.
+/// The doubling starts afresh once a peer has gone unbanned for this many times its last ban's length.
 const FORGIVEN_AFTER: u32 = 8;
 
 /// Remembers each key's latest ban, even after its end, until the key is [lifted](Self::lift).
@@ -22,6 +22,7 @@ pub struct BanList<Key = ServerId>(BTreeMap<Key, Ban>);
 #[derive(Clone, Copy)]
 pub struct Ban {
     pub until: Instant,
+    /// The ban's length.
     pub term: Duration,
 }
 

@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// Each sender's items leave in the order in which they came.
 pub struct FairQueue<Sender, Item> {
-    /// Each item with its cost. No line is empty.
+    /// Each sender's queue of items, with their costs. A sender without items has no entry.
     lines: BTreeMap<Sender, VecDeque<(Item, usize)>>,
-    /// The senders that have a line, by the virtual finish time of their next item and then by seniority.
+    /// The senders that have items, ordered by the virtual finish time of their next item, and then by arrival.
     order: BTreeMap<(u64, u64), Sender>,
-    /// The finish time of the last item that left.
+    /// The virtual time: the finish time of the last item that left.
     clock: u64,
+    /// Counts calls of `schedule`, to break ties in `order`.
     scheduled: u64,
     len: usize,
 }
@@ -42,7 +43,7 @@ impl<Sender: Copy + Ord, Item> FairQueue<Sender, Item> {
         self.pop_from(|_| true)
     }
 
-    /// Passes over the other senders, who keep their places.
+    /// Pops the next item of an eligible sender. The other senders keep their places.
     fn pop_from(&mut self, is_eligible: impl Fn(&Sender) -> bool) -> Option<(Sender, Item)> {
         let ((finish, _), sender) = self.order.extract_if(.., |_, sender| is_eligible(sender)).next()?;
         let Entry::Occupied(mut line) = self.lines.entry(sender) else {
@@ -81,10 +82,10 @@ impl<Sender: Copy + Ord, Item> FairQueue<Sender, Item> {
     }
 }
 
-/// A fair queue of two levels: groups share it equally, and each group's senders share its part. So a group gains
-/// nothing by having more senders.
+/// A fair queue with two levels: the groups get equal shares, and each group's share is divided among its senders.
+/// So a group gains nothing by having more senders.
 pub struct GroupFairQueue<Group, Sender, Item> {
-    /// One turn for each item, at that item's cost.
+    /// Decides which group is next. It has one entry for each queued item, with that item's cost.
     order: FairQueue<Group, ()>,
     /// No group is empty.
     groups: BTreeMap<Group, FairQueue<Sender, Item>>,
@@ -106,7 +107,7 @@ impl<Group: Copy + Ord, Sender: Copy + Ord, Item> GroupFairQueue<Group, Sender, 
         self.pop_from(|_| true)
     }
 
-    /// Passes over the other groups, which keep their places.
+    /// Pops the next item of an eligible group. The other groups keep their places.
     pub fn pop_from(&mut self, is_eligible: impl Fn(&Group) -> bool) -> Option<(Sender, Item)> {
         let (group, ()) = self.order.pop_from(is_eligible)?;
         let senders = self.groups.get_mut(&group).expect("only a group that has items has a turn");

@@ -1,14 +1,15 @@
-//! When a late request may be sent to another server as well.
+//! Hedging: when a late request may be sent to a second server as well.
 //!
-//! A hedge gets a read past one slow server. When all are slow it only adds to their work, which makes more
-//! reads late. So there are two ways to hedge, and no third:
+//! A hedge gets a read past one slow server. When all servers are slow, a hedge only adds to their work, which
+//! makes more reads late. So a request may hedge in only two ways:
 //!
-//! - At once, with a token. Sixteen answers earn one, so these hedges stop when the answers do.
+//! - At once, by spending a token. Sixteen answers earn one token, so these hedges stop when the answers stop.
 //! - Without a token, after a wait that doubles with each such hedge. As with TCP's retransmission timer, the
-//!   doubled wait carries over to later requests, until an answer shows that a shorter one will do.
+//!   doubled wait carries over to later requests, until an answer shows that a shorter wait will do.
 //!
-//! A server that answers other requests meanwhile is probably busy, and the other servers may be too. The requests
-//! that wait for such a server leave it one at a time, until they have been late for a second.
+//! A server that keeps answering other requests is probably busy rather than down, and the other servers may be
+//! busy too. So the requests that wait for such a server hedge one at a time, unless they have been late for a
+//! second.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,26 +18,29 @@ use keel_proof::ServerId;
 
 use crate::Instant;
 
-/// Of a token, in answers.
+/// How many answers earn one token.
 pub(crate) const PRICE: u32 = 16;
+/// The most that can be saved up: 64 tokens.
 const RESERVE: u32 = 64 * PRICE;
 
-/// A request's first wait is within these bounds, beyond what the network takes.
+/// The bounds of a request's first wait. The expected network delay comes on top.
 const SHORTEST_WAIT: Duration = Duration::from_millis(150);
 const LONGEST_FIRST_WAIT: Duration = Duration::from_secs(2);
-/// Its later waits are within these.
+/// The bounds of a request's later waits.
 const SHORTEST_LATER_WAIT: Duration = Duration::from_millis(600);
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
 
-/// How long a late request stays with a busy server. Without a limit, a server could keep it by answering others.
+/// The longest that a late request waits for a busy server. Without this limit, a faulty server could hold one
+/// request for ever by answering the others.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
 /// How many tokens one request may use.
 const TOKENS_EACH: u32 = 2;
 
-/// What all the requests of one client or server share.
+/// The hedging state that all the requests of one client or server share.
 #[derive(Default)]
 pub struct Hedges {
+    /// The tokens that are saved up, counted in answers.
     earned: u32,
     first_wait: Duration,
     /// When each server that owes an answer begins to count as silent.
@@ -45,22 +49,26 @@ pub struct Hedges {
     next_turn: Instant,
 }
 
-/// The hedges of one request.
+/// The hedging state of one request.
 #[derive(Clone, Copy, Default)]
 pub struct HedgeTimer {
     wait: Duration,
+    /// How many tokens the request has taken.
     tokens: u32,
-    /// Whether the last of those tokens is set aside, and not yet used.
+    /// Whether the last token that it took is only set aside, and not yet used.
     holds_token: bool,
+    /// How many times it has hedged without a token.
     waits: u32,
-    /// The server that was asked last, from when a token may be used, and from when its answer is overdue.
+    /// The server that was asked last.
     server: ServerId,
+    /// From this time on, the request may hedge with a token.
     late_at: Instant,
+    /// From this time on, the request may hedge without a token, unless the server is busy.
     overdue_at: Instant,
 }
 
 impl Hedges {
-    /// With a full reserve of tokens. A client starts with none, since there may be any number of clients.
+    /// Starts with a full reserve of tokens. A client starts with none, since there may be any number of clients.
     pub fn for_server() -> Self {
         Self { earned: RESERVE, ..Self::default() }
     }
@@ -69,7 +77,7 @@ impl Hedges {
         HedgeTimer { wait: self.first_wait.max(SHORTEST_WAIT), ..HedgeTimer::default() }
     }
 
-    /// Notes that a server was asked, that its answer is `expected` by then, and that it is late after a further
+    /// Records that a server was asked. Its answer is due at `expected`, and counts as late after a further
     /// `slack`. Returns when to [try a hedge](Self::hedge).
     pub fn asked(
         &mut self,
@@ -85,8 +93,8 @@ impl Hedges {
         if timer.holds_token || self.can_pay(timer) { timer.late_at } else { timer.overdue_at }
     }
 
-    /// For a request to a server that is likely to be late, so that other requests cannot use the token up first.
-    /// False if there is none to be had.
+    /// Reserves a token for a request whose server is likely to be late, so that other requests cannot spend the
+    /// token first. Returns false if no token is available.
     pub fn set_token_aside(&mut self, timer: &mut HedgeTimer) -> bool {
         if !timer.holds_token && self.can_pay(timer) {
             (self.earned, timer.tokens, timer.holds_token) = (self.earned - PRICE, timer.tokens + 1, true);
@@ -112,21 +120,22 @@ impl Hedges {
         Ok(())
     }
 
-    /// From when an overdue request needs no token: once its server is silent, its turn has come, or its hold is over.
+    /// When the request may hedge without a token. It must be overdue, and one of three things must be true: its
+    /// server is silent, its turn has come, or it has been late for [`LONGEST_HOLD`].
     fn wait_ends(&self, timer: &HedgeTimer) -> Instant {
         let released = self.next_turn.min(timer.late_at + LONGEST_HOLD);
         let silent_at = self.silent_at.get(&timer.server).copied().unwrap_or(released);
         timer.overdue_at.max(released.min(silent_at))
     }
 
-    /// A request got a good answer, which took this much longer than expected.
+    /// Records a good answer to a request, which took `excess` longer than expected.
     pub fn answered(&mut self, timer: &HedgeTimer, excess: Duration) {
         let unused = if timer.holds_token { PRICE } else { 0 };
         self.earned = (self.earned + unused + 1).min(RESERVE);
         self.first_wait = self.first_wait.min(excess);
     }
 
-    /// The server said something, in answer to any request.
+    /// Records that the server sent some reply, to any request.
     pub fn heard(&mut self, server: ServerId) {
         self.silent_at.remove(&server);
     }

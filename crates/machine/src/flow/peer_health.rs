@@ -1,27 +1,31 @@
-//! Whether a server still deserves to be asked first.
+//! Whether a server should still be asked first.
 //!
-//! One that misses more questions than [`Hedges`](crate::Hedges) can pay for is doubted, however many it answers
-//! in between. It is then passed over but for a probe now and then, and the first that it answers ends the doubt.
-//! Its record outlasts the doubt, so one that goes on dropping some is passed over at once, and for longer.
+//! Each request that a server misses adds to its debt, and each that it answers pays a little back, at the rate at
+//! which [`Hedges`](crate::Hedges) earns tokens. A server with too much debt is *doubted*. It is then skipped,
+//! except for an occasional probe, until it answers a probe. The debt outlasts the doubt, so a server that goes on
+//! dropping some requests is doubted again at once, and is skipped for longer each time.
 
 use std::time::Duration;
 
 use crate::Instant;
 use crate::flow::hedges::PRICE;
 
-/// One slow moment fails the few questions that are in flight, and must not move a site's traffic.
+/// The debt that a server may have without being doubted. One slow moment fails the few requests that are in
+/// flight, and that must not move a whole site's traffic.
 const FORGIVEN: u32 = 3 * PRICE;
+/// The highest debt.
 const WORST: u32 = 6 * PRICE;
-/// Short, since the one that stands in is often a member of the ring.
+/// The first pause between probes. It is short because the substitute is often a member of the ring, which should
+/// be spared the reads.
 const FIRST_AVOIDANCE: Duration = Duration::from_millis(50);
 const LONGEST_AVOIDANCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct PeerHealth {
-    /// In answers.
+    /// How many answers the server must give to make up for its misses.
     debt: u32,
     doubted_since: Option<Instant>,
-    /// Since it was last out of debt.
+    /// How many times the server has been skipped since it last had no debt. Each time doubles the pause.
     avoidances: u32,
     avoided_until: Instant,
 }
@@ -31,22 +35,24 @@ impl PeerHealth {
         self.doubted_since.is_some()
     }
 
-    /// Whether it is doubted, or would be at its next miss.
+    /// Whether the server is doubted, or has enough debt to be doubted at its next miss.
     pub fn is_poor(&self) -> bool {
         self.is_doubted() || self.debt > FORGIVEN
     }
 
+    /// Whether the server is doubted, and not yet due for a probe.
     pub fn is_avoided(&self, now: Instant) -> bool {
         self.is_doubted() && now < self.avoided_until
     }
 
+    /// Records a request to the server. If the server is doubted, that was its probe, and the next pause begins.
     pub fn asked(&mut self, now: Instant) {
         if self.is_doubted() && !self.is_avoided(now) {
             self.avoid(now);
         }
     }
 
-    /// It would not answer, or another server that was asked later did better.
+    /// Records that the server declined a request, or was beaten by a server that was asked later.
     pub fn missed(&mut self, now: Instant) {
         self.debt = (self.debt + PRICE).min(WORST);
         if self.debt > FORGIVEN {
@@ -54,7 +60,7 @@ impl PeerHealth {
         }
     }
 
-    /// Passes the server over whatever its record, as when it has gone silent.
+    /// Doubts the server whatever its debt, for example because it has gone silent.
     pub fn doubt(&mut self, now: Instant) {
         if !self.is_doubted() {
             self.doubted_since = Some(now);
@@ -62,7 +68,7 @@ impl PeerHealth {
         }
     }
 
-    /// It was the first to answer a question that was `asked` of it then.
+    /// Records that the server was the first to answer a request, which was sent to it at `asked`.
     pub fn answered(&mut self, asked: Instant) {
         self.answered_late(asked);
         self.debt = self.debt.saturating_sub(1);
@@ -86,7 +92,7 @@ impl PeerHealth {
 mod tests {
     use super::*;
 
-    /// Of 10,000 questions, one each millisecond, how many go to a server that misses one in `every`.
+    /// Of 10,000 requests, one each millisecond, how many go to a server that misses one in `every`.
     fn put_to(every: u32) -> u32 {
         let (mut standing, mut put) = (PeerHealth::default(), 0);
         for now in (0..10_000).map(|ms| Instant(Duration::from_millis(ms))) {

@@ -12,6 +12,7 @@ pub struct RateLimit<const BURST_MS: u64> {
 }
 
 impl<const BURST_MS: u64> RateLimit<BURST_MS> {
+    /// When the limit is open again. In the past, if it is open now.
     pub fn opens(&self) -> Instant {
         Instant(self.paid_off.0.saturating_sub(Duration::from_millis(BURST_MS)))
     }

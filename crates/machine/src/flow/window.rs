@@ -1,23 +1,24 @@
-//! How many bytes a transfer has asked for, or sent, without an answer.
+//! A flow-control window: a limit on the bytes that a transfer has requested or sent, and that are not yet
+//! answered.
 //!
-//! No fixed amount suits both a fast link across an ocean and a slow one. So the window widens while answers come
-//! promptly, and narrows once they queue anywhere. The window's owner says which answers are which.
+//! No fixed size suits both a fast link across an ocean and a slow link. So the window widens while answers come
+//! promptly, and narrows once they queue anywhere. The window's owner classifies each answer, as [`Feedback`].
 
 use std::ops::RangeInclusive;
 
 pub struct Window {
     width: u64,
     under_way: u64,
-    /// What even the smallest item counts as, which bounds their number.
+    /// The smallest size that an item is counted as. This bounds the number of items under way.
     least_charge: u64,
 }
 
-/// What an answer's delay shows.
+/// What an answer's delay shows about the window's width.
 #[derive(Clone, Copy)]
 pub enum Feedback {
-    /// A round trip of such answers doubles a window that is in use.
+    /// The answer did not queue. A round trip of such answers doubles the window, if at least half of it is in use.
     Prompt,
-    /// A round trip of such answers halves the window.
+    /// The answer queued. A round trip of such answers halves the window.
     Queued,
     /// A narrower window would fill the path too. A round trip of such answers takes an eighth off.
     Ample,
@@ -40,11 +41,12 @@ impl Window {
         self.under_way < self.width
     }
 
+    /// Records that an item was requested or sent.
     pub fn begin(&mut self, bytes: u64) {
         self.under_way += bytes.max(self.least_charge);
     }
 
-    /// The width stays within `bounds`.
+    /// Records an item's answer, and adjusts the width within `bounds`.
     pub fn end(&mut self, bytes: u64, feedback: Feedback, bounds: RangeInclusive<u64>) {
         let charge = bytes.max(self.least_charge);
         let width = match feedback {

@@ -1,10 +1,10 @@
-//! The worst that something has lately taken.
+//! The largest of the recent measurements of some duration.
 
 use std::time::Duration;
 
 use crate::Instant;
 
-/// It remembers a figure for the rest of its period, and for the next.
+/// A measurement is remembered for the rest of its period, and for the whole of the next period.
 #[derive(Clone, Copy, Default)]
 pub struct WindowedMax<const PERIOD_MS: u128> {
     period: u128,
