@@ -1,8 +1,10 @@
-//! The blocks that a member holds: the final header, the candidates above it, and the recent past.
+//! The blocks that a member holds: the final header, the candidates above it on any branch, and the recent final
+//! blocks.
 //!
-//! To hold a block is to have executed it and all its ancestors, and logged them with their content.
-//! Rule H4: a candidate is dropped only when a certificate has passed its height, since any prepared
-//! candidate may become the base of a view.
+//! To *hold* a block is to have executed it and all its ancestors, and logged them with their content.
+//!
+//! Rule H4: a candidate is dropped only when a certificate has passed its height, since any prepared candidate may
+//! become the base of a later view.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -28,16 +30,16 @@ const RECENT_WEIGHT: usize = 128 * 1024 * 1024;
 /// The most bytes that the recent blocks of all a server's rings may take, since one user can keep every ring busy.
 const ALL_RECENT_WEIGHT: usize = RECENT_WEIGHT * 3 / 2;
 
-/// The bytes of memory that an entry takes beyond its encoding. A block's own overhead counts as four entries, and its
-/// certificate as two.
+/// The bytes of memory that a batch's entry takes beyond its encoding. A block's own overhead counts as four
+/// entries, and its certificate as two.
 const ENTRY_OVERHEAD: usize = 1024;
 
 /// An executed block, with the state that it leads to.
 pub(crate) struct Held {
     pub block: Arc<Block>,
     pub executed: Executed,
-    /// The view in which we executed the block, if no quorum had voted for it by then. A leader may fill only so much
-    /// memory with such blocks.
+    /// Set if we executed the block before any quorum had voted for it: the view in which we did. Such blocks rest
+    /// on the leader's word alone, so each view may fill only so much memory with them.
     pub on_trust: Option<View>,
     /// About how many bytes of memory the block takes.
     weight: usize,
@@ -51,11 +53,14 @@ impl Held {
 }
 
 pub(crate) struct BlockTree {
+    /// The final header and its state.
     last: Executed,
     last_hash: Hash,
-    /// `None` at genesis.
+    /// The final header's certificate. `None` at genesis.
     certificate: Option<Verified<Certificate>>,
+    /// The executed blocks above the final header.
     candidates: BTreeMap<Hash, Held>,
+    /// The recent final blocks, kept for members that are catching up.
     recent: BTreeMap<Hash, Arc<Block>>,
     /// The hash and weight of each recent block, oldest first.
     recent_order: VecDeque<(Hash, usize)>,
@@ -100,7 +105,7 @@ impl BlockTree {
         self.certificate.as_ref()
     }
 
-    /// The final header, or a candidate.
+    /// The header and state for this hash, if it is the final header or a candidate.
     pub fn executed(&self, hash: &Hash) -> Option<&Executed> {
         if *hash == self.last_hash {
             Some(&self.last)
@@ -121,13 +126,13 @@ impl BlockTree {
         !superseded && !self.holds(&prepared.header.hash())
     }
 
-    /// A candidate, or a block of the recent past.
+    /// The block with this hash, if it is a candidate or a recent final block.
     pub fn block(&self, hash: &Hash) -> Option<&Arc<Block>> {
         self.candidates.get(hash).map(|held| &held.block).or_else(|| self.recent.get(hash))
     }
 
-    /// The recent blocks from just above this height up to the next certificate, oldest first. `None` if any is gone,
-    /// or if they come to more than `most_bytes` with their content.
+    /// The recent final blocks from just above this height up to the next certificate, oldest first, with that
+    /// certificate. `None` if any of them has been dropped, or if they exceed `most_bytes` with their content.
     pub fn final_run_above(
         &self,
         above: Height,
@@ -192,14 +197,14 @@ impl BlockTree {
         path.into_iter().rev().map(|(hash, held)| self.remember(hash, held)).collect()
     }
 
-    /// Takes a state from a checkpoint or a copy as final.
+    /// Makes a snapshot the final state. It comes from a checkpoint or a state transfer.
     pub fn jump_to(&mut self, snapshot: &Snapshot) {
         let (header, state) = (snapshot.certificate.header.clone(), snapshot.state.clone());
         self.move_to(Executed::at(header, state), &snapshot.certificate);
     }
 
-    /// Removes the candidates and returns their blocks, to be executed again. Their states rest on a state that is about
-    /// to be replaced.
+    /// Removes the candidates and returns their blocks, to be executed again. Their states were built on a state
+    /// that is about to be replaced.
     pub fn take_candidates(&mut self) -> Vec<Arc<Block>> {
         std::mem::take(&mut self.candidates).into_values().map(|held| held.block).collect()
     }
@@ -211,6 +216,7 @@ impl BlockTree {
         self.certificate = Some(certificate.clone());
     }
 
+    /// Adds a newly final block to the recent blocks, and drops those that are too old or no longer fit.
     fn remember(&mut self, hash: Hash, held: Held) -> Held {
         if self.recent.insert(hash, Arc::clone(&held.block)).is_none() {
             let weight = held.weight + 2 * ENTRY_OVERHEAD;

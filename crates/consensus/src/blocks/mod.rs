@@ -1,5 +1,5 @@
-//! The blocks that a member has: executed blocks in [`chain`], and blocks that wait for execution in [`orphans`].
-//! The blocks that it is fetching from far behind are in [`ranges`].
+//! The blocks that a member has. [`block_tree`] has those that are executed, and [`orphans`] those that wait for
+//! execution. [`ranges`] tracks what a member that is far behind is fetching.
 
 pub(crate) mod block_tree;
 pub(crate) mod orphans;

@@ -1,4 +1,4 @@
-//! Blocks that have arrived and are not yet executed, most often because their parent has not.
+//! Orphans: blocks that have arrived and are not yet executed, most often because their parent has not been.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keel_proof::{Block, Hash, Height};
 use keel_wire::consensus::FullBlock;
 
-/// Beyond this many bytes, blocks are dropped, and fetched again when their turn is near.
+/// Beyond this many bytes, orphans are dropped. They are fetched again when they are needed.
 const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
 
 pub(crate) struct Orphan {
@@ -16,10 +16,11 @@ pub(crate) struct Orphan {
     prefetch: Prefetch,
 }
 
+/// How far the prefetch of the map nodes that a block will read has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Prefetch {
     NotBegun,
-    /// The orphan is not executed meanwhile.
+    /// The orphan is not executed until the prefetch has finished.
     UnderWay,
     Done,
 }
@@ -31,7 +32,8 @@ pub(crate) enum Origin {
     Proposed,
     /// From any peer.
     Fetched,
-    /// A quorum has voted for the block or for a descendant, so honest members have checked its users' signatures.
+    /// A quorum has voted for the block or for a descendant, so honest members have checked its users' signatures
+    /// (rule H2).
     ProvenSave,
 }
 
@@ -42,25 +44,26 @@ pub(crate) struct Orphans {
     by_parent: BTreeSet<(Hash, Hash)>,
     /// The orphans whose parent is held, in order of arrival.
     unblocked: VecDeque<Hash>,
-    /// The last is the first to be dropped.
+    /// All orphans, sorted so that the last is the first to be dropped.
     by_worth: BTreeSet<(bool, Height, Hash)>,
     bytes: usize,
 }
 
-/// About what this block's full block would take in a frame, without reading its content.
+/// About how many bytes this block and its content take on the wire. The content is not read.
 pub(crate) fn bytes_with_content(block: &Block) -> usize {
     let contents = block.batch.entries.iter().filter_map(|entry| entry.signed.request.inline_content());
     borsh::object_length(block).unwrap_or(0) + contents.map(|content| content.size as usize).sum::<usize>()
 }
 
-/// About what a full block takes in a frame.
+/// About how many bytes a block with its content takes on the wire.
 pub(crate) fn full_block_bytes(full_block: &FullBlock) -> usize {
     borsh::object_length(full_block).unwrap_or(usize::MAX / 2)
 }
 
 impl Orphans {
-    /// Adds a block. If the orphans already take [`ORPHAN_BYTES`], others are dropped first: those that nobody has
-    /// vouched for, and among them the highest, which would be executed last.
+    /// Adds a block. If the orphans already take [`ORPHAN_BYTES`], others are dropped first. Those that no quorum
+    /// has voted for go before the rest, and within each kind the highest go first, since they would be executed
+    /// last.
     pub fn insert(&mut self, hash: Hash, full_block: FullBlock, origin: Origin, parent_is_held: bool) {
         self.remove(&hash);
         while let Some(&(.., last)) = self.by_worth.last().filter(|_| self.bytes > ORPHAN_BYTES) {
@@ -76,6 +79,7 @@ impl Orphans {
         }
     }
 
+    /// Unblocks the children of a block that is now held.
     pub fn parent_is_held(&mut self, parent: Hash) {
         self.unblocked.extend(children(&self.by_parent, parent));
     }
@@ -84,6 +88,7 @@ impl Orphans {
         !self.unblocked.is_empty()
     }
 
+    /// Whether some orphan can be executed now: its parent is held, and it is not being prefetched.
     pub fn any_ready(&self) -> bool {
         self.first_ready().is_some()
     }
@@ -97,14 +102,16 @@ impl Orphans {
         }
     }
 
-    /// A child that would be ready if this parent were held.
+    /// Removes and returns a child of this block that is not being prefetched, whether or not the parent is held
+    /// yet.
     pub fn take_child(&mut self, parent: Hash) -> Option<(Hash, Orphan)> {
         let is_ready = |child: &Hash| self.by_hash[child].prefetch != Prefetch::UnderWay;
         let child = children(&self.by_parent, parent).find(is_ready)?;
         Some((child, self.remove(&child)?))
     }
 
-    /// Of the orphans that come next, up to this many blocks and entries, those whose prefetch has not begun.
+    /// The orphans to prefetch next. It goes through the orphans in the order of execution, until it has seen
+    /// `lookahead` blocks and entries, and returns those whose prefetch has not begun.
     pub fn next_to_prefetch(&self, lookahead: usize) -> Vec<(Hash, Arc<Block>)> {
         let (mut next, mut seen, mut found) = (self.unblocked.clone(), 0, Vec::new());
         while let Some(hash) = next.pop_front_if(|_| seen < lookahead) {
@@ -126,7 +133,7 @@ impl Orphans {
         self.by_hash.entry(hash).and_modify(|orphan| orphan.prefetch = Prefetch::Done);
     }
 
-    /// The newest block that is not among the orphans, going back from `tip` through its ancestors.
+    /// Follows parents back from `tip` through the orphans, and returns the first block that is not an orphan.
     pub fn first_absent(&self, mut tip: (Height, Hash)) -> (Height, Hash) {
         while let Some(orphan) = self.by_hash.get(&tip.1) {
             tip = (Height(tip.0.0.saturating_sub(1)), orphan.full_block.block.header.parent);

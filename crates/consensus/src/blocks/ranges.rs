@@ -10,20 +10,21 @@ use std::time::Duration;
 use keel_machine::Instant;
 use keel_proof::{Certificate, Height, ServerId, Verified};
 
-/// The most ranges that are asked for, or have arrived and are not yet final.
+/// The most ranges that may be outstanding, counting both those that are requested and those that have arrived and
+/// are not yet final.
 pub(crate) const RANGES_AHEAD: usize = 16;
 
 /// A range is sized to hold about this many bytes.
 const RANGE_BYTES: usize = 2 * 1024 * 1024;
 
-/// A peer that owes us a range has failed once it has sent none for this long.
+/// A peer with outstanding requests counts as failed once it has sent no range for this long.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The leader counts as this many times slower than it is, since every proposal needs its link.
 const LEADER_PENALTY: u32 = 4;
 
 pub(crate) struct Ranges {
-    /// By the height that each range begins above.
+    /// The outstanding ranges, by the height just below each range's first block.
     ranges: BTreeMap<Height, Range>,
     /// How many blocks to ask for at once.
     blocks_a_range: u64,
@@ -41,10 +42,11 @@ struct Range {
 
 #[derive(Default)]
 struct Source {
-    /// How long its last range took, or [`PATIENCE`] after a failure.
+    /// How long the peer's last range took to arrive, or [`PATIENCE`] after a failure.
     took: Option<Duration>,
+    /// When the peer last sent a range.
     answered: Instant,
-    /// It is not asked again until another peer's range has become final.
+    /// A peer that has failed is not asked again until the final height has advanced.
     has_failed: bool,
 }
 
@@ -67,8 +69,8 @@ impl Ranges {
         self.ranges.first_key_value().is_some_and(|(above, _)| *above <= self.final_height)
     }
 
-    /// Chooses the lowest range up to `top` that has not been asked for, and its peer. Gives the heights that the
-    /// range begins above and ends at.
+    /// Chooses the lowest range up to `top` that has not been requested, and the peer that should answer soonest.
+    /// Returns that peer, the height just below the range, and the range's last height.
     pub fn ask(&mut self, now: Instant, top: Height, peers: &[Peer]) -> Option<(ServerId, Height, Height)> {
         let (above, next) = self.first_gap().filter(|(above, _)| *above < top)?;
         let up_to = Height(above.0 + self.blocks_a_range).min(top).min(next);
@@ -77,7 +79,8 @@ impl Ranges {
         Some((from, above, up_to))
     }
 
-    /// The heights that the gap begins above and ends at. `None` if [`RANGES_AHEAD`] ranges come before it.
+    /// The lowest gap between the outstanding ranges, as the height just below it and its last height. `None` if
+    /// [`RANGES_AHEAD`] ranges come before the gap.
     fn first_gap(&self) -> Option<(Height, Height)> {
         let mut covered = self.final_height;
         for (&above, range) in self.ranges.iter().take(RANGES_AHEAD) {
@@ -89,7 +92,7 @@ impl Ranges {
         (self.ranges.len() < RANGES_AHEAD).then_some((covered, Height(u64::MAX)))
     }
 
-    /// `None` for a peer that has failed.
+    /// How long this peer would take to send one more range. `None` for a peer that has failed.
     fn expected_wait(&self, peer: &Peer) -> Option<Duration> {
         let source = self.sources.get(&peer.server);
         let took = source.and_then(|source| source.took).unwrap_or(peer.round_trip);
@@ -102,7 +105,8 @@ impl Ranges {
         self.ranges.get(&above).is_some_and(|range| range.is_owed_by(from))
     }
 
-    /// The range may end lower or higher than was asked, since it must end in a certificate that the peer has.
+    /// Records the arrival of a range. It may end lower or higher than was requested, since it must end at a
+    /// certificate that the peer has.
     pub fn on_arrived(
         &mut self,
         now: Instant,
@@ -118,7 +122,7 @@ impl Ranges {
         (source.took, source.answered) = (Some(now.since(range.asked)), now);
     }
 
-    /// What the peer still owes is asked of others.
+    /// Marks a peer as failed, and forgets its outstanding ranges so that they are requested from others.
     pub fn on_failed(&mut self, peer: ServerId) {
         self.ranges.retain(|_, range| !range.is_owed_by(peer));
         let source = self.sources.entry(peer).or_default();
@@ -140,7 +144,7 @@ impl Ranges {
         self.ranges.values().next().filter(|_| self.can_advance())?.certificate.as_ref()
     }
 
-    /// Removes the range of [`Self::next_certificate`], and gives the peer that sent it.
+    /// Removes the range of [`Self::next_certificate`], and returns the peer that sent it.
     pub fn remove_next(&mut self) -> Option<ServerId> {
         self.ranges.pop_first().map(|(_, range)| range.from)
     }

@@ -1,15 +1,15 @@
 //! What a leader must do, and by when: rules L4 to L7 of `docs/leaders.md`.
 //!
-//! Every duty has the same deadline: when it began, plus what it costs on the configured network, plus [`SLACK`],
-//! plus our [measured delay](super::delay). A leader that is past a deadline spends its [`Grace`], and once that is
-//! gone we complain. The duties are
+//! Every duty's deadline has the same form: the time when the duty began, plus what it costs on the configured
+//! network, plus [`SLACK`], plus our [measured delay](super::delay). A leader that is past a deadline spends its
+//! [`Grace`], and once the grace is gone we complain. The leader's duties are:
 //!
 //! - to send heartbeats;
 //! - to certify a block in a new view, and after that a block each second;
 //! - to certify each guaranteed request that we forward.
 //!
-//! Other requests have the same deadline, but a leader with a backlog may miss it, and may say "busy", for as long as
-//! it is [working hard](super::throughput).
+//! Best-effort requests have the same deadline. But a leader may miss that deadline, and may say that it is busy,
+//! for as long as it is [working hard](super::throughput).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,37 +25,42 @@ use super::{Ctx, Effect, HEARTBEAT, Pacemaker};
 use crate::heartbeat;
 use crate::pool::{Class, Pool};
 
-/// For batching, scheduling, and the queue that a leader's window allows. A liar can add this much to every save.
+/// The time allowed for batching, scheduling, and the queue that a leader's window permits. A faulty leader can add
+/// this much to every save without being replaced.
 pub(crate) const SLACK: Duration = Duration::from_millis(60);
 
-/// The slack of a leader that has more load than it can carry, and is working hard. Such a leader now and then sends
+/// The slack for a leader that has more load than it can carry, and is working hard. Such a leader sometimes sends
 /// too much and loses packets, which costs a round trip.
 const SLACK_UNDER_LOAD: Duration = Duration::from_millis(180);
 
-/// Any server now and then stops for a moment. A leader can be late for one part in 200 of the time, which stays out
-/// of the slowest 1% of saves.
+/// The grace for missed duties: its size, and the rate at which it is earned back. Any server stalls now and then.
+/// With this rate a leader can be late for 1/200 of the time, which is too little to reach the 99th percentile of
+/// saves.
 const HICCUP_GRACE: (Duration, u32) = (Duration::from_millis(160), 200);
 
-/// For a leader that has a backlog and is not yet working hard, as while its window and its connections warm up.
+/// The grace for a leader that has a backlog and is not yet working hard, as while its window and its connections
+/// warm up. It is earned back at 1/20 of the time.
 const BACKLOG_GRACE: (Duration, u32) = (Duration::from_millis(2500), 20);
 
-/// Extra grace for a new leader, a step for every f+1 leaders that failed in a row: one of those was honest, so the
-/// fault is not theirs. It is capped low, because the next f leaders may be liars who each use all of it.
+/// Extra grace for a new leader. It rises by one step for every f+1 leaders that failed in a row, since one of
+/// those was honest, and the deadlines must be too tight. The cap is low because the next f leaders may be faulty,
+/// and each use all of it.
 const BACKOFFS: [Duration; 3] =
     [Duration::from_millis(400), Duration::from_millis(1200), Duration::from_millis(2800)];
 
-/// The failures are forgotten once a leader has certified blocks for this long without being late.
+/// The count of failed leaders is reset once a leader has certified blocks for this long without being late.
 const PROVEN_AFTER: Duration = Duration::from_millis(750);
 
 /// A new leader cannot save its extra grace for later: it ends this long after the first certificate.
 const EXTRA_GRACE_LASTS: Duration = Duration::from_secs(2);
 
-/// Servers that start together do not start at the same instant.
+/// How long after our own start no deadline runs, since the other servers may start a little later.
 const START_GRACE: Duration = Duration::from_millis(1500);
 
-/// A leader can make its members' heartbeats so rare that a quorum never seems to be in touch at once. So once nothing has
-/// been certified for `BARREN`, a quorum that was heard within `LONG_SILENCE` will do. The two differ by more than a
-/// heartbeat, so a quorum that is really lost causes no complaint.
+/// A faulty leader can make its members' heartbeats so rare that they never seem to be in touch with a quorum, and
+/// so never judge it. So once nothing has been certified for `BARREN`, it is enough to have heard a quorum within
+/// `LONG_SILENCE`. The two differ by more than the spacing of heartbeats, so a quorum that is really lost causes no
+/// complaint.
 const BARREN: Duration = Duration::from_secs(5);
 const LONG_SILENCE: Duration = Duration::from_secs(3);
 
@@ -63,39 +68,46 @@ const LONG_SILENCE: Duration = Duration::from_secs(3);
 /// and as many overdue requests.
 const RELAYS_PER_SECOND: u64 = 5;
 
-/// How often a member names its waiting requests again, while one is overdue with no excuse.
+/// How often a member reminds the leader of its waiting requests, while one is overdue and the leader is not busy.
 const REMINDERS_PER_SECOND: u64 = 2;
 
-/// The waiting requests, and what it takes to tell whether a leader must still take a request.
+/// The waiting requests, with what is needed to tell whether each is still valid.
 pub(crate) struct Requests<'a> {
     pub pool: &'a Pool,
     pub rules: Rules,
     pub time: Time,
 }
 
+/// The timers and grace with which a member judges its leader.
 pub(super) struct Clocks {
-    /// No duty began before this.
+    /// No duty counts as having begun before this time. It moves forward when we ourselves were stalled or cut off
+    /// (rule L7).
     restarted: Instant,
-    /// A leader can cause our stalls, so they restart the clocks only twice at once, and once in 5 s after that.
+    /// Limits how often `restarted` moves, since a faulty leader can cause our stalls: twice in a row, and then
+    /// once in 5 s.
     restarts: RateLimit<5000>,
-    /// We have stalled or been cut off since the last look.
+    /// Whether we have stalled or been cut off since we last judged the leader.
     is_interrupted: bool,
-    /// `None` until a block is certified in this view.
+    /// When a block last became final in this view. `None` until one has.
     last_certified: Option<Instant>,
     first_certified: Option<Instant>,
     view_entered: Instant,
-    /// When we forwarded each request, oldest first.
+    /// The guaranteed requests that we are timing, each with the time when we forwarded it, oldest first.
     guaranteed: VecDeque<(Instant, RequestKey)>,
+    /// The same, for best-effort requests.
     best_effort: VecDeque<(Instant, RequestKey)>,
+    /// Limits the relays of requests that the leader neglected.
     samples: RateLimit<0>,
     overdue_relays: RateLimit<0>,
     reminders: RateLimit<0>,
-    /// The leader did not propose in time the last request that we were the witness of.
+    /// Whether the leader failed to propose in time the last request that we, or a member that relayed it,
+    /// witnessed.
     neglected_last: bool,
     hiccup_grace: Grace,
     backlog_grace: Grace,
+    /// How many leaders in a row have failed.
     failed_leaders: usize,
-    /// The first certificate since the leader was last late.
+    /// The time of the first certificate since the leader was last late.
     on_time_since: Option<Instant>,
     /// When the leader's next deadline passes or its grace runs out, which may be between two ticks.
     next_look: Option<Instant>,
@@ -124,7 +136,8 @@ impl Clocks {
         }
     }
 
-    /// A quorum may be back in touch, and a member that keeps stalling may never see that at a tick.
+    /// After an interruption, judges the leader as soon as any heartbeat arrives. A quorum may be back in touch,
+    /// and a member that keeps stalling might never see that at a tick.
     pub fn on_heartbeat(&mut self, now: Instant) {
         if self.is_interrupted {
             self.next_look = Some(now);
@@ -135,7 +148,8 @@ impl Clocks {
         self.restarted = now + START_GRACE;
     }
 
-    /// The successor of a negligent leader may be its accomplice, so it gets no fresh grace for hiccups.
+    /// Sets the grace for the next leader. A negligent leader is one that was running and did not serve. Its
+    /// successor may be its accomplice, and so gets no fresh grace unless a backoff applies.
     pub fn on_leader_failed(&mut self, faults: usize, was_negligent: bool) {
         self.failed_leaders = self.failed_leaders.saturating_add(1);
         let backoff = BACKOFFS.into_iter().take(self.failed_leaders / (faults + 1)).next_back();
@@ -160,7 +174,7 @@ impl Clocks {
         self.forget_requests();
     }
 
-    /// The requests are about to be forwarded anew, to the leader of a new view or epoch.
+    /// Stops timing all requests. They are about to be forwarded again, to the leader of a new view or epoch.
     pub fn forget_requests(&mut self) {
         self.guaranteed.clear();
         self.best_effort.clear();
@@ -176,7 +190,7 @@ impl Clocks {
         }
     }
 
-    /// For how long we have watched this view without a break.
+    /// How long we have been in this view without an interruption.
     pub fn undisturbed_for(&self, now: Instant) -> Duration {
         now.since(self.restarted.max(self.view_entered))
     }
@@ -190,23 +204,24 @@ impl Clocks {
 }
 
 impl Pacemaker {
-    /// We have sent this request to the leader.
+    /// Starts timing a request that we have sent to the leader.
     pub fn on_forwarded(&mut self, now: Instant, request: RequestKey, class: Class) {
         self.clocks.timed(class).push_back((now, request));
     }
 
-    /// We have learnt whether the leader proposed a request in time, as its witness or from its witness.
+    /// Records whether the leader proposed a request in time. We know that as the request's witness (rule L1), or
+    /// because its witness relayed it.
     pub fn on_witnessed(&mut self, was_neglected: bool) {
         self.clocks.neglected_last = was_neglected;
     }
 
-    /// Whether to forward a request as soon as we are made its witness. A leader that is always a little late is found
-    /// out only by clocks that start when it gets the request.
+    /// Whether a witness should forward a request at once, without waiting for the proposal. A leader that is
+    /// always a little late is caught only by timers that start when it gets the request.
     pub fn leader_is_neglectful(&self) -> bool {
         self.clocks.neglected_last
     }
 
-    /// Has this request relayed, if the rate of samples allows.
+    /// Relays a request that the leader neglected to all members, unless too many have been relayed lately.
     pub fn offer_sample(&mut self, ctx: &mut Ctx, request: RequestKey) {
         relay(ctx, &mut self.clocks.samples, request);
     }
@@ -216,7 +231,8 @@ impl Pacemaker {
         self.clocks.next_look
     }
 
-    /// Checks the leader against its deadlines. `stalled` says that this server itself has just been unable to run.
+    /// Checks the leader against its deadlines, and complains if we want another view for any reason. `stalled`
+    /// says that this server itself has just been unable to run.
     pub fn look(&mut self, ctx: &mut Ctx, requests: &Requests, stalled: bool) {
         self.clocks.next_look = None;
         if !ctx.may_vote {
@@ -239,7 +255,8 @@ impl Pacemaker {
         }
     }
 
-    /// No leader can do anything without a quorum, and a member that was not running cannot tell what it did.
+    /// Rule L7: whether the leader can be judged now. No leader can make progress without a quorum, and a member
+    /// that was stalled cannot tell what the leader did meanwhile. After an interruption, this restarts the timers.
     fn can_judge(&mut self, ctx: &Ctx, stalled: bool) -> bool {
         let now = ctx.now;
         if self.is_changing_view_alone() {
@@ -263,12 +280,13 @@ impl Pacemaker {
         1 + heard.count() >= self.committee.quorum()
     }
 
-    /// A leader that is about to stop goes on proposing until the view has changed.
+    /// Whether we lead a view in which we cannot propose, or are about to stop. A leader that is stopping goes on
+    /// proposing until the view has changed.
     fn should_resign(&self, ctx: &Ctx) -> bool {
         self.leader() == self.me && !self.is_changing_view && (!ctx.is_proposing || ctx.is_stopping)
     }
 
-    /// Why the leader should go, if it should.
+    /// The reason to complain about the leader, if there is one.
     fn grievance(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
         if self.leader_cheated || ctx.convicted.contains(&self.leader()) {
             return Some(RareEvent::ComplainedLeaderCheated);
@@ -281,7 +299,7 @@ impl Pacemaker {
         missed_duty.or(is_throttling.then_some(RareEvent::ComplainedLowThroughput))
     }
 
-    /// The one formula.
+    /// Rule L4: the deadline of a duty that began at `began`, and takes `cost` on the configured network.
     fn deadline(&self, ctx: &Ctx, began: Instant, cost: Duration) -> Instant {
         began.max(self.clocks.restarted)
             + cost
@@ -298,6 +316,8 @@ impl Pacemaker {
         }
     }
 
+    /// Charges the leader's grace for its most overdue duty. Returns the reason to complain if the grace is gone,
+    /// and otherwise schedules the next check.
     fn missed_duty(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
         let (now, save_time) = (ctx.now, self.save_time(ctx));
         let last_heartbeat =
@@ -329,7 +349,7 @@ impl Pacemaker {
         None
     }
 
-    /// Whether the leader has had a backlog for too long without working hard.
+    /// Rule L5: whether the leader has had a backlog for too long without working hard.
     fn is_throttling(&mut self, ctx: &mut Ctx, requests: &Requests) -> bool {
         let now = ctx.now;
         let is_excused = ctx.throughput.is_working_hard(now, self.leader());
@@ -346,8 +366,9 @@ impl Pacemaker {
         !behind_by.is_zero() && self.clocks.backlog_grace.left().is_zero()
     }
 
-    /// The leader may have been busy when these requests were first named, and so have asked for none. Their client may
-    /// never retry, since a client that wants the leader deposed need not.
+    /// Sends the leader the ids of our waiting best-effort requests again. The leader may have been busy the first
+    /// time, and so have asked for none of them. We cannot rely on the client's retries, since a client that wants
+    /// the leader deposed will not retry.
     fn remind_leader(&mut self, ctx: &mut Ctx, pool: &Pool) {
         if self.clocks.reminders.is_open(ctx.now) {
             self.clocks.reminders.spend(ctx.now, 1, REMINDERS_PER_SECOND);
@@ -356,7 +377,7 @@ impl Pacemaker {
         }
     }
 
-    /// Stops the clocks of the overdue requests that are not guaranteed. Their clients will offer them again.
+    /// Stops timing the best-effort requests that are overdue. Their clients will offer them again.
     fn excuse_overdue(&mut self, ctx: &mut Ctx) {
         let cost = self.save_time(ctx);
         while let Some(&(forwarded, request)) = self.clocks.best_effort.front()
@@ -367,12 +388,14 @@ impl Pacemaker {
         }
     }
 
-    /// The deadline of the request of this class that the leader has owed for longest.
+    /// The deadline of the oldest request of this class that the leader still owes. If that request is overdue,
+    /// this also relays it to all members.
     fn oldest_deadline(&mut self, ctx: &mut Ctx, requests: &Requests, class: Class) -> Option<Instant> {
         let cost = self.save_time(ctx);
         loop {
             let &(forwarded, request) = self.clocks.timed(class).front()?;
-            // A copy with renewed receipts has a later clock of its own.
+            // A request that was forwarded again, for example with renewed receipts, has a later entry. Skip the
+            // old entry.
             if let Some(pending) = requests.pool.get(&request).filter(|it| it.forwarded == Some(forwarded)) {
                 let deadline = self.deadline(ctx, forwarded, cost);
                 if ctx.now <= deadline {
@@ -388,8 +411,9 @@ impl Pacemaker {
         }
     }
 
-    /// From our sending a request to our holding its certificate, if the f nearest members are silent.
-    /// Each of the two votes may wait for a sync and then needs its own, and likewise their one signature.
+    /// What a save costs on the configured network: from our sending a request to our having its certificate, if
+    /// the f nearest members are silent. Each of the two votes may wait for a sync that is under way and then needs
+    /// its own. The same goes for the one signature that covers both votes.
     pub fn save_time(&self, ctx: &Ctx) -> Duration {
         let (context, committee) = (ctx.context, &self.committee);
         let leader = committee.leader(self.view).site;

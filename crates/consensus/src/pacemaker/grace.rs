@@ -1,18 +1,19 @@
-//! Time for which a leader may be late before we complain: a token bucket of time.
+//! Grace: the time for which a leader may be late before we complain (rule L6). It is a token bucket of time.
 //!
-//! Lateness spends grace, and grace comes back far more slowly. So a hiccup costs a leader nothing, and no leader can
-//! be slow for long by drawing on it.
+//! Lateness spends grace, and grace is earned back far more slowly. So a brief stall does not cost a leader its
+//! place, but no leader can be slow for long.
 
 use std::time::Duration;
 
 use keel_machine::Instant;
 
-/// Charged at the end of each spell of lateness, so that a leader who is often a little late soon has no grace left.
+/// An extra charge at the end of each spell of lateness, so that a leader that is often a little late soon has no
+/// grace left.
 const SPELL: Duration = Duration::from_millis(50);
 
 pub(super) struct Grace {
     full: Duration,
-    /// Grace comes back at one part in this many of the time.
+    /// Earning back one second of grace takes this many seconds.
     earned_one_in: u32,
     left: Duration,
     was_late: bool,
@@ -24,7 +25,7 @@ impl Grace {
         Self { full, earned_one_in, left: full, was_late: false, as_of: now }
     }
 
-    /// Accounts for the time since the last call. The leader is this late now.
+    /// Accounts for the time since the last call. `lateness` is how far the leader is past its deadline now.
     pub fn spend(&mut self, now: Instant, lateness: Duration) {
         let passed = now.since(std::mem::replace(&mut self.as_of, now));
         let was_late = std::mem::replace(&mut self.was_late, !lateness.is_zero());
@@ -46,7 +47,7 @@ impl Grace {
         self.was_late = false;
     }
 
-    /// Extra grace does not come back once it is spent.
+    /// Adds grace beyond the full amount. Extra grace is not earned back once it is spent.
     pub fn add_extra(&mut self, extra: Duration) {
         self.left += extra;
     }

@@ -1,12 +1,14 @@
-//! All of liveness: when a member complains of its leader, which view it asks for, and when it leaves its view.
+//! The liveness rules: when a member complains about its leader, which view it asks for, and when it leaves its
+//! view. `docs/leaders.md` states the policy, as rules L1 to L7.
 //!
-//! The pacemaker cannot touch the vote state. It is told of each change of view, and answers with [`Effect`]s.
+//! The pacemaker cannot touch the vote state, so nothing here affects safety. It is told of each change of view,
+//! and answers with [`Effect`]s.
 //!
-//! - [`deadline`] says what a leader must do, and by when. It rests on the [`delay`] that we measure, the leader's
-//!   [`grace`], and its [`throughput`].
+//! - [`deadline`] says what a leader must do, and by when. It uses the [`delay`] that we measure, the leader's
+//!   [`grace`], and the leader's [`throughput`].
 //! - [`next_leader`] picks the view to ask for.
 //! - [`view_sync`] counts complaints (rule V1), and keeps the members in one view.
-//! - [`peers`] holds what the other members say of themselves.
+//! - [`peers`] holds what the other members' heartbeats say.
 
 mod deadline;
 mod delay;
@@ -34,15 +36,17 @@ use self::view_sync::ViewSync;
 use crate::pool::window::QUEUEING;
 use crate::rate::Rate;
 
-/// An idle ring certifies an empty header this often, so that readers can tell idle from stale.
+/// An idle ring certifies an empty block this often, so that readers can tell an idle ring from a stale answer.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(1);
 
-/// A member may always guarantee this much weight at a time: eight saves of 4 KiB.
+/// The least weight of requests that a member may have guaranteed at a time (rule L2): eight saves of 4 KiB.
 const LEAST_GUARANTEED: usize = 96 * 1024;
 
-/// The members soon forget a delay that they have measured, so a leader does not fill much of it with a queue.
+/// The most measured delay that a leader adds to its expected block time. The members soon forget a delay that they
+/// have measured, so a leader must not rely on much of it.
 const MOST_DELAY_TO_FILL: Duration = Duration::from_millis(400);
 
+/// One member's view of one ring's leader and peers.
 pub(crate) struct Pacemaker {
     me: ServerId,
     committee: Arc<Committee>,
@@ -51,18 +55,18 @@ pub(crate) struct Pacemaker {
     is_changing_view: bool,
     peers: Peers,
     clocks: Clocks,
-    /// The weight that this ring certifies.
+    /// The weight a second that this ring has lately certified.
     rate: Rate,
     view_sync: ViewSync,
-    /// The leaders that were replaced. The list is our own opinion and only steers which view we ask for, so members
-    /// need not agree on it, and it outlives the epoch.
+    /// The leaders that were replaced, and should be skipped for a while. The list is our own opinion, and only
+    /// affects which view we ask for. So members need not agree on it, and it outlives the epoch.
     deposed: BanList,
     leader_resigned: bool,
-    /// The leader proposed an invalid block.
+    /// Whether the present leader has proposed an invalid block.
     leader_cheated: bool,
 }
 
-/// What the pacemaker reads of the rest of the server.
+/// The pacemaker's read-only view of the rest of the server, and the place for its output.
 pub(crate) struct Ctx<'a> {
     pub now: Instant,
     pub context: &'a Context,
@@ -72,28 +76,32 @@ pub(crate) struct Ctx<'a> {
     pub liars: &'a BanList,
     /// The members that are proven to have signed conflicting statements with their present keys.
     pub convicted: BTreeSet<ServerId>,
+    /// Whether the member has caught up with the ring since it started (rule R1).
     pub is_caught_up: bool,
     pub may_vote: bool,
     pub is_proposing: bool,
-    /// The server is about to stop.
+    /// Whether the server is about to stop.
     pub is_stopping: bool,
     pub effects: Vec<Effect>,
 }
 
+/// What the pacemaker asks the replica to do.
 pub(crate) enum Effect {
     /// Tell the other members that we would rather be in this view.
     Complain(View),
+    /// Leave the present view for this one (rule V1).
     EnterView(View),
+    /// Send our VIEW-CHANGE again, since the view has still not begun.
     RepeatViewChange,
-    /// Forward this request to every member, so that they all time the leader on it.
+    /// Forward this request to every member, so that they all time the leader with it.
     Relay(RequestKey),
-    /// The leader need not take this request.
+    /// Drop this request, which the leader no longer has to propose.
     Forget(RequestKey),
     /// The leader is excused for being late with this request. Forward it again when its client next retries.
     StopTiming(RequestKey),
-    /// Tell the leader once more that we hold this request.
+    /// Send the leader this request's id again, to remind the leader that we hold the request.
     NameAgain(RequestKey),
-    /// We have given up the lead of our own will, so the next leader should get our waiting requests early.
+    /// We have given up the lead voluntarily. Send our waiting requests to the next leader early.
     HandOverRequests,
     /// A rare path was taken, which the log and the metrics should show.
     Rare(RareEvent),
@@ -116,14 +124,16 @@ impl Pacemaker {
         }
     }
 
-    /// A ring that has split off starts with its parent's opinion of the members.
+    /// Copies the parent ring's opinion of the members, for a child ring that has just split off.
     pub fn inherit(&mut self, parent: &Self) {
         self.peers = parent.peers.for_child_ring();
         self.deposed = parent.deposed.clone();
     }
 
+    /// Moves to a new epoch.
     pub fn on_epoch(&mut self, now: Instant, committee: Arc<Committee>) {
-        // A leaver goes on getting heartbeats for a moment, to see the ring go on without it.
+        // Members that have left still get our heartbeats for a while, so that they see the ring go on without
+        // them.
         for server in self.committee.servers().filter(|server| *server != self.me) {
             self.peers.welcome(now, server);
         }
@@ -131,21 +141,23 @@ impl Pacemaker {
         self.committee = committee;
         self.leader_resigned = false;
         self.view_sync.on_epoch();
-        // The epoch may begin under a leader that was deposed, which must not inherit a longer deadline.
+        // The epoch may begin under a leader that was deposed. That leader must not get the extra grace that was
+        // meant for its successor.
         self.clocks.forget_failures();
     }
 
-    /// A restart has found the member in this view.
+    /// Sets the view that the vote log held at a restart.
     pub fn on_restored(&mut self, view: View, is_changing_view: bool) {
         self.view = view;
         self.is_changing_view = is_changing_view;
     }
 
-    /// The member has caught up after its start, and may vote from now on.
+    /// Called when the member has caught up after its start, and may vote from now on.
     pub fn on_caught_up(&mut self, now: Instant) {
         self.clocks.on_caught_up(now);
     }
 
+    /// Called when the member has left its view for `view`, whatever the cause.
     pub fn on_entered_view(&mut self, ctx: &mut Ctx, view: View) {
         let is_willing = ctx.is_stopping || self.home_view(ctx) == Some(view);
         if self.leader() == self.me && self.committee.leader(view).server != self.me && is_willing {
@@ -167,7 +179,7 @@ impl Pacemaker {
         self.clocks.forget_requests();
     }
 
-    /// The final header has moved, over blocks of this weight.
+    /// Called when blocks of this total weight have become final.
     pub fn on_finalized(&mut self, now: Instant, weight: usize) {
         self.clocks.on_finalized(now);
         self.rate.add(now, weight);
@@ -192,7 +204,8 @@ impl Pacemaker {
         }
     }
 
-    /// A server has asked where the ring stands, and so gets our heartbeats for a while.
+    /// Called when a server has sent a SYNC. That server then gets our heartbeats for a while, even if it is no
+    /// member.
     pub fn on_inquiry(&mut self, now: Instant, from: ServerId) {
         self.peers.welcome(now, from);
     }
@@ -201,15 +214,15 @@ impl Pacemaker {
         self.peers.says_busy(self.leader())
     }
 
-    /// The weight that one member may have guaranteed at a time. All members together then ask the leader for less
-    /// than it has lately been certifying, however narrow its link.
+    /// The weight of requests that one member may have guaranteed at a time (rule L2). With this share, all members
+    /// together ask the leader for less than it has lately been certifying, however narrow its link.
     pub fn guaranteed_share(&self, ctx: &Ctx) -> usize {
         let in_flight = self.rate.per_second(ctx.now) * self.save_time(ctx).as_secs_f64();
         (in_flight as usize / self.committee.members.len()).max(LEAST_GUARANTEED)
     }
 
-    /// What the members allow one of our blocks before any slack, if we lead. It includes the delay that at least one
-    /// honest member measures.
+    /// How long the members expect one of our blocks to take if we lead, before any slack. It includes the (f+1)th
+    /// highest delay that the members report, which at least one honest member measures.
     pub fn expected_block_time(&self, ctx: &Ctx) -> Duration {
         let mut delays = Vec::from_iter(self.others().map(|member| self.peers.delay_of(member)));
         delays.sort_unstable();
@@ -217,8 +230,9 @@ impl Pacemaker {
         self.save_time(ctx) + delay.min(MOST_DELAY_TO_FILL)
     }
 
-    /// The same for the window of heavy users. When this server lags, the heavy users of all its rings are the likely
-    /// cause. To allow for the delay would then add to it, so they get only the configured time.
+    /// Like [`Self::expected_block_time`], for the window that limits heavy users. When this server lags, the heavy
+    /// users of all its rings are the likely cause. Allowing for the delay would then add to it, so they get only
+    /// the configured time.
     pub fn expected_block_time_for_heavy_users(&self, ctx: &Ctx) -> Duration {
         let is_lagging = ctx.delay.own_lag_on_a_save(ctx.now) > QUEUEING / 2;
         if is_lagging { self.save_time(ctx) } else { self.expected_block_time(ctx) }

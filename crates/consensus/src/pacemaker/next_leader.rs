@@ -1,4 +1,8 @@
-//! Which view to ask for. Leaders follow a fixed order, so to choose a leader is to skip to its next view.
+//! Which view to ask for. Leaders rotate in a fixed order, so a member chooses a leader by asking for that leader's
+//! next view.
+//!
+//! The *home member* is the committee's first member. It is at the site of most of the ring's users, so the ring
+//! returns the lead to it whenever it can.
 
 use std::time::Duration;
 
@@ -7,23 +11,26 @@ use keel_proof::{ServerId, View};
 
 use super::{Ctx, Effect, Pacemaker};
 
-/// The home member must have kept up for this long before it is asked to lead again. A member that was paused
-/// says that it is fit while it is still working through what it missed.
+/// The home member must have kept up for this long before it is asked to lead again. A member that was paused says
+/// that it is fit while it is still working through the messages that it missed.
 const HOME_PROBATION: Duration = Duration::from_secs(2);
 
-/// Any other member is preferred if it has kept up for this long.
+/// In choosing any other leader, a member that has kept up for this long is preferred.
 const STEADY: Duration = Duration::from_millis(500);
 
-/// The first ban of a leader that was down or resigned. It must show itself fit again in any case.
+/// The first ban of a leader that was down or resigned. It is short, since the member must show itself fit again in
+/// any case.
 pub(super) const ABSENT_BAN: Duration = Duration::from_secs(3);
 
-/// The first ban of a leader that was there and did not serve. Each try that it gets costs a few slow saves.
+/// The first ban of a leader that was running and did not serve. It is long, since each new try costs a few slow
+/// saves.
 pub(super) const NEGLIGENT_BAN: Duration = Duration::from_secs(55);
 
 pub(super) const LONGEST_BAN: Duration = Duration::from_secs(24 * 3600);
 
 impl Pacemaker {
-    /// The next view whose leader is fit, not banned, and keeping up. Failing that, the best there is.
+    /// The nearest coming view with the best leader. In order of importance, a leader should be fit, not banned,
+    /// and keeping up.
     pub(super) fn next_good_view(&self, ctx: &Ctx) -> View {
         let flaws = |view: &View| {
             let leader = self.committee.leader(*view).server;
@@ -45,11 +52,13 @@ impl Pacemaker {
         self.coming_views().find(|view| self.committee.leader(*view).server == home)
     }
 
+    /// Whether this server should be skipped as leader: it was deposed lately, or is proven to have lied.
     pub fn is_barred(&self, ctx: &Ctx, server: ServerId) -> bool {
         self.deposed.contains(ctx.now, server) || ctx.convicted.contains(&server)
     }
 
-    /// Bans the leader that `next` replaces, unless the ring is only going home or taking in a stray member.
+    /// Bans the leader that view `next` replaces, unless the change only returns the lead to the home member or
+    /// takes in a stray member.
     pub(super) fn judge_outgoing_leader(&mut self, ctx: &mut Ctx, next: View) {
         let (leader, successor) = (self.leader(), self.committee.leader(next).server);
         let is_going_home = successor == self.committee.members[0].server && self.home_view(ctx).is_some();
@@ -64,7 +73,7 @@ impl Pacemaker {
         }
     }
 
-    /// One view for each member but the present leader.
+    /// The next views, one for each member but the present leader.
     fn coming_views(&self) -> impl Iterator<Item = View> {
         let views = std::iter::successors(Some(self.view.next()), |view| Some(view.next()));
         views.take(self.committee.members.len() - 1)

@@ -1,4 +1,6 @@
-//! What the other members' heartbeats say of them. It is their own word, and proves nothing.
+//! What the other members' heartbeats say about them. A heartbeat is only its sender's claim, and proves nothing.
+//!
+//! A member is *fit* if its heartbeats say that it is able to vote.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,31 +9,36 @@ use keel_machine::Instant;
 use keel_proof::{Epoch, Height, ServerId};
 use keel_wire::consensus::Progress;
 
-/// Three heartbeats missed, and some slack.
+/// A member counts as silent after this long: three missed heartbeats, and some slack.
 pub(crate) const SILENCE: Duration = Duration::from_millis(350);
 
 /// A member trails if its heartbeats take longer than this to show a height that we have reached.
 const TRAILING: Duration = Duration::from_millis(500);
 
-/// A server that is joining or has left gets heartbeats for this long after it last asked.
+/// A server that is no member, because it is joining or has left, gets heartbeats for this long after its last
+/// SYNC.
 const VISIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Peers {
     heard: BTreeMap<ServerId, Heard>,
+    /// The servers that get heartbeats though they may not be members, and when each last asked.
     guests: BTreeMap<ServerId, Instant>,
 }
 
+/// What we have heard from one server.
 #[derive(Clone)]
 struct Heard {
     at: Instant,
     latest: Progress,
-    /// The heartbeat before. Being behind the latest one is only the network's delay.
+    /// The heartbeat before the latest. We compare our height with this one, since trailing the latest may be due
+    /// only to the network's delay.
     earlier: Progress,
-    /// The first and last heartbeat of its latest unbroken run of fit ones.
+    /// The times of the first and last heartbeat in the server's latest unbroken run of fit heartbeats.
     fit: Option<(Instant, Instant)>,
-    /// A height that we wait for it to show, and since when.
+    /// A height of ours that the server's heartbeats have yet to show, and since when we have waited for that.
     mark: (Height, Instant),
+    /// When the server was last seen to trail us.
     trailed: Instant,
 }
 
@@ -59,7 +66,8 @@ impl Peers {
         }
     }
 
-    /// A child ring's members are as alive as its parent's, and have counted nothing of it yet.
+    /// The state for a new child ring. Its members are as alive as the parent's, but have not yet checked the child
+    /// ring's content.
     pub fn for_child_ring(&self) -> Self {
         let mut heard = self.heard.clone();
         heard.values_mut().for_each(|heard| heard.latest.stocked = None);
@@ -90,6 +98,7 @@ impl Peers {
         Duration::from_millis(self.heard.get(&server).map_or(0, |heard| heard.latest.delay_ms.into()))
     }
 
+    /// The epoch in which this server says that it last found all the ring's content on its disk.
     pub fn stocked(&self, server: ServerId) -> Option<Epoch> {
         self.heard.get(&server)?.latest.stocked
     }
@@ -102,18 +111,19 @@ impl Peers {
         self.last_fit(server).is_some_and(|last| now.since(last) <= period)
     }
 
-    /// For how long it has been fit, if it is now.
+    /// How long the server has been fit, if it is fit now.
     pub fn fit_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
         let (first, last) = self.heard.get(&server)?.fit?;
         (now.since(last) <= SILENCE).then(|| now.since(first))
     }
 
-    /// For how long it has been fit and has kept up with us, if it does now.
+    /// How long the server has been both fit and keeping up with us, if it is fit now.
     pub fn level_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
         Some(self.fit_for(now, server)?.min(now.since(self.heard.get(&server)?.trailed)))
     }
 
-    /// Those that have claimed for a while to be past this point.
+    /// The live servers whose previous heartbeat already claimed a later epoch or a greater certified height than
+    /// these.
     pub fn ahead_of(&self, now: Instant, epoch: Epoch, certified: Height) -> Vec<ServerId> {
         let ahead = |heard: &Heard| heard.earlier.epoch > epoch || heard.earlier.certified > certified;
         let servers =

@@ -1,8 +1,8 @@
-//! How much work each leader gets certified, over all the rings that we share with it. This is what tells a leader
-//! that is busy from a leader that only says so.
+//! How much work each leader gets certified, over all the rings that we share with it. This tells a leader that is
+//! busy from a leader that only says so (rule L5).
 //!
-//! A leader is *working hard* if it certifies [`AMPLE_WEIGHT`] a second, or, on a link too narrow for that, if its
-//! blocks come to nine tenths of the [least rate](LEAST_RATE) of its pacer.
+//! A leader is *working hard* if it certifies [`AMPLE_WEIGHT`] a second. On a link too narrow for that, it is
+//! enough that its blocks come to nine tenths of its pacer's [least rate](LEAST_RATE).
 
 use std::collections::BTreeMap;
 
@@ -27,7 +27,7 @@ struct Work {
 }
 
 impl Throughput {
-    /// A block of this leader is final. The leader sent it to this many other members.
+    /// Counts a final block of this leader. `followers` is the number of other members that the leader sent it to.
     pub fn count(&mut self, now: Instant, leader: ServerId, block: &Block, followers: usize) {
         let work = self.leaders.entry(leader).or_default();
         for entry in &block.batch.entries {

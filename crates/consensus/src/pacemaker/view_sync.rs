@@ -1,12 +1,14 @@
-//! Moving to a new view together. A complaint asks for a view, and its sender keeps voting.
+//! Moving to a new view together. A complaint asks for a view, and its sender goes on voting in the present one.
 //!
-//! - V1. A member leaves its view when 2f+1 members have lately complained, and enters the highest view that f+1
-//!   of them asked for. That view lies between two honest members' wishes, so a liar cannot pick itself as leader.
-//!   A member also enters a view that f+1 have entered. Nobody moves on alone, so views never run away.
+//! Rule V1: a member leaves its view when 2f+1 members have lately complained, and enters the highest view that f+1
+//! of them ask for. That view lies between the choices of two honest members, so a liar cannot pick itself as
+//! leader. A member also enters a view that f+1 members have entered. No member moves on alone, so none can run far
+//! ahead.
 //!
-//! A *stray* member has entered a view that the others never did: it heard enough complaints, which then lapsed. It
-//! cannot go back, so the others skip to their leader's next view. A liar can claim to be a stray, so this is done
-//! ever more rarely for each member, and never for a member that was lately caught lying.
+//! A *stray* is a member that has entered a view which the others never did: it heard enough complaints, and those
+//! then expired. It cannot go back, so the others take it in by skipping to their present leader's next view. A
+//! liar can claim to be a stray. So each member is taken in ever more rarely, and never if it was lately caught
+//! lying.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,14 +20,17 @@ use keel_proof::{ServerId, View};
 use super::next_leader::{LONGEST_BAN, NEGLIGENT_BAN};
 use super::{Ctx, Effect, Pacemaker};
 
+/// How long a complaint counts.
 const COMPLAINT_LIFE: Duration = Duration::from_millis(1500);
 
+/// How often a member repeats its complaint.
 const COMPLAINT_SPACING: Duration = Duration::from_millis(200);
 
 /// A VIEW-CHANGE is sent again this often until the view begins.
 const VIEW_CHANGE_SPACING: Duration = Duration::from_millis(300);
 
-/// Until a member has been ahead for this long, it may only be the first into a view that all are about to enter.
+/// A member counts as a stray only after this long. Before that, it may just be the first to enter a view that all
+/// are about to enter.
 const STRAY_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -37,8 +42,10 @@ pub(super) struct ViewSync {
     next_view_change: Instant,
     /// Since when there have been strays.
     strays_since: Option<Instant>,
-    /// An honest member can stray twice in one bad spell, so its first time earns no ban.
+    /// The members that have been taken in as strays before. An honest member can stray twice in one bad spell, so
+    /// the first time earns no ban.
     taken_in_once: BTreeSet<ServerId>,
+    /// The members that will not be taken in again for a while.
     taken_in: BanList,
 }
 
@@ -57,7 +64,7 @@ impl ViewSync {
         self.entered.get(&member).copied().unwrap_or_default()
     }
 
-    /// The view that this member has lately asked for.
+    /// The view that this member has lately asked for, or view 0 if it has not complained.
     fn complaint(&self, now: Instant, member: ServerId) -> View {
         let recent = self.complaints.get(&member).filter(|(_, at)| now.since(*at) <= COMPLAINT_LIFE);
         recent.map_or(View(0), |(view, _)| *view)
@@ -70,7 +77,8 @@ impl Pacemaker {
             return;
         }
         self.view_sync.complaints.insert(from, (view, ctx.now));
-        // A leader that asks for the very next view resigns. A leader that asks for the home member's does not.
+        // A leader resigns by asking for the very next view. If it asks for a later one, it only wants to return
+        // the lead to the home member.
         if from == self.leader() && from != self.me && view == self.view.next() && ctx.may_vote {
             self.leader_resigned = true;
             self.complain(ctx, self.next_good_view(ctx));
@@ -87,6 +95,7 @@ impl Pacemaker {
 
     /// Rule V1.
     fn consider_leaving(&self, ctx: &mut Ctx) {
+        // The highest view that at least `count` members are at or past.
         let backed_by = |count: usize, view_of: &dyn Fn(ServerId) -> View| {
             let mut views: Vec<_> = self.committee.servers().map(view_of).collect();
             views.sort_unstable();
@@ -101,6 +110,7 @@ impl Pacemaker {
         }
     }
 
+    /// Asks for this view, unless we have only just complained.
     pub(super) fn complain(&mut self, ctx: &mut Ctx, view: View) {
         let last = self.view_sync.complaints.get(&self.me);
         if last.is_none_or(|(asked, at)| *asked <= self.view || ctx.now.since(*at) >= COMPLAINT_SPACING) {
@@ -126,7 +136,7 @@ impl Pacemaker {
         self.is_changing_view && 1 + entered.count() < self.committee.quorum()
     }
 
-    /// The view to ask for, if a stray has waited long enough. That view has the same leader as the present view.
+    /// The view to ask for, if a stray has waited long enough: the present leader's next view.
     pub(super) fn view_for_strays(&mut self, ctx: &Ctx) -> Option<View> {
         let is_led = self.leader() == self.me || self.peers.fit_for(ctx.now, self.leader()).is_some();
         if !is_led || self.is_changing_view || self.strays(ctx).is_empty() {
@@ -137,7 +147,7 @@ impl Pacemaker {
         (ctx.now.since(since) >= STRAY_AFTER).then(|| self.leaders_next_view())
     }
 
-    /// Returns whether the ring enters `next` only to take in strays.
+    /// Returns whether the ring enters view `next` only to take in strays, and records those strays if so.
     pub(super) fn takes_in_strays(&mut self, ctx: &Ctx, next: View) -> bool {
         if self.view_sync.strays_since.take().is_none() || next != self.leaders_next_view() {
             return false;
@@ -150,6 +160,7 @@ impl Pacemaker {
         true
     }
 
+    /// The strays that we are willing to take in.
     pub fn strays(&self, ctx: &Ctx) -> Vec<ServerId> {
         let views = self.view.next()..=self.leaders_next_view();
         self.others()

@@ -1,8 +1,13 @@
-//! Rule A1: finding a member that voted for two headers, or whose VIEW-CHANGE hides a header that it committed.
+//! Rule A1: finding a member that voted for two headers at one position, or whose VIEW-CHANGE names a lock below a
+//! header that it voted to commit.
 //!
-//! Such a liar shows each peer only one of its two statements. But votes for different headers at one position mean
-//! that someone has lied, so a member that sees them relays the votes that it has. Likewise a member that joins a
-//! view without its NEW-VIEW relays the votes of its last certificate to the members that saw the NEW-VIEW.
+//! Such a liar shows each peer only one of its two statements, so the peers must compare what they have seen. They
+//! do so in two cases:
+//!
+//! - A member sees votes for different headers at one position, which means that someone has lied. It relays those
+//!   votes.
+//! - A member joins a view without seeing its NEW-VIEW. It relays the commit votes of its last certificate, so that
+//!   the other members can compare them with the statements in the NEW-VIEW.
 
 use keel_proof::{BatchSignature, Claim, Evidence, ServerId, VoteTarget};
 use keel_wire::consensus::{ToMember, ViewChange, Vote};
@@ -15,6 +20,8 @@ impl Pbft {
         self.tally.take_disputed()
     }
 
+    /// Compares the votes that another member has relayed with the statements that we have. Relayed votes are never
+    /// counted.
     pub fn on_relayed_votes(&self, ctx: &mut Ctx, votes: Vec<(ServerId, Vote)>) {
         for (voter, vote) in votes.into_iter().take(self.committee.members.len()) {
             self.compare_with_other_vote(ctx, voter, &vote);
@@ -22,6 +29,7 @@ impl Pbft {
         }
     }
 
+    /// Reports the voter if we have its vote for another header in the same phase and at the same position.
     pub(super) fn compare_with_other_vote(&self, ctx: &mut Ctx, voter: ServerId, vote: &Vote) {
         if let Some((header, batch_signature)) = self.tally.contradiction(voter, vote) {
             let other = (Claim::Vote(vote.phase, VoteTarget { header, ..vote.vote_target }), batch_signature);
@@ -60,6 +68,8 @@ impl Pbft {
         last.votes.iter().map(|(voter, batch_signature)| (*voter, vote(batch_signature))).collect()
     }
 
+    /// Pairs a vote with the voter's statement in the last NEW-VIEW, if it has one there. The receiver of the event
+    /// checks whether the two conflict.
     fn compare_with_view_change(&self, ctx: &mut Ctx, voter: ServerId, vote: Vote) {
         if let Some(ViewChange { view, lock, batch_signature }) = self.view_changes.basis.get(&voter).cloned()
         {

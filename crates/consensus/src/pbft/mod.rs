@@ -1,15 +1,18 @@
-//! All of safety: chained PBFT within one epoch of one ring. `docs/protocol.md` states and argues the numbered rules.
+//! The safety rules: chained PBFT within one epoch of one ring. `docs/protocol.md` states the numbered rules, and
+//! argues why they are safe.
 //!
-//! Only this module writes a member's view, tip and lock. It has no timers. When to leave a view is the
-//! [`crate::pacemaker`]'s decision, and any decision is safe, so a bug there can cost time but never cause a fork.
+//! Only this module writes a member's view, tip and lock. It has no timers. The [`crate::pacemaker`] decides when
+//! to leave a view, and every such decision is safe, so a bug there can cost time but cannot cause a fork.
 //!
-//! - [`vote`] has the normal case: rules P1, P2, C1 and C2.
+//! - [`vote`] has the normal case: rules H1, P1, P2, C1 and C2.
 //! - [`view_change`] has rules V2 to V4.
-//! - [`tally`] counts votes, and [`evidence`] finds members that signed conflicting statements.
+//! - [`tally`] counts votes.
+//! - [`evidence`] finds members that signed conflicting statements (rule A1).
 //!
-//! Each rule reads a [`Ctx`] and adds to its [`Effects`]. Safety also needs two things of the caller: it syncs the
-//! effects' records before it signs their statements (rule D1), and it sets [`Ctx::may_sign`] only while the vote log
-//! is whole (rules R1 to R3).
+//! Each rule reads a [`Ctx`], and adds to that context's [`Effects`]. Safety also depends on the caller in two
+//! ways. The caller must sync the effects' records before it signs their statements (rule D1). And it may set
+//! [`Ctx::may_sign`] only while the vote log is known to hold every vote that this member has cast (rules R1 to
+//! R3).
 
 mod evidence;
 mod tally;
@@ -31,21 +34,24 @@ use self::tally::Tally;
 use self::view_change::ViewChanges;
 use crate::blocks::{BlockTree, Tip};
 
-/// A leader has at most this many blocks in flight, and members look twice as far ahead.
+/// The most blocks that a leader has in flight. Members accept proposals and votes up to twice as far ahead (rule
+/// H1).
 pub(crate) const PIPELINE_DEPTH: u64 = 256;
 
 /// 2f+1 verified votes of one phase for one header.
 pub(crate) type VerifiedQuorumCert = Verified<Arc<QuorumCert>>;
 
+/// One member's PBFT state for one epoch of one ring.
 pub(crate) struct Pbft {
     me: ServerId,
     committee: Arc<Committee>,
     /// The header that the epoch builds on.
     start: Tip,
     state: VoteState,
-    /// The highest header that we know to be prepared.
+    /// The lock: the highest header, by position, that we know to be prepared, with the proof of that.
     lock: Option<VerifiedQuorumCert>,
-    /// The highest prepared header whose chain we also hold. A recovery chooses among these (rule F3).
+    /// The highest prepared header that we also hold, which means that we have executed and logged its block and
+    /// all its ancestors. A recovery chooses among the members' held locks (rule F3).
     held_lock: Option<VerifiedQuorumCert>,
     /// The leader's first proposal for each height in this view.
     proposals: BTreeMap<Height, Hash>,
@@ -53,7 +59,8 @@ pub(crate) struct Pbft {
     view_changes: ViewChanges,
 }
 
-/// What a member's signatures have bound it to, beside its lock.
+/// The part of a member's state that limits which votes it may still cast. It is synced to the vote log before each
+/// vote. The lock limits votes too, and has a record of its own.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct VoteState {
     pub epoch: Epoch,
@@ -61,38 +68,42 @@ pub(crate) struct VoteState {
     pub view: View,
     /// In this view the member prepares only descendants of this header. `None` during a view change.
     pub tip: Option<Tip>,
-    /// The member's highest prepare vote.
+    /// The position of the member's last prepare vote.
     pub prepared: Option<Position>,
-    /// The administrators have stopped the member from voting in this epoch, for a recovery.
+    /// Whether the administrators have stopped the member from voting in this epoch, for a recovery (rule F1).
     pub fenced: bool,
 }
 
-/// What the rules read of the rest of the member.
+/// The rules' read-only view of the rest of the member, and the place for their output.
 pub(crate) struct Ctx<'a> {
+    /// The blocks that the member holds.
     pub chain: &'a BlockTree,
     pub verifier: &'a Verifier,
-    /// The member's clock, which a proposal's stamp must be close to.
+    /// The member's clock, which a proposal's time must be close to (rule H3).
     pub time: Time,
     /// The highest height that the member knows to be certified, whether or not it holds that block.
     pub certified: Height,
-    /// Whether the member has caught up since it started, and has the key that the ring knows it by.
+    /// Whether the member has caught up since it started (rule R1), and has the voting key that the committee names
+    /// for it (rule R3).
     pub may_sign: bool,
     pub effects: Effects,
 }
 
-/// What the caller must do, in the order of these fields.
+/// What the caller must do after a rule has run, in the order of these fields.
 #[derive(Default)]
 pub(crate) struct Effects {
-    /// To append to the vote log.
+    /// Records to append to the vote log.
     pub records: Vec<Record>,
-    /// To sign once the log is synced, and then to hand to [`Pbft::on_signed`].
+    /// Statements to sign once the log is synced, and then to pass to [`Pbft::on_signed`].
     pub statements: Vec<Statement>,
     pub messages: Vec<(Recipient, ToMember)>,
     pub events: Vec<Event>,
-    /// To apply last, because a certificate may end the epoch. The flag says whether `records` holds the certificate.
+    /// Certificates that may make blocks final. They are applied last, because one may end the epoch. The flag says
+    /// whether the certificate is among `records` already.
     pub certificates: Vec<(Verified<Certificate>, bool)>,
 }
 
+/// What the rules write to the vote log.
 pub(crate) enum Record {
     State(VoteState),
     Lock(Arc<QuorumCert>),
@@ -103,10 +114,12 @@ pub(crate) enum Recipient {
     AllMembers,
 }
 
+/// What the rules report to the rest of the member.
 pub(crate) enum Event {
     /// We have stopped voting in the views below this one.
     EnteredView(View),
-    /// The view has its base, and voting starts. With `lead`, we are its leader and have proposed nothing in it.
+    /// The view has its base, and voting starts. `lead` says that we should propose: we are the view's leader, and
+    /// have proposed nothing in it yet.
     BeganView { view: View, base: Tip, lead: bool },
     /// Two statements of one member that may conflict. Nothing in them is verified yet.
     Suspected(Box<Evidence>),
@@ -130,8 +143,8 @@ impl Pbft {
         }
     }
 
-    /// Takes up the last vote state in the log, after the log's locks have been replayed. A lock may have moved
-    /// the view further.
+    /// Restores the last vote state from the vote log. Call this after the log's locks have been replayed. If one
+    /// of those locks has already moved the member to a later view, it stays in that view.
     pub fn restore(&mut self, ctx: &mut Ctx, logged: VoteState) {
         assert_eq!(logged.epoch, self.state.epoch, "a vote state is restored into its own epoch");
         if logged.view >= self.state.view {
@@ -150,21 +163,21 @@ impl Pbft {
         self.persist(ctx);
     }
 
-    /// Replaces the lock with the header that a recovery has chosen, even a lower header. A fenced member never votes
-    /// again in this epoch, so its lock only says which blocks to fetch.
+    /// Replaces the lock with the header that a recovery has chosen, even if that header is lower. This does not
+    /// break rule C2: a fenced member never votes in this epoch again, so its lock only says which blocks to fetch.
     pub fn lock_for_recovery(&mut self, ctx: &mut Ctx, chosen: VerifiedQuorumCert) {
         assert!(self.state.fenced, "only a fenced member's lock may move down");
         self.on_quorum_cert(ctx, &chosen);
         self.lock = Some(chosen);
     }
 
-    /// Forgets the votes and proposals that the final header has passed.
+    /// Forgets the proposals at or below the new final height, and the votes that are far below it.
     pub fn on_finalized(&mut self, height: Height) {
         self.tally.drop_long_before(height);
         self.proposals = self.proposals.split_off(&height.next());
     }
 
-    /// The member has left the ring and deleted its blocks.
+    /// Forgets the held lock, because the member has left the ring and deleted its blocks.
     pub fn on_blocks_deleted(&mut self) {
         self.held_lock = None;
     }
@@ -195,7 +208,7 @@ impl Pbft {
     }
 }
 
-/// What the rest of the member may read.
+/// Read-only access, for the rest of the member.
 impl Pbft {
     pub fn committee(&self) -> &Arc<Committee> {
         &self.committee
@@ -231,6 +244,7 @@ impl Pbft {
         self.lock.as_ref().map(|lock| lock.position())
     }
 
+    /// Whether this block is the present view's first proposal for its height.
     pub fn is_proposed(&self, block: Tip) -> bool {
         self.proposals.get(&block.height) == Some(&block.hash)
     }
@@ -239,7 +253,8 @@ impl Pbft {
         self.proposals.last_key_value().map(|(&height, &hash)| Tip { height, hash })
     }
 
-    /// The highest header of this view that f+1 members have voted for, so that an honest member holds it.
+    /// The highest header that f+1 members have voted for in this view. At least one honest member holds it, so it
+    /// can be fetched.
     pub fn highest_seconded(&self) -> Option<Tip> {
         let (height, hash) = self.tally.highest_seconded(self.view(), self.committee.faults())?;
         Some(Tip { height, hash })

@@ -1,6 +1,6 @@
-//! The one place where votes are counted: one for each member, phase and position.
+//! The only place where votes are counted. Each member has one vote for each phase and position.
 //!
-//! Signatures are checked only once there are enough votes to matter, so the last f cost nothing.
+//! Signatures are checked only once 2f+1 votes agree, so the votes that arrive after a quorum cost no verification.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +14,8 @@ use keel_wire::consensus::Vote;
 /// Votes are kept for this many heights below the final header, so that relayed votes can be compared with them.
 const KEPT_HEIGHTS: u64 = 128;
 
+/// One phase of voting at one position. The height comes first, so that old rounds can be dropped from the front of
+/// a map.
 type Round = (Height, View, Phase);
 
 fn round(phase: Phase, position: Position) -> Round {
@@ -27,13 +29,15 @@ pub(super) struct Tally {
     floor: Height,
     /// The latest phase and position at which members voted for different headers.
     disputed: Option<(Phase, Position)>,
-    /// Each member's highest vote of each phase. A member that comes back with an old disk is shown its own (rule R2).
+    /// Each member's highest vote in each phase, unverified. A member that restarts is shown its own, to detect a
+    /// disk that was rolled back (rule R2).
     highest: BTreeMap<(ServerId, Phase), Vote>,
 }
 
+/// The votes of one round.
 #[derive(Default)]
 struct Slot {
-    /// In order of arrival.
+    /// Each vote's sender, header and unverified signature, in order of arrival.
     votes: Vec<(ServerId, Hash, BatchSignature)>,
     /// Whether a quorum has been reported already.
     decided: bool,
@@ -99,8 +103,9 @@ impl Tally {
         slots.take_while(|((at, ..), _)| *at == height).map(|((_, view, phase), _)| (*view, *phase)).collect()
     }
 
-    /// Returns a verified quorum for `header`, whose hash is in `vote_target`, the first time that there is one. A vote with a
-    /// bad signature is dropped, and the remaining votes are tried again.
+    /// Returns a verified quorum certificate for `header`, the first time that 2f+1 valid votes agree on it.
+    /// `vote_target` must name that header. A vote with a bad signature is dropped, and the remaining votes are
+    /// tried again.
     pub fn quorum(
         &mut self,
         verifier: &Verifier,
@@ -113,7 +118,9 @@ impl Tally {
         let slot = self.slots.get_mut(&(header.height, view, phase)).filter(|slot| !slot.decided)?;
         loop {
             let agreeing = || slot.votes.iter().filter(|(_, header, _)| *header == vote_target.header);
-            agreeing().nth(committee.quorum() - 1)?;
+            if agreeing().count() < committee.quorum() {
+                return None;
+            }
             let mut votes: Vec<_> = agreeing()
                 .take(committee.quorum())
                 .map(|(by, _, batch_signature)| (*by, batch_signature.clone()))
@@ -136,7 +143,7 @@ impl Tally {
         }
     }
 
-    /// The highest header of this view that more than `faults` members voted for, so that an honest member holds it.
+    /// The highest header that more than `faults` members have voted for in this view.
     pub fn highest_seconded(&self, view: View, faults: usize) -> Option<(Height, Hash)> {
         self.slots.iter().rev().filter(|((_, of, _), _)| *of == view).find_map(|((height, ..), slot)| {
             let seconded =
@@ -145,6 +152,7 @@ impl Tally {
         })
     }
 
+    /// Drops the votes that are more than [`KEPT_HEIGHTS`] below this height.
     pub fn drop_long_before(&mut self, height: Height) {
         self.floor = Height(height.0.saturating_sub(KEPT_HEIGHTS));
         while let Some(slot) = self.slots.first_entry().filter(|slot| slot.key().0 < self.floor) {

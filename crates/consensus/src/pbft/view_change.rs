@@ -1,8 +1,10 @@
-//! Changing the view. Rule V1, which says when, is the pacemaker's.
+//! Changing the view. The pacemaker decides when (rule V1), and this file has the rest.
 //!
-//! - V2. On entering a view, a member stops voting in lower views, syncs that, and signs its lock: a VIEW-CHANGE.
+//! - V2. On entering a view, a member stops voting in earlier views, syncs that fact, and signs a VIEW-CHANGE that
+//!   names its lock.
 //! - V3. The leader's NEW-VIEW shows 2f+1 such statements. The highest lock among them is the view's base.
-//! - V4. The leader counts a statement only once it holds the chain of that statement's lock.
+//! - V4. The leader counts a statement only once it holds the header of that statement's lock, or has a certificate
+//!   at or past it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,27 +15,32 @@ use keel_wire::consensus::{NewView, ToMember, ViewChange};
 use super::{Ctx, Event, Pbft, Recipient, VerifiedQuorumCert};
 use crate::blocks::Tip;
 
+/// A lock with its proof, or `None` for a member that knows of no prepared header in this epoch.
 type Lock = Option<VerifiedQuorumCert>;
 
+/// What a member remembers about view changes.
 #[derive(Default)]
 pub(super) struct ViewChanges {
     /// Each member's latest VIEW-CHANGE, verified, with the proof of its lock.
     statements: BTreeMap<ServerId, (ViewChange, Lock)>,
-    /// The lock that our VIEW-CHANGE for the current view names, once we have asked for its signature.
+    /// The lock that our VIEW-CHANGE for the present view names. `None` until we have asked for that statement to
+    /// be signed. Our lock may rise while we wait for the signature.
     own_lock: Option<Lock>,
-    /// Our NEW-VIEW, if we began the current view. It is kept for members that come late.
+    /// Our NEW-VIEW, if we began the present view. It is sent again to members that missed it.
     new_view: Option<NewView>,
-    /// The statements in the last NEW-VIEW that another member sent.
+    /// The statements in the last NEW-VIEW that we accepted from another member. They are kept as possible evidence
+    /// (rule A1).
     pub basis: BTreeMap<ServerId, ViewChange>,
 }
 
 impl Pbft {
+    /// Rule V2: leaves the present view, and starts the change to `view`.
     pub fn enter_view(&mut self, ctx: &mut Ctx, view: View) {
         self.leave_for(ctx, view);
         self.continue_view_change(ctx);
     }
 
-    /// The first half of rule V2.
+    /// The first half of rule V2: stops voting in the views below `view`, and logs that.
     pub(super) fn leave_for(&mut self, ctx: &mut Ctx, view: View) {
         assert!(view > self.view(), "views only rise");
         self.tally.drop_views_below(self.view());
@@ -46,8 +53,8 @@ impl Pbft {
         ctx.effects.events.push(Event::EnteredView(view));
     }
 
-    /// Takes the next steps of a view change that is under way. They may have been waiting until the member could
-    /// sign, or until it held more blocks.
+    /// The second half of rule V2, and then rule V3 if we lead. Call this again whenever the member becomes able to
+    /// sign or holds more blocks, since a view change may be waiting for either.
     pub fn continue_view_change(&mut self, ctx: &mut Ctx) {
         if !self.is_changing_view() || !self.may_vote(ctx) {
             return;
@@ -73,7 +80,7 @@ impl Pbft {
         self.try_new_view(ctx);
     }
 
-    /// Sends our VIEW-CHANGE for the current view, if it is signed yet.
+    /// Sends our VIEW-CHANGE for the present view, if it has been signed.
     pub fn send_view_change(&self, ctx: &mut Ctx) {
         let Some((signed, lock)) = self.view_changes.statements.get(&self.me) else { return };
         if signed.view == self.view() {
@@ -82,6 +89,7 @@ impl Pbft {
         }
     }
 
+    /// Verifies and stores another member's VIEW-CHANGE.
     pub fn on_view_change(
         &mut self,
         ctx: &mut Ctx,
@@ -103,6 +111,7 @@ impl Pbft {
         Ok(())
     }
 
+    /// Checks a VIEW-CHANGE's signature, and that its lock is from an earlier view (rule V2).
     fn check_view_change(&self, ctx: &Ctx, from: ServerId, signed: &ViewChange) -> Result<(), Invalid> {
         if signed.lock.is_some_and(|lock| lock.position.view >= signed.view) {
             return Err(Invalid::Malformed("a view change with a lock from the view that it enters"));
@@ -115,6 +124,7 @@ impl Pbft {
         )
     }
 
+    /// Checks that `proof` is a valid quorum certificate for exactly the claimed lock.
     fn check_lock(
         &self,
         ctx: &Ctx,
@@ -127,7 +137,8 @@ impl Pbft {
         proof.map(|proof| ctx.verifier.quorum(&self.committee, proof)).transpose()
     }
 
-    /// Rules V3 and V4, for the leader.
+    /// Rules V3 and V4, for the leader: sends the NEW-VIEW and begins the view, if 2f+1 usable statements have
+    /// arrived.
     fn try_new_view(&mut self, ctx: &mut Ctx) {
         if self.leader() != self.me || !self.is_changing_view() || !self.may_vote(ctx) {
             return;
@@ -149,7 +160,8 @@ impl Pbft {
         self.begin_on(ctx, base, true);
     }
 
-    /// Rule V3, for the other members. Returns whether the view has now begun.
+    /// Rule V3, for the other members: verifies a NEW-VIEW, and begins the view on its base. Returns false if the
+    /// NEW-VIEW is for a view that we have already begun or left.
     pub fn on_new_view(&mut self, ctx: &mut Ctx, from: ServerId, new_view: NewView) -> Result<bool, Invalid> {
         let NewView { view, changes, base } = new_view;
         // Any member can gather the statements. If any member could send the NEW-VIEW, a liar could begin the view on a
@@ -177,6 +189,8 @@ impl Pbft {
         Ok(true)
     }
 
+    /// Begins the present view on the highest lock of its NEW-VIEW. Without a lock, the base is the header that the
+    /// epoch builds on.
     fn begin_on(&mut self, ctx: &mut Ctx, base: Lock, may_lead: bool) {
         self.begin_view(ctx, base.as_ref().map_or(self.start, |base| Tip::from(&base.header)), may_lead);
         if let Some(base) = base {
@@ -192,6 +206,7 @@ impl Pbft {
         }
     }
 
+    /// Sets the tip to `base`, logs that, and starts voting.
     pub(super) fn begin_view(&mut self, ctx: &mut Ctx, base: Tip, may_lead: bool) {
         self.state.tip = Some(base);
         self.persist(ctx);
@@ -205,7 +220,8 @@ impl Pbft {
         self.view_changes.statements.get(&member).map(|(signed, _)| signed.clone())
     }
 
-    /// The locks that we must choose a base from, if we are to begin the current view.
+    /// The locks that we must choose a base from, if we are the leader of a view that has not begun. Their blocks
+    /// must be fetched (rule V4).
     pub fn candidate_bases(&self) -> impl Iterator<Item = &VerifiedQuorumCert> {
         let is_ours_to_begin = self.is_changing_view() && self.leader() == self.me;
         let statements = self.view_changes.statements.values();

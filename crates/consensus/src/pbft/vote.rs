@@ -1,13 +1,15 @@
 //! The normal case: prepare and commit.
 //!
-//! - P1. In a view, a member prepares only descendants of its tip, which starts as the view's base and
-//!   moves to each header that the member prepares. So a member votes along one chain, and never for an ancestor.
-//! - P2. The tip may also move to a header at least as high that is already prepared in this view. All
-//!   such headers lie on one chain, so a member that was fed a fork can come back.
-//! - C1. A member commits a header that is prepared in its current view, and whose whole chain it holds.
-//! - C2. Its lock, synced first, is at or past every header that it commits.
+//! - P1. In a view, a member prepares only descendants of its tip. The tip starts at the view's base, and moves to
+//!   each header that the member prepares. So a member votes along one chain, and once at each height.
+//! - P2. The tip may also move to a header that is already prepared in this view, and is at least as high. All such
+//!   headers lie on one chain, so a member that the leader put on a fork can rejoin the others.
+//! - C1. A member votes to commit a header only if the header is prepared in the member's present view, and the
+//!   member holds it.
+//! - C2. Before it does, the member raises its lock to at least that header's position.
 //!
-//! Nobody can show a vote until what it vouches for is synced: see [`crate::batch_signer`] and [`crate::veil`].
+//! The rules only ask for votes to be signed. A vote leaves the member once the vote log is synced: see
+//! [`crate::signer::batch_signer`] (rule D1) and [`crate::signer::presigned_commit`] (rule D2).
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -21,8 +23,9 @@ use super::{Ctx, Event, PIPELINE_DEPTH, Pbft, Record, VerifiedQuorumCert};
 use crate::blocks::Tip;
 
 impl Pbft {
-    /// PBFT's PRE-PREPARE, under rule H1. Returns whether the block is worth executing: it is the view's first proposal
-    /// for its height. A second proposal proves no lie, since a leader may have crashed before it synced the first.
+    /// Handles a PROPOSE, which is PBFT's PRE-PREPARE, under rule H1. Returns whether to execute the block: it must
+    /// be the present view's first proposal for its height, and neither too low nor too high. A second proposal is
+    /// no proof of a lie, since a leader may have crashed before it synced the first.
     pub fn on_proposal(
         &mut self,
         ctx: &Ctx,
@@ -46,20 +49,22 @@ impl Pbft {
         Ok(self.note_proposal(header.into()))
     }
 
-    /// Returns whether this is the view's first proposal for its height.
+    /// Records a proposal unless its height has one already. Returns whether this is the view's first proposal for
+    /// that height.
     pub fn note_proposal(&mut self, proposal: Tip) -> bool {
         *self.proposals.entry(proposal.height).or_insert(proposal.hash) == proposal.hash
     }
 
-    /// Whether this height could be in flight, going by our newest certificate and our lock. The lock counts because a
-    /// series of views that prepare and never commit can build any distance past the last certificate.
+    /// Rule H1's bound: whether this height could be in flight, judging by our newest certificate and our lock. The
+    /// lock counts because a series of views that prepare and never commit can build any distance past the last
+    /// certificate.
     fn is_within_reach(&self, ctx: &Ctx, height: Height) -> bool {
         let locked = self.locked_at().map(|lock| lock.height).unwrap_or_default();
         height.0 <= ctx.certified.max(locked).0.saturating_add(2 * PIPELINE_DEPTH)
     }
 
-    /// Casts and counts the votes that waited for this block. The member has now executed the block and its ancestors,
-    /// and logged them with their content.
+    /// Casts and counts the votes that were waiting for this block. Call this once the member holds the block: it
+    /// has executed the block and its ancestors, and logged them with their content (rule H2).
     pub fn on_block_held(&mut self, ctx: &mut Ctx, block: Tip) {
         if self.lock.as_ref().is_some_and(|lock| self.is_higher_and_held(ctx, lock)) {
             self.held_lock.clone_from(&self.lock);
@@ -83,13 +88,15 @@ impl Pbft {
         }
     }
 
+    /// The lowest proposal of this view that we hold, that descends from the tip (rule P1), and whose time is close
+    /// to our clock (rule H3).
     fn next_to_prepare(&self, ctx: &Ctx, tip: Tip) -> Option<Tip> {
         let proposals = self.proposals.range((Bound::Excluded(tip.height), Bound::Unbounded));
         proposals.map(|(&height, &hash)| Tip { height, hash }).find(|next| {
             ctx.chain.block(&next.hash).is_some_and(|block| {
                 let (stamp, clock) = (block.header.time, ctx.time);
-                // The batch must name this view, because a handover's view becomes the next epoch's first. A fetched
-                // batch has not been checked for that yet. The test of the time is rule H3.
+                // The batch must name this view, because a handover's view becomes the next epoch's first view.
+                // `on_proposal` checks that too, but the block that we hold may have been fetched.
                 block.batch.view == self.view()
                     && stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE
                     && ctx.chain.descends(next.hash, tip)
@@ -97,7 +104,8 @@ impl Pbft {
         })
     }
 
-    /// Rule E2. Nothing may extend a handover, so a view whose base is a handover votes for the base, however old it is.
+    /// Rule E2. Nothing in this epoch may extend a handover. So if a view's base is a handover, the members prepare
+    /// the base itself, however old its time is.
     fn prepare_handover_again(&mut self, ctx: &mut Ctx) {
         let Some(base) = self.state.tip else { return };
         let has_voted_in_view = self.state.prepared.is_some_and(|prepared| prepared.view >= self.view());
@@ -111,6 +119,7 @@ impl Pbft {
         }
     }
 
+    /// Moves the tip to the header, logs that, and asks for the prepare vote to be signed.
     fn vote_to_prepare(&mut self, ctx: &mut Ctx, header: Tip) {
         let position = Position { view: self.view(), height: header.height };
         assert!(self.state.prepared < Some(position), "a member prepares once at each position");
@@ -120,6 +129,8 @@ impl Pbft {
         self.sign(ctx, Claim::Vote(Phase::Prepare, VoteTarget { position, header: header.hash }));
     }
 
+    /// Counts a PREPARE or a COMMIT. Votes for distant views and heights are ignored, which bounds the tally's
+    /// memory.
     pub fn on_vote(&mut self, ctx: &mut Ctx, from: ServerId, vote: Vote) {
         self.tally.witness(from, &vote);
         let (phase, vote_target) = (vote.phase, vote.vote_target);
@@ -135,7 +146,9 @@ impl Pbft {
         }
     }
 
-    /// Rules C1 and C2.
+    /// Acts on a quorum for this header, if we hold the header and the quorum has just become complete. A quorum of
+    /// prepare votes raises the lock (rule C2), and we then vote to commit (rule C1). A quorum of commit votes is a
+    /// certificate (rule C3).
     fn count_votes(&mut self, ctx: &mut Ctx, phase: Phase, vote_target: VoteTarget) {
         let held = ctx.chain.executed(&vote_target.header).map(|executed| &executed.header);
         let Some(header) = held.filter(|header| header.height == vote_target.position.height) else { return };
@@ -150,7 +163,8 @@ impl Pbft {
         }
     }
 
-    /// Takes in a quorum of this epoch or an earlier epoch, whether we counted its votes or a peer showed it.
+    /// Handles a quorum certificate of this epoch or an earlier one, whether we counted its votes or a peer sent
+    /// it. Only a quorum of this epoch can move the lock, the view or the tip.
     pub fn on_quorum_cert(&mut self, ctx: &mut Ctx, quorum: &VerifiedQuorumCert) {
         let mut is_logged = false;
         if quorum.header.epoch == self.committee.epoch {
@@ -162,7 +176,8 @@ impl Pbft {
         }
     }
 
-    /// Returns whether either lock rose.
+    /// Raises the lock and the held lock to this quorum, where it is higher, and logs the quorum if so. Returns
+    /// whether either rose.
     fn raise_locks(&mut self, ctx: &mut Ctx, quorum: &VerifiedQuorumCert) -> bool {
         let is_highest = Some(quorum.position()) > self.locked_at();
         let is_highest_held = self.is_higher_and_held(ctx, quorum);
@@ -183,7 +198,8 @@ impl Pbft {
             && ctx.chain.holds(&quorum.header.hash())
     }
 
-    /// Rule P2. A header that is prepared in a view also shows that the view has begun, and descends from its base.
+    /// Rule P2: moves the tip to a prepared header. If that header's view has not begun for us, the quorum shows
+    /// that the view has begun and that the header descends from its base, so we begin the view at that header.
     fn follow_prepared(&mut self, ctx: &mut Ctx, quorum: &QuorumCert) {
         if quorum.view < self.view() {
             return;

@@ -1,14 +1,18 @@
-//! The one way in which a voting key signs: sync, then seal everything that waits under one signature.
+//! The only way in which a voting key signs: sync the vote log, and then cover all waiting statements with one
+//! signature.
 //!
-//! Rule D1: a statement joins a seal only once what it vouches for is synced, because anyone who sees the
-//! signature can guess the other leaves. One signature is made at a time, for all the rings that share a key,
-//! so a slow signer costs latency and no throughput. Commit votes mostly need no signature of their own: see
-//! [`crate::veil`].
+//! Rule D1: a statement joins a batch only once the log is synced with everything that the statement vouches for.
+//! Holding back the statement's Merkle path would not be enough, because anyone who sees the signature can guess
+//! the other leaves.
 //!
-//! Syncs are spaced out, and votes are signed as soon as they are synced. Other statements wait a little,
-//! in the hope of sharing the votes' signature.
+//! One signature is made at a time, for all the rings that share a key, so a slow signer costs latency but not
+//! throughput. Most commit votes need no signature of their own: see [`super::presigned_commit`].
 //!
-//! The catalog's key is made and erased with each epoch, so it signs here, and never holds up the signer.
+//! Syncs are spaced out, and votes are signed as soon as they are synced. Receipts and attestations wait a little,
+//! so that they may share the next votes' signature.
+//!
+//! The catalog has a new key in each epoch. That key signs directly on this thread, so it never delays the other
+//! rings' signature.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -22,36 +26,50 @@ use keel_wire::Tag;
 use crate::signer::keyring::Keyring;
 use crate::signer::presigned_commit::PresignedCommit;
 
-/// Bounds what strangers can queue behind a slow signer. Votes are never turned away.
+/// The most receipts and attestations that may wait, which bounds what clients can queue behind a slow signer.
+/// Votes are never turned away.
 const WAITING_STATEMENTS: usize = 16 * 1024;
 
+/// A statement that waits for a sync or for its signature.
 pub(crate) struct PendingSignature {
     pub statement: Statement,
     pub audience: Audience,
+    /// When the signature was asked for.
     pub since: Instant,
     key: SecretKey,
 }
 
+/// Where a statement goes once it is signed.
 #[derive(Clone, Copy)]
 pub(crate) enum Audience {
+    /// A vote or a VIEW-CHANGE, for the ring's members.
     Members,
+    /// A receipt or an attestation, for the peer that asked for it.
     ReplyTo(Peer, Tag),
 }
 
 pub(crate) struct BatchSigner {
     pub keys: Keyring,
-    /// The sync that covers the key's record.
+    /// The sync that covers the log record of the newest key.
     key_sync: Ticket,
-    /// The last sync that was needed, that was asked for, and that is done.
+    /// The latest sync that something waits for.
     needed: Ticket,
+    /// The latest sync that was started.
     asked: Ticket,
+    /// The latest sync that has finished.
     done: Ticket,
+    /// The statements that wait for a sync, each with that sync's ticket.
     unsynced: VecDeque<(Ticket, PendingSignature)>,
+    /// The statements that wait only for a signature.
     ready: Vec<PendingSignature>,
+    /// The same, for the statements that the catalog's own key signs.
     ready_in_catalog: Vec<PendingSignature>,
+    /// The batch whose root is being signed, with each statement's Merkle path.
     signing: Option<Vec<(PendingSignature, MerklePath)>>,
     presigned: PresignedCommit,
+    /// The earliest time for the next sync.
     next_sync: Instant,
+    /// The earliest time for the next signature. A newly synced vote cancels this wait.
     next_seal: Instant,
 }
 
@@ -73,6 +91,7 @@ impl BatchSigner {
         }
     }
 
+    /// Whether this ring's statements are signed with the catalog's own key.
     fn has_own_key(&self, ring: RingId) -> bool {
         ring == RingId::CATALOG && self.keys.catalog.seated_in.is_some()
     }
@@ -81,12 +100,13 @@ impl BatchSigner {
         if self.has_own_key(ring) { &mut self.ready_in_catalog } else { &mut self.ready }
     }
 
-    /// A new key has just been logged.
+    /// Schedules a sync for a new key that has just been logged.
     pub fn sync_key(&mut self) {
         self.key_sync = self.sync_soon();
     }
 
-    /// A statement that waits for a sync or for the signer may contradict a vote that the log has lost.
+    /// Drops every waiting statement whose key has been erased (rule R2). Such a statement may contradict a vote
+    /// that the log has lost.
     pub fn drop_pending_signatures_of_erased_keys(&mut self) {
         let is_held = |pending_signature: &PendingSignature| {
             self.keys.usable_in(pending_signature.statement.ring, pending_signature.key.public()).is_some()
@@ -99,11 +119,13 @@ impl BatchSigner {
             .for_each(|signing| signing.retain(|(pending_signature, _)| is_held(pending_signature)));
     }
 
-    /// Until then a crash would lose the key, so no ring may be asked to replica it.
+    /// Whether the newest key is durable. Until it is, a crash would lose the key, so no ring may be asked to adopt
+    /// it.
     pub fn key_is_synced(&self) -> bool {
         self.is_synced(self.key_sync)
     }
 
+    /// `None` if we lack the key that the statement's ring names for us.
     fn pending_signature(
         &self,
         since: Instant,
@@ -113,7 +135,7 @@ impl BatchSigner {
         Some(PendingSignature { key: self.keys.key_in(statement.ring)?.clone(), since, statement, audience })
     }
 
-    /// Signs this for the members once everything written so far is synced.
+    /// Queues a vote or a VIEW-CHANGE, to be signed once everything written so far is synced.
     pub fn after_sync(&mut self, since: Instant, statement: Statement) {
         let Some(pending_signature) = self.pending_signature(since, statement, Audience::Members) else {
             return;
@@ -122,7 +144,7 @@ impl BatchSigner {
         self.unsynced.push_back((ticket, pending_signature));
     }
 
-    /// The sync that will cover everything written so far.
+    /// Schedules a sync that covers everything written so far, and returns its ticket.
     pub fn sync_soon(&mut self) -> Ticket {
         self.needed = Ticket(self.asked.0 + 1);
         self.needed
@@ -132,7 +154,7 @@ impl BatchSigner {
         ticket <= self.done
     }
 
-    /// Signs a statement that rests on no unsynced write.
+    /// Queues a statement that depends on no unsynced write. It is dropped if too many are waiting.
     pub fn at_once(&mut self, since: Instant, statement: Statement, to: Peer, tag: Tag) {
         let Some(pending_signature) = self.pending_signature(since, statement, Audience::ReplyTo(to, tag))
         else {
@@ -144,6 +166,7 @@ impl BatchSigner {
         }
     }
 
+    /// Handles a finished sync: the statements that waited for it may now be signed.
     pub fn synced(&mut self, synced: Ticket) {
         self.done = self.done.max(synced);
         while let Some((_, pending_signature)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
@@ -154,6 +177,8 @@ impl BatchSigner {
         }
     }
 
+    /// Signs the catalog's waiting statements, and returns them. Statements of a past epoch are dropped, since
+    /// their key is gone.
     pub fn seal_in_catalog(&mut self, verifier: &Verifier) -> Vec<(PendingSignature, BatchSignature)> {
         let mut pending_signatures = mem::take(&mut self.ready_in_catalog);
         pending_signatures.retain(|pending_signature| {
@@ -172,6 +197,7 @@ impl BatchSigner {
             .collect()
     }
 
+    /// Handles the signature on the last batch's root, and returns the batch's statements.
     pub fn signed(&mut self, signature: Signature) -> Vec<(PendingSignature, BatchSignature)> {
         let sealed = self.signing.take().expect("a signature comes only when asked for");
         self.presigned.signed(signature);
@@ -181,7 +207,8 @@ impl BatchSigner {
             .collect()
     }
 
-    /// The synced commits that were signed ahead.
+    /// Returns the synced commit votes that were signed ahead of time, and so need not wait for the signer (rule
+    /// D2).
     pub fn release(&mut self) -> Vec<(PendingSignature, BatchSignature)> {
         let mut batch_signatures = Vec::new();
         let signed = |pending_signature: &mut PendingSignature| {
@@ -191,13 +218,15 @@ impl BatchSigner {
         pending_signatures.into_iter().zip(batch_signatures).collect()
     }
 
+    /// Starts a sync and a signature, if they are due. `spacing` is the least time between two syncs.
     pub fn poll(&mut self, now: Instant, spacing: Duration, out: &mut Vec<Action>) {
         if self.sync_due().is_some_and(|due| due <= now) {
             (self.asked, self.next_sync) = (self.needed, now + spacing);
             out.push(Action::Sync(self.asked));
         }
         if self.seal_due().is_some_and(|due| due <= now) {
-            // While some rings sign with an older key, the keys take turns.
+            // A batch has one key. If some rings still use an older key, the oldest waiting statement decides which
+            // key is next.
             let key = self.ready[0].key.clone();
             let pending_signatures: Vec<_> =
                 self.ready.extract_if(.., |it| it.key.public() == key.public()).collect();

@@ -1,5 +1,6 @@
-//! The key that a server votes with in the catalog. Each follows from the one before by a hash, so the log
-//! holds one seed, and whoever steals it learns nothing of the epochs that have ended.
+//! The key with which a server votes in the catalog, which is new in every epoch (rule E4). Each key is a hash of
+//! the one before. So the vote log holds only one seed, and a thief who steals it cannot derive the keys of past
+//! epochs.
 
 use std::iter;
 
@@ -7,9 +8,9 @@ use keel_proof::limits::KEYS_AHEAD;
 use keel_proof::{Epoch, EpochChain, Hash, SecretKey, ServerId};
 
 pub(crate) struct CatalogKey {
-    /// The oldest that we still have, and then those that follow it.
+    /// The oldest key that we still have, and then the next [`KEYS_AHEAD`] keys.
     keys: Vec<SecretKey>,
-    /// The catalog's newest epoch, if we sit in it under the oldest key.
+    /// The catalog's newest epoch, if that epoch's committee names [`Self::current`] as our key.
     pub seated_in: Option<Epoch>,
 }
 
@@ -25,7 +26,7 @@ impl CatalogKey {
         &self.keys[0]
     }
 
-    /// For a replica in a later epoch.
+    /// The key to offer for the catalog's next epoch.
     pub fn next(&self) -> &SecretKey {
         &self.keys[1]
     }
@@ -34,12 +35,15 @@ impl CatalogKey {
         &self.keys
     }
 
-    /// Drops each key whose last epoch has ended, and says whether there was one.
+    /// Erases each key whose epoch has ended, according to the catalog's epoch chain. Returns whether any key was
+    /// erased.
     pub fn follow(&mut self, me: ServerId, catalog: &EpochChain) -> bool {
         let (before, mut seated) = (self.current().public(), false);
         for committee in (0..).map(Epoch).map_while(|epoch| catalog.committee_at(epoch)) {
             let named = committee.member(me).ok().map(|member| member.voting);
             let place = self.keys.iter().position(|key| Some(key.public()) == named);
+            // Move on to the key that this epoch names. If it names none of ours and the epoch before did, that
+            // epoch's key is spent.
             if let oldest @ 1.. = place.unwrap_or(usize::from(seated)) {
                 *self = Self::new(self.keys[oldest].clone());
             }

@@ -1,12 +1,13 @@
 //! A server's voting keys, and which of them it may sign with in each ring.
 //!
-//! As a rule one key serves every ring but the catalog, so that one signature covers the votes of all rings. Two events
-//! change that key, and they differ in who can cause them:
+//! Normally one key serves every ring but the catalog, so that one signature covers the votes of all rings. Two
+//! events change that key, and they differ in who can cause them:
 //!
-//! - A ring names a key that the server lacks. 2f+1 members of that ring can arrange this, so only that ring is offered
-//!   another key, and the other rings keep theirs.
-//! - The server is shown its own signature on a vote that its log lacks. Nobody else can make that signature. All rings
-//!   share the log, so any of them may have lost votes, and the server erases every key that it has.
+//! - A ring names a key that the server lacks (rule R3). 2f+1 members of that ring can arrange this, so only that
+//!   ring is offered another key, and the other rings keep theirs.
+//! - The server is shown its own signature on a vote that its log lacks (rule R2). Nobody else can make that
+//!   signature. All rings share the log, so any of them may have lost votes, and the server erases every key that
+//!   it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,8 @@ use keel_proof::{EpochChain, Hash, PublicKey, RingId, SecretKey, ServerId, Votin
 use crate::signer::catalog_key::CatalogKey;
 
 pub(crate) struct Keyring {
-    /// Oldest first, and never empty. The last is the key that we offer.
+    /// The keys for all rings but the catalog, oldest first. Never empty. The last is the key that we offer for new
+    /// epochs.
     keys: Vec<SecretKey>,
     /// False once a key has been made since the process started.
     newest_is_from_log: bool,
@@ -91,6 +93,7 @@ impl Keyring {
         self.usable_in(ring, *self.named.get(&ring)?)
     }
 
+    /// Our secret key for this public key, if we have it and may use it in this ring.
     pub fn usable_in(&self, ring: RingId, public: PublicKey) -> Option<&SecretKey> {
         let of_catalog = (ring == RingId::CATALOG).then(|| self.catalog.current());
         self.keys.iter().chain(of_catalog).find(|key| key.public() == public)
@@ -113,7 +116,7 @@ impl Keyring {
         self.catalog = CatalogKey::new(derive("catalog", &(entropy, self.catalog.current().public())));
     }
 
-    /// Drops the older keys that no ring signs with, and says whether there were any.
+    /// Erases the older keys that no ring names any more. Returns whether there were any.
     pub fn drop_unused(&mut self) -> bool {
         let before = self.keys.len();
         if before > 1 {

@@ -1,4 +1,4 @@
-//! The voting keys, and the one way in which they sign.
+//! The voting keys, and the batch signer through which every statement is signed.
 
 pub(crate) mod batch_signer;
 pub(crate) mod catalog_key;

@@ -1,8 +1,8 @@
 //! Rule D2: commit votes that are signed ahead of time, so that a save waits for the signer once and not twice.
 //!
-//! The signature on a prepare vote also covers the commit vote for the same header. That leaf's sibling is a
-//! secret, so nobody can make its path, and without a path it is no vote. It becomes one when we show the
-//! path, which we do exactly when we would otherwise have signed it.
+//! The signature on a prepare vote also covers the commit vote for the same header. The sibling of that commit's
+//! leaf is a secret, so nobody else can compute the leaf's Merkle path, and without its path the leaf is not a
+//! vote. We reveal the path exactly when we would otherwise have signed the commit vote.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,19 +10,22 @@ use keel_proof::{
     BatchSignature, Claim, Hash, MerklePath, Phase, SecretKey, Signature, Statement, merkle_paths,
 };
 
-/// More than all rings have in flight. A commit that is no longer here is signed in the usual way.
+/// How many unreleased commit votes are kept, which is more than all rings have in flight. A commit vote that has
+/// been dropped is signed in the usual way.
 const KEPT: usize = 4096;
 
-/// Each commit goes by its digest.
+/// The commit votes that are signed and not yet released. Each is identified by the digest of its statement.
 #[derive(Default)]
 pub(crate) struct PresignedCommit {
+    /// The commit votes in the batch whose root is being signed, with their paths.
     signing: Vec<(Hash, MerklePath)>,
     batch_signatures: BTreeMap<Hash, BatchSignature>,
     oldest_first: VecDeque<Hash>,
 }
 
 impl PresignedCommit {
-    /// The root to sign and the path of each statement. Under it lies a veiled commit for each prepare.
+    /// Builds a batch's Merkle tree, and returns the root to sign and each statement's path. The tree also has a
+    /// hidden commit vote for each prepare vote.
     pub fn cover(&mut self, key: &SecretKey, statements: &[&Statement]) -> (Hash, Vec<MerklePath>) {
         let commits: Vec<_> = statements.iter().copied().filter_map(commit_that_follows).collect();
         // ⚠ The pairs come first, so that each commit and its secret are siblings.
@@ -35,7 +38,7 @@ impl PresignedCommit {
         (root, open)
     }
 
-    /// The last root is signed.
+    /// Handles the signature on the root that [`Self::cover`] returned last.
     pub fn signed(&mut self, signature: Signature) {
         for (commit, path) in self.signing.drain(..) {
             self.batch_signatures.insert(commit, BatchSignature { path, signature });
@@ -46,7 +49,9 @@ impl PresignedCommit {
         }
     }
 
-    /// ⚠ Only for a statement that is ready to be signed.
+    /// Reveals the signature of a commit vote, if the vote was signed ahead of time.
+    ///
+    /// ⚠ Call this only for a statement that rules C1, C2 and D1 allow to be signed now.
     pub fn release(&mut self, statement: &Statement) -> Option<BatchSignature> {
         let is_commit = matches!(statement.claim, Claim::Vote(Phase::Commit, _));
         is_commit.then(|| self.batch_signatures.remove(&statement.digest()))?
@@ -70,7 +75,7 @@ mod tests {
         Statement { cluster: ClusterId(Hash::default()), ring: RingId(1), epoch: Epoch(0), claim }
     }
 
-    /// The bytes of the paths of the statements, and of the commits that follow the prepares among them.
+    /// The encoded paths of the statements, and the encoded paths of the hidden commit votes.
     fn paths(seed: u8, statements: &[Statement]) -> [Vec<Vec<u8>>; 2] {
         let mut presigned = PresignedCommit::default();
         let (_, open) = presigned.cover(&SecretKey::from_seed([seed; 32]), &Vec::from_iter(statements));
@@ -82,7 +87,7 @@ mod tests {
         &path[5..37]
     }
 
-    /// In trees of every shape, so that odd nodes are carried up at every level.
+    /// This is checked in trees of every shape, so that a node without a sibling occurs at every level.
     #[test]
     fn no_other_path_gives_away_the_sibling_of_a_commit() {
         for (prepares, others) in (1..=9).flat_map(|prepares| (0..=8).map(move |others| (prepares, others))) {

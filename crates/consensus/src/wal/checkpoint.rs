@@ -1,5 +1,10 @@
-//! Checkpoints bound the log. Mark it, write again all that is not yet final, store the final states,
-//! and once they are safe forget what came before the mark.
+//! Checkpoints, which bound the size of the vote log. A checkpoint has four steps:
+//!
+//! 1. Mark the end of the log.
+//! 2. Log again everything that a restart needs beyond the final states: keys, fences, vote states, and blocks that
+//!    are not yet final.
+//! 3. Store each ring's final state.
+//! 4. Once those states are durable, forget the records before the mark.
 
 use std::time::Duration;
 
@@ -10,28 +15,33 @@ use crate::ctx::Ctx;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
 
-/// A restart replays about this much work. Shorter periods rewrite the same nodes more often.
+/// The time between checkpoints, and so about how much work a restart replays. With a shorter period, the same map
+/// nodes would be rewritten more often.
 const PERIOD: Duration = Duration::from_secs(10);
 
-/// This many updates cut a period short, so that neither memory nor a restart grows with the load.
+/// A checkpoint is taken early after this many updates, so that neither memory nor the time for a restart grows
+/// with the load.
 const UPDATES: u64 = 40_000;
 
 pub(crate) struct Checkpoints {
+    /// The ticket of the last checkpoint that was asked for.
     last: Ticket,
-    /// `None` while one is being stored.
+    /// When the next checkpoint is due. `None` while one is being stored.
     due: Option<Instant>,
-    /// How many the replicas had made final at the last one.
+    /// How many updates the replicas had made final at the last checkpoint.
     updates: u64,
-    /// The one after which the log may be cut.
+    /// The ticket of the checkpoint whose completion lets us forget the records before the mark.
     marked: Option<Ticket>,
-    /// The first states of child rings, which have no log to replay.
+    /// The first states of new child rings. They are stored at once, since a child ring has no log from which to
+    /// rebuild its state.
     pub newborn: Vec<Snapshot>,
-    /// The times of the headers that are being stored.
+    /// For each ring in the checkpoint that is being stored, the time of its header.
     storing: Vec<(RingId, Time)>,
 }
 
 impl Checkpoints {
-    /// `phase` spreads the servers' checkpoints over the period, so that no quorum is busy at once.
+    /// `phase` sets the first checkpoint's place in the period, in 256ths. It differs between servers, so that a
+    /// quorum is seldom busy with checkpoints at the same moment.
     pub fn new(now: Instant, phase: u8) -> Self {
         Self {
             last: Ticket(0),
@@ -43,6 +53,7 @@ impl Checkpoints {
         }
     }
 
+    /// Starts a checkpoint if one is due.
     pub fn tick(&mut self, ctx: &mut Ctx, replicas: &Replicas) {
         let updates = replicas.iter().map(Replica::weighed_updates).sum();
         if self.due.take_if(|due| *due <= ctx.instant() || self.updates + UPDATES <= updates).is_none() {
@@ -62,7 +73,8 @@ impl Checkpoints {
         ctx.out.push(Action::Checkpoint(self.last, snapshots));
     }
 
-    /// Before any later checkpoint of their parents, and before those can be abandoned.
+    /// Stores the first states of new child rings. This must come before any later checkpoint of a parent ring, and
+    /// before a parent's data is abandoned.
     pub fn store_newborn(&mut self, ctx: &mut Ctx) {
         if !self.newborn.is_empty() {
             self.last.0 += 1;
@@ -70,6 +82,7 @@ impl Checkpoints {
         }
     }
 
+    /// Handles the completion of a checkpoint.
     pub fn stored(&mut self, ctx: &mut Ctx, ticket: Ticket) {
         if self.marked.take_if(|marked| *marked <= ticket).is_none() {
             return;

@@ -1,4 +1,4 @@
-//! What the vote log holds. Replaying a record twice changes nothing.
+//! The records of the vote log. Replaying a record twice changes nothing, so a checkpoint may log a record again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,19 +17,23 @@ pub(crate) enum Record {
     /// The seeds of the voting keys. They live here so that the keys and the votes are lost together.
     Key(Seeds),
     Replica(RingId, ReplicaRecord),
+    /// The epochs in which the administrators have stopped this server from voting.
     Fences(Fences),
 }
 
+/// A record that belongs to one ring.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum ReplicaRecord {
-    /// Its content was written just before.
+    /// A block that the member holds. The block's content was written just before this record.
     Block(Arc<Block>),
     VoteState(VoteState),
     /// A lock, or a certificate.
     QuorumCert(Arc<QuorumCert>),
+    /// One more link of the ring's epoch chain.
     EpochChange(EpochChange),
+    /// Proof that another member has lied.
     Evidence(Box<Evidence>),
-    /// The proven order under which we are copying the ring, to join it.
+    /// The order that lets this server join the ring, while it copies the ring's state.
     Joining(Box<ProvenOrder>),
 }
 
@@ -42,7 +46,7 @@ impl From<pbft::Record> for ReplicaRecord {
     }
 }
 
-/// A recovered log, sorted out.
+/// A recovered log, with its records grouped by ring.
 #[derive(Default)]
 pub(crate) struct Log {
     pub keys: Option<Seeds>,
@@ -51,8 +55,9 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// A server refuses to start unless [`can_read_log`] holds. For any other caller, a log with a record that does
-    /// not decode counts as empty, because the missing record could be a vote.
+    /// Decodes a recovered log. If any record does not decode, the whole log counts as empty, because the
+    /// unreadable record could be a vote. A real server never gets that far: it refuses to start unless
+    /// [`can_read_log`] holds.
     pub fn read(records: &[Blob]) -> Self {
         let mut log = Self::default();
         for bytes in records {
@@ -77,9 +82,9 @@ pub fn first_record(voting: &VotingKeys<SecretKey>) -> Blob {
     encode(&Record::Key(voting.into())).into()
 }
 
-/// The voting keys, if this is the record that holds them.
+/// The voting keys in an encoded record. Empty for any record but a [`Record::Key`].
 pub fn keys_in(record: &[u8]) -> Vec<SecretKey> {
-    // Other records are large, and are told by their first byte.
+    // Check the variant's tag first, to avoid decoding the other records, which may be large.
     let Some((0, seeds)) = record.split_first() else { return Vec::new() };
     borsh::from_slice::<Seeds>(seeds).map(|seeds| seeds.keys()).unwrap_or_default()
 }
@@ -91,8 +96,8 @@ mod tests {
     use super::*;
     use crate::blocks::Tip;
 
-    /// If this fails, old logs would read as damaged: raise the data folder's format with the bytes. What a
-    /// record holds of other crates is pinned with the messages.
+    /// If this test fails, old logs can no longer be read: raise the data folder's format along with the change.
+    /// The types that a record takes from other crates are pinned by the tests of `keel-wire`.
     #[test]
     fn the_bytes_of_every_record() {
         let (tip, prepared) =
