@@ -12,7 +12,7 @@ use keel_proof::content::{Content, Visited};
 use keel_proof::{Block, ProjectId, RingId, Time};
 
 use crate::ctx::Ctx;
-use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+use crate::gather::{Budget, Failure, Gathering, Options, Progress};
 
 /// The most saves that may wait. Beyond that, a reconciliation of the whole ring finds what is missing.
 const QUEUED: usize = 64 * 1024;
@@ -75,14 +75,14 @@ impl Backfill {
             // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
             // pass from collecting the chunks.
             let until = ctx.receipt_end(ring);
-            let terms = Terms { lease: Some(Lease::Saved(until)), source: None, fetch_from: now + GRACE };
+            let options = Options { lease: Some(Lease::Saved(until)), source: None, fetch_from: now + GRACE };
             let group = group_of(ring, ctx);
-            self.gatherings.extend(Gathering::new(ring, project, content, terms).map(|it| (group, it)));
+            self.gatherings.extend(Gathering::new(ring, project, content, options).map(|it| (group, it)));
         }
         let steps = STEPS.min(STEPS_IN_ALL / self.gatherings.len().max(1));
         self.gatherings.retain_mut(|(group, gathering)| {
             let visited = self.visited.entry(*group).or_default();
-            match gathering.advance(now, &mut Shift::of(steps), visited, ctx, out) {
+            match gathering.advance(now, &mut Budget::of(steps), visited, ctx, out) {
                 Ok(progress) => progress != Progress::Complete,
                 Err(Failure::Malformed(_)) => false,
                 Err(_) => {

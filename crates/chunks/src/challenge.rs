@@ -29,23 +29,23 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const DRAWS: usize = 16;
 
 /// A member's failures are forgotten once it has passed this many challenges in a row.
-const REDEEMED_AFTER: u64 = 100;
+const FORGIVEN_AFTER: u64 = 100;
 /// A member is reported once it has left this many challenges in a row unanswered.
 const EVASIVE_AFTER: u64 = 20;
 
 /// Sends challenges, and keeps each other member's record.
 pub struct Challenger {
-    open: BTreeMap<Tag, Open>,
+    open: BTreeMap<Tag, OpenChallenge>,
     records: BTreeMap<ServerId, Record>,
     /// The list that was last sent to the consensus part, which puts it in status reports.
     doubts: Vec<Doubt>,
-    rng: SeededRng,
+    rng: HashChainRng,
     next_tick: Instant,
     periods: Periods,
 }
 
 /// A challenge that has no verdict yet.
-struct Open {
+struct OpenChallenge {
     ring: RingId,
     member: ServerId,
     sample_version: SampleVersion,
@@ -72,12 +72,12 @@ enum Verdict {
 }
 
 /// A hash chain. Its seed is secret, so no member can predict what it will be asked.
-struct SeededRng(Hash);
+struct HashChainRng(Hash);
 
 impl Challenger {
     pub fn new(now: Instant, seed: Hash, periods: Periods) -> Self {
         let (open, records, doubts) = Default::default();
-        Self { open, records, doubts, rng: SeededRng(seed), next_tick: now + periods.challenge, periods }
+        Self { open, records, doubts, rng: HashChainRng(seed), next_tick: now + periods.challenge, periods }
     }
 
     pub fn on_response(&mut self, from: ServerId, tag: Tag, response: Response, out: &mut Vec<Action>) {
@@ -116,7 +116,7 @@ impl Challenger {
     }
 
     /// Picks a random ring, version, member and byte. `None` if the pick is not fit for a challenge.
-    fn choose(&mut self, now: Instant, ctx: &Ctx) -> Option<Open> {
+    fn choose(&mut self, now: Instant, ctx: &Ctx) -> Option<OpenChallenge> {
         let ring = self.rng.pick(ctx.seats.rings().collect())?;
         let Snapshot { epoch_chain, certificate, state } = ctx.seats.get(ring)?;
         let range = &epoch_chain.committee().range;
@@ -127,16 +127,17 @@ impl Challenger {
         }
         let (member, _) = self.rng.pick(ctx.seats.others(ring, None))?;
         let piece = piece_at(&sample_version, self.rng.below(sample_version.content.size), ctx)?;
-        Some(Open { ring, member, sample_version, piece, lacked_at: None, until: now + PATIENCE })
+        Some(OpenChallenge { ring, member, sample_version, piece, lacked_at: None, until: now + PATIENCE })
     }
 
     fn close(&mut self, tag: Tag, verdict: Verdict, out: &mut Vec<Action>) {
-        let Open { ring, member, .. } = self.open.remove(&tag).expect("a verdict is on an open challenge");
+        let OpenChallenge { ring, member, .. } =
+            self.open.remove(&tag).expect("a verdict is on an open challenge");
         let record = self.records.entry(member).or_default();
         match verdict {
             Verdict::Passed => {
                 (record.passed_since, record.unanswered) = (record.passed_since + 1, 0);
-                if record.passed_since >= REDEEMED_AFTER {
+                if record.passed_since >= FORGIVEN_AFTER {
                     record.failed = 0;
                 }
             }
@@ -163,7 +164,7 @@ pub fn respond(
     now: Instant,
     (from, tag): (ServerId, Tag),
     Challenge { ring, chunk, offset, saved }: Challenge,
-    stocked: impl FnOnce() -> bool,
+    has_all_content: impl FnOnce() -> bool,
     ctx: &mut Ctx,
     out: &mut Vec<Action>,
 ) -> bool {
@@ -173,7 +174,7 @@ pub fn respond(
     let listed = ctx.local_chunks.kept(&chunk);
     let response = match listed.and_then(|_| ctx.local_chunks.read(&chunk)) {
         Some(bytes) => Response::Slice(Slice::cut(&bytes, offset..offset.saturating_add(1))),
-        None if saved < header.time && stocked() => Response::Lack(header.height),
+        None if saved < header.time && has_all_content() => Response::Lack(header.height),
         None => Response::NotYet,
     };
     let lost = matches!(response, Response::Lack(_));
@@ -184,12 +185,13 @@ pub fn respond(
     lost
 }
 
-impl Open {
+impl OpenChallenge {
     /// The verdict on a challenge that is unanswered, or whose answer was that the member lacks the chunk. `None`
     /// while it is too early to tell. A lack is judged only once we have reached the member's height.
     fn verdict(&self, now: Instant, ctx: &Ctx) -> Option<Verdict> {
-        let sits = ctx.seats.shares(self.member, self.ring, self.sample_version.project);
-        let Some(Snapshot { epoch_chain, certificate, state }) = ctx.seats.get(self.ring).filter(|_| sits)
+        let is_member = ctx.seats.shares(self.member, self.ring, self.sample_version.project);
+        let Some(Snapshot { epoch_chain, certificate, state }) =
+            ctx.seats.get(self.ring).filter(|_| is_member)
         else {
             return Some(Verdict::Moot);
         };
@@ -208,7 +210,7 @@ impl Record {
     }
 }
 
-impl SeededRng {
+impl HashChainRng {
     /// A random number below `choices`, or 0 if `choices` is 0.
     fn below(&mut self, choices: u64) -> u64 {
         self.0 = Hash::of("keel/challenge/1", &self.0);

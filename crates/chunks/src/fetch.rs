@@ -36,7 +36,7 @@ pub struct Fetcher {
     /// The sources that are asked last.
     shunned: BanList,
     /// The wanted chunks that are not queued at any source yet, by the time at which they will be.
-    resting: BTreeSet<(Instant, ChunkId)>,
+    scheduled: BTreeSet<(Instant, ChunkId)>,
     /// The chunks that have arrived or been given up on. The intake empties this list.
     pub settled: Vec<ChunkId>,
 }
@@ -51,8 +51,8 @@ struct Want {
     relayed: bool,
     /// The members that we have promised to send the chunk to as soon as it arrives.
     promised: BTreeSet<ServerId>,
-    /// The chunk's time in [`Fetcher::resting`], if it is there.
-    rests_until: Option<Instant>,
+    /// The chunk's time in [`Fetcher::scheduled`], if it is there.
+    scheduled_at: Option<Instant>,
 }
 
 /// A server that chunks are fetched from.
@@ -125,8 +125,8 @@ impl Fetcher {
         sources.sort_by_key(is_shunned);
         let promised = BTreeSet::new();
         self.wants
-            .insert(chunk, Want { ring, sources, failures: 0, relayed, promised, rests_until: Some(at) });
-        self.resting.insert((at, chunk));
+            .insert(chunk, Want { ring, sources, failures: 0, relayed, promised, scheduled_at: Some(at) });
+        self.scheduled.insert((at, chunk));
         true
     }
 
@@ -159,8 +159,8 @@ impl Fetcher {
     /// Stops fetching a chunk that has arrived by any route, and sends it to the members that it was promised to.
     pub fn arrived(&mut self, chunk: ChunkId, bytes: &Blob, out: &mut Vec<Action>) {
         let Some(want) = self.wants.remove(&chunk) else { return };
-        if let Some(at) = want.rests_until {
-            self.resting.remove(&(at, chunk));
+        if let Some(at) = want.scheduled_at {
+            self.scheduled.remove(&(at, chunk));
         } else if self.source(want.source()).asked.remove(&chunk).is_none() {
             self.source(want.source()).queued.retain(|queued| *queued != chunk);
         }
@@ -196,12 +196,12 @@ impl Fetcher {
 
     /// Fills each source's window.
     pub fn ask(&mut self, now: Instant, out: &mut Vec<Action>) {
-        while let Some(&(at, chunk)) = self.resting.first()
+        while let Some(&(at, chunk)) = self.scheduled.first()
             && at <= now
         {
-            self.resting.pop_first();
+            self.scheduled.pop_first();
             let want = self.wants.get_mut(&chunk).expect("what rests is wanted");
-            want.rests_until = None;
+            want.scheduled_at = None;
             let server = want.source();
             self.source(server).queued.push_back(chunk);
         }
@@ -221,8 +221,8 @@ impl Fetcher {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let resting = self.resting.first().map(|(at, _)| *at);
-        self.sources.values().filter_map(Source::deadline).chain(resting).min()
+        let scheduled = self.scheduled.first().map(|(at, _)| *at);
+        self.sources.values().filter_map(Source::deadline).chain(scheduled).min()
     }
 
     /// Moves a chunk on to its next source, or gives it up. The chunk must not be in any source's queue or window.
@@ -237,8 +237,8 @@ impl Fetcher {
         } else {
             let at =
                 if want.failures.is_multiple_of(want.sources.len()) { now + BETWEEN_ROUNDS } else { now };
-            want.rests_until = Some(at);
-            self.resting.insert((at, chunk));
+            want.scheduled_at = Some(at);
+            self.scheduled.insert((at, chunk));
         }
     }
 

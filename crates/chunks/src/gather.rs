@@ -14,13 +14,13 @@ const MISSING: usize = 64;
 pub struct Gathering {
     pub ring: RingId,
     walk: DistinctWalk,
-    terms: Terms,
+    options: Options,
     /// The chunks being fetched, each with the size that it must have. The size of an index chunk is not known.
     missing: Vec<(Hash, Option<u64>)>,
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Terms {
+pub struct Options {
     /// The lease to put on every chunk. `None` for a version that was saved long ago, which needs none.
     pub lease: Option<Lease>,
     /// The member to ask first.
@@ -50,20 +50,25 @@ pub enum Failure {
 }
 
 /// The steps that gatherings may still take in this poll, and the chunks that they have come across.
-pub struct Shift {
+pub struct Budget {
     pub steps: usize,
-    pub met: Vec<ChunkId>,
+    pub seen: Vec<ChunkId>,
 }
 
-impl Shift {
+impl Budget {
     pub fn of(steps: usize) -> Self {
-        Self { steps, met: Vec::new() }
+        Self { steps, seen: Vec::new() }
     }
 }
 
 impl Gathering {
-    pub fn new(ring: RingId, project: ProjectId, content: Content, terms: Terms) -> Result<Self, Invalid> {
-        Ok(Self { ring, walk: DistinctWalk::new(project, content)?, terms, missing: Vec::new() })
+    pub fn new(
+        ring: RingId,
+        project: ProjectId,
+        content: Content,
+        options: Options,
+    ) -> Result<Self, Invalid> {
+        Ok(Self { ring, walk: DistinctWalk::new(project, content)?, options, missing: Vec::new() })
     }
 
     /// Continues the walk. Subtrees under the index chunks in `visited` are skipped, because another gathering
@@ -71,40 +76,40 @@ impl Gathering {
     pub fn advance(
         &mut self,
         now: Instant,
-        shift: &mut Shift,
+        budget: &mut Budget,
         visited: &mut Visited,
         ctx: &mut Ctx,
         out: &mut Vec<Action>,
     ) -> Result<Progress, Failure> {
-        self.walk_on(now, shift, visited, ctx, out).inspect_err(|_| visited.clear())
+        self.walk_on(now, budget, visited, ctx, out).inspect_err(|_| visited.clear())
     }
 
     fn walk_on(
         &mut self,
         now: Instant,
-        shift: &mut Shift,
+        budget: &mut Budget,
         visited: &mut Visited,
         ctx: &mut Ctx,
         out: &mut Vec<Action>,
     ) -> Result<Progress, Failure> {
         // A fetched chunk was stored with an upload's long lease, which must be ended even if we add no lease of
         // our own.
-        let fetched = self.terms.lease.or(Some(Lease::Saved(ctx.receipt_end(self.ring))));
+        let fetched = self.options.lease.or(Some(Lease::Saved(ctx.receipt_end(self.ring))));
         for (hash, size) in std::mem::take(&mut self.missing) {
             if ctx.fetcher.wants(&self.id(hash)) {
                 self.missing.push((hash, size));
-            } else if !self.secure(hash, size, fetched, ctx, out)? {
+            } else if !self.find_and_lease(hash, size, fetched, ctx, out)? {
                 return Err(Failure::Unavailable);
             }
         }
         while self.missing.len() < MISSING && !self.waits_for_index() {
-            if shift.steps == 0 {
+            if budget.steps == 0 {
                 return Ok(Progress::OutOfSteps);
             }
-            shift.steps -= 1;
+            budget.steps -= 1;
             let Some((ChunkId { hash, .. }, size)) = self.walk.need(visited) else { break };
-            shift.met.push(self.id(hash));
-            if !(self.secure(hash, size, self.terms.lease, ctx, out)?
+            budget.seen.push(self.id(hash));
+            if !(self.find_and_lease(hash, size, self.options.lease, ctx, out)?
                 && (size.is_some() || self.open(hash, ctx)?))
             {
                 self.fetch(now, hash, size, ctx)?;
@@ -114,7 +119,7 @@ impl Gathering {
     }
 
     /// Returns whether the chunk is stored here. If it is, this checks its size and applies the lease.
-    fn secure(
+    fn find_and_lease(
         &self,
         hash: Hash,
         size: Option<u64>,
@@ -145,7 +150,8 @@ impl Gathering {
             return Err(Failure::Full);
         }
         self.missing.push((hash, size));
-        let wanted = ctx.want(now.max(self.terms.fetch_from), self.ring, self.id(hash), self.terms.source);
+        let wanted =
+            ctx.want(now.max(self.options.fetch_from), self.ring, self.id(hash), self.options.source);
         if wanted { Ok(()) } else { Err(Failure::Busy) }
     }
 

@@ -15,13 +15,13 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::ctx::Ctx;
-use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+use crate::gather::{Budget, Failure, Gathering, Options, Progress};
 
-const CLAIMS: Quota = Quota { each: 128, all: 1024 };
+const RECEIPT_REQUESTS: Quota = Quota { each: 128, all: 1024 };
 const WATCHES: Quota = Quota { each: 2048, all: 16 * 1024 };
 
 /// The gathering steps for all receipt requests in one poll. The users who have requests get equal shares.
-const POLL_STEPS: usize = 2 * CLAIMS.all;
+const POLL_STEPS: usize = 2 * RECEIPT_REQUESTS.all;
 
 /// For a file of one chunk: how long to wait for a push before fetching the chunk.
 const PUSH_TIME: Duration = Duration::from_millis(800);
@@ -34,10 +34,10 @@ struct Quota {
 
 #[derive(Default)]
 pub struct Intake {
-    claims: BTreeMap<Client, Claim>,
-    claims_begun: u64,
+    receipt_requests: BTreeMap<Client, ReceiptRequest>,
+    requests_begun: u64,
     /// Whether some receipt request can make progress without waiting.
-    stirred: bool,
+    can_advance: bool,
     /// The clients to tell when an offered chunk has been fetched.
     watches: BTreeMap<ChunkId, BTreeMap<Client, PublicKey>>,
     watches_by_user: BTreeMap<PublicKey, usize>,
@@ -57,7 +57,7 @@ struct Upload {
 }
 
 /// A client's request for a receipt, while its content is being gathered.
-struct Claim {
+struct ReceiptRequest {
     user: PublicKey,
     /// The order among one user's requests: files with at most one index chunk first, and then the oldest request.
     /// So only one of the user's `visited` sets grows at a time.
@@ -98,7 +98,7 @@ impl Intake {
             match step {
                 Step::Offer { hashes, source } => self.offer(now, &upload, hashes, source, ctx, out),
                 Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, ctx, out),
-                Step::GetReceipt { content, source } => self.claim(now, &upload, content, source, ctx),
+                Step::GetReceipt { content, source } => self.get_receipt(now, &upload, content, source, ctx),
             }
         });
         out.extend(result.err().map(|why| client.reply(Reply::Declined(why))));
@@ -142,7 +142,7 @@ impl Intake {
         Ok(())
     }
 
-    fn claim(
+    fn get_receipt(
         &mut self,
         now: Instant,
         upload: &Upload,
@@ -150,11 +150,13 @@ impl Intake {
         source: Option<ServerId>,
         ctx: &Ctx,
     ) -> Result<(), Declined> {
-        if self.claims.contains_key(&upload.client) {
+        if self.receipt_requests.contains_key(&upload.client) {
             return Ok(());
         }
-        let mine = self.claims.values().filter(|claim| claim.user == upload.user).count();
-        if mine >= CLAIMS.each || self.claims.len() + self.unsynced.len() >= CLAIMS.all {
+        let mine = self.receipt_requests.values().filter(|request| request.user == upload.user).count();
+        if mine >= RECEIPT_REQUESTS.each
+            || self.receipt_requests.len() + self.unsynced.len() >= RECEIPT_REQUESTS.all
+        {
             return Err(Declined::Busy);
         }
         let Uploader { tag, ring, project, .. } = upload.uploader;
@@ -164,15 +166,16 @@ impl Intake {
             ring,
             project,
             content,
-            Terms { lease: Some(Lease::Firm(expires)), source, fetch_from },
+            Options { lease: Some(Lease::Firm(expires)), source, fetch_from },
         )
         .map_err(|why| ctx.seats.invalid(ring, &why))?;
         let stored =
             Event::Stored { to: Peer::Client(upload.client.0), tag, ring, project, content, expires };
-        self.claims_begun += 1;
-        let (rank, visited) = ((content.depth > 1, self.claims_begun), Visited::default());
-        self.claims.insert(upload.client, Claim { user: upload.user, rank, gathering, visited, stored });
-        self.stirred = true;
+        self.requests_begun += 1;
+        let (rank, visited) = ((content.depth > 1, self.requests_begun), Visited::default());
+        self.receipt_requests
+            .insert(upload.client, ReceiptRequest { user: upload.user, rank, gathering, visited, stored });
+        self.can_advance = true;
         Ok(())
     }
 
@@ -188,21 +191,21 @@ impl Intake {
     }
 
     pub fn on_gone(&mut self, link: Link) {
-        self.claims.retain(|client, _| client.0 != link);
+        self.receipt_requests.retain(|client, _| client.0 != link);
     }
 
     pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
         for chunk in std::mem::take(&mut ctx.fetcher.settled) {
             self.tell_watchers(chunk, ctx, out);
-            self.stirred = true;
+            self.can_advance = true;
         }
-        if std::mem::take(&mut self.stirred) {
-            self.advance_claims(now, ctx, out);
+        if std::mem::take(&mut self.can_advance) {
+            self.advance_receipt_requests(now, ctx, out);
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.stirred.then(Instant::default)
+        self.can_advance.then(Instant::default)
     }
 
     fn tell_watchers(&mut self, chunk: ChunkId, ctx: &Ctx, out: &mut Vec<Action>) {
@@ -217,28 +220,29 @@ impl Intake {
         }
     }
 
-    fn advance_claims(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
-        let mut order = Vec::from_iter(self.claims.iter().map(|(client, claim)| (claim.rank, *client)));
+    fn advance_receipt_requests(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        let mut order =
+            Vec::from_iter(self.receipt_requests.iter().map(|(client, request)| (request.rank, *client)));
         order.sort_unstable();
-        let users = BTreeSet::from_iter(self.claims.values().map(|claim| claim.user)).len();
+        let users = BTreeSet::from_iter(self.receipt_requests.values().map(|request| request.user)).len();
         let (mut shares, mut complete) = (BTreeMap::new(), Vec::new());
         for (_, client) in order {
-            let claim = self.claims.get_mut(&client).expect("it was just listed");
-            let share = shares.entry(claim.user).or_insert_with(|| Shift::of(POLL_STEPS / users));
-            let progress = claim.gathering.advance(now, share, &mut claim.visited, ctx, out);
+            let request = self.receipt_requests.get_mut(&client).expect("it was just listed");
+            let share = shares.entry(request.user).or_insert_with(|| Budget::of(POLL_STEPS / users));
+            let progress = request.gathering.advance(now, share, &mut request.visited, ctx, out);
             match &progress {
                 Ok(Progress::Waiting) => {}
-                Ok(Progress::OutOfSteps) => self.stirred = true,
-                Ok(Progress::Complete) => complete.push(claim.stored.clone()),
+                Ok(Progress::OutOfSteps) => self.can_advance = true,
+                Ok(Progress::Complete) => complete.push(request.stored.clone()),
                 Err(failure) => out.push(client.reply(Reply::Declined(match failure {
                     Failure::Unavailable => Declined::NoContent,
                     Failure::Busy => Declined::Busy,
                     Failure::Full => Declined::Full,
-                    Failure::Malformed(why) => ctx.seats.invalid(claim.gathering.ring, why),
+                    Failure::Malformed(why) => ctx.seats.invalid(request.gathering.ring, why),
                 }))),
             }
             if !matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps)) {
-                self.claims.remove(&client);
+                self.receipt_requests.remove(&client);
             }
         }
         if !complete.is_empty() {

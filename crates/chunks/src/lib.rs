@@ -158,11 +158,11 @@ impl Machine for ChunkServer {
                 message => self.ctx.on_transfer(now, from, ring, chunk, message, out),
             },
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {
-                let stocked =
+                let has_all_content =
                     || self.reconciler.has_counted(asked.ring) && !self.backfill.is_filling(asked.ring);
-                if challenge::respond(now, (from, tag), asked, stocked, &mut self.ctx, out) {
-                    self.reconciler.hasten(now, asked.ring);
-                    self.scrub.hasten(now);
+                if challenge::respond(now, (from, tag), asked, has_all_content, &mut self.ctx, out) {
+                    self.reconciler.expedite(now, asked.ring);
+                    self.scrub.expedite(now);
                 }
             }
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Response(tag, response))) => {

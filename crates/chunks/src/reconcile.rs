@@ -35,7 +35,7 @@ use keel_wire::admin::Inventory;
 
 use crate::Periods;
 use crate::ctx::Ctx;
-use crate::gather::{Failure, Gathering, Progress, Shift, Terms};
+use crate::gather::{Budget, Failure, Gathering, Options, Progress};
 
 /// The work of one poll, in chunks looked up or swept.
 const STEPS: usize = 256;
@@ -64,7 +64,7 @@ pub struct Reconciler {
     /// When each ring's next full pass is due.
     due: BTreeMap<RingId, Instant>,
     /// The rings that are due for a pass that only collects, and since when.
-    wasteful: BTreeMap<RingId, Instant>,
+    collection_due: BTreeMap<RingId, Instant>,
     /// The passes under way. There is at most one among the rings that descend from the same founded ring, since
     /// those may share chunks.
     passes: VecDeque<Pass>,
@@ -121,8 +121,8 @@ struct Needed {
 
 impl Reconciler {
     pub fn new(salt: Hash, periods: Periods) -> Self {
-        let (last, due, wasteful, unsynced, counted) = Default::default();
-        Self { last, due, wasteful, passes: VecDeque::new(), unsynced, counted, salt, periods }
+        let (last, due, collection_due, unsynced, counted) = Default::default();
+        Self { last, due, collection_due, passes: VecDeque::new(), unsynced, counted, salt, periods }
     }
 
     /// Tells a pass under way about blocks that have become final, whose versions may lie behind its walk.
@@ -163,7 +163,7 @@ impl Reconciler {
             (self.last.get(&ring), snapshot.state.released_bytes())
             && released.wrapping_sub(*before) > counted / RELEASED_ONE_IN
         {
-            self.wasteful.entry(ring).or_insert(now);
+            self.collection_due.entry(ring).or_insert(now);
             self.schedule_collectors(now, snapshot.epoch_chain.committee(), ctx);
         }
     }
@@ -180,14 +180,14 @@ impl Reconciler {
         let shared =
             [range.start.project, range.end.project].into_iter().filter(|project| range.meets(*project));
         for ring in shared.filter_map(|project| ctx.seats.collector(project)) {
-            self.wasteful.entry(ring).or_insert(now);
+            self.collection_due.entry(ring).or_insert(now);
         }
     }
 
     /// Keeps any pass of a related ring from sweeping, because it may have missed some of this ring's chunks.
     fn doubt(&mut self, ring: RingId) {
-        let is_kin = |pass: &&mut Pass| pass.ring != ring && pass.ring.founded() == ring.founded();
-        self.passes.iter_mut().filter(is_kin).for_each(|pass| pass.in_doubt = true);
+        let is_related = |pass: &&mut Pass| pass.ring != ring && pass.ring.founded() == ring.founded();
+        self.passes.iter_mut().filter(is_related).for_each(|pass| pass.in_doubt = true);
     }
 
     /// Begins a new pass soon, for a ring with versions that we were never told of. A pass under way may have gone
@@ -204,11 +204,11 @@ impl Reconciler {
         if let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring == ring) {
             pass.found.lacking += 1;
         }
-        self.hasten(now, ring);
+        self.expedite(now, ring);
     }
 
     /// Brings the ring's next pass forward. One chunk was found missing, so others may be missing too.
-    pub fn hasten(&mut self, now: Instant, ring: RingId) {
+    pub fn expedite(&mut self, now: Instant, ring: RingId) {
         self.schedule(ring, now + AFTER_FAILURE.min(self.periods.rest));
     }
 
@@ -233,7 +233,7 @@ impl Reconciler {
         if pass.is_counting() || (whole && (!pass.walks.is_empty() || pass.sweep(&snapshot, ctx, out))) {
             self.passes.push_back(pass);
         } else if !whole {
-            self.hasten(now, pass.ring);
+            self.expedite(now, pass.ring);
         } else if pass.purpose == Purpose::CheckAndCollect {
             self.schedule(pass.ring, now + self.periods.rest);
         }
@@ -269,7 +269,7 @@ impl Reconciler {
         };
         self.due
             .iter()
-            .chain(&self.wasteful)
+            .chain(&self.collection_due)
             .filter(|(ring, _)| has_room(ring))
             .map(|(ring, due)| (*due, *ring))
             .min()
@@ -285,7 +285,7 @@ impl Reconciler {
 
     fn begin(&mut self, now: Instant, ring: RingId, ctx: &Ctx) -> Option<Pass> {
         let is_due = self.due.extract_if(ring..=ring, |_, due| *due <= now).next().is_some();
-        self.wasteful.remove(&ring);
+        self.collection_due.remove(&ring);
         self.last.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
         let committee = ctx.seats.get(ring)?.epoch_chain.committee();
@@ -360,7 +360,7 @@ impl Pass {
     fn walk(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
         let Some((ring, range)) = self.walks.front().cloned() else { return };
         let (mut bytes, mut lacking) = (0, 0);
-        let gather = |(project, content)| Gathering::new(ring, project, content, Terms::default()).ok();
+        let gather = |(project, content)| Gathering::new(ring, project, content, Options::default()).ok();
         if self.gatherings.is_empty() {
             if let Some(bookmark) = self.bookmark.take() {
                 match ctx.seats.get(ring).and_then(|it| it.state.contents(&range, &bookmark, STEPS / 2).ok())
@@ -387,9 +387,9 @@ impl Pass {
                 return;
             }
         }
-        let (mut shift, visited) = (Shift::of(STEPS), &mut self.visited);
+        let (mut budget, visited) = (Budget::of(STEPS), &mut self.visited);
         self.gatherings.retain_mut(|gathering| {
-            match gathering.advance(now, &mut shift, visited, ctx, out) {
+            match gathering.advance(now, &mut budget, visited, ctx, out) {
                 Ok(progress) => progress != Progress::Complete,
                 // Other versions may have skipped subtrees that this walk was expected to mark.
                 Err(Failure::Malformed(_)) => {
@@ -402,7 +402,7 @@ impl Pass {
                 }
             }
         });
-        shift.met.iter().for_each(|chunk| self.needed.insert(chunk));
+        budget.seen.iter().for_each(|chunk| self.needed.insert(chunk));
         if ring == self.ring {
             self.found.bytes = self.found.bytes.saturating_add(bytes);
             self.found.lacking += lacking;

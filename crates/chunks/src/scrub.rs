@@ -23,30 +23,35 @@ const STEP_ENTRIES: usize = 256;
 /// The delay before the first step, so that the scrub does not compete with startup.
 const AFTER_START: Duration = Duration::from_secs(5);
 /// How often the position is stored.
-const NOTE_EVERY: Duration = Duration::from_secs(10);
+const STORE_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Scrub {
-    place: Place,
+    position: Position,
     /// The position that is stored on the disk, and when it may next be updated.
-    noted: (Place, Instant),
+    stored: (Position, Instant),
     next_step: Instant,
     periods: Periods,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Place {
+enum Position {
     /// After this chunk.
     Chunks(Option<ChunkId>),
     /// At this bookmark in this ring's map. If we do not hold the ring, at the start of the next ring's map.
     Map(RingId, Bookmark),
 }
 
-const START: Place = Place::Chunks(None);
+const START: Position = Position::Chunks(None);
 
 impl Scrub {
     pub fn new(now: Instant, disk: &dyn Disk, periods: Periods) -> Self {
-        let place = disk.scrubbed().and_then(|note| borsh::from_slice(&note).ok()).unwrap_or(START);
-        Self { noted: (place.clone(), now + NOTE_EVERY), place, next_step: now + AFTER_START, periods }
+        let position = disk.scrubbed().and_then(|note| borsh::from_slice(&note).ok()).unwrap_or(START);
+        Self {
+            stored: (position.clone(), now + STORE_EVERY),
+            position,
+            next_step: now + AFTER_START,
+            periods,
+        }
     }
 
     pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
@@ -54,22 +59,22 @@ impl Scrub {
             return;
         }
         let bytes;
-        (self.place, bytes) = match &self.place {
-            Place::Chunks(after) => read_chunks(now, *after, ctx, out),
-            Place::Map(ring, from) => read_map(*ring, from, ctx, out),
+        (self.position, bytes) = match &self.position {
+            Position::Chunks(after) => read_chunks(now, *after, ctx, out),
+            Position::Map(ring, from) => read_map(*ring, from, ctx, out),
         };
         let pause = bytes.max(STEP_BYTES) as f64 / self.periods.scrub_bytes_per_second.get() as f64;
-        let finished = self.place == START;
+        let finished = self.position == START;
         self.next_step = now + if finished { self.periods.rest } else { Duration::from_secs_f64(pause) };
-        if self.place != self.noted.0 && (finished || self.noted.1 <= now) {
-            self.noted = (self.place.clone(), now + NOTE_EVERY);
-            out.push(Action::Write(Write::Scrubbed(encode(&self.place).into())));
+        if self.position != self.stored.0 && (finished || self.stored.1 <= now) {
+            self.stored = (self.position.clone(), now + STORE_EVERY);
+            out.push(Action::Write(Write::Scrubbed(encode(&self.position).into())));
         }
     }
 
     /// Cuts short the pause between two rounds.
-    pub fn hasten(&mut self, now: Instant) {
-        if self.place == START {
+    pub fn expedite(&mut self, now: Instant) {
+        if self.position == START {
             self.next_step = self.next_step.min(now + AFTER_START);
         }
     }
@@ -80,13 +85,18 @@ impl Scrub {
 }
 
 /// Checks the next chunks. Returns the next position, and the number of bytes read.
-fn read_chunks(now: Instant, after: Option<ChunkId>, ctx: &mut Ctx, out: &mut Vec<Action>) -> (Place, u64) {
-    let (mut next, mut bytes) = (Place::Map(RingId::CATALOG, Bookmark::default()), 0);
+fn read_chunks(
+    now: Instant,
+    after: Option<ChunkId>,
+    ctx: &mut Ctx,
+    out: &mut Vec<Action>,
+) -> (Position, u64) {
+    let (mut next, mut bytes) = (Position::Map(RingId::CATALOG, Bookmark::default()), 0);
     for (chunk, kept) in ctx.local_chunks.disk.kept_after(after, STEP_CHUNKS) {
         if bytes >= STEP_BYTES {
             break;
         }
-        next = Place::Chunks(Some(chunk));
+        next = Position::Chunks(Some(chunk));
         // Reading a damaged chunk drops it from the store. So skip chunks that belong to none of our rings, which
         // we could not fetch again.
         let Some(ring) = ctx.seats.ring_of(chunk.project) else { continue };
@@ -99,11 +109,11 @@ fn read_chunks(now: Instant, after: Option<ChunkId>, ctx: &mut Ctx, out: &mut Ve
     (next, bytes)
 }
 
-fn read_map(ring: RingId, from: &Bookmark, ctx: &Ctx, out: &mut Vec<Action>) -> (Place, u64) {
+fn read_map(ring: RingId, from: &Bookmark, ctx: &Ctx, out: &mut Vec<Action>) -> (Position, u64) {
     let later = ctx.seats.rings().find(|other| *other > ring);
-    let next_ring = later.map_or(START, |ring| Place::Map(ring, Bookmark::default()));
+    let next_ring = later.map_or(START, |ring| Position::Map(ring, Bookmark::default()));
     match ctx.seats.get(ring).map(|snapshot| snapshot.state.read_back(from, STEP_ENTRIES)) {
-        Some(Ok((bytes, rest))) => (rest.map_or(next_ring, |rest| Place::Map(ring, rest)), bytes as u64),
+        Some(Ok((bytes, rest))) => (rest.map_or(next_ring, |rest| Position::Map(ring, rest)), bytes as u64),
         // The reads part repairs the map with a state transfer, which checks every node, so we can skip the rest of
         // this map.
         Some(Err(_)) => {
@@ -122,12 +132,12 @@ mod tests {
     #[test]
     fn the_bytes_of_a_note() {
         let chunk = ChunkId { project: keel_proof::ProjectId(1), hash: keel_proof::Hash([2; 32]) };
-        for place in [Place::Chunks(Some(chunk)), Place::Map(RingId(3), Bookmark::default())] {
-            let pinned = match place {
-                Place::Chunks(_) => encode(&(0u8, 1u8, 1u128, [2u8; 32])),
-                Place::Map(..) => encode(&(1u8, 3u64, 0u32, 0u32)),
+        for position in [Position::Chunks(Some(chunk)), Position::Map(RingId(3), Bookmark::default())] {
+            let pinned = match position {
+                Position::Chunks(_) => encode(&(0u8, 1u8, 1u128, [2u8; 32])),
+                Position::Map(..) => encode(&(1u8, 3u64, 0u32, 0u32)),
             };
-            assert_eq!(encode(&place), pinned);
+            assert_eq!(encode(&position), pinned);
         }
     }
 }

@@ -1,14 +1,15 @@
-//! How many chunks one member is asked for at a time: enough to fill the path, and too few to queue on it.
+//! How many chunks one member is asked for at a time: enough to fill the path, but too few to build a queue on it.
 //!
 //! TCP fills the buffer at a path's narrowest link, and votes then wait in that buffer, whatever connection
-//! they are on. So each request is echoed on the small messages' lane, and the window gives way when the
-//! echoes run late, as LEDBAT's does. A member that delays its echoes slows only what it sends itself.
+//! they are on. So the source acknowledges each request at once, with an *echo* on the connection for small
+//! messages. The window narrows when the echoes are late, as in LEDBAT. A member that delays its echoes slows only
+//! the chunks that it sends itself.
 
 use std::time::Duration;
 
 use keel_machine::Instant;
 
-/// In chunks. The widest carries about 500 MB/s over a round trip of 150 ms.
+/// The window's widths, in chunks. The widest carries about 500 MB/s over a round trip of 150 ms.
 const NARROWEST: usize = 6;
 const FIRST: usize = 12;
 const WIDEST: usize = 128;
@@ -16,13 +17,13 @@ const WIDEST: usize = 128;
 /// The width is counted in parts of a chunk.
 const PARTS: usize = 16;
 
-/// The queue that votes may be made to wait in.
+/// The queueing delay that a transfer may cause for votes.
 const TOLERATED: Duration = Duration::from_millis(15);
 
-/// One late echo may have met a busy thread. This many in a row have met a queue.
+/// One late echo may be due to a busy thread. This many in a row show a queue.
 const LATE_IN_A_ROW: u32 = 3;
 
-/// A chunk that takes longer than this will soon look lost.
+/// A chunk that takes longer than this will soon count as lost, so the window narrows.
 const PROMPT: Duration = Duration::from_secs(1);
 
 /// A path may change, so its quickest echo is remembered for one or two such periods.
@@ -30,10 +31,10 @@ const PERIOD: Duration = Duration::from_secs(60);
 
 pub struct Window {
     parts: usize,
-    /// Below this it doubles each round trip, and above it grows by an eighth.
-    careful_from: usize,
+    /// Below this width the window doubles in each round trip. Above it, the window grows by an eighth.
+    slow_start_until: usize,
     late_echoes: u32,
-    /// In this period and the last.
+    /// The quickest echo of this period, and of the last.
     quickest: [Duration; 2],
     period_ends: Instant,
 }
@@ -42,7 +43,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             parts: FIRST * PARTS,
-            careful_from: WIDEST * PARTS,
+            slow_start_until: WIDEST * PARTS,
             late_echoes: 0,
             quickest: [Duration::MAX; 2],
             period_ends: Instant::default(),
@@ -64,16 +65,17 @@ impl Window {
         self.late_echoes = if queued > TOLERATED { self.late_echoes.saturating_add(1) } else { 0 };
         if self.late_echoes >= LATE_IN_A_ROW {
             self.resize(self.parts - PARTS / 4);
-            self.careful_from = self.parts;
+            self.slow_start_until = self.parts;
         }
     }
 
-    /// A window that is not in use has not shown that the path can take more.
+    /// Adjusts the width for a delivered chunk. The window grows only while at least half of it is in use, since
+    /// otherwise nothing shows that the path can take more.
     pub fn on_chunk(&mut self, took: Duration, under_way: usize) {
         if took >= PROMPT {
             self.resize(self.parts - PARTS);
         } else if self.late_echoes < LATE_IN_A_ROW && 2 * under_way > self.chunks() {
-            self.resize(self.parts + if self.parts < self.careful_from { PARTS } else { PARTS / 8 });
+            self.resize(self.parts + if self.parts < self.slow_start_until { PARTS } else { PARTS / 8 });
         }
     }
 

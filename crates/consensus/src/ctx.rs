@@ -130,7 +130,7 @@ impl Ctx<'_> {
     pub fn change_keys(&mut self, change: impl FnOnce(&mut Keyring, Hash)) {
         change(&mut self.batch_signer.keys, self.context.entropy);
         self.batch_signer.keys.drop_unused();
-        self.batch_signer.drop_pending_signatures_of_erased_keys();
+        self.batch_signer.drop_statements_of_erased_keys();
         self.erase_old_keys();
         self.batch_signer.sync_key();
     }

@@ -340,7 +340,7 @@ impl Machine for Consensus {
             self.tick(now, out);
         }
         for (pending_signature, batch_signature) in
-            self.shared.batch_signer.seal_in_catalog(&self.shared.context.verifier)
+            self.shared.batch_signer.sign_for_catalog(&self.shared.context.verifier)
         {
             self.on_sealed(now, pending_signature, batch_signature, out);
         }

@@ -45,7 +45,7 @@ pub(crate) struct Orphans {
     /// The orphans whose parent is held, in order of arrival.
     unblocked: VecDeque<Hash>,
     /// All orphans, sorted so that the last is the first to be dropped.
-    by_worth: BTreeSet<(bool, Height, Hash)>,
+    drop_order: BTreeSet<(bool, Height, Hash)>,
     bytes: usize,
 }
 
@@ -66,10 +66,10 @@ impl Orphans {
     /// last.
     pub fn insert(&mut self, hash: Hash, full_block: FullBlock, origin: Origin, parent_is_held: bool) {
         self.remove(&hash);
-        while let Some(&(.., last)) = self.by_worth.last().filter(|_| self.bytes > ORPHAN_BYTES) {
+        while let Some(&(.., last)) = self.drop_order.last().filter(|_| self.bytes > ORPHAN_BYTES) {
             self.remove(&last);
         }
-        self.by_worth.insert(worth(hash, &full_block, origin));
+        self.drop_order.insert(drop_key(hash, &full_block, origin));
         let bytes = full_block_bytes(&full_block);
         self.bytes += bytes;
         self.by_parent.insert((full_block.block.header.parent, hash));
@@ -159,13 +159,13 @@ impl Orphans {
     fn remove(&mut self, hash: &Hash) -> Option<Orphan> {
         let orphan = self.by_hash.remove(hash)?;
         self.by_parent.remove(&(orphan.full_block.block.header.parent, *hash));
-        self.by_worth.remove(&worth(*hash, &orphan.full_block, orphan.origin));
+        self.drop_order.remove(&drop_key(*hash, &orphan.full_block, orphan.origin));
         self.bytes -= orphan.bytes;
         Some(orphan)
     }
 }
 
-fn worth(hash: Hash, full_block: &FullBlock, origin: Origin) -> (bool, Height, Hash) {
+fn drop_key(hash: Hash, full_block: &FullBlock, origin: Origin) -> (bool, Height, Hash) {
     (origin != Origin::ProvenSave, full_block.block.header.height, hash)
 }
 

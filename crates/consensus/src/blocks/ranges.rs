@@ -27,7 +27,7 @@ pub(crate) struct Ranges {
     /// The outstanding ranges, by the height just below each range's first block.
     ranges: BTreeMap<Height, Range>,
     /// How many blocks to ask for at once.
-    blocks_a_range: u64,
+    blocks_per_range: u64,
     sources: BTreeMap<ServerId, Source>,
     final_height: Height,
 }
@@ -61,7 +61,7 @@ impl Ranges {
     /// The first ranges are sized by a sample of this many blocks, with this many bytes.
     pub fn new(blocks: usize, bytes: usize) -> Self {
         let (ranges, sources, final_height) = Default::default();
-        Self { ranges, blocks_a_range: blocks_a_range(blocks, bytes), sources, final_height }
+        Self { ranges, blocks_per_range: blocks_per_range(blocks, bytes), sources, final_height }
     }
 
     /// Whether the range that is next to become final has been asked for.
@@ -73,7 +73,7 @@ impl Ranges {
     /// Returns that peer, the height just below the range, and the range's last height.
     pub fn ask(&mut self, now: Instant, top: Height, peers: &[Peer]) -> Option<(ServerId, Height, Height)> {
         let (above, next) = self.first_gap().filter(|(above, _)| *above < top)?;
-        let up_to = Height(above.0 + self.blocks_a_range).min(top).min(next);
+        let up_to = Height(above.0 + self.blocks_per_range).min(top).min(next);
         let from = peers.iter().filter_map(|peer| Some((self.expected_wait(peer)?, peer.server))).min()?.1;
         self.ranges.insert(above, Range { up_to, from, asked: now, certificate: None });
         Some((from, above, up_to))
@@ -117,7 +117,7 @@ impl Ranges {
         let Some(range) = self.ranges.get_mut(&above) else { return };
         range.up_to = certificate.header.height;
         range.certificate = Some(certificate);
-        self.blocks_a_range = blocks_a_range((range.up_to.0 - above.0) as usize, bytes);
+        self.blocks_per_range = blocks_per_range((range.up_to.0 - above.0) as usize, bytes);
         let source = self.sources.entry(range.from).or_default();
         (source.took, source.answered) = (Some(now.since(range.asked)), now);
     }
@@ -163,6 +163,6 @@ impl Range {
     }
 }
 
-fn blocks_a_range(blocks: usize, bytes: usize) -> u64 {
+fn blocks_per_range(blocks: usize, bytes: usize) -> u64 {
     (RANGE_BYTES * blocks / bytes.max(1)).max(1) as u64
 }

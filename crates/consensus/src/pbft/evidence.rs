@@ -71,7 +71,8 @@ impl Pbft {
     /// Pairs a vote with the voter's statement in the last NEW-VIEW, if it has one there. The receiver of the event
     /// checks whether the two conflict.
     fn compare_with_view_change(&self, ctx: &mut Ctx, voter: ServerId, vote: Vote) {
-        if let Some(ViewChange { view, lock, batch_signature }) = self.view_changes.basis.get(&voter).cloned()
+        if let Some(ViewChange { view, lock, batch_signature }) =
+            self.view_changes.last_new_view.get(&voter).cloned()
         {
             let vote = (Claim::Vote(vote.phase, vote.vote_target), vote.batch_signature);
             self.suspect(ctx, voter, [vote, (Claim::ViewChange { view, lock }, batch_signature)]);

@@ -26,7 +26,7 @@ fn round(phase: Phase, position: Position) -> Round {
 pub(super) struct Tally {
     slots: BTreeMap<Round, Slot>,
     /// Votes below this height are dropped.
-    floor: Height,
+    lowest_height: Height,
     /// The latest phase and position at which members voted for different headers.
     disputed: Option<(Phase, Position)>,
     /// Each member's highest vote in each phase, unverified. A member that restarts is shown its own, to detect a
@@ -45,7 +45,7 @@ struct Slot {
 
 impl Tally {
     /// Remembers the vote if it is the member's highest, whether or not the vote will be counted.
-    pub fn witness(&mut self, from: ServerId, vote: &Vote) {
+    pub fn note_highest(&mut self, from: ServerId, vote: &Vote) {
         let known = self.highest.get(&(from, vote.phase));
         if known.is_none_or(|known| known.vote_target.position < vote.vote_target.position) {
             self.highest.insert((from, vote.phase), vote.clone());
@@ -59,7 +59,7 @@ impl Tally {
 
     /// Counts a vote, unless the member has already voted in this phase at this position.
     pub fn add(&mut self, from: ServerId, Vote { phase, vote_target, batch_signature }: Vote) {
-        if vote_target.position.height < self.floor {
+        if vote_target.position.height < self.lowest_height {
             return;
         }
         let slot = self.slots.entry(round(phase, vote_target.position)).or_default();
@@ -154,8 +154,8 @@ impl Tally {
 
     /// Drops the votes that are more than [`KEPT_HEIGHTS`] below this height.
     pub fn drop_long_before(&mut self, height: Height) {
-        self.floor = Height(height.0.saturating_sub(KEPT_HEIGHTS));
-        while let Some(slot) = self.slots.first_entry().filter(|slot| slot.key().0 < self.floor) {
+        self.lowest_height = Height(height.0.saturating_sub(KEPT_HEIGHTS));
+        while let Some(slot) = self.slots.first_entry().filter(|slot| slot.key().0 < self.lowest_height) {
             slot.remove();
         }
     }

@@ -30,7 +30,7 @@ pub(super) struct ViewChanges {
     new_view: Option<NewView>,
     /// The statements in the last NEW-VIEW that we accepted from another member. They are kept as possible evidence
     /// (rule A1).
-    pub basis: BTreeMap<ServerId, ViewChange>,
+    pub last_new_view: BTreeMap<ServerId, ViewChange>,
 }
 
 impl Pbft {
@@ -183,7 +183,7 @@ impl Pbft {
         if view > self.view() {
             self.leave_for(ctx, view);
         }
-        self.view_changes.basis = changes.into_iter().collect();
+        self.view_changes.last_new_view = changes.into_iter().collect();
         self.compare_new_view_with_last_commits(ctx);
         self.begin_on(ctx, base, false);
         Ok(true)

@@ -132,7 +132,7 @@ impl Pbft {
     /// Counts a PREPARE or a COMMIT. Votes for distant views and heights are ignored, which bounds the tally's
     /// memory.
     pub fn on_vote(&mut self, ctx: &mut Ctx, from: ServerId, vote: Vote) {
-        self.tally.witness(from, &vote);
+        self.tally.note_highest(from, &vote);
         let (phase, vote_target) = (vote.phase, vote.vote_target);
         let Position { view, height } = vote_target.position;
         let is_nearby_view = view.0.abs_diff(self.view().0) <= self.committee.members.len() as u64;

@@ -24,7 +24,7 @@ use keel_proof::{RingId, Verifier};
 use keel_wire::Tag;
 
 use crate::signer::keyring::Keyring;
-use crate::signer::presigned_commit::PresignedCommit;
+use crate::signer::presigned_commit::PresignedCommits;
 
 /// The most receipts and attestations that may wait, which bounds what clients can queue behind a slow signer.
 /// Votes are never turned away.
@@ -66,11 +66,11 @@ pub(crate) struct BatchSigner {
     ready_in_catalog: Vec<PendingSignature>,
     /// The batch whose root is being signed, with each statement's Merkle path.
     signing: Option<Vec<(PendingSignature, MerklePath)>>,
-    presigned: PresignedCommit,
+    presigned: PresignedCommits,
     /// The earliest time for the next sync.
     next_sync: Instant,
     /// The earliest time for the next signature. A newly synced vote cancels this wait.
-    next_seal: Instant,
+    next_signature: Instant,
 }
 
 impl BatchSigner {
@@ -85,9 +85,9 @@ impl BatchSigner {
             ready: Vec::new(),
             ready_in_catalog: Vec::new(),
             signing: None,
-            presigned: PresignedCommit::default(),
+            presigned: PresignedCommits::default(),
             next_sync: Instant::default(),
-            next_seal: Instant::default(),
+            next_signature: Instant::default(),
         }
     }
 
@@ -107,16 +107,14 @@ impl BatchSigner {
 
     /// Drops every waiting statement whose key has been erased (rule R2). Such a statement may contradict a vote
     /// that the log has lost.
-    pub fn drop_pending_signatures_of_erased_keys(&mut self) {
-        let is_held = |pending_signature: &PendingSignature| {
-            self.keys.usable_in(pending_signature.statement.ring, pending_signature.key.public()).is_some()
+    pub fn drop_statements_of_erased_keys(&mut self) {
+        let is_held = |pending: &PendingSignature| {
+            self.keys.usable_in(pending.statement.ring, pending.key.public()).is_some()
         };
-        self.unsynced.retain(|(_, pending_signature)| is_held(pending_signature));
+        self.unsynced.retain(|(_, pending)| is_held(pending));
         self.ready.retain(is_held);
         self.ready_in_catalog.retain(is_held);
-        self.signing
-            .iter_mut()
-            .for_each(|signing| signing.retain(|(pending_signature, _)| is_held(pending_signature)));
+        self.signing.iter_mut().for_each(|signing| signing.retain(|(pending, _)| is_held(pending)));
     }
 
     /// Whether the newest key is durable. Until it is, a crash would lose the key, so no ring may be asked to adopt
@@ -137,11 +135,11 @@ impl BatchSigner {
 
     /// Queues a vote or a VIEW-CHANGE, to be signed once everything written so far is synced.
     pub fn after_sync(&mut self, since: Instant, statement: Statement) {
-        let Some(pending_signature) = self.pending_signature(since, statement, Audience::Members) else {
+        let Some(pending) = self.pending_signature(since, statement, Audience::Members) else {
             return;
         };
         let ticket = self.sync_soon();
-        self.unsynced.push_back((ticket, pending_signature));
+        self.unsynced.push_back((ticket, pending));
     }
 
     /// Schedules a sync that covers everything written so far, and returns its ticket.
@@ -156,66 +154,59 @@ impl BatchSigner {
 
     /// Queues a statement that depends on no unsynced write. It is dropped if too many are waiting.
     pub fn at_once(&mut self, since: Instant, statement: Statement, to: Peer, tag: Tag) {
-        let Some(pending_signature) = self.pending_signature(since, statement, Audience::ReplyTo(to, tag))
-        else {
+        let Some(pending) = self.pending_signature(since, statement, Audience::ReplyTo(to, tag)) else {
             return;
         };
-        let queue = self.queue_for(pending_signature.statement.ring);
+        let queue = self.queue_for(pending.statement.ring);
         if queue.len() < WAITING_STATEMENTS {
-            queue.push(pending_signature);
+            queue.push(pending);
         }
     }
 
     /// Handles a finished sync: the statements that waited for it may now be signed.
     pub fn synced(&mut self, synced: Ticket) {
         self.done = self.done.max(synced);
-        while let Some((_, pending_signature)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
-            if !self.has_own_key(pending_signature.statement.ring) {
-                self.next_seal = Instant::default();
+        while let Some((_, pending)) = self.unsynced.pop_front_if(|(ticket, _)| *ticket <= synced) {
+            if !self.has_own_key(pending.statement.ring) {
+                self.next_signature = Instant::default();
             }
-            self.queue_for(pending_signature.statement.ring).push(pending_signature);
+            self.queue_for(pending.statement.ring).push(pending);
         }
     }
 
     /// Signs the catalog's waiting statements, and returns them. Statements of a past epoch are dropped, since
     /// their key is gone.
-    pub fn seal_in_catalog(&mut self, verifier: &Verifier) -> Vec<(PendingSignature, BatchSignature)> {
-        let mut pending_signatures = mem::take(&mut self.ready_in_catalog);
-        pending_signatures.retain(|pending_signature| {
-            Some(pending_signature.statement.epoch) == self.keys.catalog.seated_in
-        });
-        if pending_signatures.is_empty() {
+    pub fn sign_for_catalog(&mut self, verifier: &Verifier) -> Vec<(PendingSignature, BatchSignature)> {
+        let mut batch = mem::take(&mut self.ready_in_catalog);
+        batch.retain(|pending| Some(pending.statement.epoch) == self.keys.catalog.seated_in);
+        if batch.is_empty() {
             return Vec::new();
         }
-        let (root, paths) =
-            merkle_paths(&Vec::from_iter(pending_signatures.iter().map(|it| it.statement.digest())));
+        let (root, paths) = merkle_paths(&Vec::from_iter(batch.iter().map(|it| it.statement.digest())));
         let signature = verifier.sign(self.keys.catalog.current(), &root);
-        pending_signatures
+        batch
             .into_iter()
             .zip(paths)
-            .map(|(pending_signature, path)| (pending_signature, BatchSignature { path, signature }))
+            .map(|(pending, path)| (pending, BatchSignature { path, signature }))
             .collect()
     }
 
     /// Handles the signature on the last batch's root, and returns the batch's statements.
     pub fn signed(&mut self, signature: Signature) -> Vec<(PendingSignature, BatchSignature)> {
-        let sealed = self.signing.take().expect("a signature comes only when asked for");
+        let batch = self.signing.take().expect("a signature comes only when asked for");
         self.presigned.signed(signature);
-        sealed
-            .into_iter()
-            .map(|(pending_signature, path)| (pending_signature, BatchSignature { path, signature }))
-            .collect()
+        batch.into_iter().map(|(pending, path)| (pending, BatchSignature { path, signature })).collect()
     }
 
     /// Returns the synced commit votes that were signed ahead of time, and so need not wait for the signer (rule
     /// D2).
     pub fn release(&mut self) -> Vec<(PendingSignature, BatchSignature)> {
         let mut batch_signatures = Vec::new();
-        let signed = |pending_signature: &mut PendingSignature| {
-            self.presigned.release(&pending_signature.statement).map(|it| batch_signatures.push(it)).is_some()
+        let signed = |pending: &mut PendingSignature| {
+            self.presigned.release(&pending.statement).map(|it| batch_signatures.push(it)).is_some()
         };
-        let pending_signatures: Vec<_> = self.ready.extract_if(.., signed).collect();
-        pending_signatures.into_iter().zip(batch_signatures).collect()
+        let batch: Vec<_> = self.ready.extract_if(.., signed).collect();
+        batch.into_iter().zip(batch_signatures).collect()
     }
 
     /// Starts a sync and a signature, if they are due. `spacing` is the least time between two syncs.
@@ -224,18 +215,16 @@ impl BatchSigner {
             (self.asked, self.next_sync) = (self.needed, now + spacing);
             out.push(Action::Sync(self.asked));
         }
-        if self.seal_due().is_some_and(|due| due <= now) {
+        if self.signature_due().is_some_and(|due| due <= now) {
             // A batch has one key. If some rings still use an older key, the oldest waiting statement decides which
             // key is next.
             let key = self.ready[0].key.clone();
-            let pending_signatures: Vec<_> =
-                self.ready.extract_if(.., |it| it.key.public() == key.public()).collect();
-            let statements: Vec<_> =
-                pending_signatures.iter().map(|pending_signature| &pending_signature.statement).collect();
+            let batch: Vec<_> = self.ready.extract_if(.., |it| it.key.public() == key.public()).collect();
+            let statements: Vec<_> = batch.iter().map(|pending| &pending.statement).collect();
             let (root, paths) = self.presigned.cover(&key, &statements);
-            self.signing = Some(pending_signatures.into_iter().zip(paths).collect());
+            self.signing = Some(batch.into_iter().zip(paths).collect());
             if self.ready.is_empty() {
-                self.next_seal = now + spacing * 2;
+                self.next_signature = now + spacing * 2;
             }
             out.push(Action::Sign(key, root));
         }
@@ -243,20 +232,20 @@ impl BatchSigner {
 
     /// Since when the oldest unsynced vote has waited.
     pub fn unsynced_since(&self) -> Option<Instant> {
-        self.unsynced.front().map(|(_, pending_signature)| pending_signature.since)
+        self.unsynced.front().map(|(_, pending)| pending.since)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let in_catalog = self.ready_in_catalog.first().map(|pending_signature| pending_signature.since);
-        self.sync_due().into_iter().chain(self.seal_due()).chain(in_catalog).min()
+        let in_catalog = self.ready_in_catalog.first().map(|pending| pending.since);
+        self.sync_due().into_iter().chain(self.signature_due()).chain(in_catalog).min()
     }
 
     fn sync_due(&self) -> Option<Instant> {
         (self.needed > self.asked).then_some(self.next_sync)
     }
 
-    fn seal_due(&self) -> Option<Instant> {
-        (self.signing.is_none() && !self.ready.is_empty()).then_some(self.next_seal)
+    fn signature_due(&self) -> Option<Instant> {
+        (self.signing.is_none() && !self.ready.is_empty()).then_some(self.next_signature)
     }
 }
 
@@ -274,20 +263,20 @@ mod tests {
         let statement =
             Statement { cluster: ClusterId(Hash::default()), ring: RingId(1), epoch: Epoch(0), claim };
         let (now, key, mut out) = (Instant::default(), batch_signer.keys.newest().clone(), Vec::new());
-        let pending_signature = || PendingSignature {
+        let pending = || PendingSignature {
             statement: statement.clone(),
             audience: Audience::Members,
             since: now,
             key: key.clone(),
         };
-        batch_signer.ready.push(pending_signature());
+        batch_signer.ready.push(pending());
         batch_signer.poll(now, Duration::ZERO, &mut out);
         let Some(Action::Sign(_, root)) = out.pop() else { panic!("it asks for a signature") };
-        batch_signer.ready.push(pending_signature());
-        batch_signer.unsynced.push_back((Ticket(1), pending_signature()));
+        batch_signer.ready.push(pending());
+        batch_signer.unsynced.push_back((Ticket(1), pending()));
 
         batch_signer.keys.replace_all(Hash::default());
-        batch_signer.drop_pending_signatures_of_erased_keys();
+        batch_signer.drop_statements_of_erased_keys();
         assert!(batch_signer.signed(key.sign(&root)).is_empty());
         batch_signer.synced(Ticket(1));
         batch_signer.poll(now, Duration::ZERO, &mut out);

@@ -16,14 +16,14 @@ const KEPT: usize = 4096;
 
 /// The commit votes that are signed and not yet released. Each is identified by the digest of its statement.
 #[derive(Default)]
-pub(crate) struct PresignedCommit {
+pub(crate) struct PresignedCommits {
     /// The commit votes in the batch whose root is being signed, with their paths.
     signing: Vec<(Hash, MerklePath)>,
     batch_signatures: BTreeMap<Hash, BatchSignature>,
     oldest_first: VecDeque<Hash>,
 }
 
-impl PresignedCommit {
+impl PresignedCommits {
     /// Builds a batch's Merkle tree, and returns the root to sign and each statement's path. The tree also has a
     /// hidden commit vote for each prepare vote.
     pub fn cover(&mut self, key: &SecretKey, statements: &[&Statement]) -> (Hash, Vec<MerklePath>) {
@@ -77,7 +77,7 @@ mod tests {
 
     /// The encoded paths of the statements, and the encoded paths of the hidden commit votes.
     fn paths(seed: u8, statements: &[Statement]) -> [Vec<Vec<u8>>; 2] {
-        let mut presigned = PresignedCommit::default();
+        let mut presigned = PresignedCommits::default();
         let (_, open) = presigned.cover(&SecretKey::from_seed([seed; 32]), &Vec::from_iter(statements));
         [open.iter().map(encode).collect(), presigned.signing.iter().map(|(_, path)| encode(path)).collect()]
     }

@@ -102,14 +102,14 @@ mod tests {
     fn the_bytes_of_every_record() {
         let (tip, prepared) =
             (Tip { height: Height(3), hash: Hash([4; 32]) }, Position { view: View(5), height: Height(6) });
-        let promise = VoteState {
+        let vote_state = VoteState {
             epoch: Epoch(1),
             view: View(2),
             tip: Some(tip),
             prepared: Some(prepared),
             fenced: true,
         };
-        assert_eq!(encode(&promise), encode(&(1u64, 2u64, 1u8, 3u64, [4u8; 32], 1u8, 5u64, 6u64, 1u8)));
+        assert_eq!(encode(&vote_state), encode(&(1u64, 2u64, 1u8, 3u64, [4u8; 32], 1u8, 5u64, 6u64, 1u8)));
         let [rings, catalog] = [7, 8].map(|byte| SecretKey::from_seed([byte; 32]));
         assert_eq!(
             *first_record(&VotingKeys { rings, catalog }),
@@ -129,9 +129,9 @@ mod tests {
                 Record::Key(_) | Record::Fences(_) => "of no ring",
                 Record::Replica(ring, _) if *ring != RingId(9) => "of another ring",
                 Record::Replica(_, ReplicaRecord::Block(_)) => "block",
-                Record::Replica(_, ReplicaRecord::VoteState(_)) => "promise",
+                Record::Replica(_, ReplicaRecord::VoteState(_)) => "vote state",
                 Record::Replica(_, ReplicaRecord::QuorumCert(_)) => "quorum",
-                Record::Replica(_, ReplicaRecord::EpochChange(_)) => "succession",
+                Record::Replica(_, ReplicaRecord::EpochChange(_)) => "epoch change",
                 Record::Replica(_, ReplicaRecord::Evidence(_)) => "evidence",
                 Record::Replica(_, ReplicaRecord::Joining(_)) => "joining",
             };
@@ -139,9 +139,9 @@ mod tests {
         });
         let pinned = [
             ("block", 231),
-            ("promise", 29),
+            ("vote state", 29),
             ("quorum", 232),
-            ("succession", 238),
+            ("epoch change", 238),
             ("evidence", 266),
             ("joining", 93),
         ];

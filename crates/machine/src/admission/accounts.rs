@@ -33,7 +33,7 @@ const TOLERATED_OFFENCES: u64 = 100;
 
 /// The processor time that a connection may use as a newcomer: enough to look up a project and to show a right in
 /// it.
-const WELCOME: Duration = Duration::from_millis(2);
+const NEWCOMER_BUDGET: Duration = Duration::from_millis(2);
 
 /// At least this many of the most recently active connection keys are remembered with their users, so that a client
 /// that reconnects is recognised at once.
@@ -111,7 +111,7 @@ impl Accounts {
             Peer::Client(_) if self.throttled.contains(now, peer) => Account::Offenders,
             Peer::Client(link) => match self.user_of(link) {
                 Some(user) => Account::User(user),
-                None if self.open.get(&link).is_none_or(|it| it.used_as_newcomer < WELCOME) => {
+                None if self.open.get(&link).is_none_or(|it| it.used_as_newcomer < NEWCOMER_BUDGET) => {
                     Account::Newcomers
                 }
                 None => Account::Strangers,

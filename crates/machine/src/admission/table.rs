@@ -83,8 +83,8 @@ pub(super) enum Topic {
 impl Row {
     pub fn of(message: &Message) -> Self {
         match message {
-            Message::Consensus(message) => to_ring(message),
-            Message::Reads(message) => to_tree(message),
+            Message::Consensus(message) => to_consensus(message),
+            Message::Reads(message) => to_reads(message),
             Message::Chunks(message) => to_chunks(message),
             Message::Reply(..) => from(Nobody, LARGE),
         }
@@ -111,7 +111,7 @@ fn from(sender: Sender, most_bytes: usize) -> Row {
     Row { sender, most_bytes, asks: None, answers: None, deferred_work: Duration::ZERO, is_rationed: false }
 }
 
-fn to_ring(message: &ToConsensus) -> Row {
+fn to_consensus(message: &ToConsensus) -> Row {
     match message {
         // A request that is merely too large is let in, so that its author is told why it is invalid.
         ToConsensus::Submit { update, .. } => match update.entry.signed.request.op {
@@ -148,7 +148,7 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
     }
 }
 
-fn to_tree(message: &ToReads) -> Row {
+fn to_reads(message: &ToReads) -> Row {
     match message {
         ToReads::Read(read)
             if matches!(read.query, Query::List { .. } | Query::History { .. } | Query::Keyring { .. }) =>

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 /// Each sender's items leave in the order in which they came.
 pub struct FairQueue<Sender, Item> {
     /// Each sender's queue of items, with their costs. A sender without items has no entry.
-    lines: BTreeMap<Sender, VecDeque<(Item, usize)>>,
+    queues: BTreeMap<Sender, VecDeque<(Item, usize)>>,
     /// The senders that have items, ordered by the virtual finish time of their next item, and then by arrival.
     order: BTreeMap<(u64, u64), Sender>,
     /// The virtual time: the finish time of the last item that left.
@@ -20,7 +20,7 @@ pub struct FairQueue<Sender, Item> {
 
 impl<Sender, Item> Default for FairQueue<Sender, Item> {
     fn default() -> Self {
-        Self { lines: BTreeMap::new(), order: BTreeMap::new(), clock: 0, scheduled: 0, len: 0 }
+        Self { queues: BTreeMap::new(), order: BTreeMap::new(), clock: 0, scheduled: 0, len: 0 }
     }
 }
 
@@ -31,9 +31,9 @@ impl<Sender: Copy + Ord, Item> FairQueue<Sender, Item> {
     }
 
     pub fn push_costing(&mut self, sender: Sender, item: Item, cost: usize) {
-        let line = self.lines.entry(sender).or_default();
-        line.push_back((item, cost));
-        if line.len() == 1 {
+        let queue = self.queues.entry(sender).or_default();
+        queue.push_back((item, cost));
+        if queue.len() == 1 {
             self.schedule(sender, cost);
         }
         self.len += 1;
@@ -46,14 +46,14 @@ impl<Sender: Copy + Ord, Item> FairQueue<Sender, Item> {
     /// Pops the next item of an eligible sender. The other senders keep their places.
     fn pop_from(&mut self, is_eligible: impl Fn(&Sender) -> bool) -> Option<(Sender, Item)> {
         let ((finish, _), sender) = self.order.extract_if(.., |_, sender| is_eligible(sender)).next()?;
-        let Entry::Occupied(mut line) = self.lines.entry(sender) else {
-            unreachable!("only a sender that has a line is scheduled")
+        let Entry::Occupied(mut queue) = self.queues.entry(sender) else {
+            unreachable!("only a sender that has items is scheduled")
         };
-        let (item, _) = line.get_mut().pop_front().expect("no line is empty");
+        let (item, _) = queue.get_mut().pop_front().expect("no queue is empty");
         self.clock = self.clock.max(finish);
-        match line.get().front() {
+        match queue.get().front() {
             Some(&(_, cost)) => self.schedule(sender, cost),
-            None => drop(line.remove()),
+            None => drop(queue.remove()),
         }
         self.len -= 1;
         Some((sender, item))
@@ -74,11 +74,11 @@ impl<Sender: Copy + Ord, Item> FairQueue<Sender, Item> {
 
     /// How many senders have something waiting.
     pub fn senders(&self) -> usize {
-        self.lines.len()
+        self.queues.len()
     }
 
     pub fn len_of(&self, sender: &Sender) -> usize {
-        self.lines.get(sender).map_or(0, VecDeque::len)
+        self.queues.get(sender).map_or(0, VecDeque::len)
     }
 }
 
@@ -147,30 +147,30 @@ mod tests {
 
     #[test]
     fn a_latecomer_waits_for_one_item_of_each_flood() {
-        let mut fair_queue = FairQueue::default();
-        (0..3).for_each(|item| fair_queue.push('a', item));
-        fair_queue.push('b', 9);
-        assert_eq!((fair_queue.len(), fair_queue.senders(), fair_queue.len_of(&'a')), (4, 2, 3));
-        let order: Vec<_> = std::iter::from_fn(|| fair_queue.pop()).collect();
+        let mut queue = FairQueue::default();
+        (0..3).for_each(|item| queue.push('a', item));
+        queue.push('b', 9);
+        assert_eq!((queue.len(), queue.senders(), queue.len_of(&'a')), (4, 2, 3));
+        let order: Vec<_> = std::iter::from_fn(|| queue.pop()).collect();
         assert_eq!(order, [('a', 0), ('b', 9), ('a', 1), ('a', 2)]);
-        assert!(fair_queue.is_empty() && fair_queue.senders() == 0);
+        assert!(queue.is_empty() && queue.senders() == 0);
     }
 
     #[test]
     fn a_costly_item_waits_for_as_many_cheap_ones_as_it_is_worth() {
-        let mut fair_queue = FairQueue::default();
-        (0..2).for_each(|_| fair_queue.push_costing('a', (), 30));
-        (0..7).for_each(|_| fair_queue.push_costing('b', (), 10));
-        let order = String::from_iter(std::iter::from_fn(|| fair_queue.pop()).map(|(sender, ())| sender));
+        let mut queue = FairQueue::default();
+        (0..2).for_each(|_| queue.push_costing('a', (), 30));
+        (0..7).for_each(|_| queue.push_costing('b', (), 10));
+        let order = String::from_iter(std::iter::from_fn(|| queue.pop()).map(|(sender, ())| sender));
         assert_eq!(order, "bbabbbabb");
     }
 
     #[test]
     fn a_group_gains_nothing_by_its_senders_and_shares_its_part_among_them() {
-        let mut fair_queue = GroupFairQueue::default();
-        "aaabc".chars().for_each(|sender| fair_queue.push_costing(0, sender, (), 10));
-        "zzz".chars().for_each(|sender| fair_queue.push_costing(1, sender, (), 10));
-        let order = String::from_iter(std::iter::from_fn(|| fair_queue.pop()).map(|(sender, ())| sender));
-        assert_eq!((order.as_str(), fair_queue.groups()), ("azbzczaa", 0));
+        let mut queue = GroupFairQueue::default();
+        "aaabc".chars().for_each(|sender| queue.push_costing(0, sender, (), 10));
+        "zzz".chars().for_each(|sender| queue.push_costing(1, sender, (), 10));
+        let order = String::from_iter(std::iter::from_fn(|| queue.pop()).map(|(sender, ())| sender));
+        assert_eq!((order.as_str(), queue.groups()), ("azbzczaa", 0));
     }
 }

@@ -19,9 +19,9 @@ use keel_proof::ServerId;
 use crate::Instant;
 
 /// How many answers earn one token.
-pub(crate) const PRICE: u32 = 16;
+pub(crate) const TOKEN_PRICE: u32 = 16;
 /// The most that can be saved up: 64 tokens.
-const RESERVE: u32 = 64 * PRICE;
+const RESERVE: u32 = 64 * TOKEN_PRICE;
 
 /// The bounds of a request's first wait. The expected network delay comes on top.
 const SHORTEST_WAIT: Duration = Duration::from_millis(150);
@@ -97,7 +97,8 @@ impl Hedges {
     /// token first. Returns false if no token is available.
     pub fn set_token_aside(&mut self, timer: &mut HedgeTimer) -> bool {
         if !timer.holds_token && self.can_pay(timer) {
-            (self.earned, timer.tokens, timer.holds_token) = (self.earned - PRICE, timer.tokens + 1, true);
+            (self.earned, timer.tokens, timer.holds_token) =
+                (self.earned - TOKEN_PRICE, timer.tokens + 1, true);
         }
         timer.holds_token
     }
@@ -130,7 +131,7 @@ impl Hedges {
 
     /// Records a good answer to a request, which took `excess` longer than expected.
     pub fn answered(&mut self, timer: &HedgeTimer, excess: Duration) {
-        let unused = if timer.holds_token { PRICE } else { 0 };
+        let unused = if timer.holds_token { TOKEN_PRICE } else { 0 };
         self.earned = (self.earned + unused + 1).min(RESERVE);
         self.first_wait = self.first_wait.min(excess);
     }
@@ -146,7 +147,7 @@ impl Hedges {
     }
 
     pub fn has_token(&self) -> bool {
-        self.earned >= PRICE
+        self.earned >= TOKEN_PRICE
     }
 
     fn can_pay(&self, timer: &HedgeTimer) -> bool {

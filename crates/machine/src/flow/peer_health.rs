@@ -8,13 +8,13 @@
 use std::time::Duration;
 
 use crate::Instant;
-use crate::flow::hedges::PRICE;
+use crate::flow::hedges::TOKEN_PRICE;
 
 /// The debt that a server may have without being doubted. One slow moment fails the few requests that are in
 /// flight, and that must not move a whole site's traffic.
-const FORGIVEN: u32 = 3 * PRICE;
+const TOLERATED_DEBT: u32 = 3 * TOKEN_PRICE;
 /// The highest debt.
-const WORST: u32 = 6 * PRICE;
+const MOST_DEBT: u32 = 6 * TOKEN_PRICE;
 /// The first pause between probes. It is short because the substitute is often a member of the ring, which should
 /// be spared the reads.
 const FIRST_AVOIDANCE: Duration = Duration::from_millis(50);
@@ -37,7 +37,7 @@ impl PeerHealth {
 
     /// Whether the server is doubted, or has enough debt to be doubted at its next miss.
     pub fn is_poor(&self) -> bool {
-        self.is_doubted() || self.debt > FORGIVEN
+        self.is_doubted() || self.debt > TOLERATED_DEBT
     }
 
     /// Whether the server is doubted, and not yet due for a probe.
@@ -54,8 +54,8 @@ impl PeerHealth {
 
     /// Records that the server declined a request, or was beaten by a server that was asked later.
     pub fn missed(&mut self, now: Instant) {
-        self.debt = (self.debt + PRICE).min(WORST);
-        if self.debt > FORGIVEN {
+        self.debt = (self.debt + TOKEN_PRICE).min(MOST_DEBT);
+        if self.debt > TOLERATED_DEBT {
             self.doubt(now);
         }
     }
@@ -94,12 +94,12 @@ mod tests {
 
     /// Of 10,000 requests, one each millisecond, how many go to a server that misses one in `every`.
     fn put_to(every: u32) -> u32 {
-        let (mut standing, mut put) = (PeerHealth::default(), 0);
+        let (mut health, mut put) = (PeerHealth::default(), 0);
         for now in (0..10_000).map(|ms| Instant(Duration::from_millis(ms))) {
-            if !standing.is_avoided(now) {
-                standing.asked(now);
+            if !health.is_avoided(now) {
+                health.asked(now);
                 put += 1;
-                if put % every == 0 { standing.missed(now) } else { standing.answered(now) }
+                if put % every == 0 { health.missed(now) } else { health.answered(now) }
             }
         }
         put
