@@ -19,8 +19,8 @@ use keel_wire::admin::Doubt;
 use keel_wire::chunks::{Challenge, Response, ToChunks};
 use keel_wire::{Message, Tag};
 
-use crate::Periods;
 use crate::ctx::Ctx;
+use crate::periods::Periods;
 
 /// How long a challenge waits for its verdict.
 const PATIENCE: Duration = Duration::from_secs(10);

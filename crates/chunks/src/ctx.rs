@@ -9,10 +9,9 @@ use keel_machine::{Action, Context, Instant, Lease, Notice, Peer};
 use keel_proof::content::{CHUNK_BYTES, ChunkId};
 use keel_proof::limits::RING_MEMBERS;
 use keel_proof::{Blob, Hash, Invalid, RingId, ServerId, Time};
-use keel_wire::Message;
-use keel_wire::chunks::{Relay, ToChunks, Transfer};
+use keel_wire::chunks::{Relay, Transfer};
 
-use crate::fetch::Fetcher;
+use crate::fetch::{Fetcher, transfer};
 use crate::local_chunks::LocalChunks;
 use crate::seats::Seats;
 
@@ -26,11 +25,6 @@ pub struct Ctx {
     pub fetcher: Fetcher,
     /// The length of an upload's lease.
     lease: Duration,
-}
-
-/// The action that sends another member a message about one chunk.
-pub fn transfer(to: ServerId, ring: RingId, chunk: ChunkId, message: Transfer) -> Action {
-    Action::Send(Peer::Server(to), Message::Chunks(ToChunks::Member { ring, chunk, message }))
 }
 
 impl Ctx {

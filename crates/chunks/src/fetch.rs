@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keel_machine::flow::BanList;
-use keel_machine::{Action, Instant, Notice, RareEvent};
+use keel_machine::{Action, Instant, Notice, Peer, RareEvent};
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, RingId, ServerId};
-use keel_wire::chunks::Transfer;
+use keel_wire::Message;
+use keel_wire::chunks::{ToChunks, Transfer};
 
-use crate::ctx::transfer;
 use crate::window::Window;
 
 /// The most chunks that may be wanted at once.
@@ -245,4 +245,9 @@ impl Fetcher {
     fn source(&mut self, server: ServerId) -> &mut Source {
         self.sources.get_mut(&server).expect("a want's sources are known")
     }
+}
+
+/// The action that sends another member a message about one chunk.
+pub fn transfer(to: ServerId, ring: RingId, chunk: ChunkId, message: Transfer) -> Action {
+    Action::Send(Peer::Server(to), Message::Chunks(ToChunks::Member { ring, chunk, message }))
 }

@@ -13,7 +13,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Committee, ServerId};
 use keel_wire::chunks::Transfer;
 
-use crate::ctx::transfer;
+use crate::fetch::transfer;
 
 const AT_ONCE: usize = 512;
 const ASK_EVERY: Duration = Duration::from_millis(500);

@@ -33,9 +33,9 @@ use keel_proof::state::Bookmark;
 use keel_proof::{Block, Committee, Hash, Height, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
 use keel_wire::admin::Inventory;
 
-use crate::Periods;
 use crate::ctx::Ctx;
 use crate::gather::{Budget, Failure, Gathering, Options, Progress};
+use crate::periods::Periods;
 
 /// The work of one poll, in chunks looked up or swept.
 const STEPS: usize = 256;

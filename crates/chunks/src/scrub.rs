@@ -11,8 +11,8 @@ use keel_proof::content::ChunkId;
 use keel_proof::state::Bookmark;
 use keel_proof::{RingId, encode};
 
-use crate::Periods;
 use crate::ctx::Ctx;
+use crate::periods::Periods;
 
 /// A step ends at whichever of these limits it reaches first. The pause after a step is at least the time for
 /// `STEP_BYTES`.

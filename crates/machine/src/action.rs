@@ -4,7 +4,7 @@ use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
 
-use crate::{Event, Job, Lease, Lookup, Notice, Part, Peer, PrefetchClass, Snapshot};
+use crate::{Event, Job, Lease, Lookup, Notice, Peer, Snapshot};
 
 #[derive(Clone)]
 pub enum Action {
@@ -82,4 +82,34 @@ pub enum Pinned {
     Chunks(Vec<ChunkId>),
     /// Every chunk of the projects in this range.
     All(KeyRange),
+}
+
+/// The machines that make up a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// Orders and certifies updates. Primaries only.
+    Consensus,
+    /// Holds certified state and answers reads from it. On a primary, this part also feeds the secondaries.
+    Reads,
+    /// Takes in large content, and keeps a member's copy of all content complete. Primaries only.
+    Chunks,
+}
+
+impl Part {
+    /// The part that handles a message. `None` for a reply, which only clients receive.
+    pub fn of(message: &Message) -> Option<Self> {
+        match message {
+            Message::Consensus(_) => Some(Self::Consensus),
+            Message::Reads(_) => Some(Self::Reads),
+            Message::Chunks(_) => Some(Self::Chunks),
+            Message::Reply(..) => None,
+        }
+    }
+}
+
+/// Each class has its own threads and its own limit, so that no small read waits behind a download or a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PrefetchClass {
+    Small,
+    Bulk,
 }

@@ -11,7 +11,7 @@ use keel_proof::{EpochChange, Header, Height, Verified, View};
 use keel_wire::Tag;
 use keel_wire::admin::{Doubt, Inventory};
 
-use crate::admission::KnownUser;
+use crate::peer::KnownUser;
 use crate::{Context, Link, Peer, RareEvent};
 
 /// Ends at the certificate's epoch, or at the next epoch if the certified header is a handover.

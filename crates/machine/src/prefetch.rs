@@ -1,13 +1,12 @@
 //! Prefetching, for a map that is larger than memory.
 //!
 //! A machine reads the disk on its own thread, so one slow read would stall every ring of the server. While the disk
-//! is [cold](Disk::is_cold), a machine therefore sets work aside, and has other threads run its lookups first, many
+//! is [cold](crate::Disk::is_cold), a machine therefore sets work aside, and has other threads run its lookups first, many
 //! at once. The lookups' results are thrown away. They only fill the caches, so they cannot change an answer.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use crate::{Action, Disk, Ticket};
+use crate::{Action, Lookup, PrefetchClass, Ticket};
 
 /// The most lookups of one class that a part may have under way. This bounds both the queue of lookups and the
 /// memory that the waiting work holds.
@@ -15,19 +14,6 @@ const MOST_LOOKUPS: usize = 4096;
 
 /// Waiting work counts as one more lookup for every this many bytes that it holds.
 const BYTES_PER_LOOKUP: usize = 8 * 1024;
-
-/// A dry run of some reads of the disk. It has no effect but on the caches.
-#[derive(Clone)]
-pub struct Lookup(Arc<ReadDisk>);
-
-type ReadDisk = dyn Fn(&dyn Disk) + Send + Sync;
-
-/// Each class has its own threads and its own limit, so that no small read waits behind a download or a copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PrefetchClass {
-    Small,
-    Bulk,
-}
 
 /// Holds a part's work, of type `T`, until the lookups for that work have finished.
 pub struct Prefetcher<T> {
@@ -43,16 +29,6 @@ struct Waiting<T> {
     class: PrefetchClass,
     /// What it counts towards [`MOST_LOOKUPS`].
     load: usize,
-}
-
-impl Lookup {
-    pub fn new(read: impl Fn(&dyn Disk) + Send + Sync + 'static) -> Self {
-        Self(Arc::new(read))
-    }
-
-    pub fn run(&self, disk: &dyn Disk) {
-        (self.0)(disk);
-    }
 }
 
 impl<T> Default for Prefetcher<T> {

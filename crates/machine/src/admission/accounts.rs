@@ -10,11 +10,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keel_proof::map::MissingNode;
-use keel_proof::state::State;
-use keel_proof::{ProjectId, PublicKey, ServerId};
+use keel_proof::{PublicKey, ServerId};
 
 use crate::flow::{BanList, RateLimit};
+use crate::peer::KnownUser;
 use crate::{Instant, Link, Peer};
 
 /// The processor time a second that a limited account may use, normally and while it is throttled.
@@ -52,26 +51,6 @@ pub enum Account {
     Strangers,
     /// Clients' connections that lately sent something invalid.
     Offenders,
-}
-
-/// An administrator, an enrolled user, or a user with a right in a project.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct KnownUser {
-    pub key: PublicKey,
-    /// The founder of the project in which the user showed a right, and otherwise the user.
-    pub sponsor: PublicKey,
-}
-
-impl KnownUser {
-    /// A user who is known without any project.
-    pub fn alone(key: PublicKey) -> Self {
-        Self { key, sponsor: key }
-    }
-
-    /// A user who has a right in this project.
-    pub fn in_project(state: &State, project: ProjectId, key: PublicKey) -> Result<Self, MissingNode> {
-        Ok(Self { key, sponsor: state.founder(project)?.unwrap_or(key) })
-    }
 }
 
 impl Account {

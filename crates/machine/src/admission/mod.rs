@@ -22,9 +22,10 @@ use std::time::Duration;
 use keel_proof::{Directory, EpochChain, Invalid, RingId, Role, ServerId};
 use keel_wire::Message;
 
+pub use self::accounts::Account;
 use self::accounts::Accounts;
-pub use self::accounts::{Account, KnownUser};
 use self::table::{Row, Sender, Topic};
+pub use crate::peer::KnownUser;
 use crate::{Action, Event, Instant, Link, Notice, Peer};
 
 /// How long after a request its answers are admitted. By then every part has given up waiting.

@@ -1,0 +1,95 @@
+//! What a machine can read from its server's storage.
+
+use std::sync::Arc;
+
+use keel_proof::content::ChunkId;
+use keel_proof::map::NodeSource;
+use keel_proof::{Blob, RingId, Time};
+use keel_wire::admin::Space;
+
+/// Read access to the server's storage. Every part can read a [`Write`] here once the action has been carried out.
+///
+/// A chunk is either *kept*, which means stored durably until it is discarded, or only *cached*.
+pub trait Disk: Send + Sync {
+    /// The nodes of a ring's Merkle map.
+    fn nodes(&self, ring: RingId) -> Arc<dyn NodeSource>;
+
+    /// Reads a kept or cached chunk, and checks its hash. A damaged chunk is dropped from the store, and gives
+    /// `None`.
+    fn chunk(&self, id: &ChunkId) -> Option<Blob>;
+
+    /// Whether a kept chunk is intact on the device. Unlike [`Self::chunk`], this bypasses every cache.
+    fn is_sound(&self, id: &ChunkId) -> bool {
+        self.chunk(id).is_some()
+    }
+
+    /// The scrub's position, as last stored by [`Write::Scrubbed`].
+    fn scrubbed(&self) -> Option<Blob> {
+        None
+    }
+
+    /// The size and lease of a kept chunk, without reading its bytes. `None` if the chunk is absent or only cached.
+    fn kept(&self, id: &ChunkId) -> Option<Kept>;
+
+    fn size(&self, id: &ChunkId) -> Option<u64> {
+        self.kept(id).map(|kept| kept.size)
+    }
+
+    fn keeps(&self, id: &ChunkId) -> bool {
+        self.size(id).is_some()
+    }
+
+    /// Up to `limit` kept chunks whose ids follow `after`, in the order of their ids.
+    fn kept_after(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, Kept)>;
+
+    /// Whether so little space is left that new content should be declined.
+    fn nearly_full(&self) -> bool;
+
+    /// Whether reads have lately had to wait for the device. Only then is prefetching worth its cost.
+    fn is_cold(&self) -> bool {
+        false
+    }
+
+    /// Runs a lookup as far as it gets without waiting for the device, and tells whether it got to its end.
+    fn try_in_memory(&self, _: &Lookup) -> bool {
+        true
+    }
+
+    /// Runs lookups in parallel, and blocks until all have finished. Only for startup, when there is no other work
+    /// to hold up.
+    fn prefetch_and_wait(&self, _: Vec<Lookup>) {}
+
+    /// Used and free space, for status reports. `None` if the disk cannot tell.
+    fn space(&self) -> Option<Space> {
+        None
+    }
+}
+
+/// What the disk knows about a kept chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Kept {
+    pub size: u64,
+    /// When the chunk's last [`Lease`] ends. `None` if it never had one, as with content that came inside a block.
+    pub lease: Option<Time>,
+}
+
+impl Kept {
+    /// Reported for a chunk whose lease is unknown, because the disk lost the record of it.
+    pub const LOST_LEASE: Time = Time(0);
+}
+
+/// A dry run of some reads of the disk. It has no effect but on the caches.
+#[derive(Clone)]
+pub struct Lookup(Arc<ReadDisk>);
+
+type ReadDisk = dyn Fn(&dyn Disk) + Send + Sync;
+
+impl Lookup {
+    pub fn new(read: impl Fn(&dyn Disk) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(read))
+    }
+
+    pub fn run(&self, disk: &dyn Disk) {
+        (self.0)(disk);
+    }
+}
