@@ -1,4 +1,5 @@
-//! The work on the index that no vote waits for. The index may stall for a compaction, so it has a thread.
+//! The thread that updates the index and stores checkpoints. The index may stall for a compaction, so no vote waits
+//! for this thread.
 
 use std::io;
 use std::sync::mpsc::Receiver;
@@ -10,17 +11,19 @@ use crate::checkpoint::Checkpointer;
 use crate::chunks::Packed;
 use crate::{Completion, Shared};
 
-/// A lane waits once this many chores are waiting, which takes minutes at peak load.
+/// A pack writer blocks once this many chores are waiting. At peak load, that takes minutes.
 pub const CHORES: usize = 256;
 
 pub enum Chore {
+    /// Add a synced stretch of a pack to the index.
     Index(Packed),
-    /// The part's earlier writes are durable.
+    /// Store a checkpoint. The part's earlier writes are durable already.
     Checkpoint(Part, Ticket, Vec<Snapshot>),
+    /// Delete the checkpoint and the nodes of a ring that this server has left.
     Abandon(RingId),
 }
 
-/// Runs until every lane has stopped.
+/// Runs until every pack writer has stopped.
 pub fn run(shared: &Shared, mut checkpointer: Checkpointer, chores: Receiver<Chore>) -> io::Result<()> {
     for chore in chores {
         match chore {

@@ -1,7 +1,7 @@
-//! Each ring's latest certified state on disk.
+//! Checkpoints: each ring's latest certified state on disk.
 //!
-//! A checkpoint's nodes go first, and the record that names its root last. Nodes that it no longer has stay
-//! for a while, since older states are still being read and copied.
+//! A checkpoint's nodes are written first, and the record that names its root last. Nodes that the new state no
+//! longer uses stay for a while, since older states are still being read and copied.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -19,7 +19,7 @@ use crate::index::{Index, Table};
 use crate::inherited_nodes::InheritedNodes;
 use crate::nodes::{Collection, Collector, Nodes};
 
-/// What a disk keeps of a [`Snapshot`] besides its nodes. It is a claim like any other until verified.
+/// What is stored of a [`Snapshot`] besides its nodes. It is not trusted until it has been verified again.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     epoch_changes: Vec<EpochChange>,
@@ -32,7 +32,7 @@ impl Checkpoint {
         Self { epoch_changes, certificate: snapshot.certificate.clone().into_inner() }
     }
 
-    /// The snapshots of those checkpoints that verify and have their root node.
+    /// Returns the snapshots of those checkpoints that verify, and whose root node is present.
     pub fn verify_all(
         checkpoints: BTreeMap<RingId, Self>,
         directory: &Directory,
@@ -46,7 +46,8 @@ impl Checkpoint {
                 tracing::warn!("the checkpoint of ring {ring} is damaged, and is dropped");
                 continue;
             };
-            // The catalog comes first, and names the rings that are younger than the cluster.
+            // The catalog is ring 0, so it comes first. Its state names the rings that were made after the
+            // founding.
             if ring == RingId::CATALOG {
                 snapshot.state.layout().into_iter().flatten().for_each(|record| directory.amend(record));
             }
@@ -70,15 +71,17 @@ impl Checkpoint {
     }
 }
 
+/// Stores checkpoints, and decides when map nodes may be collected.
 pub struct Checkpointer {
     index: Index,
     nodes: Arc<Nodes>,
     collections: SyncSender<Vec<Collection>>,
+    /// The header of each ring's stored checkpoint.
     latest: BTreeMap<RingId, Header>,
-    /// The rings that were just checkpointed, and the size of their new nodes.
+    /// The rings that were just checkpointed, each with the size of its new nodes.
     written: BTreeMap<RingId, usize>,
     collectors: BTreeMap<RingId, Collector>,
-    /// The rings that this server has left, while any of their nodes remain.
+    /// The rings that this server has left, and whose nodes are not yet deleted.
     abandoned: BTreeSet<RingId>,
     inherited_nodes: InheritedNodes,
 }
@@ -119,7 +122,8 @@ impl Checkpointer {
             let goes_back =
                 previous.is_some_and(|(epoch, height)| snapshot.epoch_chain.has_lost(epoch, height));
             if goes_back {
-                // ⚠ The collector went by a state that is lost, and what that state lacked is coming back.
+                // ⚠ A recovery has discarded the stored state. The collector judged nodes by that state, and nodes
+                // that it took for dead may be live again.
                 self.cancel_collector(ring);
                 self.nodes.archive(ring).reinstate();
             }
@@ -132,7 +136,8 @@ impl Checkpointer {
         self.index.sync()
     }
 
-    /// Drops a ring's checkpoint now, and its nodes by and by, unless it has been joined again.
+    /// Deletes a ring's checkpoint now, and its nodes once no child ring needs them. Does nothing if the ring has
+    /// been joined again.
     pub fn abandon(&mut self, ring: RingId) -> io::Result<()> {
         if !self.nodes.is_left(ring) {
             return Ok(());
@@ -146,7 +151,8 @@ impl Checkpointer {
         batch.commit().and_then(|()| self.index.sync()).and_then(|()| self.collect())
     }
 
-    /// Deletes the nodes of abandoned rings, and queues a step of the collector for each ring that was checkpointed.
+    /// The work that follows a checkpoint. It copies some inherited nodes, deletes the nodes of abandoned rings,
+    /// and queues a step of the collector for each ring that was checkpointed.
     pub fn collect(&mut self) -> io::Result<()> {
         self.inherited_nodes.repay(|ring| self.latest.get(&ring).map(|header| header.root))?;
         for ring in self.abandoned.extract_if(.., |ring| !self.inherited_nodes.bind(*ring)) {
@@ -164,7 +170,7 @@ impl Checkpointer {
         Ok(())
     }
 
-    /// Waits for the step that is under way, and calls off those that are queued.
+    /// Waits for the collector's present step, and cancels its queued steps.
     fn cancel_collector(&mut self, ring: RingId) {
         self.written.remove(&ring);
         self.collectors.remove(&ring).iter().for_each(Collector::cancel);
@@ -175,7 +181,7 @@ impl Checkpointer {
 mod tests {
     use super::*;
 
-    /// If this fails, raise the data folder's format with the bytes.
+    /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]
     fn the_bytes_of_a_checkpoint() {
         let certificate =

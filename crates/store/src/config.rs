@@ -12,9 +12,10 @@ pub struct Config {
     pub cache_bytes: u64,
     /// For caches and write buffers: half for Merkle nodes, a quarter each for content and the index.
     pub memory_bytes: u64,
-    /// How long a state can still be read after a checkpoint has replaced it, while that takes little space.
+    /// How long an old state can still be read after a checkpoint has replaced it. The period is cut short if such
+    /// states take much space.
     pub node_grace: Duration,
-    /// Makes every sync take this much longer, to try out a slower disk.
+    /// Makes every sync take this much longer, to test with a slower disk.
     pub sync_delay: Duration,
 }
 
@@ -28,7 +29,7 @@ impl Config {
         Self { role, cache_bytes: 4 << 30, memory_bytes, node_grace, sync_delay: Duration::ZERO }
     }
 
-    /// The part of the cache that is in memory: all of it, if it fits.
+    /// How much of the chunk cache is in memory. A small cache is in memory entirely.
     pub(crate) fn hot_bytes(&self) -> u64 {
         let room = self.memory_bytes / 4;
         if self.cache_bytes <= room { self.cache_bytes } else { room.min(self.cache_bytes / 4) }

@@ -1,4 +1,4 @@
-//! What every part of the store asks of the file system. All syncs go through here.
+//! The store's helpers for the file system. Every sync goes through a [`Device`].
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::{io, thread};
 use keel_machine::Space;
 use rustix::io::Errno;
 
-/// Below this much free space a disk is nearly full, unless that is more than a tenth of it.
+/// A disk is nearly full below this much free space, or below a tenth of its size if that is less.
 const RESERVE_BYTES: u64 = 2 << 30;
 
 #[derive(Clone, Copy, Default)]
@@ -26,7 +26,7 @@ impl Device {
         File::open(folder)?.sync_all().map(|()| self.delay())
     }
 
-    /// Makes it durable that this file or folder exists.
+    /// Makes the existence of this file or folder durable, by syncing its parent folder.
     pub fn sync_name(self, path: &Path) -> io::Result<()> {
         self.sync_folder(path.canonicalize()?.parent().unwrap_or(path))
     }
@@ -36,11 +36,11 @@ impl Device {
     }
 }
 
-/// Of the file system that holds this folder.
+/// The free and total space of the file system that holds this folder.
 pub fn space_under(folder: &Path) -> Option<Space> {
     let disk = rustix::fs::statvfs(folder).ok()?;
     let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-    // As `df` counts: blocks that are reserved for others are no part of it.
+    // Count as `df` does, and leave out the blocks that are reserved for other users.
     let usable = disk.f_blocks.saturating_sub(disk.f_bfree) + disk.f_bavail;
     Some(Space { free: bytes(disk.f_bavail), total: bytes(usable) })
 }
@@ -50,7 +50,7 @@ pub fn nearly_full(folder: &Path) -> bool {
         .is_ok_and(|disk| disk.f_bavail < (RESERVE_BYTES / disk.f_frsize.max(1)).min(disk.f_blocks / 10))
 }
 
-/// Gives a stretch of a file back to the file system. It then reads as zeros.
+/// Punches a hole in a file: the range's space is freed, and the range then reads as zeros.
 #[cfg(target_os = "linux")]
 pub fn punch(path: &Path, range: Range<u64>) -> io::Result<()> {
     use rustix::fs::{FallocateFlags as Flags, fallocate};
@@ -81,7 +81,7 @@ pub fn numbers_in(folder: &Path) -> io::Result<Vec<u64>> {
     Ok(numbers)
 }
 
-/// Keeps a damaged folder for the operator as `NAME.damaged`, in place of the last one.
+/// Renames a damaged folder to `NAME.damaged`, for the operator to inspect. This replaces any earlier such folder.
 pub fn set_aside(folder: &Path) -> io::Result<()> {
     let aside = folder.with_extension("damaged");
     remove_folder(&aside)?;

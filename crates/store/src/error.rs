@@ -1,4 +1,5 @@
-//! Why a store cannot open, or cannot go on. Damage is not among the reasons: what is damaged is dropped.
+//! Why a store cannot open, or cannot go on. Damaged data is not among the reasons: it is dropped, and fetched
+//! again from peers.
 
 use std::io;
 use std::path::{Path, PathBuf};

@@ -1,18 +1,18 @@
-//! Which version of Keel may use a data folder.
+//! The version of a data folder's layout, which decides whether this version of Keel may use the folder.
 //!
-//! To another version, the index and the log's records would only look damaged, and be thrown away. The
-//! number is in a file's name, where no bad sector can change it.
+//! Without this check, another version would take the index and the log for damaged, and throw them away. The
+//! number is in a file's name, so a bad sector in the file cannot change it.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-/// Rises with any change to what a data folder holds.
+/// Raise this with any change to what a data folder holds.
 const FORMAT: &str = "4";
 
 const PREFIX: &str = "format-";
 
-/// Marks a folder that has no mark yet.
+/// Fails if the folder is marked with another format. Otherwise marks it with this one.
 pub fn check(folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();
@@ -31,7 +31,8 @@ pub fn check(folder: &Path) -> io::Result<()> {
 mod tests {
     use keel_proof::{Blob, Hash};
 
-    /// If this fails, old disks would read as damaged: raise `FORMAT`, and the log's own, with the bytes.
+    /// If this test fails, old folders would read as damaged: raise `FORMAT`, and the log's own format, along with
+    /// the change.
     #[test]
     fn the_bytes_of_a_new_vote_log() {
         let folder = tempfile::tempdir().unwrap();

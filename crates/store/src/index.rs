@@ -1,8 +1,8 @@
-//! The tables that grow with the file count, in an LSM tree (fjall) with bounded memory.
+//! The index: the tables that grow with the number of files, in an LSM tree (fjall) with bounded memory.
 //!
-//! Nothing here is irreplaceable: the chunks' places can be rebuilt from the packs, and a ring's state
-//! copied from peers. So a damaged entry is "not found", and is written again. An index that no longer
-//! opens, or that stopped the server and then fails a full read, is set aside.
+//! Nothing here is irreplaceable. The chunks' locations can be rebuilt from the packs, and a ring's state can be
+//! copied from peers. So a damaged entry reads as "not found", and is written again. The whole index is set aside
+//! if it no longer opens, or if it stopped the server and then fails a full read.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::Excluded;
@@ -18,24 +18,25 @@ use keel_proof::encode;
 
 use crate::device::{self, Device};
 
-/// A file in the index's folder which asks for a full read at the next start.
+/// The name of a marker file in the index's folder. If it exists, the next start reads the whole index to check for
+/// damage.
 const SUSPECT: &str = "suspect";
 
 #[derive(Clone, Copy, BorshSerialize)]
 pub enum Table {
     /// Where each kept chunk is.
     Chunks,
-    /// How much of each pack `Chunks` covers.
+    /// For each pack, the offset up to which its chunks are in `Chunks`.
     Packs,
     /// Each ring's latest checkpoint.
     Checkpoints,
-    /// Until when each chunk that the depot handled may not be discarded.
+    /// The leases of each chunk that has any.
     Leases,
     /// How much has been discarded from each pack.
     Losses,
     /// The ancestors whose nodes each new child ring still reads.
     InheritedNodes,
-    /// One note, of how far the scrub has come.
+    /// A single entry: the position that the scrub has reached.
     Scrub,
 }
 
@@ -48,7 +49,7 @@ pub struct Index {
     entries: Keyspace,
 }
 
-/// Changes that a crash keeps all or none of, and only along with those committed before.
+/// An atomic set of changes. A batch survives a crash only if all the batches committed before it do.
 pub struct Batch<'a> {
     index: &'a Index,
     changes: fjall::OwnedWriteBatch,
@@ -97,7 +98,7 @@ impl Index {
         self.try_get(table, key).ok()?
     }
 
-    /// For whoever would delete something on the strength of "not found".
+    /// Like [`Self::get`], but an unreadable entry is an error. Use this where "not found" would allow a deletion.
     pub fn try_get<V: BorshDeserialize>(
         &self,
         table: Table,
@@ -114,7 +115,7 @@ impl Index {
         self.after(table, None::<()>)
     }
 
-    /// In the order of the keys' bytes.
+    /// The entries after `key`, in the order of the keys' bytes. The iterator ends at the first read that fails.
     pub fn after<K: BorshDeserialize, V: BorshDeserialize>(
         &self,
         table: Table,
@@ -153,7 +154,8 @@ impl Index {
 
     fn written(&self, result: fjall::Result<()>) -> io::Result<()> {
         result.map_err(|error| match error {
-            // A compaction failed and did not say why. If it met damage, it would fail after every start.
+            // A compaction failed and did not say why. If it met damage, it would fail again after every start, so
+            // leave a marker that has the next start check.
             fjall::Error::Poisoned if device::nearly_full(&self.folder) => io::ErrorKind::StorageFull.into(),
             fjall::Error::Poisoned => fs::write(self.folder.join(SUSPECT), "").err().unwrap_or(to_io(error)),
             error => to_io(error),
@@ -176,7 +178,8 @@ impl Batch<'_> {
     }
 }
 
-/// Whatever did not come from the operating system is a complaint about the data.
+/// Converts the library's error. Any error that did not come from the operating system is taken to mean damaged
+/// data.
 fn to_io(error: fjall::Error) -> io::Error {
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
@@ -189,7 +192,7 @@ fn to_io(error: fjall::Error) -> io::Error {
 mod tests {
     use super::*;
 
-    /// If this fails, raise the data folder's format with the bytes.
+    /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]
     fn the_byte_of_every_table() {
         use Table::*;

@@ -1,7 +1,8 @@
-//! A child ring begins with a state whose nodes are stored under its parent. It borrows them, so that a split
-//! does not wait for a copy, and copies them in the background.
+//! A child ring begins with a state whose nodes are stored under its ancestors. It reads them from there at first,
+//! so that a split does not wait for a copy, and copies them in the background.
 //!
-//! While a loan is open, no node of any ring of that family is deleted. Afterwards each ring has its own.
+//! Until that copy is complete, no node is deleted from any ring that descends from the same founded ring.
+//! Afterwards each ring has its own nodes.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,7 +19,8 @@ const STEPS: usize = 50_000;
 pub struct InheritedNodes {
     index: Index,
     nodes: Arc<Nodes>,
-    /// The nodes still to visit. A walk that a restart cut short begins again, at the latest root.
+    /// The child rings that are still copying, each with the nodes that its walk has yet to visit. `None` before
+    /// the walk has begun. After a restart the walk begins again, at the latest root.
     open: BTreeMap<RingId, Option<Vec<Hash>>>,
 }
 
@@ -32,7 +34,7 @@ impl InheritedNodes {
         Self { index, nodes, open }
     }
 
-    /// For a ring's first checkpoint, which is stored by the same batch.
+    /// Records which ancestors a ring inherits nodes from, in the batch that stores the ring's first checkpoint.
     pub fn begin(&mut self, epoch_chain: &EpochChain, batch: &mut Batch) {
         let (ring, lenders) = (epoch_chain.ring(), epoch_chain.ancestors());
         if !lenders.is_empty() {
@@ -42,6 +44,7 @@ impl InheritedNodes {
         }
     }
 
+    /// Records that a ring no longer reads its ancestors' nodes.
     pub fn end(&mut self, ring: RingId, batch: &mut Batch) {
         batch.remove(Table::InheritedNodes, &ring);
         self.nodes.set_lenders(ring, Vec::new());
@@ -53,13 +56,13 @@ impl InheritedNodes {
         self.open.keys().any(|borrower| borrower.founded() == ring.founded())
     }
 
-    /// Copies some borrowed nodes. `root` gives that of a ring's checkpoint.
+    /// Copies the next inherited nodes of one child ring. `root` gives the root of a ring's checkpoint.
     pub fn repay(&mut self, root: impl Fn(RingId) -> Option<Hash>) -> io::Result<()> {
         let Some((&ring, walk)) = self.open.iter_mut().next() else { return Ok(()) };
         let (wanted, mut borrowed) = (walk.get_or_insert_with(|| Vec::from_iter(root(ring))), Vec::new());
         for _ in 0..STEPS {
             let Some(hash) = wanted.pop() else { break };
-            // A node that nobody has is damage, which the ring mends when it meets it.
+            // A node that no ring has is damage. The ring repairs that when it next needs the node.
             let borrow = || self.nodes.borrowed(ring, &hash).inspect(|node| borrowed.push(Arc::clone(node)));
             if let Some(node) = self.nodes.own(ring, &hash).or_else(borrow) {
                 wanted.extend(node.children());

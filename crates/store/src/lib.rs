@@ -1,16 +1,17 @@
 //! A server's disk: it carries out the writes, syncs and checkpoints of the machines, and serves their reads.
 //!
 //! ```text
-//! log/     votes and the voting key    all that was synced, or amnesia
-//! packs/   chunks kept for good        append-only, one open pack for each part; rewritten when wasteful
-//! nodes/   each ring's Merkle map      append-only; rewritten when mostly dead; copied from peers if damaged
-//! index/   chunks' places, leases, checkpoints; rebuilt from packs and peers if damaged
-//! cache/   evictable chunks            never synced, emptied at each start
-//! format-4 an empty file; its name says how the rest is laid out
+//! log/     the vote log, with the voting keys   recovered whole, or not at all
+//! packs/   kept chunks                          append-only; one open pack for each part; compacted when wasteful
+//! nodes/   each ring's Merkle map               append-only; compacted when mostly dead; copied from peers if damaged
+//! index/   chunk locations, leases, checkpoints rebuilt from the packs and from peers if damaged
+//! cache/   cached chunks                        never synced; emptied at each start
+//! format-N an empty file, whose name gives the version of this layout
 //! ```
 //!
-//! A write is made readable and queued on the caller's thread. The part's lane puts it on disk, and a
-//! background thread indexes it. The ring's writes reach their lane by way of the WAL writer, which keeps the log.
+//! The caller's thread makes a write readable, and queues it. Each part has a *pack writer*, a thread that puts the
+//! part's writes on disk, and a background thread then indexes them. The writes of the consensus part go to the WAL
+//! writer first, which appends to the vote log and passes everything else to that part's pack writer.
 
 pub mod log;
 pub mod wal_writer;
@@ -60,16 +61,17 @@ use readers::{BULK_THREADS, Readers, SMALL_THREADS};
 use shared::Shared;
 use wal_writer::thread::WalThread;
 
-/// Under a second of a busy primary's log.
+/// The size of a segment of the vote log. A busy primary fills one in under a second.
 const SEGMENT_BYTES: u64 = 16 << 20;
 
-/// Checkpoints wait for the collector of nodes once it is this many behind them.
+/// Checkpoints wait for the collector of map nodes once it is this many checkpoints behind.
 const COLLECTOR_LAG: usize = 8;
 
-/// What a cache in memory gives to items that were used again. The rest keeps what was just prefetched until its use.
+/// The share of an in-memory cache that goes to items which were used more than once. The rest holds new items, so
+/// that a prefetched item lasts until it is used.
 const HOT_SHARE: f64 = 0.75;
 
-/// Reported from the store's own threads, which must not be kept waiting.
+/// The end of some background work. The store's own threads report it, so the callback must not block.
 #[derive(Debug)]
 pub enum Completion {
     Synced(Part, Ticket),
@@ -79,21 +81,23 @@ pub enum Completion {
     Failed(Error),
 }
 
-/// Dropping it finishes what is queued, and frees the folder. Killing the process instead is always safe.
+/// An open data folder, and the threads that write to it. Dropping the store finishes the queued work and unlocks
+/// the folder. Killing the process instead is always safe.
 pub struct Store {
     shared: Arc<Shared>,
-    /// The ring has its own, so that no vote waits behind a client's read.
+    /// The consensus part has its own prefetch threads, so that no vote waits behind a client's read.
     ring_readers: Readers,
     other_readers: Readers,
     bulk_readers: Readers,
+    /// Each part's queue of writes.
     queues: Vec<(Part, Arc<Queue<Job>>)>,
-    /// Dropping it stops the compactor.
+    /// Dropping this sender stops the compactor.
     compacting: Option<mpsc::Sender<()>>,
     threads: Vec<thread::JoinHandle<()>>,
     _lock: Lock,
 }
 
-/// Makes a new primary's folder, with one record in its vote log.
+/// Makes a new primary's data folder, with one record in its vote log.
 pub fn found(folder: &Path, first_record: Blob) -> Result<(), Error> {
     let at = |error| Error::at(folder, error);
     let _lock = lock(folder)?;
@@ -115,7 +119,8 @@ impl Store {
         report: impl Fn(Completion) + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
         let at = |error| Error::at(folder, error);
-        // The index's library panics without one, which would look like damage.
+        // The index's library panics if the process has no working directory, and that panic would be taken for
+        // damage.
         std::env::current_dir().map_err(|_| Error::Homeless)?;
         let _lock = lock(folder)?;
         let shared = Arc::new(Shared::open(folder, config, Box::new(report)).map_err(at)?);
@@ -153,7 +158,7 @@ impl Store {
         self.shared.clone()
     }
 
-    /// Returns at once, unless the part is tens of megabytes ahead of the disk.
+    /// Makes a write readable, and queues it. This blocks only if the part is tens of megabytes ahead of the disk.
     pub fn write(&self, part: Part, write: Write) {
         let (queue, kept) = (self.queue(part), &self.shared.kept);
         match &write {
@@ -178,7 +183,8 @@ impl Store {
                 return;
             }
             Write::Pin(ring, time, pinned) => {
-                // A copy begins so, and counts on the nodes that it finds.
+                // A state transfer begins with a pin, and relies on the nodes that it finds here. So they must not
+                // be deleted.
                 if part == Part::Reads {
                     self.shared.nodes.keep(*ring);
                 }
@@ -215,7 +221,8 @@ impl Store {
         readers.start(lookups, move || (shared.report)(Completion::Prefetched(part, ticket)));
     }
 
-    /// For the depot's changes to the index, which are made at once so that it reads its own writes.
+    /// Reports an error as fatal, and returns a default in place of the result. This is for the chunks part's
+    /// changes to the index, which are made on that part's own thread so that it can read them back at once.
     fn or_fail<T: Default>(&self, result: io::Result<T>) -> T {
         result.unwrap_or_else(|error| {
             self.queue(Part::Chunks).close();
@@ -225,9 +232,11 @@ impl Store {
     }
 
     fn queue(&self, part: Part) -> &Queue<Job> {
-        &self.queues.iter().find(|(owner, _)| *owner == part).expect("a secondary has a tree only").1
+        &self.queues.iter().find(|(owner, _)| *owner == part).expect("a secondary has only a reads part").1
     }
 
+    /// Starts the writing threads. `unflushed` are the chunks that were recovered from the vote log, and must be
+    /// written to a pack again.
     fn start(
         &mut self,
         checkpointer: Checkpointer,
@@ -300,7 +309,8 @@ impl Drop for Store {
 struct Lock(File);
 
 impl Drop for Lock {
-    /// Closing is not enough: a child process that is being started has a copy of the file for a moment.
+    /// Unlocks explicitly. Closing the file is not enough, because a child process that is being started has a copy
+    /// of the descriptor for a moment.
     fn drop(&mut self) {
         self.0.unlock().ok();
     }

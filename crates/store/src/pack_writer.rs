@@ -1,7 +1,7 @@
-//! A lane carries out one part's writes, in order, on its own thread and into its own packs. So an
-//! upload's megabytes are never in the same sync as a vote.
+//! A pack writer carries out one part's writes, in order, on its own thread and into its own packs. So an upload's
+//! megabytes are never in the same sync as a vote.
 //!
-//! Whatever queues up during one commit goes into the next: that is the group commit.
+//! It uses group commit: whatever is queued during one commit goes into the next.
 
 use std::io;
 use std::sync::Arc;
@@ -19,17 +19,19 @@ use crate::queue::Queue;
 
 use crate::{Completion, Shared};
 
-/// A lane commits unasked after this much, so that no sync, its own or another's, meets a flood.
+/// A writer commits after this many bytes even if nobody has asked, so that no sync on this disk has a large
+/// backlog to flush.
 pub const UNSYNCED_BYTES: usize = 4 << 20;
 
+/// An item in a part's queue.
 pub enum Job {
     Write(Write),
-    /// The place of a chunk that was discarded.
+    /// Free the space of a chunk that was discarded.
     Free(Place),
-    /// Has all the lane's chunks indexed now, since only an indexed chunk can be discarded.
+    /// Have all this writer's chunks indexed now, since only an indexed chunk can be discarded.
     Index,
     Sync(Ticket),
-    /// A sync that the WAL writer asks for.
+    /// A sync for the WAL writer, which is answered on this channel.
     Confirm(Sender<()>),
     Checkpoint(Ticket, Vec<Snapshot>),
 }
@@ -40,13 +42,15 @@ pub struct PackWriter {
     chores: SyncSender<Chore>,
     packer: Packer,
 
+    /// The chunks to add to the cache after the present run of jobs.
     cached: Vec<(ChunkId, Blob)>,
     unsynced_bytes: usize,
     unsynced_nodes: bool,
-    /// Waiting for the next commit.
+    /// The highest ticket that the next commit answers.
     ticket: Option<Ticket>,
     must_index: bool,
     confirms: Vec<Sender<()>>,
+    /// The chores to hand to the background thread after the next commit.
     checkpoints: Vec<Chore>,
 }
 
@@ -78,8 +82,8 @@ impl PackWriter {
         }
     }
 
-    /// Runs until the queue is closed. After an error nothing more is confirmed: a sync that failed
-    /// once may succeed the next time, having dropped the data.
+    /// Runs until the queue is closed, or until the first error. A failed sync must not be retried: the kernel may
+    /// have dropped the data, and would then report success.
     pub fn run(mut self, queue: &Queue<Job>) -> io::Result<()> {
         while let Some(jobs) = queue.take() {
             let mut freed = Vec::new();
@@ -123,7 +127,7 @@ impl PackWriter {
         }
         match write {
             Write::Record(_) | Write::Mark | Write::Forget | Write::Shred => {
-                unreachable!("only the ring writes to the vote log")
+                unreachable!("only the consensus part writes to the vote log")
             }
             Write::Chunk(id, bytes) => self.packer.append(id, &bytes)?,
             Write::Lease(id, _) | Write::Adopt(id) => self.packer.adopt(id)?,
@@ -143,6 +147,7 @@ impl PackWriter {
         Ok(())
     }
 
+    /// Syncs everything written so far, and then answers whoever waits for that.
     fn commit(&mut self) -> io::Result<()> {
         if let Some(pack) = self.packer.write_out()? {
             self.shared.device.sync(&pack)?;
@@ -150,7 +155,8 @@ impl PackWriter {
         if std::mem::take(&mut self.unsynced_nodes) {
             self.shared.nodes.sync()?;
         }
-        // The depot's leases are in the index, and may be from before a restart.
+        // The chunks part's leases are in the index. Always sync it, since a lease from before a restart may not be
+        // durable yet.
         if self.part == Part::Chunks && self.ticket.is_some() {
             self.shared.index.sync()?;
         }

@@ -1,7 +1,7 @@
 //! Reads of files, and whether they have to wait for the device.
 //!
-//! Every read first asks the kernel for the bytes without waiting. That tells the store that its data has outgrown
-//! the page cache, and lets a machine's thread try a lookup at no risk of a stall.
+//! Every read first asks the kernel for the bytes without blocking. A failure tells the store that its data has
+//! outgrown the page cache. It also lets a machine's thread try a lookup with no risk of a stall.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -13,39 +13,42 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// A disk counts as cold once reads have waited for the device for this much of a second. Prefetching costs a busy
-/// primary a fifth more processor time, and a kernel evicts a few pages even when memory is plentiful.
+/// A disk counts as cold, and prefetching starts, once reads have waited for the device for this long within one
+/// second. The threshold is above zero because prefetching costs a busy primary a fifth more processor time, and a
+/// kernel evicts a few pages even when memory is plentiful.
 const COLD_FROM: Duration = Duration::from_millis(40);
 
 /// The disk then counts as cold for this long.
 const COLD_FOR: Duration = Duration::from_secs(30);
 
-/// To copy and check more than this takes as long as a read of the device.
+/// Copying and checking more than this many bytes takes as long as a read from the device.
 const LONG_READ_BYTES: usize = 128 << 10;
 
 thread_local! {
-    /// Set during [`without_waiting`], to whether a read has been refused.
+    /// `Some` during [`without_waiting`], where it says whether a read has been refused.
     static REFUSED: Cell<Option<bool>> = const { Cell::new(None) };
 }
 
 pub struct PageCache {
-    /// The file system has no device behind it.
+    /// Whether the file system is in memory, so that no read can wait for a device.
     holds_everything: bool,
     opened: Instant,
-    /// In milliseconds since it was opened.
+    /// Until when the disk counts as cold, in milliseconds since `opened`.
     cold_until: AtomicU64,
     /// The latest second in which a read waited, counted from `opened`, and how long all reads waited in that second.
     waited: Mutex<(u64, Duration)>,
 }
 
-/// Runs `reads`, in which any read fails that is long or would wait for the device. Tells whether none did.
+/// Runs `reads`, during which any read fails if it is long or would wait for the device. Returns whether none
+/// failed in that way.
 pub fn without_waiting(reads: impl FnOnce()) -> bool {
     REFUSED.set(Some(false));
     reads();
     REFUSED.take() == Some(false)
 }
 
-/// For a read that may have to wait. It fails with [`ErrorKind::WouldBlock`] during [`without_waiting`].
+/// Call this before a read that may have to wait. It fails with [`ErrorKind::WouldBlock`] during
+/// [`without_waiting`].
 pub fn ask_to_wait() -> io::Result<()> {
     if REFUSED.get().is_none() {
         return Ok(());
@@ -87,7 +90,7 @@ impl PageCache {
         Ok(bytes)
     }
 
-    /// `began` is counted from `opened`.
+    /// Records that a read waited for the device. `began` is counted from `opened`.
     fn count_wait(&self, began: Duration, wait: Duration) {
         let mut waited = self.waited.lock();
         let earlier = if waited.0 == began.as_secs() { waited.1 } else { Duration::ZERO };
@@ -98,7 +101,8 @@ impl PageCache {
     }
 }
 
-/// Opens a file of which scattered pieces will be read. The kernel's readahead would multiply each read.
+/// Opens a file for scattered reads, with the kernel's readahead off. Readahead would multiply the size of each
+/// read.
 pub fn open_for_random_reads(path: &Path) -> io::Result<File> {
     File::open(path).inspect(os::advise_random_reads)
 }
@@ -118,7 +122,8 @@ mod os {
         statfs(folder).is_ok_and(|system| system.f_type as u64 == TMPFS_MAGIC)
     }
 
-    /// Gives how many bytes were read. That is none on a file system that cannot say what is cached.
+    /// Reads only what is in the page cache, and returns how many bytes that was. A file system without support for
+    /// this gives 0.
     pub fn read_cached(file: &File, bytes: &mut [u8], offset: u64) -> usize {
         preadv2(file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT).unwrap_or(0)
     }

@@ -1,13 +1,14 @@
-//! The way from a machine to its lane: bounded in bytes, and quiet until there is a reason to wake.
+//! The queue from a machine to its writing thread. It is bounded in bytes, and wakes the thread only when there is
+//! enough to do, or something urgent.
 
 use std::mem;
 
 use parking_lot::{Condvar, Mutex};
 
-/// Less than this waits for company, or for a job that someone is waiting for.
+/// The thread is woken once this many bytes are queued, or sooner for an urgent job.
 const WAKE_BYTES: usize = 256 << 10;
 
-/// With this much not yet written, the machine waits for the disk.
+/// Once this many bytes are waiting to be written, the machine blocks.
 const FULL_BYTES: usize = 64 << 20;
 
 pub struct Queue<T> {
@@ -18,8 +19,10 @@ pub struct Queue<T> {
 struct State<T> {
     jobs: Vec<T>,
     queued_bytes: usize,
-    /// Of the jobs last taken, which are in memory until they are released, or the lane comes back for more.
+    /// The size of the jobs that were taken last. They count until they are released, or until the thread takes
+    /// more.
     taken_bytes: usize,
+    /// Whether the thread should wake.
     due: bool,
     closed: bool,
 }
@@ -30,13 +33,14 @@ impl<T> Queue<T> {
         Self { state: Mutex::new(state), changed: Condvar::new() }
     }
 
-    /// Whether the lane is far enough behind that optional work should be dropped.
+    /// Whether the writing thread is so far behind that optional work should be dropped.
     pub fn is_busy(&self) -> bool {
         let state = self.state.lock();
         state.queued_bytes + state.taken_bytes >= FULL_BYTES / 2
     }
 
-    /// Waits while the queue is full. A closed queue drops the job.
+    /// Adds a job, and blocks while the queue is full. An `urgent` job wakes the thread at once. A closed queue
+    /// drops the job.
     pub fn push(&self, job: T, bytes: usize, urgent: bool) {
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |s| !s.closed && s.queued_bytes + s.taken_bytes >= FULL_BYTES);
@@ -61,7 +65,7 @@ impl<T> Queue<T> {
         Some(mem::take(&mut state.jobs)).filter(|jobs| !jobs.is_empty())
     }
 
-    /// Makes room for as much as has been written, so that the machine never waits for more than one sync.
+    /// Frees room for bytes that have been written, so that a blocked machine never waits for more than one sync.
     pub fn release(&self, bytes: usize) {
         let mut state = self.state.lock();
         state.taken_bytes = state.taken_bytes.saturating_sub(bytes);

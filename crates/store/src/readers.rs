@@ -1,6 +1,7 @@
-//! The threads that run one kind of prefetch. Each blocks on one read, so together they keep the device's queue full.
+//! A pool of threads for one class of prefetch. Each thread blocks on one read, so together they keep the device's
+//! queue full.
 //!
-//! A thread starts only when all the others are busy, so a server whose data fits in memory has none.
+//! A thread is started only when all the others are busy, so a server whose data fits in memory has none.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use keel_machine::{Disk, Lookup};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 pub const SMALL_THREADS: usize = 16;
-/// Large chunks keep a processor busy, at over a gigabyte a second for each thread.
+/// Fewer threads, because reading large chunks keeps a processor busy. Each thread reads over a gigabyte a second.
 pub const BULK_THREADS: usize = 4;
 
 pub struct Readers {
@@ -33,7 +34,8 @@ struct State {
     is_closed: bool,
 }
 
-/// The lookups of one prefetch share it, so it is dropped after the last of them.
+/// Calls a function when it is dropped. The lookups of one prefetch share it, so that happens after the last of
+/// them.
 struct OnFinish(Box<dyn Fn() + Send + Sync>);
 
 impl Drop for OnFinish {
@@ -62,7 +64,8 @@ impl Readers {
                 state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(move || pool.run()));
             }
         }
-        // If no thread can be started, the machine must read for itself.
+        // If no thread could be started, drop the lookups. The prefetch then finishes at once, and the machine does
+        // its own reads.
         if state.threads.is_empty() {
             state.lookups.clear();
         }
@@ -73,7 +76,7 @@ impl Readers {
 pub fn run_all(disk: &dyn Disk, lookups: &[Lookup]) {
     thread::scope(|scope| {
         for share in lookups.chunks(lookups.len().div_ceil(SMALL_THREADS).max(1)) {
-            // A lookup that is not run is only slower later.
+            // If a thread cannot be started, its lookups are skipped, which only makes later reads slower.
             _ = thread::Builder::new().spawn_scoped(scope, move || share.iter().for_each(|it| it.run(disk)));
         }
     });

@@ -1,4 +1,4 @@
-//! What the store's threads have in common, which is also the [`Disk`] that the machines read.
+//! The state that the store's threads share. It is also the [`Disk`] that the machines read.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,7 +19,7 @@ use crate::nodes::Nodes;
 use crate::page_cache::{self, PageCache};
 use crate::{Completion, Config, readers};
 
-/// Every save asks whether the disk is nearly full. The file system is asked this often.
+/// How often the file system is asked for its free space. The answer is cached because every save needs it.
 const SPACE_CHECK_SPACING: Duration = Duration::from_millis(20);
 
 pub struct Shared {
@@ -44,7 +44,7 @@ impl Shared {
     ) -> io::Result<Self> {
         let device = Device { sync_delay: config.sync_delay };
         let page_cache = Arc::new(PageCache::under(folder));
-        // First, since it frees space.
+        // Open the cache first, since emptying it frees space.
         let cache_bytes = config.cache_bytes - config.hot_bytes();
         let cache = Cache::open(folder.join("cache"), cache_bytes, Arc::clone(&page_cache))?;
         let index = Index::open(folder.join("index"), device, config.memory_bytes / 4)?;
@@ -74,8 +74,8 @@ impl Disk for Shared {
     }
 
     fn chunk(&self, id: &ChunkId) -> Option<Blob> {
-        // Only a small chunk's use is counted. A large one is read once to prefetch it and once to send it, and
-        // a download would otherwise evict all else.
+        // `get` counts as a use of the chunk, and `peek` does not. Count only small chunks. A large chunk is read
+        // once to prefetch it and once to send it, so a download would look popular and evict everything else.
         let count_use = |bytes: &Blob| drop((bytes.len() as u64 <= INLINE_BYTES).then(|| self.hot.get(id)));
         self.hot.peek(id).inspect(count_use).or_else(|| {
             let bytes = self.cache.read(id).or_else(|| self.kept.read(id))?;

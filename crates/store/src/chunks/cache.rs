@@ -1,10 +1,10 @@
-//! Content that may be evicted: a ring of packs that are never synced, and that a restart throws away.
+//! The cache of chunks on disk: a queue of packs that are never synced, and that a restart throws away.
 //!
-//! When the ring is full its oldest pack is deleted. The chunks in it that were read again get a second
-//! chance, at the newest end.
+//! When the cache is full, its oldest pack is deleted. The chunks in that pack which have been read get a second
+//! chance, and are appended to the newest pack.
 //!
-//! A chunk's hash was checked before it came here, and its reader checks it again. Against rot in between, a
-//! checksum in memory is enough, and takes a tenth of the time.
+//! A chunk's hash was checked before it came here, and the client that reads it checks the hash again. To catch
+//! damage on the disk in between, a checksum kept in memory is enough, and takes a tenth of the time.
 
 use std::collections::{HashMap, VecDeque};
 use std::fs::{self, File};
@@ -22,18 +22,19 @@ use super::pack::{Place, Writer};
 use crate::device;
 use crate::page_cache::{self, PageCache};
 
-/// The share of the cache that is evicted at once is one in this many, up to a limit.
+/// The cache is divided into this many packs, unless they would then exceed [`PACK_BYTES`]. One pack is evicted at
+/// a time.
 const PACKS: u64 = 16;
 const PACK_BYTES: u64 = 1 << 30;
 
-/// Even an empty chunk is charged this much, which bounds the memory that finds them.
+/// Even an empty chunk counts as this many bytes, which bounds the number of entries in memory.
 const LEAST_CHARGE: u64 = 4096;
 
 pub struct Cache {
     folder: PathBuf,
     capacity: u64,
     page_cache: Arc<PageCache>,
-    /// Chunks are found by a short hash of their id. Their labels settle collisions.
+    /// Entries are keyed by a 64-bit hash of the chunk's id. A collision is detected by the label in the pack.
     hasher: RandomState,
     contents: Mutex<Contents>,
     ring: Mutex<Ring>,
@@ -50,6 +51,7 @@ struct Contents {
 struct Entry {
     place: Place,
     checksum: u32,
+    /// Whether the chunk has been read since it was written, and so gets a second chance.
     read: bool,
 }
 
@@ -75,7 +77,7 @@ impl Cache {
         Ok(Self { folder, capacity, page_cache, hasher: RandomState::new(), contents, ring })
     }
 
-    /// False if it has been given none of the disk.
+    /// Whether the cache may use any of the disk.
     pub fn has_room(&self) -> bool {
         self.capacity > 0
     }
@@ -93,7 +95,7 @@ impl Cache {
         })
     }
 
-    /// Writes out queued chunks. A cache may fail to, and leaves the last of a disk to what must be kept.
+    /// Writes queued chunks to the cache. This skips them if the disk is nearly full, and a failure is only logged.
     pub fn admit(&self, chunks: &[(ChunkId, Blob)]) {
         let ring = &mut *self.ring.lock();
         if !device::nearly_full(&self.folder)
@@ -156,7 +158,8 @@ impl Cache {
             if let Some((id, bytes)) = &survivor {
                 result = result.and_then(|()| self.append(ring, id, bytes));
             }
-            // A survivor's entry has been replaced, so no reader ever finds it missing.
+            // A chunk that got a second chance has had its entry replaced in place, so no reader ever finds it
+            // missing.
             if survivor.is_none() || result.is_err() {
                 self.contents.lock().entries.remove(&key);
             }

@@ -1,4 +1,5 @@
-//! Content by hash: kept for good in packs, or cached in packs that are thrown away.
+//! Chunks of content, found by their hash. Kept chunks are in durable packs, and cached chunks are in packs that
+//! may be thrown away.
 
 mod cache;
 mod kept;
@@ -13,7 +14,7 @@ pub use kept::{Compactor, Kept, Packed, Packer};
 pub use pack::Place;
 pub use pins::Pins;
 
-/// The chunks read or cached most often, in memory and checked already.
+/// The in-memory cache of chunks. Their hashes have been checked already.
 pub type Hot = quick_cache::sync::Cache<ChunkId, Blob, BySize>;
 
 #[derive(Clone)]
@@ -26,7 +27,7 @@ impl quick_cache::Weighter<ChunkId, Blob> for BySize {
 }
 
 pub fn hot(bytes: u64) -> Hot {
-    // Few shards, since a chunk that does not fit in one is never admitted.
+    // Use few shards, since a chunk that is larger than a shard is never admitted.
     let mut options = quick_cache::OptionsBuilder::new();
     options
         .shards(4)

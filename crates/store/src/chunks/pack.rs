@@ -1,5 +1,6 @@
-//! A pack is a file of chunks, end to end, each after a label that names it. It is only appended to,
-//! and only by the process that made it. So an index can always be rebuilt from the packs alone.
+//! The format of a pack: a file of chunks, end to end, each after a *label* that gives its id and size. So the
+//! index can always be rebuilt from the packs alone. A pack is only appended to, and only by the process that made
+//! it.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -15,14 +16,15 @@ use keel_proof::{Blob, Hash, encode};
 use crate::device;
 use crate::page_cache::PageCache;
 
-/// Its last byte is the format's version.
+/// The start of every label. The last byte is the format's version.
 const MAGIC: [u8; 4] = *b"kpk\x01";
 const LABEL_BYTES: usize = 60;
 
+/// Where a chunk is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Place {
     pub pack: u64,
-    /// Of the label.
+    /// The offset of the chunk's label in the pack.
     pub offset: u32,
     pub size: u32,
 }
@@ -43,12 +45,12 @@ impl Place {
         self.end() - u64::from(self.size)..self.end()
     }
 
-    /// `None` unless the pack holds there a chunk that matches its label.
+    /// Reads the chunk. `None` if the label is damaged, or the bytes do not match the label's hash.
     pub fn read(self, page_cache: &PageCache, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
         Ok(self.read_unchecked(page_cache, pack)?.filter(|(id, bytes)| Hash::of_bytes(bytes) == id.hash))
     }
 
-    /// The label is checked, and the bytes are not.
+    /// Like [`Self::read`], but does not check the hash of the bytes.
     pub fn read_unchecked(self, page_cache: &PageCache, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
         let entry = match page_cache.read(pack, self.offset.into(), LABEL_BYTES + self.size as usize) {
             Err(error) if device::is_damage(&error) => return Ok(None),
@@ -99,7 +101,8 @@ impl Labels {
         })
     }
 
-    /// `None` at the end, which a crash may have torn. Anything else that is no label is an error.
+    /// The next chunk, or `None` at the end of the pack, even an end that a crash has torn. Runs of zeros are
+    /// skipped, and any other bytes that are not a label are an error.
     pub fn next(&mut self) -> io::Result<Option<(ChunkId, Place)>> {
         while let zeros @ 1.. = self.file.fill_buf()?.iter().take_while(|byte| **byte == 0).count() {
             self.file.consume(zeros);
@@ -119,7 +122,7 @@ impl Labels {
     }
 }
 
-/// Every intact chunk in `tail`, which starts at `offset` of its pack. Damage is stepped over.
+/// Finds every intact chunk in `tail`, which starts at `offset` of its pack. Damaged bytes are skipped.
 pub fn scan(pack: u64, offset: u32, tail: &[u8]) -> Vec<(ChunkId, Place)> {
     let (mut found, mut at) = (Vec::new(), 0);
     while let Some(skipped) = tail[at..].windows(MAGIC.len()).position(|window| window == MAGIC) {
@@ -140,7 +143,7 @@ fn label(id: &ChunkId, size: u32) -> Vec<u8> {
     label
 }
 
-/// The id and size of the entry that `bytes` start with, if it is whole.
+/// The id and size of the chunk at the start of `bytes`, if its label and its content are both intact.
 fn intact(bytes: &[u8]) -> Option<(ChunkId, u32)> {
     let (id, size) = labelled(bytes)?;
     (Hash::of_bytes(bytes[LABEL_BYTES..].get(..size as usize)?) == id.hash).then_some((id, size))
@@ -155,7 +158,7 @@ fn labelled(bytes: &[u8]) -> Option<(ChunkId, u32)> {
 mod tests {
     use super::*;
 
-    /// If this fails, old packs can no longer be read: raise the version in `MAGIC` with the bytes.
+    /// If this test fails, old packs can no longer be read: raise the version in `MAGIC` along with the change.
     #[test]
     fn the_bytes_of_a_label() {
         let label = label(&ChunkId { project: keel_proof::ProjectId(1), hash: Hash([2; 32]) }, 3);

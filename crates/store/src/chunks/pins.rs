@@ -1,7 +1,8 @@
-//! The chunks that may not be discarded just now, whatever the collector has found.
+//! Pins: the chunks that may not be discarded at present, even if a reconciliation has found no version that needs
+//! them.
 //!
-//! Every save pins a chunk, so pins are in memory only, and cost no more than an insert. After a restart
-//! the ring pins again what it finds in its log, before the depot hears of it.
+//! Every save pins a chunk, so pins are kept only in memory, and cost one insert. After a restart, the consensus
+//! part pins again whatever it finds in its log, before the chunks part hears of the ring.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,7 @@ use keel_machine::Pinned;
 use keel_proof::content::ChunkId;
 use keel_proof::{KeyRange, RingId, Time};
 
-/// Pins are released this many microseconds' worth at a time.
+/// Pins are grouped into spans of this many microseconds of the ring's time. A span is released as a whole.
 const SPAN: u64 = 4_000_000;
 
 #[derive(Clone, Default)]
@@ -17,7 +18,7 @@ pub struct Pins(BTreeMap<(RingId, u64), Span>);
 
 #[derive(Clone, Default)]
 struct Span {
-    /// By the start of their hashes. One that is taken for another is only spared a little longer.
+    /// The first 8 bytes of each pinned chunk's hash. A collision only spares another chunk a little longer.
     chunks: BTreeSet<u64>,
     ranges: Vec<KeyRange>,
 }

@@ -1,4 +1,4 @@
-//! The few things that the log asks of a file system, and the real one.
+//! The file operations that the log needs, and their implementation on a real file system.
 
 use std::fs::{self, File};
 use std::io;
@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use crate::device::{self, Device};
 
-/// A folder of files named by numbers. Until it is synced, a crash may undo any part of any change.
+/// A folder of files that are named by numbers. A crash may undo any part of any change that has not been synced.
 pub trait Files {
     fn list(&self) -> io::Result<Vec<u64>>;
 
@@ -23,10 +23,10 @@ pub trait Files {
 
     fn remove(&mut self, file: u64) -> io::Result<()>;
 
-    /// Makes durable which files there are.
+    /// Makes all creations, renames and removals of files durable.
     fn sync_names(&mut self) -> io::Result<()>;
 
-    /// Moves all the files out of the way, at once and durably.
+    /// Moves all the files out of the way, atomically and durably.
     fn set_aside(&mut self) -> io::Result<()>;
 }
 

@@ -1,7 +1,7 @@
-//! The bytes of a segment: a header in the first sector, then groups from the second page on.
+//! The format of a log segment: a header in the first sector, and then groups from the second page on.
 //!
-//! Each group's checksum covers the one before it. So what is left of a reused file's former life
-//! never passes for a group, and neither does anything that a user put in a record.
+//! Each group's checksum also covers the previous group's checksum. So the old contents of a reused file can never
+//! be mistaken for a group, and neither can any bytes that a user put in a record.
 
 use std::io;
 
@@ -66,7 +66,8 @@ impl Header {
 }
 
 impl Group {
-    /// Segments that end before this record can go.
+    /// The first record that recovery needs, for its own sake or for its group's chunks. Segments that end before
+    /// it can be dropped.
     pub fn needed_from(&self) -> u64 {
         self.laden_from.map_or(self.floor, |laden| laden.min(self.floor))
     }

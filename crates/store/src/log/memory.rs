@@ -1,4 +1,5 @@
-//! A file system in memory that loses power as badly as a real one may, for tests and the simulator.
+//! An in-memory file system for tests and the simulator. When it loses power, it drops unsynced writes as
+//! arbitrarily as a real disk may.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,7 +18,7 @@ pub struct MemoryFiles(Arc<Mutex<Memory>>);
 struct Memory {
     /// Each name's index in `files`.
     names: BTreeMap<u64, usize>,
-    /// What `names` has been since it was last synced. A crash goes back to any of them.
+    /// The earlier values of `names` since it was last synced. A crash may go back to any of them.
     former_names: Vec<BTreeMap<u64, usize>>,
     files: Vec<File>,
     /// How many more changes succeed before all fail.
@@ -37,18 +38,20 @@ impl MemoryFiles {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
 
-    /// Whether these bytes are in some file, where a thief would find them.
+    /// Whether these bytes occur in any file, where a thief would find them.
     pub fn contain(&self, bytes: &[u8]) -> bool {
         let memory = self.0.lock();
         memory.names.values().any(|file| memory.files[*file].bytes.windows(bytes.len()).any(|it| it == bytes))
     }
 
-    /// Lets this many more changes succeed, so that a caller stops in the middle of a step. `None` is all.
+    /// Lets this many more changes succeed and fails the rest, so that a caller stops in the middle of a step.
+    /// `None` removes the limit.
     pub fn fail_after(&self, changes: Option<u32>) {
         self.0.lock().fuse = changes;
     }
 
-    /// Each unsynced sector, and the folder, goes back in time for as long as `lost` says so.
+    /// Simulates a power cut. The unsynced changes of the folder, and of each sector, are undone from the newest
+    /// backwards for as long as `lost` returns true.
     pub fn lose_power(&self, mut lost: impl FnMut() -> bool) {
         let memory = &mut *self.0.lock();
         for names in memory.former_names.drain(..).rev().take_while(|_| lost()) {

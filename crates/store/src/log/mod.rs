@@ -1,13 +1,16 @@
-//! The vote log: records appended in groups, one sync for each group.
+//! The vote log: a write-ahead log whose records are appended in groups, with one sync for each group.
 //!
-//! A member that forgets a vote and signs again is a liar, so recovery has only two results. Either it
-//! returns every record that was ever synced and not forgotten, or it returns none, which is amnesia.
+//! A member that forgets a vote and signs again counts as a liar. So recovery has only two results: it returns
+//! every record that was ever synced and not forgotten, or it returns no record at all. In the second case the
+//! voting keys are lost too.
 //!
-//! - One group is in flight at a time, so only the last can be torn.
-//! - A segment's header says how far it was synced. What is unreadable before that is damage, not a tear.
-//! - A group carries the chunks written with it. Recovery returns them until they are flushed elsewhere.
-//! - A segment gets its name only once its header and first group are synced.
-//! - Forgotten records linger, in a segment that is still in use or is kept for reuse, unless they are shredded.
+//! - Only one group at a time is written and not yet synced, so only the last group can be torn.
+//! - A segment's header says how far the segment was synced. Anything unreadable before that point is damage, and
+//!   not a torn write.
+//! - A group also carries the chunks that were written with its records. Recovery returns those chunks until they
+//!   have been *flushed*, which means synced in a pack.
+//! - A segment gets its file name only once its header and its first group are synced.
+//! - Forgotten records may remain in a segment that is still in use or is kept for reuse, unless they are shredded.
 //!
 //! The disk is trusted to write a 512-byte sector whole or not at all.
 
@@ -30,11 +33,11 @@ pub use memory::MemoryFiles;
 
 use format::{FIRST_GROUP, Group, Header, PAGE};
 
-/// The name of a new file until it is a segment. Segments count from 1.
+/// The name of a new file until it becomes a segment. Segments are numbered from 1.
 const SCRATCH: u64 = 0;
 
-/// To carry more in one group would take longer than to wait for its pack. It also keeps a disk that is
-/// falling behind from writing everything twice.
+/// The most bytes of chunks that one group carries. Writing more to the log would take longer than waiting for the
+/// pack's sync. The limit also keeps a disk that is falling behind from writing everything twice.
 const CARGO_BYTES: usize = 512 << 10;
 
 pub struct Log<F> {
@@ -42,19 +45,21 @@ pub struct Log<F> {
     segment_bytes: u64,
     /// The segments with records that are still needed, oldest first.
     segments: VecDeque<Header>,
-    /// Forgotten segments kept for reuse, because overwriting syncs faster than appending.
+    /// Files of forgotten segments, kept for reuse because overwriting a file syncs faster than appending to one.
     spares: Vec<u64>,
-    /// As many as were last forgotten at once, and one more.
+    /// How many spares to keep: one more than the number of segments that were last forgotten at once.
     spares_wanted: usize,
-    /// Where each group begins whose chunks are not yet flushed.
+    /// The number of the first record of each group whose chunks are not yet flushed.
     laden: VecDeque<u64>,
-    /// The checksum of the last group written, and the number of the next record.
+    /// The checksum of the last group written.
     chain: Hash,
+    /// How many records have been written, which is also the next record's number.
     written: u64,
+    /// The number of the first record after the latest mark.
     mark: u64,
-    /// A segment that begins before this record is never reused.
+    /// A segment that begins before this record is deleted, and never reused.
     shred_below: u64,
-    /// Spares that are to be removed instead.
+    /// Files that must be deleted because of a shred.
     shredded: Vec<u64>,
     /// What was appended since the last write.
     next: Group,
@@ -65,11 +70,11 @@ pub struct Log<F> {
 #[derive(Default)]
 pub struct Contents {
     pub records: Vec<Blob>,
-    /// They must be flushed again.
+    /// The chunks that may not have reached a pack, and so must be written to one again.
     pub chunks: Vec<(ChunkId, Blob)>,
 }
 
-/// Stands for all the groups that were written before some moment.
+/// A point in the log, which stands for all the groups written before it.
 #[derive(Clone, Copy)]
 pub struct Progress(u64);
 
@@ -81,8 +86,8 @@ struct Flight {
 }
 
 impl<F: Files> Log<F> {
-    /// Recovers the records, and makes sure that they stay.
-    /// A log of a later format is an error of kind [`io::ErrorKind::Unsupported`].
+    /// Recovers the log's records, and syncs them so that a later crash cannot lose them. A damaged log is set
+    /// aside, and opens empty. A log of another format is an error of kind [`io::ErrorKind::Unsupported`].
     pub fn open(mut files: F, segment_bytes: u64) -> io::Result<(Self, Contents)> {
         let found = match recovery::scan(&files)? {
             Ok(found) => found,
@@ -108,8 +113,8 @@ impl<F: Files> Log<F> {
             in_flight: None,
         };
         if let Some(last) = log.segments.back() {
-            // An empty group overwrites the tail that was cut, and its sync covers what a killed
-            // process left in the page cache.
+            // Write an empty group over any torn tail. Its sync also covers whatever a killed process left only in
+            // the page cache.
             log.write_group(last.number, last.synced)?;
             log.files.sync_names()?;
             log.sync().and_then(|()| log.tidy())?;
@@ -121,18 +126,21 @@ impl<F: Files> Log<F> {
         self.next.records.push(record);
     }
 
+    /// Adds a chunk to the next group.
     pub fn carry(&mut self, id: ChunkId, bytes: Blob) {
         self.next.chunks.push((id, bytes));
     }
 
-    /// Whether the next group cannot carry its chunks. The caller must then flush them, and unload it.
+    /// Whether the next group cannot carry its chunks. The caller must then flush the chunks, and call
+    /// [`Self::unload`].
     pub fn is_overloaded(&self) -> bool {
         let Group { chunks, records, .. } = &self.next;
-        // A group is known by its first record.
+        // Unflushed groups are tracked by their first record, so a group without records can carry no chunks.
         !chunks.is_empty() && records.is_empty()
             || chunks.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > CARGO_BYTES
     }
 
+    /// Drops the chunks from the next group.
     pub fn unload(&mut self) {
         self.next.chunks.clear();
     }
@@ -141,7 +149,7 @@ impl<F: Files> Log<F> {
         Progress(self.written)
     }
 
-    /// The chunks of these groups are durable elsewhere.
+    /// Records that the chunks of all groups before this point are durable in a pack.
     pub fn flushed(&mut self, Progress(before): Progress) {
         self.laden.retain(|first| *first >= before);
     }
@@ -150,12 +158,13 @@ impl<F: Files> Log<F> {
         self.mark = self.written + self.next.records.len() as u64;
     }
 
-    /// Drops the records before the latest mark, with the next group.
+    /// Drops the records before the latest mark. This takes effect when the next group is synced.
     pub fn forget(&mut self) {
         self.next.floor = self.mark;
     }
 
-    /// Once the records appended so far are forgotten, every file that ever held one is removed.
+    /// Arranges that every file which ever held one of the records so far is deleted, once those records are
+    /// forgotten.
     pub fn shred(&mut self) {
         self.shred_below = self.written + self.next.records.len() as u64;
         self.shredded.append(&mut self.spares);
@@ -191,12 +200,14 @@ impl<F: Files> Log<F> {
         if file != number {
             self.name_segment(file, number)?;
         }
-        // This reaches the disk with the next sync, at no cost to this one.
+        // Record in the header how far the segment is synced. This write reaches the disk with the next sync, and
+        // so does not slow this one.
         self.files.write(number, 0, &header)?;
         self.retire_below(needed_from)
     }
 
-    /// Does, right after a sync, the work on files that would otherwise hold up a later one.
+    /// Starts the next segment, or deletes a surplus spare. Call this right after a sync, so that the work does not
+    /// delay a later one.
     pub fn tidy(&mut self) -> io::Result<()> {
         if self.segments.back().is_some_and(|last| last.synced >= self.segment_bytes) {
             self.start_segment().and_then(|()| self.sync())
@@ -218,7 +229,8 @@ impl<F: Files> Log<F> {
         self.written += group.records.len() as u64;
         let end = offset + bytes.len() as u64;
         self.in_flight = Some(Flight { file, end, needed_from: group.needed_from() });
-        // To change part of a page that is not cached, the kernel would first read the page from the device.
+        // Pad to a whole page. To change part of a page that is not cached, the kernel would first read the page
+        // from the device.
         bytes.resize((end.next_multiple_of(PAGE) - offset) as usize, 0);
         self.files.write(file, offset, &bytes)
     }
@@ -240,7 +252,8 @@ impl<F: Files> Log<F> {
     fn name_segment(&mut self, file: u64, number: u64) -> io::Result<()> {
         self.files.rename(file, number)?;
         self.files.sync_names()?;
-        // Without this, losing the new segment would look like a log that ends with the old one.
+        // Mark the previous segment as continued. Otherwise the loss of the new segment would look like a log that
+        // ends with the previous one.
         let Some(previous) = self.segments.iter_mut().nth_back(1) else { return Ok(()) };
         previous.continued = true;
         self.files.write(previous.number, 0, &previous.encode())

@@ -1,4 +1,5 @@
-//! Reads a log back, newest segment first, and tells a torn tail from damage. It writes nothing.
+//! Recovery of the vote log. It reads the segments from the newest backwards, and tells a torn tail from damage. It
+//! writes nothing.
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,7 +11,7 @@ use super::{Contents, Files, SCRATCH};
 
 #[derive(Default)]
 pub struct Found {
-    /// The last one's `synced` is where the log ends.
+    /// The segments that are still needed, oldest first. The last one's `synced` is where the log ends.
     pub segments: VecDeque<Header>,
     pub spares: Vec<u64>,
     pub chain: Hash,
@@ -95,7 +96,8 @@ impl Segment {
         Ok(if end < header.synced { Err(Damage::Group(number)) } else { Ok(Self { header, groups }) })
     }
 
-    /// Most of a log's bytes are chunks that nobody needs any more, so they are dropped segment by segment.
+    /// Drops the chunks that have been flushed. They are most of a log's bytes, so dropping them as each segment is
+    /// read saves memory.
     fn without_flushed(mut self, laden_from: Option<u64>) -> Self {
         let mut first = self.header.first_record;
         for (group, ..) in &mut self.groups {

@@ -1,7 +1,7 @@
-//! One ring's nodes on disk: a folder of segments, and in memory the place of every node in them.
+//! One ring's nodes on disk: a folder of segments, and an in-memory index with the place of every node.
 //!
-//! So a node costs one read, and nothing but its own bytes is written for it. A place takes about 30 bytes,
-//! and a node holds about eight versions.
+//! So reading a node takes one read, and storing one writes little but the node's own bytes. A place takes about 30
+//! bytes of memory, and a node holds about eight versions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -18,14 +18,14 @@ use super::segment::{self, Label, Table, Tag, Writer};
 use crate::device::{self, Device};
 use crate::page_cache::{self, PageCache};
 
-/// A segment is closed at one part in this many of its archive, within these limits.
+/// A segment is closed once it reaches an eighth of its archive's size, within the two limits below.
 const SEGMENTS: u64 = 8;
 pub const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
 const MOST_SEGMENT_BYTES: u64 = 64 << 20;
 
 const OPEN_SEGMENTS: usize = 256;
 
-/// Readers wait while this many places are added or removed.
+/// How many places are added or removed under one hold of the lock, for which readers wait.
 const PLACES_AT_ONCE: usize = 128;
 
 /// What all of a server's archives share. No two segments have the same number.
@@ -41,7 +41,7 @@ pub struct Archive {
     files: Arc<Files>,
     /// Each node's label, with the number of its segment.
     places: RwLock<BTreeSet<(Label, u32)>>,
-    /// Those that are closed.
+    /// The closed segments.
     segments: Mutex<BTreeMap<u32, Segment>>,
     writer: Mutex<Option<Writer>>,
 }
@@ -49,9 +49,9 @@ pub struct Archive {
 #[derive(Clone, Copy)]
 pub struct Segment {
     pub length: u64,
-    /// The highest serial in it.
+    /// The highest serial number of any node in the segment.
     pub newest: u64,
-    /// It can still be read, but no longer counts as holding anything.
+    /// A retired segment waits for deletion. Its nodes can still be read, but do not count as stored.
     pub is_retired: bool,
 }
 
@@ -89,7 +89,8 @@ impl Archive {
         self.read_among(hash, |_| true)
     }
 
-    /// Leaves out the nodes of which there is a sound copy. They can be read at once.
+    /// Appends nodes, except those that have an intact copy in a segment that is not retired. The nodes can be read
+    /// at once, and are durable after [`Self::sync`].
     pub fn append(&self, nodes: &[Arc<Node>]) -> io::Result<()> {
         let mut open = self.writer.lock();
         let counts = |number| self.segments.lock().get(&number).is_none_or(|segment| !segment.is_retired);
@@ -120,7 +121,7 @@ impl Archive {
         self.writer.lock().as_mut().map_or(Ok(()), |writer| writer.sync(self.files.device))
     }
 
-    /// Of the segments that are closed and not retired.
+    /// The size of the segments that are closed and not retired.
     pub fn bytes(&self) -> u64 {
         self.segments
             .lock()
@@ -134,7 +135,7 @@ impl Archive {
         self.segments.lock().values().filter(|segment| segment.is_retired).map(|it| it.length).sum()
     }
 
-    /// Each closed segment, and how many of its bytes have one of these tags.
+    /// Each closed segment, with the bytes of its nodes that have one of these tags.
     pub fn weigh(&self, tags: &[Tag]) -> Vec<(u32, Segment, u64)> {
         let mut weights = BTreeMap::<u32, u64>::new();
         for (label, number) in tags.iter().flat_map(|tag| self.places_of(*tag)) {
@@ -145,29 +146,30 @@ impl Archive {
         self.segments.lock().iter().map(weighed).collect()
     }
 
-    /// Gives the segment's labels. Whatever of it is still wanted must be appended again.
+    /// Retires a segment, and returns its labels. The caller must append again whichever of its nodes are live.
     pub fn retire(&self, number: u32) -> io::Result<Vec<Label>> {
         self.segments.lock().entry(number).and_modify(|segment| segment.is_retired = true);
         Ok(self.table(number)?.labels)
     }
 
-    /// Takes back every [`Self::retire`].
+    /// Undoes [`Self::retire`] for every segment.
     pub fn reinstate(&self) {
         self.segments.lock().values_mut().for_each(|segment| segment.is_retired = false);
     }
 
-    /// `None` if the node is damaged. Any other failure may pass, and is an error.
+    /// Reads one node. `None` if it is damaged. Any other failure may be temporary, and is an error.
     fn read_at(&self, label: Label, number: u32) -> io::Result<Option<Node>> {
         let bytes = self.read_bytes(number, label.offset, label.size)?;
         Ok(bytes.and_then(|bytes| label.decode(bytes)))
     }
 
-    /// Reads nodes that lie near each other, in the order of their offsets. Damaged ones are left out.
+    /// Reads several nearby nodes with one read. `labels` must be in the order of their offsets. Damaged nodes are
+    /// left out.
     pub fn read_together(&self, labels: &[Label], number: u32) -> io::Result<Vec<Node>> {
         let (Some(first), Some(last)) = (labels.first(), labels.last()) else { return Ok(Vec::new()) };
         let Some(bytes) = self.read_bytes(number, first.offset, last.offset + last.size - first.offset)?
         else {
-            // One bad sector must not cost its neighbours.
+            // Read the nodes one by one, so that a bad sector loses only its own.
             return labels.iter().filter_map(|label| self.read_at(*label, number).transpose()).collect();
         };
         let decode =
@@ -184,7 +186,7 @@ impl Archive {
         }
     }
 
-    /// Gives the tags of the nodes that the archive now lacks.
+    /// Deletes a segment. Returns the tags of the nodes that are now in no segment.
     pub fn delete(&self, number: u32) -> io::Result<Vec<Tag>> {
         let Table { labels, .. } = self.table(number)?;
         for labels in labels.chunks(PLACES_AT_ONCE) {

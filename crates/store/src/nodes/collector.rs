@@ -1,13 +1,17 @@
-//! Giving back the space of the nodes that a ring's state no longer has.
+//! The garbage collector for map nodes that a ring's state no longer uses.
 //!
-//! Each time an archive has grown by a quarter, the checkpoint's branches are walked, which names every live node. The
-//! segments with few of those are retired: what is live is appended again, and after a grace they are deleted.
-//! Dead nodes leave the cache at once, or it would fill with them however small the state.
-//! It has a thread of its own, since a walk of a cold map takes seconds, and new nodes pile up while a checkpoint waits.
-//! Nothing is recorded for this, so a crash loses nothing, and no node can be overlooked for ever.
+//! A *round* begins each time an archive has grown by a quarter. It walks the branches of the checkpoint's map,
+//! which name every live node. The segments with few live nodes are then retired: their live nodes are appended
+//! again, and after a grace period the segments are deleted. Dead nodes are also dropped from the cache, which
+//! would otherwise fill with them however small the state is.
 //!
-//! ⚠ A node that is younger than the root may belong to a later state, or to a copy under way. A segment that has
-//! one stays. An older node that the root lacks never returns, unless a recovery goes back.
+//! The collector has its own thread, since walking a cold map takes seconds, and new nodes pile up in memory while
+//! a checkpoint waits. It stores no state of its own, so a crash loses nothing, and no dead node can be overlooked
+//! for ever.
+//!
+//! ⚠ A node that is younger than the root may belong to a later state, or to a state transfer that is under way. So
+//! a segment that has such a node is not retired. An older node that the root does not use is never used again,
+//! unless a recovery goes back to an earlier state.
 
 use std::collections::VecDeque;
 use std::io;
@@ -22,18 +26,18 @@ use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
 use super::segment::Tag;
 use super::{Nodes, size_of_all, write_gently};
 
-/// A segment is retired when less than this much of it is live. So three bytes freed cost at most two written.
+/// A segment is retired when less than this share of it is live. So three bytes freed cost at most two written.
 const LIVE_PERCENT: u64 = 40;
 
-/// A retired segment outlives this many later checkpoints of its ring. It also outlives the configured time,
-/// unless those retired come to more than a quarter of the archive, and more than this.
+/// A retired segment is kept for at least this many later checkpoints of its ring. It is also kept for the
+/// configured grace period, unless the retired segments exceed both a quarter of the archive and [`GRACE_BYTES`].
 const GRACE_CHECKPOINTS: u64 = 2;
 const GRACE_BYTES: u64 = 128 << 20;
 
 /// A state may also shrink, so a round begins after this many checkpoints even if the archive has not grown.
 const ROUND_CHECKPOINTS: u64 = 360;
 
-/// After a checkpoint, about as much is moved as it wrote, and at least this.
+/// A step moves about as many bytes as its checkpoint wrote, and at least this many.
 const LEAST_STEP_BYTES: usize = 4 << 20;
 
 /// A retired segment is read in stretches of this size.
@@ -43,7 +47,7 @@ const STRETCH_BYTES: u32 = 256 << 10;
 #[derive(Clone, Default)]
 pub struct Collector(Arc<Mutex<Progress>>);
 
-/// One step of a collector, for after a checkpoint of this root is durable.
+/// One step of a collector, to be run once the checkpoint with this root is durable.
 pub struct Collection {
     pub collector: Collector,
     pub ring: RingId,
@@ -56,19 +60,19 @@ pub struct Collection {
 struct Progress {
     is_cancelled: bool,
     checkpoints: u64,
-    /// The root of the last round, and at which checkpoint it began.
+    /// The root that the last round walked, and the number of the checkpoint at which it began.
     round: (Hash, u64),
-    /// What that round looked at and did not free.
+    /// The bytes that the last round examined and did not free. Growth is measured against this.
     settled_bytes: u64,
-    /// Sorted. Kept while there are victims.
+    /// The tags of the live nodes, sorted. They are kept only while `victims` is not empty.
     live: Vec<Tag>,
-    /// The emptiest is last.
+    /// The segments that are still to be retired. The emptiest is last.
     victims: Vec<u32>,
-    /// Oldest first: when, and at which checkpoint.
+    /// The retired segments, oldest first, each with the time and the checkpoint at which it was retired.
     retired: VecDeque<(u32, Instant, u64)>,
 }
 
-/// Reads past the cache, which a walk would only flood.
+/// Reads nodes without the cache, which a walk of the whole map would flush.
 struct Uncached<'a>(&'a Archive);
 
 impl NodeSource for Uncached<'_> {
@@ -111,7 +115,7 @@ impl Progress {
                 Ok(serial) => {
                     nodes.evict(ring, |node| node.serial() <= serial && !self.is_live(Tag::of(&node.hash())))
                 }
-                // What lies below a lost node is unknown, so nothing goes until the ring has mended it.
+                // The nodes below a missing node are unknown, so free nothing until the ring has repaired its map.
                 Err(_) => self.settled_bytes = archive.bytes(),
             }
         }
@@ -130,7 +134,8 @@ impl Progress {
         while let Some((number, ..)) = self.retired.pop_front_if(is_spent) {
             deleted.extend(archive.delete(number)?);
         }
-        // ⚠ A reader of an older state may have cached them again, and a copy takes any node that it can read for stored.
+        // ⚠ Evict the deleted nodes. A reader of an older state may have cached them again, and a state transfer
+        // assumes that any node it can read is stored.
         if !deleted.is_empty() {
             deleted.sort_unstable();
             nodes.evict(ring, |node| deleted.binary_search(&Tag::of(&node.hash())).is_ok());
@@ -150,7 +155,7 @@ impl Progress {
         self.live.binary_search(&tag).is_ok()
     }
 
-    /// Gives the root's serial.
+    /// Marks the live nodes, and picks the segments to retire. Returns the root's serial number.
     fn choose_victims(&mut self, archive: &Archive, root: Hash) -> Result<u64, MissingNode> {
         let (source, mut live) = (Uncached(archive), Vec::new());
         let serial = source.node(&root)?.serial();
@@ -158,7 +163,7 @@ impl Progress {
         live.sort_unstable();
         let mut segments = archive.weigh(&live);
         segments.retain(|(_, segment, _)| !segment.is_retired && segment.newest <= serial);
-        // Every start leaves a short segment, and those are merged in passing.
+        // Every restart leaves a short segment behind. Count those as sparse, so that they are merged too.
         let is_sparse =
             |segment: &Segment, live| live * 100 < LIVE_PERCENT * segment.length.max(LEAST_SEGMENT_BYTES);
         let stays = |(_, segment, live): &(u32, Segment, u64)| {
@@ -171,7 +176,7 @@ impl Progress {
         Ok(serial)
     }
 
-    /// Gives the bytes moved.
+    /// Retires a segment, and appends its live nodes again. Returns their size.
     fn retire(&mut self, archive: &Archive, number: u32, quota: usize) -> io::Result<usize> {
         let (mut live, mut nodes) = (archive.retire(number)?, Vec::new());
         live.retain(|label| self.is_live(label.tag));

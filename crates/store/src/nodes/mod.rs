@@ -1,4 +1,5 @@
-//! The nodes of every ring's Merkle map: in an archive for each ring, behind a bounded cache of decoded ones.
+//! The nodes of every ring's Merkle map. Each ring has an archive on disk, and all rings share a bounded cache of
+//! decoded nodes.
 
 mod archive;
 mod collector;
@@ -21,15 +22,15 @@ use archive::{Archive, Files};
 
 pub use collector::{Collection, Collector};
 
-/// Nodes are synced in pieces of about this size, since a vote's sync may queue behind one.
+/// Nodes are synced in pieces of about this size, since a vote's sync may have to wait behind one piece.
 const PIECE_BYTES: usize = 512 << 10;
 
-/// Pieces are this far apart, unless the whole would then take longer than its limit. Until a checkpoint
-/// is over, the next one's nodes pile up in memory.
+/// The pause between two pieces. It is shortened if the whole write would take longer than [`LONGEST_WRITE`],
+/// because the next checkpoint's nodes pile up in memory meanwhile.
 const PIECE_SPACING: Duration = Duration::from_millis(25);
 const LONGEST_WRITE: Duration = Duration::from_secs(2);
 
-/// Two rings may have a node in common, and each keeps its own.
+/// A node's key. If two rings have a node in common, each stores its own copy.
 type Name = (RingId, Hash);
 
 pub struct Nodes {
@@ -37,12 +38,15 @@ pub struct Nodes {
     files: Arc<Files>,
     archives: RwLock<HashMap<RingId, Arc<Archive>>>,
     decoded: Cache<Name, Arc<Node>, BySize>,
-    /// Copied from a peer, and not yet in an archive.
+    /// Nodes that were copied from a peer, and are not yet in an archive.
     queued: Mutex<HashMap<Name, Blob>>,
-    /// Where a child ring finds the nodes that it has not copied yet: see [`crate::inherited_nodes`].
+    /// For each child ring, the ancestors that hold the nodes which it has not copied yet: see
+    /// [`crate::inherited_nodes`].
     lenders: Mutex<HashMap<RingId, Vec<RingId>>>,
-    /// ⚠ Kept by the machines' own threads. A ring may be left by one part and copied again by another before
-    /// the first part's lane has got to it.
+    /// The rings that this server has left.
+    ///
+    /// ⚠ The machines' own threads update this set, and not the pack writers. One part may leave a ring, and
+    /// another may start to copy it again, before the first part's pack writer has reached the deletion.
     left: Mutex<HashSet<RingId>>,
     deleting: Mutex<()>,
 }
@@ -118,7 +122,8 @@ impl Nodes {
         self.queued.lock().extend(nodes.iter().map(|(hash, bytes)| ((ring, *hash), bytes.clone())));
     }
 
-    /// They are durable after [`Self::sync`], or the ring's next checkpoint.
+    /// Appends queued nodes to the ring's archive. They are durable after [`Self::sync`], or after the ring's next
+    /// checkpoint.
     pub fn insert_queued(&self, ring: RingId, nodes: &[(Hash, Blob)]) -> io::Result<()> {
         let decoded = nodes.iter().filter_map(|(_, bytes)| Node::decode(bytes.clone()).ok());
         self.archive(ring).append(&Vec::from_iter(decoded.map(Arc::new)))?;
@@ -132,7 +137,8 @@ impl Nodes {
         archives.iter().try_for_each(|archive| archive.sync())
     }
 
-    /// Stores a map's new nodes durably, children first, so that the map can let go of them. Gives their size.
+    /// Stores a map's new nodes durably, children first, so that the map can drop them from memory. Returns their
+    /// size.
     pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>]) -> io::Result<usize> {
         let bytes = size_of_all(nodes);
         write_gently(&self.archive(ring), nodes, bytes, |node| {
@@ -146,7 +152,7 @@ impl Nodes {
         self.left.lock().insert(ring);
     }
 
-    /// Waits for a deletion that has begun, and calls off any other.
+    /// Cancels the deletion of a ring that was left. If the deletion has begun, this waits for it to finish.
     pub fn keep(&self, ring: RingId) {
         let was_left = self.left.lock().remove(&ring);
         if was_left {
@@ -186,7 +192,8 @@ fn size_of_all(nodes: &[Arc<Node>]) -> usize {
     nodes.iter().map(|node| node.bytes().len()).sum()
 }
 
-/// Leaves the archive durable. The nodes are part of a job of `whole` bytes, which sets the pace.
+/// Appends nodes and syncs them, in paced pieces. The nodes are part of a job of `whole` bytes, which sets the
+/// pace. `stored` is called for each node once it is durable.
 fn write_gently(
     archive: &Archive,
     nodes: &[Arc<Node>],

@@ -6,7 +6,7 @@
 //! table   = checksum:[u8; 32] length:u32 newest:u64 count:u32 (tag:u64 offset:u32 size:u32)*
 //! ```
 //!
-//! A table only saves a start from reading the segment, so it is never synced.
+//! A table only spares a restart from reading the whole segment. It can be rebuilt, so it is never synced.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -20,14 +20,15 @@ use crate::device::{self, Device};
 
 const FRAME_BYTES: usize = 12;
 
-/// The start of a hash. Two nodes may have the same one, so it only says where to look.
+/// The first 8 bytes of a node's hash. Two nodes may share a tag, so a tag only says where to look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Tag([u8; 8]);
 
+/// Where one node is in a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Label {
     pub tag: Tag,
-    /// Of the node's own bytes.
+    /// The offset of the node's own bytes, after its size and tag.
     pub offset: u32,
     pub size: u32,
 }
@@ -35,7 +36,7 @@ pub struct Label {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Table {
     pub length: u32,
-    /// The highest serial among the nodes.
+    /// The highest serial number of any node in the segment.
     pub newest: u64,
     pub labels: Vec<Label>,
 }
@@ -62,7 +63,8 @@ impl Label {
 }
 
 impl Table {
-    /// Of a segment that nobody writes to. If it has none, one is made of the nodes that are intact.
+    /// The table of a segment that is no longer written to. If the table is missing or damaged, it is rebuilt from
+    /// the segment's intact nodes.
     pub fn of(segment: &Path, device: Device) -> io::Result<Self> {
         let stored = fs::read(table_path(segment)).unwrap_or_default();
         let checked = stored.split_first_chunk().filter(|(sum, rest)| Hash::of_bytes(rest).0 == **sum);
@@ -70,7 +72,7 @@ impl Table {
             return Ok(table);
         }
         let (file, mut bytes) = (File::open(segment)?, Vec::new());
-        // A killed process may have left it in the page cache only.
+        // A killed process may have left the segment in the page cache only.
         device.sync(&file)?;
         match file.take(u32::MAX.into()).read_to_end(&mut bytes) {
             Err(error) if !device::is_damage(&error) => return Err(error),
@@ -165,7 +167,7 @@ fn table_path(segment: &Path) -> PathBuf {
 mod tests {
     use super::*;
 
-    /// If this fails, raise the data folder's format with the bytes.
+    /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]
     fn the_bytes_of_a_segment_and_of_its_table() {
         let (folder, bytes) = (tempfile::tempdir().unwrap(), [0, 5, 0, 0, 0, 0, 0, 0, 0, 0]);

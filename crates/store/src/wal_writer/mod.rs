@@ -1,11 +1,12 @@
-//! The writer of the vote log. The ring's writes come here first, and nothing else keeps votes waiting.
+//! The writer of the vote log. All writes of the consensus part come here first, and votes normally wait for no
+//! other writer.
 //!
-//! It syncs one file, the log, whose blocks are mostly written already, so the file system has nothing of
-//! its own to commit. Content rides in the log until the ring's lane has *flushed* it: synced it in a pack.
-//! Whatever queues up during one commit goes into the next: that is the group commit.
+//! It syncs only one file, the log. That file's blocks are mostly allocated already, so the file system has no
+//! metadata to commit. A block's content is carried in the log until the consensus part's pack writer has *flushed*
+//! it, by syncing it in a pack. It uses group commit: whatever is queued during one commit goes into the next.
 //!
-//! [`WalWriter`] makes every decision and never waits for another thread, so the simulator runs it too. The server
-//! carries out its steps in `thread`.
+//! [`WalWriter`] makes every decision and never waits for another thread, so the simulator can run it too. In a
+//! real server, `thread` carries out its steps.
 
 #[cfg(test)]
 mod tests;
@@ -21,38 +22,38 @@ use crate::pack_writer::{Job, UNSYNCED_BYTES, weight};
 
 pub struct WalWriter<F> {
     log: Log<F>,
-    /// The lane is asked to flush after this much content.
+    /// The pack writer is asked to flush after this many bytes of content.
     flush_bytes: usize,
     jobs: VecDeque<Job>,
-    /// What comes before the next job.
+    /// The stages to run before the next job is taken.
     plan: VecDeque<Stage>,
-    /// How far the log was at each [`Step::Flush`] that is not yet confirmed.
+    /// The log's position at each [`Step::Flush`] that is not yet confirmed.
     flushing: VecDeque<Progress>,
     unflushed_bytes: usize,
     unsynced_bytes: usize,
+    /// The highest ticket that the next commit answers.
     ticket: Option<Ticket>,
 }
 
 /// What the WAL writer's caller must do before it asks for the next step.
 pub enum Step {
-    /// Queue this job for the ring's lane.
+    /// Queue this job for the pack writer.
     Pass(Job),
-    /// Have the lane sync all that it was passed.
+    /// Have the pack writer sync everything that it has been passed.
     Flush,
-    /// Call [`WalWriter::flushed`] for each [`Step::Flush`] that the lane has finished. With `all`, wait for every one.
+    /// Call [`WalWriter::flushed`] for each [`Step::Flush`] that the pack writer has finished. With `all`, wait
+    /// until it has finished every one.
     HearPackWriter { all: bool },
-    /// A group is written, and the next step syncs it. A crash may come between.
+    /// A group is written, and the next step will sync it. The simulator may crash the server here.
     AboutToSync,
-    /// Tell the ring.
+    /// Report this sync to the consensus part.
     Synced(Ticket),
 }
 
+/// One item of the plan. The first four are the stages of a commit, in order.
 enum Stage {
-    /// The stages of a commit, in order.
     Begin,
-    Write {
-        without_chunks: bool,
-    },
+    Write { without_chunks: bool },
     Sync,
     Tidy,
     Flush,
@@ -75,16 +76,16 @@ impl<F: Files> WalWriter<F> {
         self.plan.push_back(Stage::Begin);
     }
 
-    /// The lane has finished the oldest [`Step::Flush`] that was open.
+    /// Records that the pack writer has finished the oldest outstanding [`Step::Flush`].
     pub fn flushed(&mut self) {
-        self.log.flushed(self.flushing.pop_front().expect("the lane was asked to flush"));
+        self.log.flushed(self.flushing.pop_front().expect("the pack writer was asked to flush"));
     }
 
     pub fn is_flushing(&self) -> bool {
         !self.flushing.is_empty()
     }
 
-    /// `None` once all jobs are done.
+    /// Works until the caller must do something, and returns what. `None` once all jobs are done.
     pub fn step(&mut self) -> io::Result<Option<Step>> {
         loop {
             if let Some(stage) = self.plan.pop_front() {
@@ -162,7 +163,8 @@ impl<F: Files> WalWriter<F> {
         Ok(None)
     }
 
-    /// Chunks that the group cannot carry are flushed before it is written.
+    /// Plans a commit. Chunks that the group cannot carry are flushed before the group is written, so that no
+    /// record is durable before its content.
     fn plan_commit(&mut self) {
         let overloaded = self.log.is_overloaded();
         let (hear, write) =

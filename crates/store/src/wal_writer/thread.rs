@@ -13,14 +13,14 @@ use crate::pack_writer::{Job, weight};
 use crate::queue::Queue;
 use crate::{Completion, Shared};
 
-/// The lane is asked to sync its pack after this much content. More would make that sync long.
+/// The pack writer is asked to sync its pack after this many bytes of content. More would make that sync long.
 const FLUSH_BYTES: usize = 2 << 20;
 
 pub struct WalThread {
     shared: Arc<Shared>,
     wal_writer: WalWriter<Folder>,
     pack_writer: Arc<Queue<Job>>,
-    /// One for each of the lane's syncs that is under way.
+    /// One for each of the pack writer's syncs that is under way.
     confirmations: VecDeque<Receiver<()>>,
 }
 

@@ -1,7 +1,8 @@
-//! The chunks kept for good. Each is written once, to the pack of the part that asked.
+//! Kept chunks, which are stored durably until they are discarded. Each is written to a pack of the part that
+//! asked.
 //!
-//! A chunk is queued, then placed in a pack, then synced, and only then indexed, in large batches and in
-//! the background. The index records how far it covers each pack, and a restart scans the rest.
+//! A chunk is first queued, then placed in a pack, then synced, and last indexed, in large batches and in the
+//! background. The index records how far it covers each pack, and a restart scans the rest.
 
 mod reclaim;
 
@@ -29,7 +30,7 @@ pub use reclaim::Compactor;
 const PACK_BYTES: u64 = 128 << 20;
 const OPEN_PACKS: usize = 128;
 
-/// The length of a pack that is still written to, or not all indexed.
+/// Stands in for the length of a pack that is still being written, or is not yet fully indexed.
 const OPEN: u64 = u64::MAX;
 
 /// A packer hands its chunks to the index when it has this many, or this many bytes of them.
@@ -41,19 +42,22 @@ pub struct Kept {
     device: Device,
     page_cache: Arc<PageCache>,
     index: Index,
+    /// The chunks that are not in the index yet.
     unindexed: Mutex<BTreeMap<ChunkId, Unindexed>>,
+    /// Each pack's length: [`OPEN`] for an open pack, and 0 for a pack that is gone.
     lengths: Mutex<BTreeMap<u64, u64>>,
     readers: quick_cache::sync::Cache<u64, Arc<File>>,
-    /// Keeps the removal of a damaged chunk from undoing the indexing of its replacement.
+    /// Held for every change to a chunk's entry in the index. Otherwise the removal of a damaged chunk could undo
+    /// the indexing of its replacement.
     indexing: Mutex<()>,
     guard: Mutex<Guard>,
 }
 
-/// What stands between a writer and the collector. Nobody does IO while holding it.
+/// Keeps a chunk from being discarded while a writer relies on it. No IO is done while this lock is held.
 #[derive(Default)]
 struct Guard {
     pins: Pins,
-    /// Found unpinned, and on its way out of the index.
+    /// The chunk that is being discarded now: it was found unpinned, and is about to leave the index.
     doomed: Option<ChunkId>,
 }
 
@@ -71,19 +75,20 @@ pub struct Packed {
     chunks: Vec<(ChunkId, Place)>,
 }
 
-/// One part's end of its packs.
+/// Appends one part's chunks to that part's packs.
 pub struct Packer {
     kept: Arc<Kept>,
     writer: Option<Writer>,
-    /// All that it has written to.
+    /// Every pack that this packer has written to.
     packs: BTreeSet<u64>,
     unindexed: Vec<(ChunkId, Place)>,
-    /// How many of `unindexed` can be read from the pack, and how many are durable.
+    /// How many of `unindexed` have been handed to the kernel, and so can be read from the pack.
     written_out: usize,
+    /// How many of `unindexed` are durable.
     synced: usize,
 }
 
-/// Sorts as the id does.
+/// A chunk's key in the index. The project is big-endian, so that the keys' bytes sort in the order of the ids.
 type Key = ([u8; 16], Hash);
 
 fn key(id: &ChunkId) -> Key {
@@ -99,7 +104,7 @@ impl Kept {
     ) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         let covered: BTreeMap<u64, u64> = index.all(Table::Packs).collect();
-        // A pack that has gone keeps its number, with no length.
+        // A pack that the index knows and that is gone gets length 0, so that its number is not used again.
         let mut lengths: BTreeMap<_, _> = covered.keys().map(|pack| (*pack, 0)).collect();
         for pack in device::numbers_in(&folder)? {
             lengths.insert(pack, fs::metadata(device::numbered(&folder, pack))?.len());
@@ -143,13 +148,13 @@ impl Kept {
     }
 
     pub fn list(&self, after: Option<ChunkId>, limit: usize) -> Vec<(ChunkId, keel_machine::Kept)> {
-        // The unindexed come first, so that a chunk which is indexed meanwhile is not missed.
+        // List the unindexed chunks first, so that a chunk which is indexed meanwhile is not missed.
         let start = after.map_or(Unbounded, Excluded);
         let recent =
             Vec::from_iter(self.unindexed.lock().range((start, Unbounded)).take(limit).map(|(id, _)| *id));
         let places = self.index.after::<Key, Place>(Table::Chunks, after.as_ref().map(key));
         let places = Vec::from_iter(places.filter(|(_, place)| self.exists(*place)).take(limit));
-        // One scan finds the few leases among many chunks.
+        // Few chunks have leases, so one range scan is cheaper than a lookup for each chunk.
         let span = places.first().zip(places.last());
         let leases =
             span.and_then(|((first, _), (last, _))| self.index.between(Table::Leases, first, last).ok());
@@ -164,7 +169,7 @@ impl Kept {
         BTreeMap::from_iter(indexed.chain(recent)).into_iter().take(limit).collect()
     }
 
-    /// It is durable after the index's next sync.
+    /// Adds a lease to a kept chunk. The lease is durable after the index's next sync.
     pub fn lease(&self, id: &ChunkId, lease: Lease) -> io::Result<()> {
         let before: Option<Leases> = self.index.get(Table::Leases, &key(id));
         let after = before.unwrap_or_default().with(lease);
@@ -187,10 +192,11 @@ impl Kept {
             Some(Unindexed::Placed(place)) => self.read_at(id, place),
             None => None,
         }
-        // It may be moved to another pack between the lookup and the read.
+        // Try twice, since the compactor may move the chunk to another pack between the lookup and the read.
         .or_else(|| (0..2).find_map(|_| self.read_at(id, self.indexed(id)?)))
     }
 
+    /// Adds a synced stretch of a pack to the index.
     pub fn index(&self, Packed { pack, end, is_last, mut chunks }: Packed) -> io::Result<()> {
         let _indexing = self.indexing.lock();
         let mut batch = self.index.batch();
@@ -210,6 +216,7 @@ impl Kept {
         self.lengths.lock().insert(pack, length);
     }
 
+    /// Indexes the part of a pack that the index did not cover when the server stopped.
     fn index_tail(&self, pack: u64, covered: u64, length: u64) -> io::Result<()> {
         let mut file = File::open(device::numbered(&self.folder, pack))?;
         // A killed process may have left the tail in the page cache only.
@@ -222,7 +229,8 @@ impl Kept {
             _ => {}
         }
         let chunks = pack::scan(pack, covered as u32, &tail);
-        // An index that has never heard of this pack may be a new one, in place of one that held leases.
+        // If the index has never heard of this pack, it may be a new index that replaced a damaged one. The chunks'
+        // leases are then lost, so mark them as such.
         let mut batch = self.index.batch();
         for (id, _) in chunks.iter().filter(|(id, _)| covered == 0 && self.lease_of(id).is_none()) {
             batch.insert(
@@ -235,14 +243,15 @@ impl Kept {
         self.index(Packed { pack, end: length, is_last: true, chunks })
     }
 
+    /// Looks a chunk up in the index.
     fn indexed(&self, id: &ChunkId) -> Option<Place> {
         if self.lengths.lock().is_empty() {
             return None;
         }
-        // The index cannot tell what it has in memory.
+        // The index cannot tell whether a lookup will be served from memory, so assume that it will not.
         page_cache::ask_to_wait().ok()?;
         let look = || self.index.get::<Place>(Table::Chunks, &key(id));
-        // Its pack may have been rewritten and deleted since the first look.
+        // Look twice, since the chunk's pack may have been compacted and deleted after the first look.
         Some(look()?)
             .filter(|place| self.exists(*place))
             .or_else(|| look().filter(|place| self.exists(*place)))
@@ -273,10 +282,11 @@ impl Kept {
         None
     }
 
+    /// Drops a chunk that could not be read from this place, so that it is fetched again.
     fn forget(&self, id: &ChunkId, place: Place) {
         let _indexing = self.indexing.lock();
         if !self.exists(place) {
-            // Its pack was rewritten while it was being read.
+            // The chunk is not damaged: its pack was compacted while it was being read.
             return;
         }
         tracing::warn!("chunk {:?} in pack {} is damaged, and is dropped", id.hash, place.pack);
@@ -284,11 +294,12 @@ impl Kept {
         if self.indexed(id) == Some(place) {
             let mut batch = self.index.batch();
             batch.remove(Table::Chunks, &key(id));
-            // An index that cannot be written stops the server at its next checkpoint.
+            // Ignore a failure. An index that cannot be written stops the server at its next checkpoint.
             batch.commit().ok();
         }
     }
 
+    /// Removes a chunk from `unindexed`, if it is listed there with this place.
     fn unplace(&self, id: &ChunkId, place: Place) {
         let mut unindexed = self.unindexed.lock();
         if matches!(unindexed.get(id), Some(Unindexed::Placed(placed)) if *placed == place) {
@@ -314,6 +325,7 @@ impl Packer {
         Self { kept, writer: None, packs: BTreeSet::new(), unindexed: Vec::new(), written_out: 0, synced: 0 }
     }
 
+    /// Appends a chunk to the open pack, unless a good copy exists already.
     pub fn append(&mut self, id: ChunkId, bytes: &[u8]) -> io::Result<()> {
         if !self.has_sound_copy(&id) {
             let writer = match &mut self.writer {
@@ -351,8 +363,8 @@ impl Packer {
         Ok((self.synced < self.written_out).then_some(file))
     }
 
-    /// Takes note that the pack was synced. Returns what should now be indexed: nothing until a batch has
-    /// gathered, unless `must_index`.
+    /// Records that the pack was synced. Returns the chunks to index now, if there are enough of them, the pack is
+    /// full, or `must_index` is set.
     pub fn synced(&mut self, must_index: bool) -> Option<Packed> {
         self.synced = self.written_out;
         let (writer, (_, first)) = self.writer.as_ref().zip(self.unindexed.first())?;
@@ -368,8 +380,11 @@ impl Packer {
         Some(Packed { pack, end, is_last, chunks: mem::take(&mut self.unindexed) })
     }
 
-    /// A copy counts only if this packer's next sync covers it, and if it has not rotted.
-    /// ⚠ The writer has pinned the chunk, so if it is not doomed by now it never will be.
+    /// Whether the chunk need not be written again: a copy exists, is intact, and is durable or covered by this
+    /// packer's next sync.
+    ///
+    /// ⚠ The writer has pinned the chunk. So unless the chunk is being discarded at this moment, it cannot be
+    /// discarded after this check.
     fn has_sound_copy(&self, id: &ChunkId) -> bool {
         if self.kept.guard.lock().doomed == Some(*id) {
             return false;

@@ -1,8 +1,8 @@
-//! Giving space back. A large chunk that is discarded becomes a hole at once. A small one shares its blocks
-//! with its neighbours, so it stays as waste until its pack is worth rewriting.
+//! Reclaiming the space of discarded chunks. A large chunk becomes a hole in its pack at once. A small chunk shares
+//! disk blocks with its neighbours, so it stays as waste until the compactor rewrites its pack.
 //!
-//! ⚠ A pack is deleted only once every byte of it is accounted for, every chunk that the index placed in it
-//! is synced elsewhere, and the index that says so is synced. In any doubt, the pack stays.
+//! ⚠ A pack is deleted only once every byte of it is accounted for, every chunk that the index placed in it is
+//! synced elsewhere, and the index that says so is synced too. If anything is in doubt, the pack stays.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -20,14 +20,14 @@ use crate::chunks::pack::{Labels, Place, Writer};
 use crate::device;
 use crate::index::{Batch, Table};
 
-/// A pack is rewritten once one part in this many is waste. So each byte freed costs two bytes written.
+/// A pack is rewritten once a third of it is waste. So each byte freed costs at most two bytes written.
 const WASTE_ONE_IN: u64 = 3;
 
-/// What a hole leaves behind at its two ends, on average.
+/// The space that a hole fails to free, in the partial blocks at its two ends, on average.
 const EDGE_BYTES: u64 = 4096;
 
-/// A step copies this much of a pack, or looks at this much, and is followed by a pause. A compactor that falls
-/// behind meets emptier packs, and so frees more for the same effort.
+/// A step of the compactor ends once it has copied or scanned this many bytes, and is followed by a pause. A
+/// compactor that falls behind finds emptier packs, and so frees more for the same effort.
 const COPIED_BYTES: u64 = 512 << 10;
 const SCANNED_BYTES: u64 = 4 << 20;
 const PAUSE: Duration = Duration::from_millis(4);
@@ -43,17 +43,19 @@ struct Loss {
 /// Rewrites wasteful packs, one at a time.
 #[derive(Default)]
 pub struct Compactor {
+    /// The pack that is being rewritten, and the position in it.
     victim: Option<(u64, Labels)>,
     writer: Option<Writer>,
-    /// The packs that could not be read through. They are left alone until the next start.
+    /// The packs that could not be read to the end. They are left alone until the next start.
     doubtful: BTreeSet<u64>,
 }
 
 impl Kept {
-    /// Forgets an indexed chunk that is not pinned, and whose lease ended before `time`.
+    /// Removes a chunk from the index, and returns its place. Does nothing if the chunk is not indexed yet, is
+    /// pinned, or is leased until `time` or later.
     pub fn discard(&self, id: &ChunkId, time: Time) -> io::Result<Option<Place>> {
         let _indexing = self.indexing.lock();
-        // A lease that cannot be read may be one that holds.
+        // An unreadable lease may still be in force.
         let Ok(lease) = self.index.try_get(Table::Leases, &key(id)) else { return Ok(None) };
         let unleased = lease.map(Leases::end) < Some(time);
         let place = self.indexed(id).filter(|_| unleased && !self.unindexed.lock().contains_key(id));
@@ -69,10 +71,11 @@ impl Kept {
         Ok(Some(place))
     }
 
-    /// Punches out chunks that were discarded. The index is synced first, or after a crash it could list a hole.
+    /// Punches holes for discarded chunks. The index is synced first, since after a crash it could otherwise point
+    /// at a hole.
     ///
-    /// A chunk's label stays. A power cut can undo the zeroing of a hole's first and last blocks, and the compactor
-    /// needs the label to step over what is left there.
+    /// Each chunk's label stays. A power cut can undo the zeroing of a hole's first and last blocks, and the
+    /// compactor needs the label to skip what is left there.
     pub fn free(&self, places: &[Place]) -> io::Result<()> {
         self.index.sync()?;
         for place in places {
@@ -91,7 +94,8 @@ impl Kept {
         self.index.get(Table::Losses, &pack).is_some_and(|loss: Loss| loss.share_of(length) >= 1.0)
     }
 
-    /// False if the chunk is pinned. From here on, whoever writes it makes a new copy.
+    /// Marks the chunk as being discarded, unless it is pinned, and returns whether it did. From then on, a writer
+    /// of the chunk makes a new copy.
     fn doom(&self, id: &ChunkId) -> bool {
         let mut guard = self.guard.lock();
         guard.doomed = Some(*id).filter(|id| !guard.pins.hold(id));
@@ -121,7 +125,7 @@ impl Kept {
 
     fn delete_pack(&self, pack: u64) -> io::Result<()> {
         self.index.sync()?;
-        // It keeps its number for as long as anyone may remember a place in it.
+        // Keep the pack's number taken, since a reader may still hold a place in it.
         self.lengths.lock().insert(pack, 0);
         fs::remove_file(device::numbered(&self.folder, pack))?;
         self.readers.remove(&pack);
@@ -140,14 +144,14 @@ impl Place {
 }
 
 impl Loss {
-    /// 1 or more if a pack of this length is worth rewriting.
+    /// The waste relative to the threshold for a rewrite. A pack of this length is worth rewriting at 1 or more.
     fn share_of(self, length: u64) -> f64 {
         (self.waste * WASTE_ONE_IN) as f64 / length.saturating_sub(self.holes).max(1) as f64
     }
 }
 
 impl Compactor {
-    /// Does a little, and tells how long to wait before the next step. An error is a failed write.
+    /// Does one step of compaction, and returns how long to wait before the next. Only a failed write is an error.
     pub fn step(&mut self, kept: &Kept) -> io::Result<Duration> {
         let Some((pack, mut labels)) = self.victim.take().or_else(|| self.choose(kept)) else {
             return Ok(IDLE);
@@ -166,13 +170,13 @@ impl Compactor {
         Ok(PAUSE)
     }
 
-    /// The most wasteful of the packs that nobody writes to, all of whose chunks are therefore indexed.
+    /// Picks the most wasteful of the closed packs. All the chunks of a closed pack are indexed.
     fn choose(&mut self, kept: &Kept) -> Option<(u64, Labels)> {
-        // Ours could otherwise stay open for ever.
+        // Close the compactor's own pack if it has become wasteful. It could otherwise stay open for ever.
         if let Some(writer) = self.writer.take_if(|writer| kept.is_wasteful(writer.number, writer.length)) {
             kept.close(writer.number, writer.length);
         }
-        // Rewriting takes room before it gives any back, and a write that fails stops the server.
+        // Rewriting takes space before it frees any, and a write that fails stops the server.
         if device::space_under(&kept.folder).is_some_and(|space| space.free < 2 * PACK_BYTES) {
             return None;
         }
@@ -208,7 +212,8 @@ impl Compactor {
 
 type Live = (ChunkId, Place, keel_proof::Blob);
 
-/// The chunks in the next stretch of a pack that the index places there, and whether the pack ends with it.
+/// Reads the live chunks in the next stretch of a pack: those that the index places there. Also returns whether the
+/// pack has ended.
 fn next_live(kept: &Kept, labels: &mut Labels) -> io::Result<(Vec<Live>, bool)> {
     let (mut live, mut copied, mut scanned) = (Vec::new(), 0, 0);
     while copied < COPIED_BYTES && scanned < SCANNED_BYTES {
@@ -220,7 +225,8 @@ fn next_live(kept: &Kept, labels: &mut Labels) -> io::Result<(Vec<Live>, bool)> 
             copied += bytes;
             match kept.read_at(&id, place) {
                 Some(content) => live.push((id, place, content)),
-                // A damaged chunk has been forgotten by now. Any other failure may pass.
+                // A damaged chunk would have left the index by now. This one is still there, so the failure may be
+                // temporary, and the pack must stay.
                 None if is_here()? => return Err(io::ErrorKind::Interrupted.into()),
                 None => {}
             }
@@ -236,7 +242,7 @@ mod tests {
 
     use super::*;
 
-    /// If this fails, raise the data folder's format with the bytes.
+    /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]
     fn the_bytes_of_the_entries_for_chunks() {
         let id = ChunkId { project: ProjectId(1), hash: Hash([2; 32]) };
