@@ -154,13 +154,13 @@ impl Checkpointer {
     /// The work that follows a checkpoint. It copies some inherited nodes, deletes the nodes of abandoned rings,
     /// and queues a step of the collector for each ring that was checkpointed.
     pub fn collect(&mut self) -> io::Result<()> {
-        self.inherited_nodes.repay(|ring| self.latest.get(&ring).map(|header| header.root))?;
-        for ring in self.abandoned.extract_if(.., |ring| !self.inherited_nodes.bind(*ring)) {
+        self.inherited_nodes.copy_some(|ring| self.latest.get(&ring).map(|header| header.root))?;
+        for ring in self.abandoned.extract_if(.., |ring| !self.inherited_nodes.may_need(*ring)) {
             self.nodes.delete_if_left(ring)?;
         }
         let mut collections = Vec::new();
         for (ring, written) in std::mem::take(&mut self.written) {
-            if let Some(header) = self.latest.get(&ring).filter(|_| !self.inherited_nodes.bind(ring)) {
+            if let Some(header) = self.latest.get(&ring).filter(|_| !self.inherited_nodes.may_need(ring)) {
                 let collector = self.collectors.entry(ring).or_default().clone();
                 collections.push(Collection { collector, ring, root: header.root, written });
             }

@@ -11,7 +11,7 @@ pub enum Error {
     #[error("{0} already holds a vote log: found a server only in a new folder")]
     Founded(PathBuf),
     #[error("the working directory is gone: `cd` to another, and start the server again")]
-    Homeless,
+    NoWorkingDirectory,
     #[error("cannot use {folder}: {why}")]
     Format { folder: PathBuf, why: io::Error },
     #[error("the disk under {0} is full: free some space and start the server again; nothing saved is lost")]

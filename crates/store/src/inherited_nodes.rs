@@ -27,8 +27,8 @@ pub struct InheritedNodes {
 impl InheritedNodes {
     pub fn open(index: Index, nodes: Arc<Nodes>) -> Self {
         let mut open = BTreeMap::new();
-        for (ring, lenders) in index.all(Table::InheritedNodes) {
-            nodes.set_lenders(ring, lenders);
+        for (ring, ancestors) in index.all(Table::InheritedNodes) {
+            nodes.set_ancestors(ring, ancestors);
             open.insert(ring, None);
         }
         Self { index, nodes, open }
@@ -36,10 +36,10 @@ impl InheritedNodes {
 
     /// Records which ancestors a ring inherits nodes from, in the batch that stores the ring's first checkpoint.
     pub fn begin(&mut self, epoch_chain: &EpochChain, batch: &mut Batch) {
-        let (ring, lenders) = (epoch_chain.ring(), epoch_chain.ancestors());
-        if !lenders.is_empty() {
-            batch.insert(Table::InheritedNodes, &ring, &lenders);
-            self.nodes.set_lenders(ring, lenders);
+        let (ring, ancestors) = (epoch_chain.ring(), epoch_chain.ancestors());
+        if !ancestors.is_empty() {
+            batch.insert(Table::InheritedNodes, &ring, &ancestors);
+            self.nodes.set_ancestors(ring, ancestors);
             self.open.insert(ring, None);
         }
     }
@@ -47,28 +47,29 @@ impl InheritedNodes {
     /// Records that a ring no longer reads its ancestors' nodes.
     pub fn end(&mut self, ring: RingId, batch: &mut Batch) {
         batch.remove(Table::InheritedNodes, &ring);
-        self.nodes.set_lenders(ring, Vec::new());
+        self.nodes.set_ancestors(ring, Vec::new());
         self.open.remove(&ring);
     }
 
     /// Whether some child ring may still need this ring's nodes.
-    pub fn bind(&self, ring: RingId) -> bool {
-        self.open.keys().any(|borrower| borrower.founded() == ring.founded())
+    pub fn may_need(&self, ring: RingId) -> bool {
+        self.open.keys().any(|child| child.founded() == ring.founded())
     }
 
     /// Copies the next inherited nodes of one child ring. `root` gives the root of a ring's checkpoint.
-    pub fn repay(&mut self, root: impl Fn(RingId) -> Option<Hash>) -> io::Result<()> {
+    pub fn copy_some(&mut self, root: impl Fn(RingId) -> Option<Hash>) -> io::Result<()> {
         let Some((&ring, walk)) = self.open.iter_mut().next() else { return Ok(()) };
-        let (wanted, mut borrowed) = (walk.get_or_insert_with(|| Vec::from_iter(root(ring))), Vec::new());
+        let (wanted, mut inherited) = (walk.get_or_insert_with(|| Vec::from_iter(root(ring))), Vec::new());
         for _ in 0..STEPS {
             let Some(hash) = wanted.pop() else { break };
             // A node that no ring has is damage. The ring repairs that when it next needs the node.
-            let borrow = || self.nodes.borrowed(ring, &hash).inspect(|node| borrowed.push(Arc::clone(node)));
-            if let Some(node) = self.nodes.own(ring, &hash).or_else(borrow) {
+            let inherit =
+                || self.nodes.inherited(ring, &hash).inspect(|node| inherited.push(Arc::clone(node)));
+            if let Some(node) = self.nodes.own(ring, &hash).or_else(inherit) {
                 wanted.extend(node.children());
             }
         }
-        self.nodes.flush(ring, &borrowed)?;
+        self.nodes.flush(ring, &inherited)?;
         if !wanted.is_empty() {
             return Ok(());
         }

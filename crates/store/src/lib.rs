@@ -86,7 +86,7 @@ pub enum Completion {
 pub struct Store {
     shared: Arc<Shared>,
     /// The consensus part has its own prefetch threads, so that no vote waits behind a client's read.
-    ring_readers: Readers,
+    consensus_readers: Readers,
     other_readers: Readers,
     bulk_readers: Readers,
     /// Each part's queue of writes.
@@ -121,7 +121,7 @@ impl Store {
         let at = |error| Error::at(folder, error);
         // The index's library panics if the process has no working directory, and that panic would be taken for
         // damage.
-        std::env::current_dir().map_err(|_| Error::Homeless)?;
+        std::env::current_dir().map_err(|_| Error::NoWorkingDirectory)?;
         let _lock = lock(folder)?;
         let shared = Arc::new(Shared::open(folder, config, Box::new(report)).map_err(at)?);
         let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
@@ -130,12 +130,12 @@ impl Store {
         let log = (config.role == Role::Primary).then(|| open_log(folder, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
-        let [ring_readers, other_readers, bulk_readers] =
+        let [consensus_readers, other_readers, bulk_readers] =
             [("prefetch-ring", SMALL_THREADS), ("prefetch", SMALL_THREADS), ("prefetch-bulk", BULK_THREADS)]
                 .map(|(name, threads)| Readers::new(name, threads, shared.clone()));
         let mut store = Self {
             shared,
-            ring_readers,
+            consensus_readers,
             other_readers,
             bulk_readers,
             queues: Vec::new(),
@@ -213,7 +213,7 @@ impl Store {
 
     pub fn prefetch(&self, part: Part, ticket: Ticket, class: PrefetchClass, lookups: Vec<Lookup>) {
         let readers = match class {
-            PrefetchClass::Small if part == Part::Consensus => &self.ring_readers,
+            PrefetchClass::Small if part == Part::Consensus => &self.consensus_readers,
             PrefetchClass::Small => &self.other_readers,
             PrefetchClass::Bulk => &self.bulk_readers,
         };
@@ -244,21 +244,25 @@ impl Store {
         unflushed: Vec<(ChunkId, Blob)>,
     ) -> io::Result<()> {
         let (sender, chores) = mpsc::sync_channel(background::CHORES);
-        let tree = self.start_lane(Part::Reads, &sender)?;
-        self.queues.push((Part::Reads, tree));
+        let reads = self.start_pack_writer(Part::Reads, &sender)?;
+        self.queues.push((Part::Reads, reads));
         if let Some(log) = log {
-            let (depot, ring) =
-                (self.start_lane(Part::Chunks, &sender)?, self.start_lane(Part::Consensus, &sender)?);
+            let (chunks, pack_writer) = (
+                self.start_pack_writer(Part::Chunks, &sender)?,
+                self.start_pack_writer(Part::Consensus, &sender)?,
+            );
             for (id, bytes) in unflushed {
                 self.shared.kept.queue(id, bytes.clone());
-                ring.push(Job::Write(Write::Chunk(id, bytes)), 0, true);
+                pack_writer.push(Job::Write(Write::Chunk(id, bytes)), 0, true);
             }
-            let (wal_writer, queue) =
-                (WalThread::new(Arc::clone(&self.shared), log, Arc::clone(&ring)), Arc::new(Queue::new()));
-            self.queues.extend([(Part::Chunks, depot), (Part::Consensus, Arc::clone(&queue))]);
+            let (wal_writer, queue) = (
+                WalThread::new(Arc::clone(&self.shared), log, Arc::clone(&pack_writer)),
+                Arc::new(Queue::new()),
+            );
+            self.queues.extend([(Part::Chunks, chunks), (Part::Consensus, Arc::clone(&queue))]);
             self.spawn("store-log".into(), move |_| {
                 let result = wal_writer.run(&queue);
-                [queue, ring].iter().for_each(|queue| queue.close());
+                [queue, pack_writer].iter().for_each(|queue| queue.close());
                 result
             })?;
         }
@@ -274,7 +278,11 @@ impl Store {
         self.spawn("store-index".into(), |shared| background::run(shared, checkpointer, chores))
     }
 
-    fn start_lane(&mut self, part: Part, chores: &mpsc::SyncSender<Chore>) -> io::Result<Arc<Queue<Job>>> {
+    fn start_pack_writer(
+        &mut self,
+        part: Part,
+        chores: &mpsc::SyncSender<Chore>,
+    ) -> io::Result<Arc<Queue<Job>>> {
         let (pack_writer, queue) =
             (PackWriter::new(part, Arc::clone(&self.shared), chores.clone()), Arc::new(Queue::new()));
         let jobs = Arc::clone(&queue);

@@ -137,7 +137,7 @@ impl Storage {
             match self.wal_writer.step().expect("memory does not fail") {
                 Some(Step::Pass(job)) => self.pass_to_lane(Part::Consensus, job),
                 Some(Step::Flush) => self.lanes.entry(Part::Consensus).or_default().queued.flushes += 1,
-                Some(Step::HearPackWriter { all }) => {
+                Some(Step::CollectFlushes { all }) => {
                     self.wal_writer_waits_for = (all && self.wal_writer.is_flushing()).then_some(Wait::Lane);
                 }
                 Some(Step::AboutToSync) => {

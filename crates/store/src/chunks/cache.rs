@@ -37,7 +37,7 @@ pub struct Cache {
     /// Entries are keyed by a 64-bit hash of the chunk's id. A collision is detected by the label in the pack.
     hasher: RandomState,
     contents: Mutex<Contents>,
-    ring: Mutex<Ring>,
+    queue: Mutex<PackQueue>,
 }
 
 #[derive(Default)]
@@ -56,7 +56,7 @@ struct Entry {
 }
 
 #[derive(Default)]
-struct Ring {
+struct PackQueue {
     /// Oldest first. The writer appends to the last.
     packs: VecDeque<Pack>,
     writer: Option<Writer>,
@@ -73,8 +73,8 @@ impl Cache {
     pub fn open(folder: PathBuf, capacity: u64, page_cache: Arc<PageCache>) -> io::Result<Self> {
         device::remove_folder(&folder)?;
         fs::create_dir(&folder)?;
-        let (contents, ring) = Default::default();
-        Ok(Self { folder, capacity, page_cache, hasher: RandomState::new(), contents, ring })
+        let (contents, queue) = Default::default();
+        Ok(Self { folder, capacity, page_cache, hasher: RandomState::new(), contents, queue })
     }
 
     /// Whether the cache may use any of the disk.
@@ -97,66 +97,66 @@ impl Cache {
 
     /// Writes queued chunks to the cache. This skips them if the disk is nearly full, and a failure is only logged.
     pub fn admit(&self, chunks: &[(ChunkId, Blob)]) {
-        let ring = &mut *self.ring.lock();
+        let queue = &mut *self.queue.lock();
         if !device::nearly_full(&self.folder)
-            && let Err(error) = self.write(ring, chunks)
+            && let Err(error) = self.write(queue, chunks)
         {
             tracing::warn!("cannot write to the cache: {error}");
-            ring.writer = None;
+            queue.writer = None;
         }
         let mut contents = self.contents.lock();
         chunks.iter().for_each(|(id, _)| drop(contents.queued.remove(id)));
     }
 
-    fn write(&self, ring: &mut Ring, chunks: &[(ChunkId, Blob)]) -> io::Result<()> {
+    fn write(&self, queue: &mut PackQueue, chunks: &[(ChunkId, Blob)]) -> io::Result<()> {
         for (id, bytes) in chunks {
             if !self.contents.lock().entries.contains_key(&self.hasher.hash_one(id)) {
-                self.append(ring, id, bytes)?;
+                self.append(queue, id, bytes)?;
             }
-            while ring.packs.iter().map(|pack| pack.charge).sum::<u64>() > self.capacity {
-                self.evict(ring)?;
+            while queue.packs.iter().map(|pack| pack.charge).sum::<u64>() > self.capacity {
+                self.evict(queue)?;
             }
         }
         Ok(())
     }
 
-    fn append(&self, ring: &mut Ring, id: &ChunkId, bytes: &[u8]) -> io::Result<()> {
-        let mut writer = match ring.writer.take() {
+    fn append(&self, queue: &mut PackQueue, id: &ChunkId, bytes: &[u8]) -> io::Result<()> {
+        let mut writer = match queue.writer.take() {
             Some(writer) => writer,
-            None => self.create_pack(ring)?,
+            None => self.create_pack(queue)?,
         };
         let place = writer.append(id, bytes)?;
         writer.flush()?;
         let key = self.hasher.hash_one(id);
         let entry = Entry { place, checksum: crc32_iscsi(bytes), read: false };
         self.contents.lock().entries.insert(key, entry);
-        let pack = ring.packs.back_mut().expect("a writer has its pack");
+        let pack = queue.packs.back_mut().expect("a writer has its pack");
         pack.keys.push(key);
         pack.charge += (place.end() - u64::from(place.offset)).max(LEAST_CHARGE);
-        ring.writer = (pack.charge < (self.capacity / PACKS).min(PACK_BYTES)).then_some(writer);
+        queue.writer = (pack.charge < (self.capacity / PACKS).min(PACK_BYTES)).then_some(writer);
         Ok(())
     }
 
-    fn create_pack(&self, ring: &mut Ring) -> io::Result<Writer> {
-        ring.created += 1;
-        let number = ring.created;
+    fn create_pack(&self, queue: &mut PackQueue) -> io::Result<Writer> {
+        queue.created += 1;
+        let number = queue.created;
         let writer = Writer::create(&self.folder, number)?;
         let reader = page_cache::open_for_random_reads(&device::numbered(&self.folder, number))?;
         self.contents.lock().readers.insert(number, Arc::new(reader));
-        ring.packs.push_back(Pack { number, keys: Vec::new(), charge: 0 });
+        queue.packs.push_back(Pack { number, keys: Vec::new(), charge: 0 });
         Ok(writer)
     }
 
-    fn evict(&self, ring: &mut Ring) -> io::Result<()> {
-        let Some(oldest) = ring.packs.pop_front() else { return Ok(()) };
-        ring.writer.take_if(|writer| writer.number == oldest.number);
+    fn evict(&self, queue: &mut PackQueue) -> io::Result<()> {
+        let Some(oldest) = queue.packs.pop_front() else { return Ok(()) };
+        queue.writer.take_if(|writer| writer.number == oldest.number);
         let mut result = fs::remove_file(device::numbered(&self.folder, oldest.number));
         for key in oldest.keys {
             let entry = self.contents.lock().entries.get(&key).copied();
             let Some(entry) = entry.filter(|entry| entry.place.pack == oldest.number) else { continue };
             let survivor = entry.read.then(|| self.read_entry(key)).flatten();
             if let Some((id, bytes)) = &survivor {
-                result = result.and_then(|()| self.append(ring, id, bytes));
+                result = result.and_then(|()| self.append(queue, id, bytes));
             }
             // A chunk that got a second chance has had its entry replaced in place, so no reader ever finds it
             // missing.

@@ -35,7 +35,7 @@ pub struct Group {
     /// The number of the first record that is still needed.
     pub floor: u64,
     /// The first record of the oldest group whose chunks are not yet flushed.
-    pub laden_from: Option<u64>,
+    pub unflushed_from: Option<u64>,
     pub chunks: Vec<(ChunkId, Blob)>,
     pub records: Vec<Blob>,
 }
@@ -69,7 +69,7 @@ impl Group {
     /// The first record that recovery needs, for its own sake or for its group's chunks. Segments that end before
     /// it can be dropped.
     pub fn needed_from(&self) -> u64 {
-        self.laden_from.map_or(self.floor, |laden| laden.min(self.floor))
+        self.unflushed_from.map_or(self.floor, |unflushed| unflushed.min(self.floor))
     }
 
     /// The group's bytes and its checksum.

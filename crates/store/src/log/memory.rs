@@ -22,7 +22,7 @@ struct Memory {
     former_names: Vec<BTreeMap<u64, usize>>,
     files: Vec<File>,
     /// How many more changes succeed before all fail.
-    fuse: Option<u32>,
+    changes_left: Option<u32>,
 }
 
 #[derive(Clone, Default)]
@@ -47,7 +47,7 @@ impl MemoryFiles {
     /// Lets this many more changes succeed and fails the rest, so that a caller stops in the middle of a step.
     /// `None` removes the limit.
     pub fn fail_after(&self, changes: Option<u32>) {
-        self.0.lock().fuse = changes;
+        self.0.lock().changes_left = changes;
     }
 
     /// Simulates a power cut. The unsynced changes of the folder, and of each sector, are undone from the newest
@@ -71,8 +71,10 @@ impl MemoryFiles {
 
     fn change(&self, change: impl FnOnce(&mut Memory)) -> io::Result<()> {
         let memory = &mut *self.0.lock();
-        if let Some(fuse) = &mut memory.fuse {
-            *fuse = fuse.checked_sub(1).ok_or_else(|| io::Error::other("the fuse has blown"))?;
+        if let Some(changes_left) = &mut memory.changes_left {
+            *changes_left = changes_left
+                .checked_sub(1)
+                .ok_or_else(|| io::Error::other("the limit on changes was reached"))?;
         }
         change(memory);
         Ok(())
@@ -138,6 +140,6 @@ impl Files for MemoryFiles {
     }
 
     fn set_aside(&mut self) -> io::Result<()> {
-        self.change(|memory| *memory = Memory { fuse: memory.fuse, ..Memory::default() })
+        self.change(|memory| *memory = Memory { changes_left: memory.changes_left, ..Memory::default() })
     }
 }

@@ -38,7 +38,7 @@ const SCRATCH: u64 = 0;
 
 /// The most bytes of chunks that one group carries. Writing more to the log would take longer than waiting for the
 /// pack's sync. The limit also keeps a disk that is falling behind from writing everything twice.
-const CARGO_BYTES: usize = 512 << 10;
+const CARRIED_BYTES: usize = 512 << 10;
 
 pub struct Log<F> {
     files: F,
@@ -50,7 +50,7 @@ pub struct Log<F> {
     /// How many spares to keep: one more than the number of segments that were last forgotten at once.
     spares_wanted: usize,
     /// The number of the first record of each group whose chunks are not yet flushed.
-    laden: VecDeque<u64>,
+    unflushed: VecDeque<u64>,
     /// The checksum of the last group written.
     chain: Hash,
     /// How many records have been written, which is also the next record's number.
@@ -63,7 +63,7 @@ pub struct Log<F> {
     shredded: Vec<u64>,
     /// What was appended since the last write.
     next: Group,
-    in_flight: Option<Flight>,
+    in_flight: Option<UnsyncedGroup>,
 }
 
 /// What a log held when it was opened.
@@ -79,7 +79,7 @@ pub struct Contents {
 pub struct Progress(u64);
 
 /// A group that is written and not yet synced.
-struct Flight {
+struct UnsyncedGroup {
     file: u64,
     end: u64,
     needed_from: u64,
@@ -103,7 +103,7 @@ impl<F: Files> Log<F> {
             segments: found.segments,
             spares_wanted: found.spares.len(),
             spares: found.spares,
-            laden: found.laden_from.into_iter().collect(),
+            unflushed: found.unflushed_from.into_iter().collect(),
             chain: found.chain,
             written: found.floor + found.contents.records.len() as u64,
             mark: found.floor,
@@ -137,7 +137,7 @@ impl<F: Files> Log<F> {
         let Group { chunks, records, .. } = &self.next;
         // Unflushed groups are tracked by their first record, so a group without records can carry no chunks.
         !chunks.is_empty() && records.is_empty()
-            || chunks.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > CARGO_BYTES
+            || chunks.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > CARRIED_BYTES
     }
 
     /// Drops the chunks from the next group.
@@ -151,7 +151,7 @@ impl<F: Files> Log<F> {
 
     /// Records that the chunks of all groups before this point are durable in a pack.
     pub fn flushed(&mut self, Progress(before): Progress) {
-        self.laden.retain(|first| *first >= before);
+        self.unflushed.retain(|first| *first >= before);
     }
 
     pub fn mark(&mut self) {
@@ -192,7 +192,7 @@ impl<F: Files> Log<F> {
 
     /// Makes the group in flight durable.
     pub fn sync(&mut self) -> io::Result<()> {
-        let Some(Flight { file, end, needed_from }) = self.in_flight.take() else { return Ok(()) };
+        let Some(UnsyncedGroup { file, end, needed_from }) = self.in_flight.take() else { return Ok(()) };
         self.files.sync(file)?;
         let last = self.segments.back_mut().expect("a group is written to a segment");
         last.synced = end;
@@ -219,16 +219,16 @@ impl<F: Files> Log<F> {
 
     fn write_group(&mut self, file: u64, offset: u64) -> io::Result<()> {
         if !self.next.chunks.is_empty() {
-            self.laden.push_back(self.written);
+            self.unflushed.push_back(self.written);
         }
-        self.next.laden_from = self.laden.front().copied();
+        self.next.unflushed_from = self.unflushed.front().copied();
         let floor = self.next.floor;
         let group = mem::replace(&mut self.next, Group { floor, ..Group::default() });
         let (mut bytes, chain) = group.encode(self.chain);
         self.chain = chain;
         self.written += group.records.len() as u64;
         let end = offset + bytes.len() as u64;
-        self.in_flight = Some(Flight { file, end, needed_from: group.needed_from() });
+        self.in_flight = Some(UnsyncedGroup { file, end, needed_from: group.needed_from() });
         // Pad to a whole page. To change part of a page that is not cached, the kernel would first read the page
         // from the device.
         bytes.resize((end.next_multiple_of(PAGE) - offset) as usize, 0);

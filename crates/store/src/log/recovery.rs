@@ -17,7 +17,7 @@ pub struct Found {
     pub chain: Hash,
     /// The number of the first record.
     pub floor: u64,
-    pub laden_from: Option<u64>,
+    pub unflushed_from: Option<u64>,
     pub contents: Contents,
 }
 
@@ -51,15 +51,15 @@ pub fn scan(files: &impl Files) -> io::Result<Result<Found, Damage>> {
         return Ok(Err(Damage::Group(newest)));
     };
     header.synced = *end;
-    let (floor, laden_from, needed_from, chain) =
-        (group.floor, group.laden_from, group.needed_from(), *chain);
+    let (floor, unflushed_from, needed_from, chain) =
+        (group.floor, group.unflushed_from, group.needed_from(), *chain);
 
-    let mut needed = VecDeque::from([last.without_flushed(laden_from)]);
+    let mut needed = VecDeque::from([last.without_flushed(unflushed_from)]);
     while needed[0].header.first_record > needed_from {
         let number = needed[0].header.number - 1;
         match Segment::read(files, number)? {
             Ok(earlier) if earlier.leads_to(&needed[0].header) => {
-                needed.push_front(earlier.without_flushed(laden_from))
+                needed.push_front(earlier.without_flushed(unflushed_from))
             }
             Ok(_) => return Ok(Err(Damage::Group(number))),
             Err(damage) => return Ok(Err(damage)),
@@ -75,7 +75,7 @@ pub fn scan(files: &impl Files) -> io::Result<Result<Found, Damage>> {
         contents.chunks.extend(group.chunks);
     }
     contents.records.drain(..(floor - first_record) as usize);
-    Ok(Ok(Found { segments, spares: names, chain, floor, laden_from, contents }))
+    Ok(Ok(Found { segments, spares: names, chain, floor, unflushed_from, contents }))
 }
 
 impl Segment {
@@ -98,10 +98,10 @@ impl Segment {
 
     /// Drops the chunks that have been flushed. They are most of a log's bytes, so dropping them as each segment is
     /// read saves memory.
-    fn without_flushed(mut self, laden_from: Option<u64>) -> Self {
+    fn without_flushed(mut self, unflushed_from: Option<u64>) -> Self {
         let mut first = self.header.first_record;
         for (group, ..) in &mut self.groups {
-            group.chunks.retain(|_| laden_from.is_some_and(|laden| first >= laden));
+            group.chunks.retain(|_| unflushed_from.is_some_and(|unflushed| first >= unflushed));
             first += group.records.len() as u64;
         }
         self

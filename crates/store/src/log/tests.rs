@@ -134,7 +134,7 @@ proptest! {
                     log.forget();
                 }
                 Step::Carry => pack.carry(&mut log, chunk(number)),
-                Step::Overload => pack.carry(&mut log, (chunk(number).0, vec![0; CARGO_BYTES + 1].into())),
+                Step::Overload => pack.carry(&mut log, (chunk(number).0, vec![0; CARRIED_BYTES + 1].into())),
                 Step::Flush => pack.flush(&log),
                 Step::Flushed => pack.flushed(&mut log),
                 Step::Commit => {

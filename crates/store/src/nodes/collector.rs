@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
 use super::segment::Tag;
-use super::{Nodes, size_of_all, write_gently};
+use super::{Nodes, size_of_all, write_paced};
 
 /// A segment is retired when less than this share of it is live. So three bytes freed cost at most two written.
 const LIVE_PERCENT: u64 = 40;
@@ -185,7 +185,7 @@ impl Progress {
         {
             nodes.extend(archive.read_together(stretch, number)?.into_iter().map(Arc::new));
         }
-        write_gently(archive, &nodes, quota, |_| ())?;
+        write_paced(archive, &nodes, quota, |_| ())?;
         self.retired.push_back((number, Instant::now(), self.checkpoints));
         Ok(size_of_all(&nodes))
     }

@@ -42,7 +42,7 @@ pub struct Nodes {
     queued: Mutex<HashMap<Name, Blob>>,
     /// For each child ring, the ancestors that hold the nodes which it has not copied yet: see
     /// [`crate::inherited_nodes`].
-    lenders: Mutex<HashMap<RingId, Vec<RingId>>>,
+    ancestors: Mutex<HashMap<RingId, Vec<RingId>>>,
     /// The rings that this server has left.
     ///
     /// ⚠ The machines' own threads update this set, and not the pack writers. One part may leave a ring, and
@@ -64,7 +64,7 @@ struct OfRing(Arc<Nodes>, RingId);
 
 impl NodeSource for OfRing {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
-        self.0.own(self.1, hash).or_else(|| self.0.borrowed(self.1, hash)).ok_or(MissingNode(*hash))
+        self.0.own(self.1, hash).or_else(|| self.0.inherited(self.1, hash)).ok_or(MissingNode(*hash))
     }
 }
 
@@ -87,8 +87,8 @@ impl Nodes {
         options.weight_capacity(memory_bytes).estimated_items_capacity((memory_bytes >> 11) as usize);
         let options = options.hot_allocation(crate::HOT_SHARE).build().expect("both capacities are given");
         let decoded = Cache::with_options(options, BySize, Default::default(), Default::default());
-        let (queued, lenders, left, deleting) = Default::default();
-        Ok(Self { folder, files, archives, decoded, queued, lenders, left, deleting })
+        let (queued, ancestors, left, deleting) = Default::default();
+        Ok(Self { folder, files, archives, decoded, queued, ancestors, left, deleting })
     }
 
     pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
@@ -99,13 +99,13 @@ impl Nodes {
         self.decoded.get(&(ring, *hash)).or_else(|| self.load(ring, hash))
     }
 
-    pub fn borrowed(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
-        let lenders = self.lenders.lock().get(&ring)?.clone();
-        lenders.into_iter().find_map(|lender| self.own(lender, hash))
+    pub fn inherited(&self, ring: RingId, hash: &Hash) -> Option<Arc<Node>> {
+        let ancestors = self.ancestors.lock().get(&ring)?.clone();
+        ancestors.into_iter().find_map(|ancestor| self.own(ancestor, hash))
     }
 
-    pub fn set_lenders(&self, ring: RingId, lenders: Vec<RingId>) {
-        self.lenders.lock().insert(ring, lenders);
+    pub fn set_ancestors(&self, ring: RingId, ancestors: Vec<RingId>) {
+        self.ancestors.lock().insert(ring, ancestors);
     }
 
     pub fn archive(&self, ring: RingId) -> Arc<Archive> {
@@ -141,7 +141,7 @@ impl Nodes {
     /// size.
     pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>]) -> io::Result<usize> {
         let bytes = size_of_all(nodes);
-        write_gently(&self.archive(ring), nodes, bytes, |node| {
+        write_paced(&self.archive(ring), nodes, bytes, |node| {
             self.decoded.insert((ring, node.hash()), Arc::clone(node));
             node.mark_flushed();
         })?;
@@ -194,7 +194,7 @@ fn size_of_all(nodes: &[Arc<Node>]) -> usize {
 
 /// Appends nodes and syncs them, in paced pieces. The nodes are part of a job of `whole` bytes, which sets the
 /// pace. `stored` is called for each node once it is durable.
-fn write_gently(
+fn write_paced(
     archive: &Archive,
     nodes: &[Arc<Node>],
     whole: usize,

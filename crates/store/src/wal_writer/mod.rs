@@ -43,7 +43,7 @@ pub enum Step {
     Flush,
     /// Call [`WalWriter::flushed`] for each [`Step::Flush`] that the pack writer has finished. With `all`, wait
     /// until it has finished every one.
-    HearPackWriter { all: bool },
+    CollectFlushes { all: bool },
     /// A group is written, and the next step will sync it. The simulator may crash the server here.
     AboutToSync,
     /// Report this sync to the consensus part.
@@ -168,7 +168,7 @@ impl<F: Files> WalWriter<F> {
     fn plan_commit(&mut self) {
         let overloaded = self.log.is_overloaded();
         let (hear, write) =
-            (Step::HearPackWriter { all: overloaded }, Stage::Write { without_chunks: overloaded });
+            (Step::CollectFlushes { all: overloaded }, Stage::Write { without_chunks: overloaded });
         let stages = overloaded.then_some(Stage::Flush).into_iter();
         let stages = stages.chain([Stage::Ask(hear), write, Stage::Sync, Stage::Tidy]);
         stages.rev().for_each(|stage| self.plan.push_front(stage));

@@ -13,8 +13,8 @@ fn steps(content_bytes: usize) -> Vec<&'static str> {
     let name = |step| match step {
         Step::Pass(_) => "pass",
         Step::Flush => "flush",
-        Step::HearPackWriter { all: false } => "hear",
-        Step::HearPackWriter { all: true } => "wait",
+        Step::CollectFlushes { all: false } => "hear",
+        Step::CollectFlushes { all: true } => "wait",
         Step::AboutToSync => "sync",
         Step::Synced(_) => "synced",
     };

@@ -57,7 +57,7 @@ impl WalThread {
                     self.pack_writer.push(Job::Confirm(confirm), 0, true);
                     self.confirmations.push_back(confirmation);
                 }
-                Step::HearPackWriter { all } => self.hear_lane(all)?,
+                Step::CollectFlushes { all } => self.collect_flushes(all)?,
                 Step::AboutToSync => {}
                 Step::Synced(ticket) => (self.shared.report)(Completion::Synced(Part::Consensus, ticket)),
             }
@@ -65,7 +65,7 @@ impl WalThread {
         Ok(())
     }
 
-    fn hear_lane(&mut self, wait: bool) -> io::Result<()> {
+    fn collect_flushes(&mut self, wait: bool) -> io::Result<()> {
         while let Some(confirmation) = self.confirmations.front() {
             match if wait { confirmation.recv().map_err(TryRecvError::from) } else { confirmation.try_recv() }
             {

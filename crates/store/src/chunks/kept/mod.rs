@@ -58,7 +58,7 @@ pub struct Kept {
 struct Guard {
     pins: Pins,
     /// The chunk that is being discarded now: it was found unpinned, and is about to leave the index.
-    doomed: Option<ChunkId>,
+    discarding: Option<ChunkId>,
 }
 
 #[derive(Clone)]
@@ -386,7 +386,7 @@ impl Packer {
     /// ⚠ The writer has pinned the chunk. So unless the chunk is being discarded at this moment, it cannot be
     /// discarded after this check.
     fn has_sound_copy(&self, id: &ChunkId) -> bool {
-        if self.kept.guard.lock().doomed == Some(*id) {
+        if self.kept.guard.lock().discarding == Some(*id) {
             return false;
         }
         let unindexed = self.kept.unindexed.lock().get(id).cloned();

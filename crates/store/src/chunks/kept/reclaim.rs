@@ -59,7 +59,7 @@ impl Kept {
         let Ok(lease) = self.index.try_get(Table::Leases, &key(id)) else { return Ok(None) };
         let unleased = lease.map(Leases::end) < Some(time);
         let place = self.indexed(id).filter(|_| unleased && !self.unindexed.lock().contains_key(id));
-        let Some(place) = place.filter(|_| self.doom(id)) else { return Ok(None) };
+        let Some(place) = place.filter(|_| self.begin_discard(id)) else { return Ok(None) };
         let mut batch = self.index.batch();
         batch.remove(Table::Chunks, &key(id));
         if lease.is_some() {
@@ -67,7 +67,7 @@ impl Kept {
         }
         self.count_loss(&mut batch, place);
         batch.commit()?;
-        self.guard.lock().doomed = None;
+        self.guard.lock().discarding = None;
         Ok(Some(place))
     }
 
@@ -96,10 +96,10 @@ impl Kept {
 
     /// Marks the chunk as being discarded, unless it is pinned, and returns whether it did. From then on, a writer
     /// of the chunk makes a new copy.
-    fn doom(&self, id: &ChunkId) -> bool {
+    fn begin_discard(&self, id: &ChunkId) -> bool {
         let mut guard = self.guard.lock();
-        guard.doomed = Some(*id).filter(|id| !guard.pins.hold(id));
-        guard.doomed.is_some()
+        guard.discarding = Some(*id).filter(|id| !guard.pins.hold(id));
+        guard.discarding.is_some()
     }
 
     fn count_loss(&self, batch: &mut Batch, place: Place) {
