@@ -1,4 +1,4 @@
-//! A server's disk: it carries out the writes, syncs and checkpoints of the machines, and serves their reads.
+//! A server's storage. It carries out the machines' writes, syncs and checkpoints, and serves their reads.
 //!
 //! ```text
 //! log/     the vote log, with the voting keys   recovered whole, or not at all
