@@ -1,4 +1,4 @@
-//! What makes an entry valid, whatever the state.
+//! The checks on an entry that need no state.
 
 use keel_proof::limits::{ENTRY_BYTES, REQUEST_LIFETIME};
 use keel_proof::{Entry, Invalid, RequestKey, Time};
@@ -6,7 +6,7 @@ use keel_proof::{Entry, Invalid, RequestKey, Time};
 use crate::Rules;
 
 impl Rules {
-    /// Checks all that can be checked without the state: signature, shape, size, range, lifetime, receipts.
+    /// Checks an entry's signature, shape, size, key range, expiry and receipts.
     pub fn admit(&self, entry: &Entry, time: Time) -> Result<RequestKey, Invalid> {
         self.check_bounds(entry, time)?;
         let key = self.verifier.request(self.committee.cluster, &entry.signed)?;
@@ -14,7 +14,7 @@ impl Rules {
         Ok(key.into_inner())
     }
 
-    /// For an entry whose signatures a quorum, or this server, has checked before.
+    /// Like [`Self::admit`], for an entry whose signatures a quorum or this server has checked before.
     pub(crate) fn readmit(&self, entry: &Entry, time: Time) -> Result<RequestKey, Invalid> {
         self.check_bounds(entry, time)?;
         entry.signed.request.check_shape()?;
@@ -26,7 +26,7 @@ impl Rules {
         if !self.committee.range.contains(&request.key) {
             Err(Invalid::Range)
         } else if request.expires < time {
-            // Its outcome may have been forgotten, so it could apply twice.
+            // Rule X1: the request's outcome may have been dropped by now, so the request could apply twice.
             Err(Invalid::Expired)
         } else if request.expires > time + REQUEST_LIFETIME {
             Err(Invalid::Malformed("a request expires too far in the future; check this machine's clock"))
@@ -37,7 +37,7 @@ impl Rules {
         }
     }
 
-    /// Rule X2. Content that does not ride in the batch must be safe on 2f+1 members already.
+    /// Rule X2: content that is too large to travel in the block must be on the disks of 2f+1 members already.
     fn check_receipts(&self, Entry { signed, receipts }: &Entry, time: Time) -> Result<(), Invalid> {
         match signed.request.large_content() {
             Some(content) => {

@@ -1,8 +1,11 @@
-//! ⚠ A change of administrators ends an epoch of every ring. Retired keys could still sign a recovery of an
-//! earlier epoch, but nobody who knows of a later one would follow it.
+//! Changing the administrators.
 //!
-//! The change must lead on from the one that the ring knows, so a forged catalog is not enough. And the catalog
-//! must have taken it, so one that was signed and then given up is not enough either.
+//! ⚠ The change ends an epoch of every ring. Retired administrators' keys could still sign a recovery of an earlier
+//! epoch, but nobody who knows of a later epoch would follow it.
+//!
+//! Two checks protect the change. It must continue the chain of orders that the ring knows, so a forged catalog is
+//! not enough. And the catalog must have published it, so an order that was signed and then abandoned is not enough
+//! either.
 
 use keel_proof::catalog::{Record, rotation_key};
 use keel_proof::state::Note;
@@ -11,7 +14,8 @@ use keel_proof::{Committee, Hash, Order, Refusal, RingId};
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// Succeeds, and ends nothing, if the ring knows all this already.
+    /// Ends the epoch, with the last of these orders as the next committee's appointment. If the ring has that
+    /// appointment already, this succeeds and changes nothing.
     pub(crate) fn appoint(&mut self, rotations: &[Order]) -> Step {
         let (current, founders) = (&self.rules.committee, &self.rules.directory.founding.administrators);
         let appointment = rotations.last().map(Order::digest);
@@ -26,7 +30,8 @@ impl Execution {
         Ok(())
     }
 
-    /// The catalog has it in a record. Another ring has it from the catalog's epochs.
+    /// The digest of the order that the catalog has published for this generation of administrators. The catalog
+    /// reads it from its own record. Any other ring takes it from the newest catalog committee that it knows.
     fn published_appointment(&self, generation: u64) -> Step<Option<Hash>> {
         if self.rules.committee.ring != RingId::CATALOG {
             return Ok(self.state.note::<Committee>(Note::Catalog)?.and_then(|catalog| catalog.appointment));

@@ -1,6 +1,8 @@
-//! Calls. The attempts that share a token have one effect between them, whoever sends them and in any order.
+//! Calls: operations that stay idempotent when a client retries with a new request, as an S3 client does through a
+//! gateway.
 //!
-//! A conflict or a refusal is no effect, so a later attempt is judged afresh.
+//! All attempts that carry the same token have at most one effect between them, whoever sends them and in whatever
+//! order. A conflict or a refusal does not count as an effect, so a later attempt is executed afresh.
 
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::{Hash, Outcome, Refusal, Request, RequestId, Right, Versioning};
@@ -11,7 +13,7 @@ use crate::files::Write;
 impl Execution {
     pub(crate) fn call(&mut self, id: RequestId, request: &Request, call: &Call) -> Step<Outcome> {
         self.authorize(request, Right::Write)?;
-        // With the author and the file in it, nobody can spend another's token.
+        // The stored name includes the author and the file, so nobody can use up another user's token.
         let name = |token: Hash| Hash::of("keel/call/1", &(request.author, &request.key, token));
         let (token, alias) = (call.token.map(name), call.alias.map(name));
         for name in alias.iter().chain(&token) {

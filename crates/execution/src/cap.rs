@@ -1,14 +1,14 @@
-//! The administrators limit how much a project may hold.
+//! Caps: the administrators' limits on how much a project may store.
 //!
-//! The order itself divides the cap among the project's rings. Whoever carries the order, who may be an owner, can
-//! therefore not give every ring the whole cap.
+//! The order itself divides the cap among the project's rings. So whoever submits the order, who may be the
+//! project's owner, cannot give every ring the whole cap.
 
 use keel_proof::{Cap, Command, Ledger, ProvenOrder, Refusal, Request, SetCap};
 
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// Succeeds, and changes nothing, if this is the order that the ring obeyed last.
+    /// If this is the last such order that the ring applied, this succeeds and changes nothing.
     pub(crate) fn set_cap(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
         let committee = &self.rules.committee;
         let command =

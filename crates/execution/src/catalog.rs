@@ -1,6 +1,11 @@
-//! The catalog's own rules. The administrators publish any record. An enrolled user creates the records
-//! of their own projects, which only a [removal](crate::removal) deletes. An invitation's holder enrols one key,
-//! and anyone may show that a ring has a new epoch. Only the managers of [groups](crate::groups) also write here.
+//! The operations that only the catalog executes. Its files are records, and these are all who may write them:
+//!
+//! - The administrators publish records by an order.
+//! - An enrolled user creates the records of their own projects. Only a [removal](crate::removal) deletes those.
+//! - The holder of an invitation enrols one key.
+//! - Anyone may announce a ring's new epoch, with the proof.
+//! - The managers of [groups](crate::groups) change memberships, and invite users.
+//! - The catalog's members report what they observe, from which [balancing](crate::balance) decisions follow.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +26,8 @@ use keel_proof::{OfferedKey, VersionNumber, encode};
 use crate::execution::{Execution, Step, require};
 use crate::files::{Write, number_of};
 
-/// As many as fit in a record beside the largest committee.
+/// How many of a ring's latest recovery cuts an announcement keeps: as many as fit in a record beside the largest
+/// committee.
 const ANNOUNCED_CUTS: usize = 128;
 
 /// The catalog's first state, in which the founding administrators are version 1 of their record.
@@ -32,6 +38,8 @@ pub(crate) fn found(empty: &State, directory: &Directory) -> Result<State, Missi
     state.finish()
 }
 
+/// Writes a record as the next version of its file. The record is in the version's metadata, and the content is
+/// empty.
 fn put(
     state: &mut Changes,
     record: &Record,
@@ -54,6 +62,7 @@ fn put(
 }
 
 impl Execution {
+    /// A plain save in the catalog is allowed only to create the record of a project that the enrolled author owns.
     pub(crate) fn authorize_in_catalog(&self, Request { author, key, op, .. }: &Request) -> Step {
         require(self.is_enrolled(author)?, Refusal::Denied)?;
         let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author);
@@ -64,7 +73,7 @@ impl Execution {
         self.check_record(&record)
     }
 
-    /// Publishes all of an order's records, or none.
+    /// Executes an order of the administrators. It publishes all of the order's records, or none.
     pub(crate) fn obey(&mut self, id: RequestId, request: &Request, order: &Order) -> Step {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
         let Some(Record::Administrators(administrators)) = self.record(&administrators_key())? else {
@@ -94,7 +103,8 @@ impl Execution {
         Ok(())
     }
 
-    /// Succeeds, and writes nothing, if the catalog knows all this already.
+    /// Records a ring's later epochs, and any child rings that they made. If the catalog knows them all already,
+    /// this succeeds and writes nothing.
     pub(crate) fn announce(
         &mut self,
         id: RequestId,
@@ -108,7 +118,7 @@ impl Execution {
         for epoch_change in epoch_changes {
             let next = self.rules.verifier.epoch_change(&known.committee, epoch_change);
             if let Some(next) = next.map_err(|_| Refusal::Invalid)? {
-                // Whoever reads that a range has shrunk must find where the rest went.
+                // Announce the child ring too, so that a reader who sees the range shrink can find the rest of it.
                 if let Some(committee) = epoch_change.child_ring() {
                     child_rings.push(Announcement { committee: committee.clone(), cuts: known.cuts.clone() });
                 }
@@ -126,6 +136,7 @@ impl Execution {
         Ok(())
     }
 
+    /// Enrols a new user. The request is signed with the invitation's ticket, and the invitation is used up.
     pub(crate) fn enrol(&mut self, id: RequestId, request: &Request, offer: &OfferedKey) -> Step {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
         let Some(Record::Invitation(invitation)) = self.record(&invitation_key(&request.author))? else {
@@ -133,7 +144,7 @@ impl Execution {
         };
         require(self.time <= invitation.expires, Refusal::Outdated)?;
         let key = self.possessed_key(request, offer)?;
-        // Or an invitation could rename a user, or undo a revocation.
+        // The key must be new. Otherwise an invitation could rename a user, or undo a revocation.
         require(self.record(&user_key(&key))?.is_none(), Refusal::Denied)?;
         if let Some(inviter) = invitation.inviter {
             self.managed_group(inviter)?;
@@ -148,7 +159,8 @@ impl Execution {
         self.publish(id, request, &Record::Invitation(Invitation { expires: Time(0), ..invitation }))
     }
 
-    /// The newest epoch of a ring that the catalog knows, which at first is the founders'.
+    /// The newest epoch of a ring that the catalog knows. Until one is announced, that is the ring's founding
+    /// committee.
     pub(crate) fn announcement_of(&self, ring: RingId) -> Step<Option<Announcement>> {
         if let Some(Record::Announcement(known)) = self.record(&announcement_key(ring))? {
             return Ok(Some(known));
@@ -171,11 +183,12 @@ impl Execution {
         Ok(verified.map_err(|_| Refusal::Denied)?.into_inner())
     }
 
+    /// Checks one record of an order. `replaces` is the version of the record that the order was signed against.
     fn check_publication(&self, order: &Order, replaces: VersionNumber, record: &Record) -> Step {
-        // Numbers never restart, so an order applies once, in whatever request it is wrapped.
+        // Version numbers never restart, so an order applies only once, whatever request carries it.
         let latest = number_of(self.state.latest(&record.key())?.as_ref());
-        // A manager's invitations also make versions of a group's record. If those outdated an order, the manager
-        // could spoil each order for the manager's own dismissal while it is being signed.
+        // A manager's invitations also make new versions of a group's record. Those must not make an order
+        // outdated, or a manager could defeat every order for their own dismissal while it is being signed.
         let last_ordered = match record {
             Record::Group(group) => self.state.note(Note::GroupOrder(group.key()))?.unwrap_or(latest),
             _ => latest,
@@ -183,7 +196,8 @@ impl Execution {
         require((last_ordered..=latest).contains(&replaces), Refusal::Outdated)?;
         self.check_record(record)?;
         if let Record::Administrators(successors) = record {
-            // Or a mistyped key could lock everyone out for good.
+            // The new administrators must have signed too. Otherwise a mistyped key could lock everyone out for
+            // good.
             self.command_of(successors, order)?;
         }
         Ok(())
@@ -203,12 +217,12 @@ impl Execution {
             Record::Group(group) => group.check().is_ok(),
             Record::Membership(membership) => self.record(&group_key(&membership.group))?.is_some(),
             Record::Policy(policy) => policy.limits.check().is_ok() && policy.catalog.ring == RingId::CATALOG,
-            // The catalog writes these itself.
+            // Only the catalog's own execution writes these.
             Record::PolicyOrder(_) | Record::Decision(_) => false,
             Record::Announcement(_) | Record::Rotation { .. } | Record::Removal(_) => false,
-            // A ring's founders are the root of its epoch chain, so they are never replaced.
+            // A ring's founding committee is the root of its epoch chain, so it is never replaced.
             Record::Ring(plan) => self.is_sound(plan) && !self.has_ring(plan.ring)?,
-            // The rings never forget a revocation, so the catalog does not either.
+            // The other rings never forget a revocation, so the catalog does not allow undoing one.
             Record::User(user) => {
                 let revoked = matches!(self.record(&record.key())?, Some(Record::User(old)) if old.revoked);
                 !user.key.is_weak() && (user.revoked || !revoked)
@@ -225,7 +239,7 @@ impl Execution {
 
     fn is_sound(&self, plan: &RingPlan) -> bool {
         let committee = plan.committee(self.rules.committee.cluster);
-        // A project's id has room for only so large a ring number.
+        // A project's id contains its ring's number, so the number must be small enough to fit.
         committee.range.end.project.born_in() > plan.ring
             && committee.check_shape().is_ok()
             && !plan.members.iter().any(|member| member.identity.is_weak())

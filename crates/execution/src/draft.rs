@@ -1,4 +1,4 @@
-//! The leader's side of execution: entries come one at a time, and a bad one is left out.
+//! The leader's side of execution. Entries are added one at a time, and an invalid entry is left out of the block.
 
 use keel_proof::map::MissingNode;
 use keel_proof::{Batch, Block, Entry, Outcome};
@@ -10,7 +10,7 @@ use crate::{Error, Executed};
 pub struct Draft {
     execution: Execution,
     batch: Batch,
-    /// A missing node may have left an entry half applied.
+    /// Set once a map node was found missing. An entry may then be half applied, so the draft cannot be finished.
     damage: Option<MissingNode>,
 }
 
@@ -19,7 +19,7 @@ impl Draft {
         Self { batch: Batch { view: execution.view, entries: Vec::new() }, execution, damage: None }
     }
 
-    /// Admits and executes an entry. An `Invalid` one, as one that has an outcome already, changes nothing.
+    /// Admits and executes an entry. An invalid entry, such as one that has an outcome already, changes nothing.
     pub fn push(&mut self, entry: Entry) -> Result<Outcome, Error> {
         let key = self.execution.rules.admit(&entry, self.execution.time)?;
         let result = self.execution.apply(key, &entry);

@@ -8,9 +8,10 @@ use crate::Rules;
 use crate::execution::{Execution, is_new_second};
 
 impl Rules {
-    /// Runs `entry` as if it were all of the block after `parent`. Its signatures are not checked.
+    /// Runs `entry` as if it were the only entry of the block after `parent`. Its signatures are not checked.
     ///
-    /// Only operations on files and rights are run. The others read little, and may check many signatures.
+    /// Only operations on files and rights are run. The other operations read few nodes, and may check many
+    /// signatures.
     pub fn dry_run(&self, parent: &Header, state: &State, entry: &Entry) {
         let request = &entry.signed.request;
         let is_cheap = matches!(

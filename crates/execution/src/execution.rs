@@ -1,9 +1,10 @@
-//! One batch being executed. The leader, the members and the secondaries all run this code.
+//! The execution of one batch. The leader, the members and the secondaries all run this code.
 //!
-//! - A header follows its parent in height and in time (rule H3). Only a later epoch extends a handover (rule E1).
-//! - A request applies at most once (rule X1): its outcome is kept until well past its expiry, and a request that
-//!   has one is invalid.
-//! - A refusal changes nothing but the outcomes, so an operation checks everything before it writes.
+//! - A header follows its parent in height and in time (rule H3). Only the next epoch extends a handover (rule E1).
+//! - A request applies at most once (rule X1). Its outcome is kept until well past its expiry, and a request that
+//!   already has an outcome is invalid.
+//! - A refusal must change nothing but the outcomes. There is no undo, so each operation makes all its checks
+//!   before its first write.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,24 +18,27 @@ use crate::admit::encoded_size;
 use crate::files::Write;
 use crate::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 
-/// Outcomes are forgotten this often, in microseconds, so that most batches hash nothing for it.
+/// How often expired outcomes are dropped, in microseconds. Most batches then need not touch that part of the map.
 const FORGET_EVERY: u64 = 1_000_000;
 
-/// A batch of costly entries takes no longer to execute than the largest batch of saves.
+/// The most weight in a batch. With this limit, a batch of costly entries takes no longer to execute than the
+/// largest batch of saves.
 const BATCH_WEIGHT: usize = BATCH_ENTRIES * ENTRY_WEIGHT + BATCH_BYTES;
 
+/// A batch that is being executed. Each module of operations adds its methods to this type.
 pub(crate) struct Execution {
     pub(crate) rules: Rules,
     pub(crate) view: View,
     pub(crate) time: Time,
     pub(crate) state: Changes,
+    /// The next epoch's committees, once an entry has ended this epoch.
     pub(crate) successors: Vec<Committee>,
     pub(crate) split: Option<Box<ProvenOrder>>,
-    /// Those that this batch has changed.
+    /// The ledgers that this batch has changed. They are written to the state at its end.
     pub(crate) ledgers: BTreeMap<ProjectId, Ledger>,
     /// The projects whose place in the queue of sweeps this batch has changed.
     pub(crate) requeued: BTreeSet<ProjectId>,
-    /// The sizes of the versions that this batch has dropped.
+    /// The total size of the versions that this batch has dropped.
     pub(crate) released: u64,
     parent: Header,
     outcomes: Vec<(RequestKey, Outcome)>,
@@ -50,6 +54,7 @@ pub(crate) enum Stop {
     Missing(MissingNode),
 }
 
+/// The result of one step of an operation.
 pub(crate) type Step<T = ()> = Result<T, Stop>;
 
 impl From<Refusal> for Stop {
@@ -64,11 +69,13 @@ impl From<MissingNode> for Stop {
     }
 }
 
+/// Refuses the operation unless the condition holds.
 pub(crate) fn require(holds: bool, otherwise: Refusal) -> Step {
     if holds { Ok(()) } else { Err(otherwise.into()) }
 }
 
-/// Only a user with the right to write can have such an operation applied, so no server can inflate their count.
+/// Whether an operation counts towards [`Header::updates`]. Only a user with the right to write can have such an
+/// operation applied, so no server can inflate the count.
 fn is_file_update(op: &Op) -> bool {
     matches!(op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_))
 }
@@ -89,7 +96,8 @@ impl Execution {
         Self::resume(rules, parent, state.change(), view, time)
     }
 
-    /// `state` has all the changes up to `parent`.
+    /// Like [`Self::begin`], for changes that have not been hashed. `state` must have all the changes up to
+    /// `parent`.
     pub(crate) fn resume(
         rules: &Rules,
         parent: &Header,
@@ -106,7 +114,7 @@ impl Execution {
             _ => return Err(Invalid::Epoch { expected, found }),
         }
         if time < parent.time {
-            return Err(Invalid::Malformed("a head is stamped before its parent"));
+            return Err(Invalid::Malformed("a header is stamped before its parent"));
         }
         Ok(Self {
             rules: rules.clone(),
@@ -126,7 +134,8 @@ impl Execution {
         })
     }
 
-    /// A batch closes once the largest entry would not fit, so a leader never has to put one back.
+    /// Whether the batch can take no more entries. It closes as soon as the largest possible entry would not fit,
+    /// so a leader never has to undo an entry.
     pub(crate) fn is_closed(&self) -> bool {
         !self.successors.is_empty()
             || self.outcomes.len() >= BATCH_ENTRIES
@@ -134,7 +143,7 @@ impl Execution {
             || self.bytes + ENTRY_BYTES + INLINE_BYTES as usize > BATCH_BYTES
     }
 
-    /// Executes an admitted entry. An invalid one changes nothing.
+    /// Executes an admitted entry, and records its outcome. An invalid entry changes nothing.
     pub(crate) fn apply(&mut self, key: RequestKey, entry: &Entry) -> Result<Outcome, Error> {
         if self.is_closed() {
             return Err(Invalid::Malformed("a batch goes on past a limit or a handover").into());
@@ -157,7 +166,7 @@ impl Execution {
         Ok(outcome)
     }
 
-    /// A dry run of one request.
+    /// Runs one request, and returns whether it changed the state or ended the epoch.
     pub(crate) fn has_effect(mut self, request: &Request) -> bool {
         if self.operate(request.id(), request).is_err() || self.write_ledgers().is_err() {
             return false;
@@ -219,7 +228,8 @@ impl Execution {
         }
     }
 
-    /// The upkeep that follows a batch's entries.
+    /// The upkeep that follows a batch's entries: dropping expired outcomes and versions, writing ledgers, moving
+    /// the catalog's keys on, and dropping keys that a split gave away.
     pub(crate) fn tidy(&mut self) -> Result<(), MissingNode> {
         let new_second = is_new_second(self.parent.time, self.time);
         if new_second {
@@ -235,8 +245,8 @@ impl Execution {
         Ok(())
     }
 
-    /// Whether `next` can follow this tidied batch with no hashing in between. It must not look back at the
-    /// state that it begins with, as upkeep and splits do.
+    /// Whether `next` can be executed after this batch's upkeep without hashing the map in between. That needs a
+    /// block that never reads the hashed state which it began with, as upkeep and splits do.
     pub(crate) fn runs_into(&self, next: &Block) -> Result<bool, MissingNode> {
         let is_plain = |entry: &Entry| {
             matches!(entry.signed.request.op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_))
@@ -248,7 +258,7 @@ impl Execution {
             && self.state.first_sweep()?.is_none_or(|sweep| sweep.due > next.header.time))
     }
 
-    /// Hashes a tidied batch.
+    /// Hashes the new state, and makes the batch's header. The upkeep must have run.
     pub(crate) fn finish(self, batch: &Batch) -> Result<Executed, MissingNode> {
         let (state, committee) = (self.state.finish()?, &self.rules.committee);
         let header = Header {

@@ -1,4 +1,4 @@
-//! Saves and deletes. A delete is a version, so a file's numbers never restart.
+//! Saves and deletes. A delete is a version too, so a file's version numbers never restart.
 
 use keel_proof::content::Content;
 use keel_proof::upload::UploadId;
@@ -13,9 +13,9 @@ pub(crate) struct Write {
     /// `None` for a delete.
     pub content: Option<Content>,
     pub metadata: Metadata,
-    /// Whether a delete makes a version of a file that is absent.
+    /// Whether a delete makes a version even if the file is absent, as an S3 delete marker does.
     pub even_if_absent: bool,
-    /// The upload that ends if the version is made.
+    /// The multipart upload that this version completes.
     pub completes: Option<UploadId>,
 }
 
@@ -30,7 +30,7 @@ impl Write {
 }
 
 impl Execution {
-    /// Makes the file's next version.
+    /// Makes the file's next version, if the write's condition holds. The caller has checked the author's right.
     pub(crate) fn write(&mut self, id: RequestId, request: &Request, write: Write) -> Step<Outcome> {
         let (key, Write { condition, content, metadata, even_if_absent, completes }) = (&request.key, write);
         let upload = completes.map(|upload| self.own_upload(request, upload)).transpose()?;
@@ -49,7 +49,7 @@ impl Execution {
         }
         let version = self.next_version(id, request, previous.as_ref(), content, metadata)?;
         if key.project == ProjectId::CATALOG {
-            // Its history is the record of who administered what, and is kept for good.
+            // The catalog's history shows who administered what, so no limit ever drops a version from it.
             self.state.add_version(key, previous.as_ref(), &version)?;
         } else {
             self.supersede(key, previous.as_ref(), &version, upload.as_ref())?;
@@ -72,7 +72,7 @@ impl Execution {
     }
 }
 
-/// 0 for a file that never existed.
+/// The version's number, or 0 for a file that never existed.
 pub(crate) fn number_of(version: Option<&Version>) -> VersionNumber {
     version.map_or(VersionNumber(0), |version| version.number)
 }

@@ -1,8 +1,8 @@
 //! What a group's managers may do in the catalog, with no order from the administrators.
 //!
-//! - A manager adds enrolled users to the group, and removes members.
-//! - A manager invites new users into the group: no more than the administrators allowed, for at most 30 days,
-//!   and only under names that end in the group's name.
+//! - A manager may add enrolled users to the group, and remove members.
+//! - A manager may invite new users into the group. The administrators set how many. An invitation lasts at most 30
+//!   days, and its user's name must end in the group's name.
 //! - A manager who has been dismissed or revoked can do neither, and that manager's open invitations are void.
 
 use keel_proof::catalog::{Invitation, Record, group_key, invitation_key, user_key};
@@ -26,7 +26,7 @@ impl Execution {
         self.publish(id, request, &Record::Invitation(invitation.clone()))
     }
 
-    /// Succeeds, and writes nothing, if the catalog says so already.
+    /// Adds a user to a group, or removes one. If the catalog says so already, this succeeds and writes nothing.
     pub(crate) fn set_member(&mut self, id: RequestId, request: &Request, membership: Membership) -> Step {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
         self.managed_group(Inviter { group: membership.group, manager: request.author })?;
@@ -38,7 +38,7 @@ impl Execution {
         self.publish(id, request, &record)
     }
 
-    /// Refuses unless the manager is one now.
+    /// Returns the group, or refuses unless `manager` is enrolled and is one of the group's managers now.
     pub(crate) fn managed_group(&self, Inviter { group, manager }: Inviter) -> Step<Group> {
         match self.record(&group_key(&group))? {
             Some(Record::Group(group))

@@ -1,8 +1,11 @@
-//! How the catalog's records reach another ring: as entries that carry their own proof.
+//! Imports: how the catalog's records reach another ring. An entry carries a *fact*, which is a record with the
+//! catalog's certificate and a Merkle proof.
 //!
-//! A ring follows the catalog's epochs in its own state, from the founding document on. What this server
-//! has heard of the catalog is never read, since that differs between servers. An old fact undoes
-//! nothing: an import's effect is for good, except that a later version of a membership replaces an earlier one.
+//! A ring tracks the catalog's epochs in its own state, from the founding document on. Execution never reads what
+//! this server has heard of the catalog, since that differs between servers.
+//!
+//! Replaying an old fact undoes nothing. An import's effect is permanent, except that a later version of a
+//! membership replaces an earlier one.
 
 use keel_proof::catalog::{Fact, Record};
 use keel_proof::state::Note;
@@ -16,7 +19,8 @@ impl Execution {
     pub(crate) fn import(&mut self, request: &Request, fact: &Fact) -> Step {
         let epoch = fact.answer.certificate.header.epoch;
         let catalog = self.catalog_after(&fact.answer.epoch_changes, epoch)?;
-        // The keys of an epoch that has ended may have been stolen since.
+        // Refuse a fact from an epoch that we know to have ended, since that epoch's keys may have been stolen
+        // since.
         require(epoch >= catalog.epoch, Refusal::Outdated)?;
         let version = self.proven_version(&catalog, fact).ok_or(Refusal::Invalid)?;
         match Record::from_metadata(&version.metadata) {
@@ -40,7 +44,8 @@ impl Execution {
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
 
-    /// Where these epoch changes lead from the newest committee known here, going no further than `until`.
+    /// The catalog's committee after these epoch changes, starting from the newest committee that this ring knows
+    /// and stopping at epoch `until`.
     fn catalog_after(&self, epoch_changes: &[EpochChange], until: Epoch) -> Step<Committee> {
         require(self.rules.committee.ring != RingId::CATALOG, Refusal::Invalid)?;
         let mut catalog = self.state.note(Note::Catalog)?.unwrap_or_else(|| self.catalog_as_founded());

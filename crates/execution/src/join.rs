@@ -1,10 +1,10 @@
-//! Servers that have copied a ring's data take seats in it, under the administrators' proven order.
+//! Changing a ring's members. Servers that have copied the ring's data take seats in it, under a proven order.
 //!
-//! Each joiner signs its own request, and the last of them ends the epoch. So the handover cannot be
-//! proposed before all of them are ready.
+//! Each joiner signs its own request, and the last joiner's request ends the epoch (rule M1). So the handover
+//! cannot be proposed before all the joiners are ready.
 //!
-//! Rule M5: at most f members leave at once. A joiner trails the ring a little, so an honest signer of the last blocks
-//! and receipts must stay for it to fetch them from.
+//! Rule M5: at most f members leave at once. A joiner trails the ring a little, so an honest signer of the last
+//! blocks and receipts must stay, for the joiner to fetch them from.
 
 use std::time::Duration;
 
@@ -16,9 +16,11 @@ use keel_proof::{
 
 use crate::execution::{Execution, Step, require};
 
-/// A joiner asks every second. One that has stopped asking may be down, or behind again.
+/// How long a joiner's request counts. A joiner asks every second, so one that has stopped asking may be down, or
+/// behind again.
 const READY_FOR: Duration = Duration::from_secs(5);
 
+/// The note that a joiner has asked for its seat, while other joiners have not.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Ready {
     member: Member,
@@ -54,8 +56,9 @@ impl Execution {
         let mut next = Committee { members, ..current.successor(self.view) };
         require(next.check_shape().is_ok(), Refusal::Invalid)?;
 
-        // Whoever leads now goes on leading, if it stays. Otherwise the nearest to the home of those who stay does.
-        // A joiner is the last to learn that the epoch has begun, and would be deposed before its first block.
+        // Pick the next epoch's first leader: the present leader if it stays, and otherwise the staying member that
+        // is nearest the home site. A joiner would be a bad choice. It is the last to learn that the epoch has
+        // begun, and would be deposed before its first block.
         let first_to_stay = next.members.iter().find(|member| current.member(member.server).is_ok());
         let leader =
             next.member(current.leader(self.view).server).ok().or(first_to_stay).unwrap_or(&next.members[0]);
@@ -65,7 +68,8 @@ impl Execution {
         self.note_obeyed(proven_order)
     }
 
-    /// `None` unless it is a member already, or has lately asked to be.
+    /// This server's entry in the next committee. `None` unless the server is a member already, or has lately asked
+    /// to join.
     fn ready(&self, next_member: NextMember) -> Step<Option<Member>> {
         if let Ok(member) = self.rules.committee.member(next_member.server) {
             return Ok(Some(*member));
@@ -82,7 +86,7 @@ impl Execution {
 mod tests {
     use super::*;
 
-    /// It is in the Merkle map: if this fails, members of two versions would find different roots.
+    /// These bytes are in the Merkle map. If they change, two versions of Keel compute different roots.
     #[test]
     fn the_bytes_of_a_ready_joiner() {
         let bytes = [&[0; 70][..], &1u64.to_le_bytes()].concat();

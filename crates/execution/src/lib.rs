@@ -1,8 +1,13 @@
-//! The rules of files: how a batch changes a ring's state.
+//! Execution: how a batch of requests changes a ring's state.
 //!
-//! Execution reads only the state, the batch and the header's time, so every member and every secondary
-//! finds the same root. An entry fails in one of two ways. One that no honest leader would propose is
-//! *invalid*, and so is its batch. Any other gets an outcome, which may be a refusal, and is certified.
+//! Execution reads only the state, the batch and the header's time, so every member and every secondary computes
+//! the same root (rule H2).
+//!
+//! An entry, which is a request with its receipts, can fail in two ways. An entry that no honest leader would
+//! propose is *invalid*, and makes its whole batch invalid. Any other entry gets an outcome, which is certified
+//! even if it is a refusal.
+//!
+//! Start at [`Rules`]. `execution` runs one batch, and passes each kind of operation to its own module.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -51,16 +56,16 @@ pub use weight::{ENTRY_WEIGHT, weight};
 pub struct Executed {
     pub header: Header,
     pub state: State,
-    /// What became of each entry of the header's batch, in order. Empty for a state read from disk.
+    /// The outcome of each entry of the header's batch, in order. Empty for a state that was read from disk.
     pub outcomes: Vec<(RequestKey, Outcome)>,
-    /// Empty unless the header is a handover.
+    /// The committees that follow this header: one for a handover, two for a split, and otherwise none.
     pub successors: Vec<Committee>,
     /// The administrators' order, if the handover is a split.
     pub split: Option<Box<ProvenOrder>>,
 }
 
 impl Executed {
-    /// A header and its state, for which no batch was executed here.
+    /// For a header whose batch was not executed here.
     pub fn at(header: Header, state: State) -> Self {
         Self { header, state, outcomes: Vec::new(), successors: Vec::new(), split: None }
     }
@@ -75,12 +80,13 @@ impl Executed {
     }
 }
 
+/// Why a block or an entry could not be executed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The proposer's fault, or the client's.
+    /// The leader or the client is at fault.
     #[error(transparent)]
     Invalid(#[from] Invalid),
-    /// Our own disk's fault.
+    /// Our own disk lacks a node of the map.
     #[error(transparent)]
     Missing(#[from] MissingNode),
 }
@@ -88,14 +94,14 @@ pub enum Error {
 /// The rules of one ring in one epoch. Clones are cheap.
 #[derive(Clone)]
 pub struct Rules {
-    /// Only its founding document is read, since the rest differs between servers.
+    /// Only the founding document in it is read, since the rest of a directory differs between servers.
     pub directory: Arc<Directory>,
     pub committee: Arc<Committee>,
     pub verifier: Verifier,
 }
 
 impl Rules {
-    /// The header of height 0, which is never certified.
+    /// The header and state at height 0. That header is never certified.
     pub fn genesis(&self, nodes: Arc<dyn NodeSource>) -> Executed {
         let Committee { cluster, ring, .. } = *self.committee;
         let mut state = State::empty(nodes);
@@ -118,33 +124,38 @@ impl Rules {
         Executed::at(header, state)
     }
 
-    /// Begins the block after `parent`, stamped `time` or the parent's time if that is later.
+    /// Begins the leader's next block after `parent`. Its time is `time`, or the parent's time if that is later.
     ///
     /// # Panics
-    /// Unless `parent` is an ordinary header of this epoch, or the handover that ended the last.
+    /// If `parent` is neither an ordinary header of this epoch, nor the header that the epoch builds on.
     pub fn draft(&self, parent: &Header, state: &State, view: View, time: Time) -> Draft {
         let execution = Execution::begin(self, parent, state, view, time.max(parent.time));
-        Draft::new(execution.expect("a leader builds only on a head that can be extended"))
+        Draft::new(execution.expect("a leader builds only on a header that can be extended"))
     }
 
-    /// Whether this admitted entry would change anything but the outcomes, if it were all of the block after `parent`.
+    /// Whether this admitted entry would change anything but the outcomes, if it were the only entry of the block
+    /// after `parent`.
     pub fn has_effect(&self, parent: &Header, state: &State, entry: &Entry, time: Time) -> bool {
         let execution = Execution::begin(self, parent, state, View(0), time.max(parent.time));
         execution.is_ok_and(|execution| execution.has_effect(&entry.signed.request))
     }
 
-    /// Executes a proposed block, checking every entry and that it ends in exactly its header.
+    /// Executes a proposed block. It checks every entry, and that the result is exactly the block's header (rule
+    /// H2).
     pub fn check(&self, parent: &Header, state: &State, block: &Block) -> Result<Executed, Error> {
         self.execute(parent, state, block, Self::admit)
     }
 
-    /// As [`Self::check`], without the users' signatures: for a block that is certified, or from our own log.
+    /// Like [`Self::check`], but skips the signatures. Use it for a block that a quorum has voted for, or that
+    /// comes from our own log.
     pub fn replay(&self, parent: &Header, state: &State, block: &Block) -> Result<Executed, Error> {
         self.execute(parent, state, block, Self::readmit)
     }
 
-    /// The state after these certified blocks of this epoch. Most are not hashed by themselves, which spares
-    /// the nodes that several change. Each header's root is vouched for by the last, which is checked.
+    /// Returns the state after these certified blocks of this epoch.
+    ///
+    /// Where it can, this runs several blocks before it hashes the map, so a node that they all change is hashed
+    /// once. The roots in between are not checked, but the last root always is.
     pub fn replay_all(&self, parent: &Header, state: &State, blocks: &[Arc<Block>]) -> Result<State, Error> {
         let (mut parent, mut changes) = (parent, state.change());
         for (index, block) in blocks.iter().enumerate() {
@@ -180,12 +191,14 @@ impl Rules {
     }
 }
 
+/// [`Rules::admit`] or [`Rules::readmit`].
 type Admit = fn(&Rules, &Entry, Time) -> Result<RequestKey, Invalid>;
 
+/// Finishes a block's execution, and checks that the result is the block's own header.
 fn ending_in_header(execution: Execution, Block { header, batch }: &Block) -> Result<Executed, Error> {
     let executed = execution.finish(batch)?;
     if executed.header != *header {
-        return Err(Invalid::Malformed("a batch does not end in its head").into());
+        return Err(Invalid::Malformed("a batch does not end in its header").into());
     }
     Ok(executed)
 }

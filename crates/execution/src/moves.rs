@@ -1,4 +1,4 @@
-//! Moves. All the saves and deletes of one move are in one header, so a reader sees all of them or none.
+//! Moving files. All the saves and deletes of one request are in one block, so a reader sees all of them or none.
 
 use keel_proof::{Key, Metadata, Move, Outcome, Refusal, Request, RequestId, Right};
 
@@ -10,7 +10,7 @@ impl Execution {
     pub(crate) fn move_files(&mut self, id: RequestId, request: &Request, moves: &[Move]) -> Step<Outcome> {
         self.authorize(request, Right::Write)?;
         let project = request.key.project;
-        // Each is a file, its latest version, and its next.
+        // Each element is a file's key, its latest version, and its next version.
         let mut writes = Vec::new();
         for Move { from, version, content, to, replaces } in moves {
             let (from, to) = (Key::new(project, from), Key::new(project, to));

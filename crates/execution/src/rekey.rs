@@ -1,7 +1,7 @@
-//! A member that lost its vote log ends the epoch, to come back under a new voting key.
+//! Rule R3: a member that has lost its vote log ends the epoch, to come back with a new voting key.
 //!
-//! Each time doubles that server's wait for the next, or a liar would force epochs at will. In the long run
-//! it gets one a week, so that a ring's epoch chain fits in one message for many years.
+//! Each such request doubles that server's wait for the next. Otherwise a liar could force new epochs at will. In
+//! the long run a server gets about one a week, so a ring's epoch chain fits in one message for many years.
 
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use crate::execution::{Execution, Step, require};
 const FIRST_WAIT: Duration = Duration::from_secs(2);
 /// Caps the wait at six days.
 const DOUBLINGS: u32 = 18;
-/// Each quiet spell of this length takes back one doubling. It outlasts the longest wait, so a server that
-/// asks as often as it may earns nothing back.
+/// Each period of this length without a request undoes one doubling. It is longer than the longest wait, so a
+/// server that asks as often as it may earns nothing back.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -25,7 +25,7 @@ struct Backoff {
 }
 
 impl Backoff {
-    /// What follows a new key at `now`, unless it is too soon.
+    /// The backoff after a new key at `now`, or `None` if it is too soon for a new key.
     fn after(previous: Option<Self>, now: Time) -> Option<Self> {
         let Some(Self { last, doublings }) = previous else { return Some(Self { last: now, doublings: 0 }) };
         let quiet = now.since(last);
@@ -62,11 +62,12 @@ impl Execution {
 mod tests {
     use super::*;
 
-    /// A handover of seven members takes under 2 kB as a rule, and under 8 kB with the longest seals that decode.
+    /// A handover of seven members normally takes under 2 kB, and under 8 kB with the longest batch signatures that
+    /// decode.
     #[test]
     fn two_liars_cannot_fill_a_message_with_handovers_in_eight_years() {
         const YEARS: Duration = Duration::from_secs(8 * 365 * 24 * 3600);
-        // One asks as soon as it may, and one waits to be forgiven.
+        // One liar asks as soon as it may, and the other waits until a doubling is undone.
         for pause in [Duration::from_secs(600), FORGIVEN_AFTER] {
             let (mut now, mut backoff, mut epochs) = (Time(0), None, 0);
             while now < Time(0) + YEARS {
@@ -79,7 +80,7 @@ mod tests {
         }
     }
 
-    /// It is in the Merkle map: if this fails, members of two versions would find different roots.
+    /// These bytes are in the Merkle map. If they change, two versions of Keel compute different roots.
     #[test]
     fn the_bytes_of_a_backoff() {
         assert_eq!(

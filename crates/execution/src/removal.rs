@@ -1,9 +1,10 @@
 //! Removing a project, by two-phase commit with the catalog as the coordinator.
 //!
 //! - A ring freezes its part of a project only while that part has no live files, and then refuses every change.
-//! - The catalog commits only on certified proof that frozen rings cover the whole project, all in one attempt.
-//! - Until then any writer can have the catalog cancel the attempt, so an owner who stops half way blocks nobody.
-//! - A ring erases the project, or thaws it, only on the catalog's certified decision.
+//! - The catalog commits only on certified proof that frozen rings cover the whole project, all in the same
+//!   attempt.
+//! - Until then, any writer can have the catalog cancel the attempt. So an owner who stops halfway blocks nobody.
+//! - A ring erases the project, or unfreezes it, only on the catalog's certified decision.
 
 use keel_proof::catalog::{Record, removal_key};
 use keel_proof::removal::{FreezeProof, History, Progress, Removal};
@@ -14,7 +15,7 @@ use keel_proof::{
 
 use crate::execution::{Execution, Step, require};
 
-/// In the project's rings.
+/// The participants' side, which runs in the project's rings.
 impl Execution {
     pub(crate) fn freeze(&mut self, request: &Request, history: History) -> Step {
         self.require_right(request, Right::Own)?;
@@ -26,14 +27,16 @@ impl Execution {
         Ok(())
     }
 
-    /// A decision that the ring has followed already changes nothing, so an old fact thaws no later freeze.
+    /// Applies the catalog's decision. A decision that the ring has applied before changes nothing, so an old
+    /// cancellation cannot undo a later freeze.
     pub(crate) fn follow_removal(&mut self, removal: &Removal) -> Step {
         let (project, ledger) = (removal.project, self.ledger(removal.project)?);
         if self.owners(project)? == 0 {
             return Ok(());
         }
         if removal.is_committed() {
-            // Or whoever forged the catalog could erase any project.
+            // The ring must have frozen the project. Otherwise whoever forged a catalog certificate could erase any
+            // project.
             require(ledger.frozen, Refusal::Invalid)?;
             return self.erase_project(project, ledger);
         }
@@ -44,7 +47,7 @@ impl Execution {
         Ok(())
     }
 
-    /// The project is left with no owner, and its id cannot be used again.
+    /// Deletes all of a project. Its count of owners stays as 0, so its id cannot be used again.
     fn erase_project(&mut self, project: ProjectId, mut ledger: Ledger) -> Step {
         self.cancel_sweep(project, &mut ledger)?;
         self.release(ledger.bytes());
@@ -54,8 +57,10 @@ impl Execution {
     }
 }
 
-/// In the catalog. Each request brings the proof of one ring, so its work does not grow with the project.
+/// The coordinator's side, which runs in the catalog. Each request brings one ring's proof, so the work for a
+/// request does not grow with the project.
 impl Execution {
+    /// Counts one more frozen ring, in the order of their key ranges. The last ring's proof commits the removal.
     pub(crate) fn remove(&mut self, id: RequestId, request: &Request, proof: &FreezeProof) -> Step {
         let (attempt, removal) =
             (self.frozen_in(request, proof, Right::Own)?, self.removal_of(proof.project)?);
@@ -78,7 +83,8 @@ impl Execution {
         self.publish(id, request, &Record::Removal(Removal { progress, ..removal }))
     }
 
-    /// Succeeds, and writes nothing, if the attempt has been decided already, in either way.
+    /// Cancels the present attempt. If the attempt is already committed or cancelled, this succeeds and writes
+    /// nothing.
     pub(crate) fn cancel_removal(&mut self, id: RequestId, request: &Request, proof: &FreezeProof) -> Step {
         let (attempt, removal) =
             (self.frozen_in(request, proof, Right::Write)?, self.removal_of(proof.project)?);
@@ -95,7 +101,8 @@ impl Execution {
         })
     }
 
-    /// The attempt in which the ring froze, if the proof holds and the author has the right that is needed.
+    /// Checks the proof that a ring has frozen the project, and that the author has the needed right. Returns the
+    /// attempt in which the ring froze.
     fn frozen_in(&self, request: &Request, proof: &FreezeProof, needed: Right) -> Step<u64> {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
         let right = self.proven(&proof.right, &Query::Right(proof.project, request.author))?;
@@ -108,7 +115,8 @@ impl Execution {
         }
     }
 
-    /// Only a ring's announced epoch counts, since the keys of an earlier one may have been stolen since.
+    /// Verifies another ring's answer to a query. Only that ring's announced epoch counts, since the keys of an
+    /// earlier epoch may have been stolen since.
     fn proven(&self, (certificate, proof): &(Certificate, Proof), query: &Query) -> Step<Found> {
         let known = self.announcement_of(certificate.header.ring)?.map(|known| known.committee);
         let committee =

@@ -1,7 +1,9 @@
-//! ⚠ Each epoch of the catalog has keys of its own, which its members erase when it ends. Clients confirm every
-//! other ring with the catalog, and have nobody to ask about the catalog itself.
+//! Renewing the catalog's voting keys (rule E4).
 //!
-//! A member names its keys some epochs ahead. So a handover moves it on to the next even if it is down.
+//! ⚠ Each epoch of the catalog has its own keys, which the members erase when the epoch ends. Clients confirm every
+//! other ring's epoch with the catalog, but have nobody to ask about the catalog itself.
+//!
+//! A member names its keys some epochs ahead, so a handover can move it to its next key even while it is down.
 
 use keel_proof::limits::KEYS_AHEAD;
 use keel_proof::map::MissingNode;
@@ -20,7 +22,7 @@ impl Execution {
         Ok(self.state.set_note(Note::NextKeys(server), &keys)?)
     }
 
-    /// In a handover, each member that stays goes on to the next key that it named.
+    /// If this batch ends an epoch of the catalog, gives each staying member the next key that it named.
     pub(crate) fn renew_keys(&mut self) -> Result<(), MissingNode> {
         let Some(next) = self.successors.first_mut().filter(|it| it.ring == RingId::CATALOG) else {
             return Ok(());
@@ -29,7 +31,7 @@ impl Execution {
             let Some(seat) = next.members.iter().position(|member| member == old) else { continue };
             let named: Vec<PublicKey> = self.state.note(Note::NextKeys(old.server))?.unwrap_or_default();
             let mut later = named.into_iter().skip_while(|key| *key != old.voting);
-            // Two liars may have named the same key.
+            // Skip a key that is taken, since two liars may have named the same one.
             if let Some(key) = later.find(|key| next.members.iter().all(|member| member.voting != *key)) {
                 next.members[seat].voting = key;
             }

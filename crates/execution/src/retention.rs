@@ -1,9 +1,13 @@
-//! Which old versions a project keeps, and how much it may hold.
+//! Which old versions a project keeps, and how much it may store. A project's *ledger* has its settings and its
+//! totals.
 //!
-//! - Only a file's history is ever thinned. Its latest version stays, even a delete, so numbers never restart.
-//! - The limit by count is applied by the save that crosses it, and the limit by age by a `sweep`.
-//! - Rings never wait for each other, so each has a part of a project's quota. The parts add up to it at most.
-//! - A ledger is written once a batch, however many of its project's files changed.
+//! - Only a file's older versions are ever dropped. Its latest version stays, even a delete, so numbers never
+//!   restart.
+//! - The limit on the number of versions is applied by the save that crosses it. The limit on age is applied by
+//!   `sweep`.
+//! - Rings never wait for each other, so each ring has its own part of a project's quota. The parts add up to no
+//!   more than the quota.
+//! - A ledger is written once for each batch, however many of its project's files changed.
 
 use keel_proof::map::MissingNode;
 use keel_proof::state::Note;
@@ -12,21 +16,23 @@ use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Version, Versi
 
 use crate::execution::{Execution, Step, require};
 
-/// What making one new version does to its file. It is worked out first, so that a refusal changes nothing.
+/// The changes that one new version makes to its file. They are worked out before anything is written, so that a
+/// refusal changes nothing.
 pub(crate) struct Replacement<'a> {
     key: &'a Key,
     version: &'a Version,
     /// The version that was the latest, if it goes into the history.
     kept: Option<&'a Version>,
-    /// The old version that was current until now, if the latest was a restoration.
+    /// If the latest version was a [restoration](crate::rollback), the old version that it stood for.
     restored: Option<Version>,
-    /// The old version that the limit by count now drops.
+    /// The old version that the limit on the number of versions now drops.
     surplus: Option<Version>,
     released_bytes: u64,
 }
 
 impl Execution {
-    /// Makes `version` the latest, if the quota allows. The upload that it `completes` ends, and gives it its room.
+    /// Makes `version` the latest, if the quota allows. If it `completes` an upload, the upload ends, and its bytes
+    /// no longer count.
     pub(crate) fn supersede(
         &mut self,
         key: &Key,
@@ -45,7 +51,7 @@ impl Execution {
         Ok(())
     }
 
-    /// Counts the new version in `ledger`, and writes nothing.
+    /// Works out the changes for a new version, and counts them in `ledger`. Nothing is written to the state.
     pub(crate) fn plan_replacement<'a>(
         &self,
         ledger: &mut Ledger,
@@ -99,7 +105,7 @@ impl Execution {
         Ok(())
     }
 
-    /// Gives the version, if it was kept.
+    /// Erases one old version at an owner's request. Returns that version, or `None` if it was not kept.
     pub(crate) fn erase(&mut self, request: &Request, number: VersionNumber) -> Step<Option<Version>> {
         self.authorize(request, Right::Own)?;
         let is_current =
@@ -108,7 +114,7 @@ impl Execution {
         Ok(self.drop_old_version(&request.key, number)?)
     }
 
-    /// For a project that a split cuts in two. Each half gets half of the room that is left.
+    /// Divides the quota of a project that a split cuts in two. Each half gets half of the room that is left.
     pub(crate) fn halve_room(&mut self, project: ProjectId) -> Result<(), MissingNode> {
         let mut ledger = self.ledger(project)?;
         if ledger.allowance().is_some() {
@@ -118,7 +124,7 @@ impl Execution {
         Ok(())
     }
 
-    /// Gives the version, if it was kept.
+    /// Drops one old version. Returns that version, or `None` if it was not kept.
     pub(crate) fn drop_old_version(
         &mut self,
         key: &Key,
@@ -128,7 +134,8 @@ impl Execution {
         let mut ledger = self.ledger(key.project)?;
         ledger.remove_old(&version);
         if !self.rules.committee.range.contains(key) {
-            // The other half of a split expires it too, and the room is theirs.
+            // This key went to the other half of a split, which expires the version too. The freed room belongs to
+            // that half.
             ledger.cede(version.size());
         }
         self.ledgers.insert(key.project, ledger);
@@ -151,12 +158,15 @@ impl Execution {
         Ok(())
     }
 
+    /// Counts bytes that are no longer needed. The running total tells the chunks part when collecting is
+    /// worthwhile.
     pub(crate) fn release(&mut self, bytes: u64) {
         self.released = self.released.saturating_add(bytes);
     }
 }
 
-/// A change that takes no more room always fits.
+/// Refuses a change that exceeds the quota. A change that takes no more room is always allowed, even over the
+/// quota.
 pub(crate) fn require_room(before: &Ledger, after: &Ledger) -> Step {
     require(before.allowance().is_none_or(|most| after.bytes() <= most.max(before.bytes())), Refusal::Quota)
 }

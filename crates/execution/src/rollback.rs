@@ -1,8 +1,9 @@
-//! Removing a file's current version, so that an old one is current again. Only an owner may.
+//! Rollback: removing a file's current version, so that an old version is current again. Only an owner may do this.
 //!
-//! A file's latest number never falls, or reads would go backward. So a rollback makes a *restoration*: an entry
-//! with the next number that stands for an old version. The old version stays in the history, where the
-//! collector expects it. A restoration takes no room, counts towards no limit, and is dropped when it is replaced.
+//! A file's latest version number never falls, or reads would go backward. So a rollback makes a *restoration*: a
+//! version with the next number that stands for an old version. The old version stays in the history, where the
+//! collector of chunks expects it. A restoration takes no room, counts towards no limit, and is dropped when it is
+//! replaced.
 
 use keel_proof::call::Effect;
 use keel_proof::{Outcome, Refusal, Request, RequestId, Right, Version, VersionNumber};

@@ -1,8 +1,8 @@
-//! Changes that concern a whole project: its settings, and the order in which those and its rights change.
+//! A project's settings, and how changes of settings and rights are ordered across a project's rings.
 //!
-//! The project's first ring, which holds the empty path, decides each change. An owner then copies the result to
-//! the other rings of a split project. A copy names the revision that its ring had before the owner read the
-//! first ring, so a copy that was delayed never replaces a newer one.
+//! The project's first ring, whose range holds the empty path, decides each change. An owner then copies the result
+//! to the other rings of a split project. A copy names the revision that its target ring had before the owner read
+//! the first ring, so a delayed copy never replaces a newer one.
 
 use keel_proof::map::MissingNode;
 use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Right, Setting, Settings, Versioning};
@@ -22,11 +22,13 @@ impl Execution {
         self.set_settings(request.key.project, settings)
     }
 
+    /// Checks that the author is an owner, and that this is the project's first ring.
     pub(crate) fn authorize_decision(&self, request: &Request) -> Step {
         self.authorize(request, Right::Own)?;
         require(self.rules.committee.range.contains(&Key::new(request.key.project, "")), Refusal::Invalid)
     }
 
+    /// Checks that the author is an owner, and that nothing has changed here since this revision.
     pub(crate) fn authorize_copy(&self, request: &Request, revision: u64) -> Step {
         self.authorize(request, Right::Own)?;
         require(self.ledger(request.key.project)?.revision == revision, Refusal::Outdated)
@@ -38,10 +40,11 @@ impl Execution {
         Ok(())
     }
 
-    /// New limits apply to the versions that are there already, so a sweep starts at once.
+    /// Stores new settings. New limits also apply to existing versions, so a sweep starts at once.
     fn set_settings(&mut self, project: ProjectId, settings: Settings) -> Step {
         let before = self.ledger(project)?;
-        // S3 shows nothing below a version that was made before versioning began.
+        // Versioning cannot go back to `Never`, because S3 shows no history below a version that was made without
+        // versioning.
         let is_unset = |settings: Settings| settings.versioning == Versioning::Never;
         require(is_unset(before.settings) || !is_unset(settings), Refusal::Invalid)?;
         let mut ledger = Ledger { settings, ..before };

@@ -1,5 +1,5 @@
-//! Who may do what in a project. A project exists in a ring once it has an owner, and keeps one until
-//! it is removed.
+//! Who may do what in a project. A project exists in a ring once it has an owner there, and it always has an owner
+//! until it is removed.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use keel_proof::{Blob, ProjectId, PublicKey, Refusal, Request, Right};
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// Every change to a project passes through here.
+    /// Checks that the author has the needed right, and that the project is not frozen for removal.
     pub(crate) fn authorize(&self, request: &Request, needed: Right) -> Step {
         self.require_right(request, needed)?;
         require(!self.ledger(request.key.project)?.frozen, Refusal::Frozen)
@@ -29,7 +29,8 @@ impl Execution {
         self.change_rights(request.key.project, grants)
     }
 
-    /// The ring does not read the entry. Clients check its signature, and skip it if that is not an owner's.
+    /// Appends an entry to a private project's keyring, and changes rights in the same step. The ring does not read
+    /// the entry. Clients check its signature, and skip it unless an owner signed it.
     pub(crate) fn append_to_keyring(
         &mut self,
         request: &Request,
@@ -55,22 +56,22 @@ impl Execution {
         self.change_rights(request.key.project, grants)
     }
 
-    /// Where a user is named twice, the last grant counts.
+    /// Sets these users' rights. If a user is named twice, the last grant counts.
     pub(crate) fn change_rights(
         &mut self,
         project: ProjectId,
         grants: &[(PublicKey, Option<Right>)],
     ) -> Step {
         for (user, right) in grants {
-            // The right could never be used.
+            // Refuse to grant a right to a revoked user, who could never use it.
             require(right.is_none() || !self.state.is_revoked(user)?, Refusal::Invalid)?;
         }
         self.set_grants(project, &grants.iter().copied().collect())?;
         Ok(self.advance_revision(project)?)
     }
 
-    /// Does nothing to a project that is here already, so an old fact cannot bring back its first owner.
-    /// Nor does it bring back a project that was removed.
+    /// Creates a project with its first owner. An existing project is left as it is, so an old fact cannot bring
+    /// back its first owner. A project that was removed is refused.
     pub(crate) fn create_project(&mut self, project: ProjectId, owner: PublicKey) -> Step {
         match self.state.note::<u64>(Note::Owners(project))? {
             Some(owners) => require(owners > 0, Refusal::Outdated),

@@ -1,14 +1,14 @@
-//! A ring gives its upper keys to a child ring of the same members, under the administrators' proven order.
+//! Splitting a ring. It gives its upper keys to a child ring with the same members, under a proven order.
 //!
-//! The split is a handover with two successors, which begin with the same state. So both halves carry on
-//! the ring's height, outcomes and rights.
+//! The split is a handover with two successors, which begin with the same state. So both halves carry on the ring's
+//! height, outcomes and rights.
 
 use keel_proof::map::MissingNode;
 use keel_proof::{Command, KeyRange, ProvenOrder, Refusal, Request, RingId};
 
 use crate::execution::{Execution, Step, require};
 
-/// How many entries of the other half are dropped each second: a few milliseconds' work.
+/// How many map entries of the other half are dropped each second, which is a few milliseconds of work.
 const SHED_STEPS: usize = 2048;
 
 impl Execution {
@@ -32,6 +32,7 @@ impl Execution {
         Ok(())
     }
 
+    /// Drops some of the map entries that lie outside the ring's range since a split.
     pub(crate) fn shed(&mut self) -> Result<(), MissingNode> {
         let committee = &self.rules.committee;
         if committee.range == KeyRange::born_in(committee.ring.founded()) {

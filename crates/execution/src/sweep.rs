@@ -1,8 +1,9 @@
-//! Expiry. Each batch ends by looking at a few old versions of the project whose turn it is.
+//! Expiry of old versions. Each batch ends by looking at a few old versions of the project that is first in a queue
+//! of sweeps.
 //!
-//! A version's age runs from when it was replaced. That is taken to be the time of the next version that is
-//! still kept, which is never too early. A version that was restored and replaced again has that later time noted in
-//! it. So a version may outlive its limit, and never falls short of it.
+//! A version's age runs from when it was replaced. That time is not stored, so we use the time of the next version
+//! that is still kept, which is never too early. A version that was restored and then replaced again records that
+//! later time itself. So a version may outlive its age limit, but is never dropped before it.
 
 use std::time::Duration;
 
@@ -12,12 +13,13 @@ use keel_proof::{Key, Ledger, ProjectId, Settings, Time, Version};
 
 use crate::execution::Execution;
 
-/// A batch looks at one version for each millisecond since the last, and at a few for each entry, which is
-/// more than the entries add. The cap keeps it to a few milliseconds.
+/// A batch looks at one version for each millisecond since the last batch, and at this many for each entry, which
+/// is more than the entries can add.
 const STEPS_PER_ENTRY: usize = 4;
+/// The most versions that one batch looks at, which takes a few milliseconds.
 const STEPS: usize = 512;
 
-/// A project rests between passes for this fraction of its age limit.
+/// The pause between two sweeps of a project is its age limit divided by this.
 const PASSES_PER_AGE: u32 = 8;
 const LEAST_REST: Duration = Duration::from_secs(1);
 
@@ -41,7 +43,8 @@ impl Execution {
         }
         let mut ledger = Ledger { next_sweep: Some(due), ..self.ledger(project)? };
         match settings.keep_for().filter(|_| ledger.old_versions > 0) {
-            // To the back of those that are due, so that a large project does not hold up the others.
+            // The sweep is not finished. Queue it behind the other due projects, so that a large project does not
+            // hold them up.
             _ if !is_last => self.queue_sweep(project, &mut ledger, self.time, reached)?,
             Some(age) => {
                 self.queue_sweep(
@@ -78,12 +81,13 @@ impl Execution {
         ledger.next_sweep.take().map_or(Ok(()), |due| self.state.remove_sweep(due, project))
     }
 
-    /// A version that a rollback has made current again never expires.
+    /// Whether a rollback has made this version current again. Such a version never expires.
     fn is_restored(&self, key: &Key, old: &Version) -> Result<bool, MissingNode> {
         Ok(self.state.latest(key)?.is_some_and(|latest| latest.original_number() == old.number))
     }
 
-    /// `replaced` is `None` for the newest of a file's old versions.
+    /// Whether an old version is past the limit on age or on number. `replaced` is the time of the next kept
+    /// version, or `None` for the newest of a file's old versions.
     fn has_expired(
         &self,
         settings: &Settings,
@@ -97,7 +101,7 @@ impl Execution {
         if replaced.is_some_and(is_past) {
             return Ok(true);
         }
-        // Most versions are settled without a look at the latest, which is in another part of the map.
+        // Decide without reading the latest version if possible, since that is in another part of the map.
         if settings.keep_versions.is_none() && (replaced.is_some() || !is_past(version.time)) {
             return Ok(false);
         }

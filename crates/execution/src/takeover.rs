@@ -1,14 +1,15 @@
-//! The administrators give a project an owner, as when its only owner has lost her key.
+//! Takeovers: the administrators give a project an owner, for example when its only owner has lost their key.
 //!
-//! The ring checks their signatures itself, so a forged catalog cannot hand a project over. It keeps a note of
-//! each order for as long as the project lasts. The note shows the members what happened, and stops a replay.
+//! The ring checks the administrators' signatures itself, so a forged catalog cannot hand a project over. It keeps
+//! a note of each order for as long as the project lasts. The note shows the project's users what happened, and
+//! prevents a replay.
 
 use keel_proof::{Command, ProvenOrder, Refusal, Request, Right, SetOwner, Takeover};
 
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// Succeeds, and changes nothing, if the ring has obeyed this order before.
+    /// If the ring has applied this order before, this succeeds and changes nothing.
     pub(crate) fn set_owner(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
         let committee = &self.rules.committee;
         let command =

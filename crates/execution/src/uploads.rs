@@ -1,8 +1,8 @@
-//! Multipart uploads. An upload ends once: in an abort here, or in the save that completes it (see `files`).
-//! Until then its parts count against the project's quota.
+//! S3's multipart uploads. An upload ends exactly once: in an abort here, or in the save that completes it (see
+//! `files`). Until then, its parts count against the project's quota.
 //!
-//! Only its author adds to an upload. The ring cannot check an ETag, so another writer could put other bytes under
-//! a part's ETag, and the author would then save them in their own name.
+//! Only an upload's author may add parts to it. The ring cannot check an ETag, so another writer could otherwise
+//! put different bytes under a part's ETag, and the author would then save those bytes in their own name.
 
 use keel_proof::content::Content;
 use keel_proof::upload::{MOST_PARTS, Upload, UploadId};
@@ -11,10 +11,11 @@ use keel_proof::{Key, Ledger, Metadata, Refusal, Request, RequestId, Right, Vers
 use crate::execution::{Execution, Step, require};
 use crate::retention::require_room;
 
-/// A quota allows one upload or part for this many of its bytes: more than a record with its path and metadata.
+/// A quota allows one upload or part for every this many bytes. That is more than such a record takes with its path
+/// and metadata.
 const BYTES_PER_RECORD: u64 = 8 * 1024;
 
-/// Even the smallest quota allows this many.
+/// Even the smallest quota allows this many uploads and parts.
 const LEAST_RECORDS: u64 = 1000;
 
 impl Execution {
@@ -100,7 +101,8 @@ impl Execution {
     }
 }
 
-/// Uploads and empty parts have no bytes to count, and never expire. So a quota limits their number too.
+/// Refuses a change that exceeds the number of uploads and parts that the quota allows. They never expire, and may
+/// have no bytes to count, so their number needs a limit of its own.
 fn require_room_for_records(before: &Ledger, after: &Ledger) -> Step {
     let most = before.allowance().map_or(u64::MAX, |bytes| LEAST_RECORDS.max(bytes / BYTES_PER_RECORD));
     require(after.upload_records <= most.max(before.upload_records), Refusal::Quota)

@@ -1,6 +1,8 @@
-//! What an entry costs a ring, as one number, so that queues and windows can share out work and not requests.
+//! An entry's *weight*: what it costs a ring, as one number, so that queues and windows can share out work rather
+//! than requests.
 //!
-//! The unit is the cost of one byte of inline content. A small save takes a member about 50 µs, or 8 KiB.
+//! The unit is the cost of one byte of inline content. A small save takes a member about 50 µs, which is a weight
+//! of 8 KiB.
 
 use keel_proof::call::{Action, Call};
 use keel_proof::limits::METADATA_BYTES;
@@ -8,29 +10,31 @@ use keel_proof::{Entry, Op};
 
 use crate::admit::encoded_size;
 
-/// The signature, the outcome and one change to the map, which every entry needs.
+/// The weight of what every entry needs: a signature check, an outcome and one change to the map.
 pub const ENTRY_WEIGHT: usize = 8 * 1024;
 
-/// Checking one receipt's signature.
+/// The weight of checking one receipt's signature.
 const RECEIPT_WEIGHT: usize = 4 * 1024;
 
-/// Moving one file: two changes to the map with no signature, and a copy of metadata that the request does not carry.
+/// The weight of moving one file: two changes to the map, and a copy of metadata that the request does not carry.
 const MOVE_WEIGHT: usize = ENTRY_WEIGHT + METADATA_BYTES;
 
-/// Each label of metadata is decoded into an allocation of its own, in every copy of the request and of its version.
+/// The weight of one metadata label. Each is decoded into its own allocation, in every copy of the request and of
+/// its version.
 const LABEL_WEIGHT: usize = 128;
 
-/// Looking for a call's token, and recording it at a random place in the map.
+/// The weight of looking up a call's token, and of recording it at a random place in the map.
 const TOKEN_WEIGHT: usize = ENTRY_WEIGHT / 2;
 
-/// For each byte of an operation whose work grows with its size: a key to grant, a record to publish or a signature
-/// to check for every few dozen bytes. A `Share` of 1,900 keys takes as long as 250 small saves.
+/// The weight of each byte of an operation whose work grows with its size. Such an operation has a key to grant, a
+/// record to publish or a signature to check for every few dozen bytes. A `Share` of 1,900 keys takes as long as
+/// 250 small saves.
 const WEIGHT_PER_BYTE: usize = 32;
 
 pub fn weight(entry: &Entry) -> usize {
     let request = &entry.signed.request;
     let per_byte = match request.op {
-        // Their metadata is only stored.
+        // Most of these requests' bytes are metadata, which is only stored.
         Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_) => 1,
         _ => WEIGHT_PER_BYTE,
     };
@@ -49,7 +53,7 @@ pub fn weight(entry: &Entry) -> usize {
 /// What a call costs beyond a save.
 fn weight_of_call(Call { token, alias, action }: &Call) -> usize {
     let action = match action {
-        // As a move does, each changes the map in two more places, and reads or copies stored metadata.
+        // Like a move, each of these changes the map in two more places, and reads or copies stored metadata.
         Action::RollBack { .. }
         | Action::SavePart { .. }
         | Action::AbortUpload(_)

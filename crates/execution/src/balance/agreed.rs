@@ -1,4 +1,5 @@
-//! What the catalog takes to be true, given one report from each of 2f+1 or more members, of whom f may lie.
+//! The figures that the catalog takes to be true, given one report from each of 2f+1 or more members, of whom f may
+//! lie.
 
 use keel_proof::balance::{Load, Observation};
 use keel_proof::{Committee, ServerId};
@@ -14,7 +15,7 @@ impl<'a> Agreed<'a> {
         (reports.len() >= catalog.quorum()).then(|| Self { reports, faults: catalog.faults() })
     }
 
-    /// `None` unless 2f+1 members have measured the ring in this epoch.
+    /// The median of the ring's reported loads. `None` unless 2f+1 members have measured the ring in this epoch.
     pub fn load(&self, ring: &Committee) -> Option<Load> {
         let measurements = self.reports.iter().filter_map(|report| report.rings.get(&ring.ring));
         let loads = Vec::from_iter(measurements.filter(|it| it.epoch == ring.epoch).map(|it| it.load));
@@ -24,17 +25,18 @@ impl<'a> Agreed<'a> {
         })
     }
 
-    /// A server that does not answer has no room.
+    /// The median of the server's reported free space. A report without the server counts as 0.
     pub fn free_bytes(&self, server: ServerId) -> u64 {
         median(self.reports.iter().map(|report| report.free_bytes.get(&server).copied().unwrap_or(0)))
     }
 
-    /// Whether 2f+1 members say so. With f+1, the liars would need only one honest member with a broken link.
+    /// Whether 2f+1 members say that the server is silent. If f+1 were enough, the liars would need only one honest
+    /// member with a broken link.
     pub fn is_silent(&self, server: ServerId) -> bool {
         self.reports.iter().filter(|report| report.silent.contains(&server)).count() > 2 * self.faults
     }
 
-    /// Whether f+1 members, and so an honest member, say so.
+    /// Whether f+1 members, and so an honest member, say that the epoch chains of this server's rings are too long.
     pub fn has_long_history(&self, server: ServerId) -> bool {
         self.reports.iter().filter(|report| report.long_histories.contains(&server)).count() > self.faults
     }

@@ -10,16 +10,17 @@ use keel_proof::{Committee, Directory, MemberChange, RingId, ServerId, SiteId, S
 use super::agreed::Agreed;
 use super::plan::Plan;
 
-/// A survey waits some seconds for a server that does not answer, and its report may wait for a new leader.
+/// Extra lifetime for a report. A survey waits some seconds for a server that does not answer, and the report may
+/// then wait for a new leader.
 const REPORT_SLACK: Duration = Duration::from_secs(10);
 
 /// Rates are averaged over about this many periods, so that a burst or a lull moves nothing.
 const AVERAGED_PERIODS: u32 = 6;
 
-/// The most that a wait doubles.
+/// The most times that a wait is doubled.
 const DOUBLINGS: u8 = 20;
 
-/// The catalog's own state, as far as balancing reads it.
+/// The part of the catalog's state that balancing reads.
 #[derive(Clone, Copy)]
 pub struct Situation<'a> {
     pub directory: &'a Directory,
@@ -28,12 +29,13 @@ pub struct Situation<'a> {
     pub now: Time,
 }
 
+/// The balancer's memory, which is stored in the catalog's state.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Balancer {
     last_step: Time,
     pub(super) rings: BTreeMap<RingId, RingHistory>,
     pub(super) servers: BTreeMap<ServerId, ServerHistory>,
-    /// At most one for each ring.
+    /// The decisions that are being carried out. A ring has at most one.
     pub(super) open: BTreeMap<RingId, Decision>,
 }
 
@@ -42,24 +44,27 @@ pub(super) struct RingHistory {
     /// A moving average of the agreed rates, in thousandths of an update a second.
     rate: u64,
     bytes: u64,
-    /// Until it is measured, each half of a split is guessed to have half the load.
+    /// False for each half of a split until it is measured. Until then it is assumed to have half the load.
     is_measured: bool,
-    /// Splitting does not help a ring whose updates all go to a few files, and cannot be undone.
+    /// The wait before the ring's next split. Splitting cannot be undone, and does not help a ring whose updates
+    /// all go to a few files.
     pub splits: Backoff,
-    /// Until when the seat at each of these sites stays where it is.
+    /// For each site where the ring's seat has lately moved, until when that seat may not move again.
     pub resting: BTreeMap<SiteId, Time>,
-    /// A move of several seats failed. The next moves one seat, so that a failure names its server.
+    /// Set when a move has expired. The next move then changes one seat, so that another failure shows which server
+    /// is at fault.
     pub moves_singly: bool,
-    /// Each gives the ring's later moves longer to copy it.
+    /// How many of the ring's moves have expired. Each one gives later moves more time to copy the ring.
     pub expired_moves: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct ServerHistory {
     silent_since: Option<Time>,
-    /// It has been silent for as long as the policy allows.
+    /// Whether the server has been silent for as long as the policy allows.
     pub is_dead: bool,
-    /// A server that dies, or fails to take a seat, gets no seat for a while. So it cannot keep seats moving.
+    /// A server that died and came back, or that failed to take a seat, gets no seat for a while. So it cannot keep
+    /// seats moving.
     pub failures: Backoff,
 }
 
@@ -82,12 +87,13 @@ impl Backoff {
 }
 
 impl RingHistory {
-    /// It stands while the ring is between epochs and cannot be measured, so that its servers do not look idle.
+    /// The ring's last known load. It is kept while the ring cannot be measured, as between epochs, so that the
+    /// ring's servers do not look idle.
     pub fn load(&self) -> Load {
         Load { updates_per_s: (self.rate / 1000) as u32, bytes: self.bytes }
     }
 
-    /// The measurement covers the time that has `elapsed`.
+    /// Adds a measurement, which covers the time that has `elapsed`, to the moving average.
     fn take_in(&mut self, measured: Load, elapsed: Duration, limits: &Limits) {
         let (span, new) =
             ((limits.period() * AVERAGED_PERIODS).as_micros(), u64::from(measured.updates_per_s) * 1000);
@@ -107,7 +113,8 @@ impl<'a> Situation<'a> {
 }
 
 impl Balancer {
-    /// Takes each member's latest observation, with its time. Returns the decisions that ended, and then the new ones.
+    /// Takes each member's latest observation, with its time. Returns the decisions that have ended, followed by
+    /// the new decisions.
     pub fn step(&mut self, situation: Situation, observations: &[(Time, Observation)]) -> Vec<Decision> {
         let Situation { catalog, policy, now, .. } = situation;
         let lifetime = policy.limits.period() * 2 + REPORT_SLACK;
@@ -117,7 +124,7 @@ impl Balancer {
         };
         let elapsed = now.since(std::mem::replace(&mut self.last_step, now));
         if elapsed > lifetime {
-            // Nobody knows whether they stayed silent meanwhile.
+            // There were no reports for a while, so nobody knows whether the silent servers stayed silent.
             self.servers.values_mut().for_each(|server| server.silent_since = None);
         }
         let committees = situation.committees();
@@ -218,7 +225,8 @@ impl Balancer {
         }
         history.moves_singly = true;
         history.expired_moves = history.expired_moves.saturating_add(1);
-        // The joiner may not be to blame if the ring itself is in trouble, or if nobody hands out the proven order.
+        // Blame a lone joiner, unless the ring itself is in trouble, or balancing is paused so that nobody handed
+        // out the order.
         if let [joiner] = joiners[..]
             && agreed.load(committee).is_some()
             && !situation.policy.paused

@@ -1,11 +1,14 @@
-//! The catalog decides which rings split and which seats move, under the administrators' policy.
+//! Automatic balancing: the catalog decides which rings split and which seats move, under the administrators'
+//! policy.
 //!
-//! Its members only report what they observe. The decisions follow from those reports by a pure function, which every
-//! member executes, so no server has a choice to abuse. `docs/balancing.md` has the argument.
+//! The catalog's members only report what they observe. The decisions follow from those reports by a pure function
+//! that every member executes, so no single server has a choice that it could abuse. `docs/balancing.md` has the
+//! argument.
 //!
-//! 1. `agreed` reduces the reports to figures that f liars cannot push beyond the honest ones.
+//! 1. `agreed` reduces the reports to figures that f liars cannot push outside the range of the honest ones.
 //! 2. `balancer` remembers loads, silences and open decisions, and closes the decisions that have ended.
-//! 3. `plan` replaces dead servers, splits the rings that are over a limit, and evens out each site.
+//! 3. `plan` replaces dead servers, splits the rings that are over a limit, and evens out the load within each
+//!    site.
 
 mod agreed;
 mod balancer;
@@ -21,6 +24,7 @@ pub use balancer::{Balancer, Situation};
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
+    /// Stores a catalog member's report, and runs the balancer.
     pub(crate) fn observe(&mut self, id: RequestId, request: &Request, observation: &Observation) -> Step {
         let catalog = self.rules.committee.clone();
         let member = catalog.members.iter().find(|member| member.identity == request.author);
@@ -32,9 +36,9 @@ impl Execution {
         let Some(Record::Policy(policy)) = self.record(&policy_key())? else {
             return Err(Refusal::Outdated.into());
         };
-        // A policy lapses with the administrators who signed it.
+        // A policy is valid only while the administrators who signed it are in office.
         require(policy.catalog.appointment == catalog.appointment, Refusal::Outdated)?;
-        // Each report makes every member plan, so a liar must not send them at will.
+        // Limit the rate of reports, since each one makes every member run the planner.
         let last = self.state.note::<(Time, Observation)>(note)?;
         let is_due = last.is_none_or(|(time, _)| self.time.since(time) >= policy.limits.period() / 2);
         require(is_due, Refusal::Outdated)?;
@@ -47,7 +51,8 @@ impl Execution {
         for server in catalog.servers() {
             observations.extend(self.state.note::<(Time, Observation)>(Note::Observation(server))?);
         }
-        // This server's own directory may be ahead of the catalog's state, or behind it.
+        // Build the directory from the catalog's state. This server's own directory may be ahead of that state, or
+        // behind it.
         let mut directory =
             Directory::new((*self.rules.directory.founding).clone()).expect("the founding was checked");
         self.state.layout()?.into_iter().for_each(|record| directory.amend(record));

@@ -1,11 +1,13 @@
 //! Choosing the next splits and moves. These rules hold for every choice:
 //!
 //! - B1. A ring keeps its size, and has at most one member at a site.
-//! - B2. The seat of a live server stays at its site. Only a dead server's seat may go to another.
-//! - B3. At most f seats of a ring move at once, and only while 2f+1 members have all its content.
-//! - B4. A seat goes only to a primary that answers, has room, and is neither excepted by the policy nor backing off.
-//! - B5. A move for load narrows a wide gap between two servers. So with a steady load, moves end.
-//! - B6. No split or move for load adds an epoch to a server whose history is long, since it must stay fit to survey.
+//! - B2. The seat of a live server stays at its site. Only a dead server's seat may go to another site.
+//! - B3. At most f seats of a ring move at once, and only while 2f+1 members have all the ring's content.
+//! - B4. A seat goes only to a primary that answers, has room, and is neither excepted by the policy nor backing
+//!   off.
+//! - B5. A move for load narrows a wide gap between two servers. So with a steady load, the moves come to an end.
+//! - B6. No split or move for load adds an epoch to a server whose epoch chains are long, since that server's
+//!   answer to a survey must still fit in one message.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,24 +23,26 @@ use super::balancer::{Balancer, Situation};
 const FULL_RING: u64 = 1000;
 /// The weight of a seat in an empty, idle ring.
 const IDLE_RING: u64 = 10;
-/// The home member leads, and so sends each update to all the others.
+/// The home member's share of a ring's work counts this many times, since it leads and sends each update to all the
+/// others.
 const LEADER_FACTOR: u64 = 2;
 
 /// Two servers are even enough if their weights differ by less than this, or by less than an eighth.
 const LEAST_GAP: u64 = FULL_RING / 4;
 
-/// How many rings one server may be copying.
+/// How many rings one server may be copying at once.
 const JOINS_AT_ONCE: usize = 2;
-/// A joiner needs this much free space, and twice the size of the rings that it is copying.
+/// A joiner needs this much free space, plus twice the size of the rings that it is copying.
 const SPARE_BYTES: u64 = 256 << 20;
 
-/// A split expires after this many periods. A ring that still sheds the other half of its last split cannot obey, and
-/// must not be kept from moving meanwhile.
+/// A decision to split expires after this many periods. A ring that is still dropping the other half of its last
+/// split cannot split again, and the open decision must not keep its seats from moving.
 const SPLIT_PERIODS: u32 = 5;
 /// A move expires after this many periods, plus the time to copy the ring at [`FIRST_COPY`] bytes a second.
 const MOVE_PERIODS: u32 = 30;
-/// A lying joiner can hold up a move until it expires, and only expiry tells a slow joiner from a liar. So the rate
-/// that is expected starts high, and halves with each move of the ring that expires, down to [`SLOWEST_COPY`].
+/// The copy rate that a move is expected to reach. A lying joiner can hold up a move until it expires, and only
+/// expiry tells a slow joiner from a liar. So the rate starts high, and halves with each move of the ring that
+/// expires, down to [`SLOWEST_COPY`].
 const FIRST_COPY: u64 = 16_000_000;
 const SLOWEST_COPY: u64 = 1_000_000;
 
@@ -76,7 +80,8 @@ impl<'a> Plan<'a> {
         self.chosen.iter().map(|(ring, reason)| self.decision(*ring, *reason)).collect()
     }
 
-    /// A repair does not wait for moves for load: it has places of its own, and replaces its ring's open decision.
+    /// Replaces dead members. A repair does not wait for moves for load: those do not count against its limit, and
+    /// it replaces its ring's open decision.
     fn replace_the_dead(&mut self) {
         for (&ring, committee) in self.committees {
             let is_dead = |server| self.history.is_dead(server) && self.agreed.is_silent(server);
@@ -113,13 +118,14 @@ impl<'a> Plan<'a> {
         let rank = |server: &&Server| (server.site != site, self.distance(ring, server.site));
         let best = Vec::from_iter(suitable);
         let nearest = best.iter().map(rank).min()?;
-        // A server that is busy copying is waited for. It is no reason to put the seat further away.
+        // If the nearest servers are all busy copying, wait for them. That is no reason to put the seat further
+        // away.
         let free =
             best.into_iter().filter(|server| rank(server) == nearest && self.is_free_to_copy(server.id));
         free.min_by_key(|server| total(&seats[&server.id]))
     }
 
-    /// Relieves the most loaded server that can be relieved.
+    /// Moves one seat away from the most loaded server for which a helpful move exists.
     fn move_one_seat(&mut self) -> Option<()> {
         let seats = self.seats_by_server();
         let primaries = self.situation.directory.primaries();
@@ -131,7 +137,8 @@ impl<'a> Plan<'a> {
             let mut neighbours = servers.iter().rev().filter(|(other, _)| other.site == leaver.site);
             neighbours.find_map(|&(joiner, low)| {
                 let gap = high.checked_sub(low).filter(|gap| *gap >= LEAST_GAP.max(high / 8))?;
-                // Rule B5. A seat that is small beside both the gap and the leaver's other seats is not worth an epoch.
+                // Rule B5. Skip a seat that is small beside both the gap and the leaver's other seats, since moving
+                // it is not worth an epoch.
                 let least = high.checked_div(seats.len() as u64)?.min(gap / 8);
                 let helpful = movable.iter().filter(|(ring, weight)| {
                     (least..=gap / 4 * 3).contains(weight)
@@ -188,7 +195,7 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// Whether the ring may be split or moved for its load. The catalog never is.
+    /// Whether the ring may be split or moved because of its load. The catalog never may.
     fn is_settled(&self, ring: RingId) -> bool {
         ring != RingId::CATALOG
             && self.reason_of(ring).is_none()
@@ -262,7 +269,7 @@ impl<'a> Plan<'a> {
         seats
     }
 
-    /// Of the seat at this place in the ring's order.
+    /// The weight of the seat at this place in the ring's committee.
     fn weight(&self, ring: RingId, place: usize) -> u64 {
         let load = self.history.rings[&ring].load();
         let work = u64::from(load.updates_per_s) * FULL_RING / u64::from(self.limits.ring_updates_per_s);
@@ -270,7 +277,7 @@ impl<'a> Plan<'a> {
         size.saturating_add(IDLE_RING + work * if place == 0 { LEADER_FACTOR } else { 1 })
     }
 
-    /// From the home that the ring was founded with, which is where its projects' users are.
+    /// How far a site is from the ring's founding home, which is where the users of its projects are.
     fn distance(&self, ring: RingId, site: SiteId) -> (bool, Duration) {
         let directory = self.situation.directory;
         let home = directory.rings[&ring.founded()].members[0].site;
