@@ -1,4 +1,4 @@
-//! Limiting how much a project may hold.
+//! Setting a cap on how much a project may store.
 
 use keel_client::{Certified, divide_quota};
 use keel_proof::catalog::Project;
@@ -8,8 +8,9 @@ use crate::takeover::ORDER_LIFETIME;
 use crate::{Authority, Error, Operator, Remote};
 
 impl Operator<Remote> {
-    /// Sets or lifts the cap in every ring of the project. `ledgers` has the ledger of each ring, by which the cap is
-    /// divided among the rings. If this is cut short, or a ring splits meanwhile, calling it again finishes the job.
+    /// Sets or lifts the cap in every ring of the project. The cap is divided among the rings according to
+    /// `ledgers`, which has one ledger for each ring. If this is interrupted, or a ring splits meanwhile, calling
+    /// it again finishes the job.
     pub async fn set_cap(
         &self,
         authority: &dyn Authority,

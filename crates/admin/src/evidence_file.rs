@@ -1,4 +1,4 @@
-//! Evidence as a file, which anyone who has the cluster's directory file can check with no network.
+//! Evidence of a lie, as a file that anyone can check offline with the cluster's directory file.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Directory, Document, EpochChange, Evidence, Invalid, Verified, Verifier};
@@ -7,7 +7,7 @@ use crate::Survey;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EvidenceFile {
-    /// From the ring's founding, to show whose key the culprit's was.
+    /// The ring's epoch chain from its founding, which shows that the key belonged to the culprit.
     epoch_changes: Vec<EpochChange>,
     pub evidence: Evidence,
 }
@@ -26,7 +26,7 @@ impl EvidenceFile {
 }
 
 impl Survey {
-    /// One for each ring and each member that was caught in it.
+    /// One file for each ring and each member that was caught lying in it.
     pub fn evidence_files(&self) -> impl Iterator<Item = EvidenceFile> {
         self.rings.values().flat_map(|ring| {
             let evidence_file = |evidence| EvidenceFile { epoch_changes: ring.epoch_changes(), evidence };

@@ -1,7 +1,8 @@
-//! What operators do to a running cluster: look at it, publish its records, and move, split and recover its rings.
+//! What operators do to a running cluster: inspect it, publish its records, and move, split and recover its rings.
 //!
-//! Every job starts from a [`Survey`], makes a plan that a person can read, and only then acts. The servers
-//! remember how far it got, so a job that was interrupted is resumed by running it again.
+//! Every job starts from a [`Survey`] of the primaries, makes a plan that a person can read, and only then acts. A
+//! job keeps no state of its own. The servers know how far it got, so an interrupted job is resumed by running it
+//! again.
 //!
 //! The jobs reach the cluster through a [`Transport`], so the simulator runs the same code as `keel admin`.
 

@@ -1,8 +1,9 @@
-//! Whether a ring is saving. A liar can say that it votes, so the only proof is a new certificate.
+//! Finding out whether a ring is saving. A liar can say that it votes, so the only proof is a new certificate.
 //!
-//! That is not enough in a ring with absent members. There a lying leader may be needed for the quorum, so that the others
-//! cannot replace it, and it can certify empty headers for ever. Such a ring must also decide a test request, or some
-//! other request meanwhile: the test has only a stranger's share, and an overloaded ring must not be taken for stopped.
+//! A certificate is not enough in a ring with absent members. There a lying leader may be needed for the quorum, so
+//! the others cannot replace it, and it can certify empty blocks for ever. Such a ring must also give an outcome to
+//! a test request, or to some other request meanwhile. The second case is allowed because the test request has only
+//! an unknown client's share, and an overloaded ring must not be taken for stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,24 +13,28 @@ use keel_proof::{Epoch, Op, Position, RingId, ServerId, Time};
 
 use crate::{Operator, RingSurvey, Survey, Transport};
 
-/// An idle ring certifies a header every second, and replacing a leader takes a few seconds more.
+/// A ring counts as stopped after this long without progress. An idle ring certifies a header every second, and
+/// replacing a leader takes a few seconds more.
 pub const STOPPED_AFTER: Duration = Duration::from_secs(10);
 
-/// The least pause between two surveys. The pause grows with the wait, since a ring that is this late has most likely stopped.
+/// The least pause between two surveys. The pause grows with the wait, since a ring that is late has most likely
+/// stopped.
 const POLL: Duration = Duration::from_millis(250);
 
-/// What came of watching some rings.
+/// The result of watching some rings.
 pub struct Watched {
-    /// The last survey that was taken, and when it began.
+    /// The last survey that was taken.
     pub survey: Survey,
+    /// When that survey began.
     pub asked: Time,
     pub stopped: BTreeMap<RingId, Stoppage>,
 }
 
+/// How a ring has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stoppage {
     NoNewHeader,
-    /// It certifies headers, but gave no outcome to a test request or to any other.
+    /// The ring certifies headers, but gave no outcome to a test request or to any other request.
     NoOutcome,
 }
 
@@ -40,7 +45,7 @@ impl<L: Transport> Operator<L> {
         let is_absent = |server| lost.contains(&server) || !first.voting.contains_key(&server);
         let committees = rings.iter().filter_map(|id| first.rings.get(id)).map(RingSurvey::committee);
         let tests = committees.filter(|it| it.servers().any(is_absent)).map(async |committee| {
-            // An empty list of appointments changes nothing, and anyone may submit it.
+            // The test request is an empty list of appointments. It changes nothing, and anyone may submit it.
             let is_decided =
                 self.transport.is_decided(committee.range.start.clone(), Op::Appoint(Vec::new()));
             (!is_decided.await).then_some(committee.ring)
@@ -59,8 +64,8 @@ impl<L: Transport> Operator<L> {
         watched
     }
 
-    /// A survey for planning handovers, which only a ring that certifies headers can make. It takes as long as the
-    /// slowest ring's next header, or [`STOPPED_AFTER`] if a ring has stopped.
+    /// A survey that also shows which rings certify headers. Use it to plan handovers, which only such rings can
+    /// make. It takes until the slowest ring's next header, or [`STOPPED_AFTER`] if a ring has stopped.
     pub async fn survey_and_watch(&self) -> Survey {
         let first = self.survey().await;
         let rings = Vec::from_iter(first.rings.keys().copied());
@@ -96,7 +101,9 @@ impl RingSurvey {
         certificates.map(|certificate| (certificate.header.epoch, certificate.position())).max()
     }
 
-    /// A liar can hold back a certificate and show it later, but its honest signers had already prepared that header.
+    /// The highest header that any member has prepared or certified. Only a certificate beyond this proves
+    /// progress: a liar can hold back a certificate and show it later, but its honest signers had prepared that
+    /// header already.
     fn newest_prepared(&self) -> Option<(Epoch, Position)> {
         let kept = self.seats.values().filter_map(|seat| seat.kept.as_ref());
         kept.map(|kept| (kept.header.epoch, kept.position())).max().max(self.newest_certified())

@@ -1,7 +1,7 @@
-//! Seeing a change of members through, until every joiner votes and holds all its ring's content.
+//! Carrying out a change of members, until every joiner votes and has all its ring's content.
 //!
-//! The joiners do the work, and their sources set the pace. This only hands out the proven orders, watches, and
-//! tells the catalog of each new epoch.
+//! The joiners do the work, and the servers that they copy from set the pace. This job only hands out the proven
+//! orders, watches the progress, and tells the catalog of each new epoch.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::mem::{Discriminant, discriminant};
@@ -15,7 +15,8 @@ use crate::{Authority, Error, Move, Operator, RingSurvey, Survey, Transport};
 
 const POLL: Duration = Duration::from_millis(500);
 
-/// A member looks for what it lacks twice a minute.
+/// How long a joiner may lack some content before the job fails. A member searches for what it lacks twice a
+/// minute.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(120);
 
 /// A joiner that refuses its proven order is asked again for this long, since it may only be busy or behind.
@@ -24,33 +25,34 @@ const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
 /// A job gives up when no joiner has made progress for this long. The joiners go on without it.
 const STALL_PATIENCE: Duration = Duration::from_secs(300);
 
-/// One joiner's, by its own word.
+/// One joiner's progress, as the joiner reports it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Progress {
     pub ring: RingId,
     pub server: ServerId,
     pub stage: Stage,
-    /// What it has to copy in all.
+    /// The total size that the joiner has to copy.
     pub bytes: u64,
 }
 
+/// What a joiner or a member is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Silent,
-    /// It has no proven order yet.
+    /// The server has not been given a proven order yet.
     Idle,
     Copying(Copying),
     CatchingUp,
-    /// It is making sure that it has the content of every version.
+    /// The server is checking that it has the content of every version.
     Checking,
-    /// The content of this many versions.
+    /// The server lacks the content of this many versions.
     Lacking(u64),
     AwaitingEpoch,
     Fenced,
     Voting,
 }
 
-/// What one ring is to come to.
+/// The members that one ring should end up with.
 pub(crate) struct Goal {
     pub ring: RingId,
     pub members: Vec<ServerId>,
@@ -67,22 +69,23 @@ pub(crate) enum Means {
 }
 
 impl Goal {
-    /// Whether a recovered ring has entered a later epoch, whose members the catalog's balancing may have changed.
+    /// Whether a recovered ring has entered a later epoch already, whose members automatic balancing may have
+    /// changed.
     fn is_superseded(&self, ring: &RingSurvey) -> bool {
         matches!(self.means, Means::Recovery(epoch) if ring.committee().epoch > epoch)
     }
 }
 
 impl Progress {
-    /// At the pace of its copy so far.
+    /// The time that the copy will still take, at its rate so far.
     pub fn time_left(&self) -> Option<Duration> {
         let Stage::Copying(Copying { bytes, millis }) = self.stage else { return None };
         let left = u128::from(self.bytes.saturating_sub(bytes)) * u128::from(millis);
         Some(Duration::from_millis(left.checked_div(bytes.into())?.try_into().ok()?))
     }
 
-    /// A joiner makes progress when it reports a milestone for the first time: a stage, or one more MiB of a copy.
-    /// A copy counts up to twice its expected size, so a liar runs out of milestones.
+    /// A joiner counts as making progress when it reports a milestone for the first time: a new stage, or one more
+    /// MiB of a copy. A copy counts only up to twice its expected size, so a liar runs out of milestones.
     fn milestone(&self) -> (RingId, ServerId, Discriminant<Stage>, u64) {
         let copied = if let Stage::Copying(copy) = self.stage { copy.bytes } else { 0 };
         (self.ring, self.server, discriminant(&self.stage), copied.min(self.bytes.saturating_mul(2)) >> 20)
@@ -111,7 +114,8 @@ impl Survey {
 }
 
 impl<L: Transport> Operator<L> {
-    /// Runs until every move is done or the joiners stall, and shows `progress` every joiner as it goes.
+    /// Runs until every move is done, or the joiners stall. It calls `progress` with all the joiners after each
+    /// survey.
     pub async fn carry_out(
         &self,
         authority: &dyn Authority,
@@ -136,6 +140,7 @@ impl<L: Transport> Operator<L> {
         Ok(())
     }
 
+    /// Drives these rings to their goals.
     pub(crate) async fn see_through(
         &self,
         goals: &[Goal],
@@ -148,7 +153,7 @@ impl<L: Transport> Operator<L> {
             let (survey, holdings) = join(self.survey(), self.holdings(&joiners)).await;
             let (mut all, mut unreached) = (Vec::new(), None);
             for goal @ &Goal { ring, bytes, .. } in goals {
-                // A child ring is known only from its members, and none may have answered.
+                // A child ring is known only from its members' answers, and perhaps none of them has answered.
                 let Some(surveyed) = survey.rings.get(&ring) else {
                     unreached = Some(ring);
                     continue;
@@ -168,7 +173,8 @@ impl<L: Transport> Operator<L> {
             }
             show(&all);
             let reached = unreached.is_none();
-            // Rings that an earlier run moved are announced too. One that has not begun would refuse all reads.
+            // Announce every ring, including those that an earlier run moved. But skip a ring whose new epoch has
+            // not certified a header yet, since it would refuse all reads.
             for (id, ring) in survey.rings.iter().filter(|(_, ring)| ring.has_certified()) {
                 let (epoch, catalog) = (ring.committee().epoch, &survey.rings[&RingId::CATALOG]);
                 let open = reached || catalog.has_certified() && catalog.has_quorum();
@@ -193,7 +199,7 @@ impl<L: Transport> Operator<L> {
         // A joiner that is ready waits for the other joiners of its ring.
         let slowest = waiting.clone().find(|it| it.stage != Stage::AwaitingEpoch).or_else(|| waiting.next());
         let Some(&Progress { ring, server, .. }) = slowest else {
-            let what = "its new members to certify a head".into();
+            let what = "its new members to certify a header".into();
             return Error::Stuck { ring: unreached.unwrap_or_default(), what };
         };
         let (name, seconds) = (self.directory.server_name(server), STALL_PATIENCE.as_secs());
@@ -203,12 +209,13 @@ impl<L: Transport> Operator<L> {
         }
     }
 
-    /// Hands the proven order to the joiners. Returns whether the ring saves with its new members.
+    /// Hands the proven order to the joiners, if they still need it. Returns whether the ring has certified a
+    /// header with its new members.
     async fn urge(&self, goal: &Goal, ring: &RingSurvey, progress: &[Progress]) -> Result<bool, Error> {
         if goal.is_superseded(ring) || ring.committee().servers().eq(goal.members.iter().copied()) {
             return Ok(ring.has_certified());
         }
-        // We may only have heard from servers that are behind.
+        // After a recovery there is no order to hand out. The servers that answered may just be behind.
         let Means::Handover(proven_order) = &goal.means else { return Ok(false) };
         let applies = proven_order
             .member_change()
@@ -216,7 +223,8 @@ impl<L: Transport> Operator<L> {
         if !applies && ring.has_quorum() {
             return Err(Error::Overtaken(goal.ring));
         }
-        // A former member that missed its own removal does not look idle, and needs the epoch changes as well.
+        // Tell every joiner that answers, and not only the idle ones. A former member that missed its own removal
+        // does not look idle, and needs the epoch changes too.
         let awake = progress.iter().filter(|it| it.stage != Stage::Silent);
         let joiners = Vec::from_iter(awake.map(|it| it.server));
         let (proven_order, epoch_changes) = (ProvenOrder::clone(proven_order), ring.epoch_changes());
@@ -228,12 +236,14 @@ impl<L: Transport> Operator<L> {
         Ok(false)
     }
 
+    /// Ignores a refusal until the refusals have gone on for [`REFUSAL_PATIENCE`].
     fn bear_with_refusal(&self, urged: Result<bool, Error>, since: &mut Option<Time>) -> Result<bool, Error> {
         let (now, is_refused) = (self.transport.now(), matches!(urged, Err(Error::Refused { .. })));
         *since = since.or(Some(now)).filter(|_| is_refused);
         if since.is_some_and(|since| now.since(since) < REFUSAL_PATIENCE) { Ok(false) } else { urged }
     }
 
+    /// Whether every joiner votes and has all content. It is an error if one has lacked content for too long.
     fn are_whole(&self, all: &[Progress], lacking_since: &mut Option<Time>) -> Result<bool, Error> {
         for &Progress { ring, server, stage, .. } in all {
             if let Stage::Lacking(versions) = stage

@@ -1,4 +1,4 @@
-//! An operator: a line to the cluster, and the means to give orders over it.
+//! The [`Operator`]: a connection to the cluster, and the means to send it signed orders.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,27 +10,28 @@ use keel_wire::reply::Reply;
 
 use crate::{Error, Heard, Question, RingSurvey, Transport};
 
-/// An idle ring certifies a header about once a second.
+/// How long to wait for a new epoch's first certificate. An idle ring certifies a header about once a second.
 const EPOCH_BEGINS: Duration = Duration::from_secs(5);
 
-/// The administrators' signatures, however they are gathered.
+/// A source of the administrators' signatures.
 pub trait Authority: Sync {
-    /// May wait for people. A job asks for as many orders at once as it can.
+    /// Signs these orders. This may wait for people, so a job asks for as many orders at once as it can.
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error>;
 
-    /// The recoveries that it has signed before.
+    /// The recovery orders that were signed before, which must be used again (rule F4).
     fn recoveries(&self) -> Vec<Order> {
         Vec::new()
     }
 }
 
-/// A threshold of the administrators' keys, all at hand.
+/// A threshold of the administrators' keys, all on this machine.
 impl Authority for Vec<SecretKey> {
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error> {
         Ok(orders.into_iter().map(|order| self.iter().fold(order, Order::signed_by)).collect())
     }
 }
 
+/// Runs the administrators' jobs. Each job's module adds its methods to this type.
 pub struct Operator<L> {
     pub(crate) directory: Arc<Directory>,
     pub(crate) verifier: Verifier,
@@ -66,7 +67,8 @@ impl<L: Transport> Operator<L> {
         Ok(proven_order)
     }
 
-    /// The reports of those that obeyed. It is an error only if some refused and none obeyed.
+    /// Sends an instruction to these servers, and returns the reports of those that accepted it. It is an error
+    /// only if some refused and none accepted.
     pub(crate) async fn instruct(
         &self,
         servers: &[ServerId],
@@ -79,7 +81,7 @@ impl<L: Transport> Operator<L> {
             match heard.reply {
                 Reply::Report(report) => _ = reports.insert(server, *report),
                 Reply::Declined(why) => {
-                    // The words are a stranger's, and will be shown on a terminal.
+                    // The text comes from an untrusted server, and will be shown on a terminal.
                     let why = why.to_string().replace(char::is_control, "");
                     refusal = Some(Error::Refused { server: self.directory.server_name(server), why });
                 }
@@ -95,7 +97,9 @@ impl<L: Transport> Operator<L> {
         servers.iter().zip(replies).filter_map(|(server, heard)| Some((*server, heard?))).collect()
     }
 
-    /// ⚠ Tells the catalog of a ring's newest epoch, so that clients stop believing its old members.
+    /// Tells the catalog of a ring's newest epoch.
+    ///
+    /// ⚠ Until this is done, a client may still believe the ring's old members.
     pub async fn announce(&self, ring: &RingSurvey) -> Result<(), Error> {
         for op in self.directory.unannounced(&ring.epoch_chain) {
             self.transport.submit(op).await?;
@@ -103,7 +107,8 @@ impl<L: Transport> Operator<L> {
         Ok(())
     }
 
-    /// Announces each ring once it has begun to work under the catalog's administrators, or after a short wait.
+    /// Announces each ring that has entered an epoch under the catalog's present administrators. It first waits a
+    /// short time for all rings to do so.
     pub async fn announce_appointment(&self) -> Result<(), Error> {
         let patience = self.transport.now() + EPOCH_BEGINS;
         loop {
@@ -121,7 +126,7 @@ impl<L: Transport> Operator<L> {
         }
     }
 
-    /// As of when this operator read the catalog.
+    /// The ring's announced epoch, as of when this operator read the catalog.
     pub fn announced(&self, ring: RingId) -> Epoch {
         self.directory.announcements.get(&ring).map_or(Epoch(0), |announced| announced.committee.epoch)
     }

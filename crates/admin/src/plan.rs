@@ -1,7 +1,7 @@
-//! Choosing which seats to move. A plan changes nothing.
+//! Choosing which seats to move. Making a plan changes nothing.
 //!
-//! Between sites the rule is the founding's: a ring sits at the sites nearest its home. Within a site, the
-//! primaries are to hold about the same number of bytes.
+//! Between sites, the rule is the same as at the founding: a ring's members are at the sites nearest its home.
+//! Within a site, the primaries should store about the same number of bytes.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,23 +12,23 @@ use keel_wire::admin::Activity;
 
 use crate::{Error, Operator, RingSurvey, Survey, Transport};
 
-/// A proven order lasts one to two of these, since copying a large ring takes days. It ends on a multiple, so that
-/// a job that is run again asks for the very orders that were signed the first time.
+/// An order to move lasts for one to two of these periods, since copying a large ring takes days. Its expiry is a
+/// multiple of the period, so a job that is run again asks for exactly the orders that were signed the first time.
 const PROVEN_ORDER_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 
-/// An empty ring weighs this many bytes, for the work of agreeing in it.
+/// Every seat counts as this many bytes beyond its ring's size, for the work of agreement.
 const SEAT_WEIGHT: u64 = 1 << 30;
 
-/// Loads that differ by less than this share of the greater are even enough.
+/// Two loads are even enough if they differ by less than the greater load divided by this.
 const EVEN_ENOUGH: u64 = 10;
 
-/// One handover.
+/// One planned handover.
 #[derive(Clone, Debug)]
 pub struct Move {
     pub member_change: MemberChange,
-    /// How many of its ring's moves come before it.
+    /// How many moves of the same ring come before this one.
     pub step: usize,
-    /// What each joiner has to copy, by the members' word.
+    /// The size that each joiner has to copy, as the members report it.
     pub bytes: u64,
 }
 
@@ -36,16 +36,16 @@ pub struct Move {
 pub(crate) struct Planner<'a> {
     directory: &'a Directory,
     survey: &'a Survey,
-    /// These are given no seat.
+    /// The servers that get no new seat.
     barred: &'a [ServerId],
-    /// These are given one only if nobody else can take it.
+    /// The servers that get a new seat only if no other server can take it.
     spared: Vec<ServerId>,
     rings: BTreeMap<RingId, Vec<NextMember>>,
 }
 
 impl<L: Transport> Operator<L> {
-    /// Moves every seat of these servers, which may be running or gone. A seat stays at its site if it can.
-    /// A server that was drained comes last, as it may be about to be removed.
+    /// Plans to move every seat of these servers, which may be running or gone. A seat stays at its site if it can.
+    /// A server that has been drained is the last choice, since it may be about to be removed.
     pub fn plan_replacement(&self, survey: &Survey, leavers: &[ServerId]) -> Result<Vec<Move>, Error> {
         let mut planner = Planner::new(&self.directory, survey, leavers);
         planner.spared.extend(survey.drained());
@@ -62,8 +62,8 @@ impl<L: Transport> Operator<L> {
         Ok(planner.into_moves(self.transport.now()))
     }
 
-    /// Gives rings that a recovery shrank their full size again, brings each as near its home as it can be,
-    /// and evens out each site. The servers in `barred` gain no seat.
+    /// Plans to restore the size of rings that a recovery shrank, to bring each ring as near its home as possible,
+    /// and to even out each site. The servers in `barred` get no new seat.
     pub fn plan_rebalance(&self, survey: &Survey, barred: &[ServerId]) -> Vec<Move> {
         let mut planner = Planner::new(&self.directory, survey, barred);
         planner.rings.retain(|ring, _| survey.rings[ring].has_quorum());
@@ -84,7 +84,7 @@ impl<'a> Planner<'a> {
         Self { directory, survey, barred, spared: Vec::new(), rings }
     }
 
-    /// The home first.
+    /// The ring's planned members, nearest the home site first.
     pub fn next_members(&self, ring: RingId) -> Vec<NextMember> {
         self.in_order(ring, self.rings[&ring].clone())
     }
@@ -98,14 +98,16 @@ impl<'a> Planner<'a> {
         self.rings.entry(ring).or_default().retain(|next_member| next_member.server != server);
     }
 
-    /// Adds members until there are `size`, or as many as can be while they number 3f+1.
+    /// Adds members until there are `size`, or no server is left. It then cuts the ring down to the nearest size of
+    /// 3f+1.
     pub fn grow(&mut self, ring: RingId, size: usize) {
         while self.rings[&ring].len() < size && self.fill(ring, None).is_some() {}
         let next_members = self.rings.entry(ring).or_default();
         next_members.truncate(next_members.len().saturating_sub(1) / 3 * 3 + 1);
     }
 
-    /// Seats the best server at a site where the ring has no member. One that is copying already comes first.
+    /// Adds the best server from a site where the ring has no member. Within a site, a server that is already
+    /// copying the ring is preferred.
     fn fill(&mut self, ring: RingId, wanted: Option<SiteId>) -> Option<()> {
         let taken = |site| self.rings[&ring].iter().any(|next_member| next_member.site == site);
         let seats = &self.survey.rings[&ring].seats;
@@ -127,7 +129,7 @@ impl<'a> Planner<'a> {
         self.rings.entry(ring).or_default().push(NextMember { server, site, identity });
     }
 
-    /// Trades the farthest member for one that is nearer, if there is one.
+    /// Replaces the farthest member with a nearer server, if there is one.
     fn come_nearer(&mut self, ring: RingId) -> Option<()> {
         let farthest = self.next_members(ring).pop()?;
         self.fill(ring, None)?;
@@ -137,8 +139,8 @@ impl<'a> Planner<'a> {
         nearer.then_some(())
     }
 
-    /// Moves one ring from the site's fullest server to its emptiest: the one that comes nearest to half the
-    /// gap, so that no byte has to move twice.
+    /// Moves one ring from the site's fullest server to its emptiest. It picks the ring whose size is nearest to
+    /// half the gap, so that no data has to move twice.
     fn even_out(&mut self, site: SiteId) -> Option<()> {
         let here: Vec<_> = self.available().filter(|server| server.site == site).collect();
         let fullest = here.iter().max_by_key(|server| self.load(server.id))?.id;
@@ -153,7 +155,7 @@ impl<'a> Planner<'a> {
         Some(())
     }
 
-    /// The primaries that answered.
+    /// The primaries that answered the survey and are not barred.
     fn available(&self) -> impl Iterator<Item = &'a Server> + use<'a> {
         let Self { directory, survey, barred, .. } = *self;
         directory.primaries().filter(move |it| survey.voting.contains_key(&it.id) && !barred.contains(&it.id))
@@ -174,7 +176,7 @@ impl<'a> Planner<'a> {
         self.survey.rings[&ring].bytes().saturating_add(SEAT_WEIGHT)
     }
 
-    /// From the home that the ring was founded with, which is where its projects' users are.
+    /// How far a site is from the ring's founding home, which is where the users of its projects are.
     fn distance(&self, ring: RingId, site: SiteId) -> (bool, Duration) {
         let home = self.directory.rings[&ring.founded()].members[0].site;
         (site != home, self.directory.delay(home, site))
@@ -200,8 +202,8 @@ impl<'a> Planner<'a> {
         moves
     }
 
-    /// The members after each handover. A ring first grows, and then gives up one member at a time, those
-    /// that do not answer first.
+    /// The ring's members after each handover. A ring first grows, and then replaces one member at a time, starting
+    /// with the members that do not answer.
     fn steps(&self, ring: RingId) -> Vec<Vec<NextMember>> {
         let (mut now, wanted) = (next_members_of(&self.survey.rings[&ring]), &self.rings[&ring]);
         let mut leavers: Vec<_> =

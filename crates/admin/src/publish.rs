@@ -10,14 +10,16 @@ use keel_proof::{EpochChange, SiteId, Time};
 
 use crate::{Authority, Error, Operator, Remote};
 
-/// So many of the largest records fit in one request.
+/// This many records of the largest size fit in one request.
 const RECORDS_AN_ORDER: usize = 50;
 
-/// All that a new user needs. It enrols one key, once, so it should travel as a password would.
+/// Everything that a new user needs to enrol. Whoever has it can enrol one key, so it should be sent as carefully
+/// as a password.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Invite {
     pub directory_file: DirectoryFile,
-    /// So that the new user never trusts a catalog whose members have been replaced already.
+    /// The catalog's epoch chain, so that the new user never trusts catalog members that have already been
+    /// replaced.
     pub catalog: Vec<EpochChange>,
     pub site: SiteId,
     ticket: [u8; 32],
@@ -34,7 +36,7 @@ impl Invite {
         Self { directory_file, catalog, site: client.site(), ticket: ticket.seed() }
     }
 
-    /// An invitation that needs no administrator. Its user joins the manager's group.
+    /// Makes an invitation as a group's manager, without the administrators. The new user joins that group.
     pub async fn by_manager(
         manager: &User,
         group: &Group,
@@ -68,8 +70,8 @@ impl Invite {
 }
 
 impl Operator<Remote> {
-    /// Writes these records, in order, over whatever the catalog has now. This operator's own directory stays
-    /// as it was, and its user's client learns the new one.
+    /// Writes these records in order, replacing whatever the catalog has now. Afterwards the user's client has the
+    /// new directory, but this operator keeps its old one.
     pub async fn publish(&self, authority: &dyn Authority, records: Vec<Record>) -> Result<(), Error> {
         let user = self.user();
         let replacing = async |record: Record| {
@@ -97,8 +99,8 @@ impl Operator<Remote> {
         Ok(Invite::new(self.user().client(), &ticket))
     }
 
-    /// Takes the retired administrators' say away in every ring. Gives the rings that did not answer. It is
-    /// complete once their new epochs are announced.
+    /// Tells every ring of the catalog's present administrators, and returns the rings that did not answer. The
+    /// retired administrators lose their power once the rings' new epochs are announced.
     pub async fn spread_appointment(&self) -> Result<Vec<(RingId, keel_client::Error)>, Error> {
         let (user, directory) = (self.user(), self.user().client().directory());
         user.appoint(&directory.rings[&RingId::CATALOG].range).await?;

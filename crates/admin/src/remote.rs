@@ -1,4 +1,4 @@
-//! The line to a real cluster.
+//! The [`Transport`] to a real cluster.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::{Heard, Operator, Question, STOPPED_AFTER, Transport};
 
-/// Enough for a new connection and an answer from the farthest site.
+/// How long to wait for an answer: enough for a new connection to the farthest site, and a round trip.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Remote {
@@ -27,17 +27,17 @@ pub struct Remote {
 struct Calls {
     last: u64,
     open: BTreeMap<(ServerId, Tag), oneshot::Sender<Reply>>,
-    /// Why each server's link last went down, until it is up again.
+    /// Why each server's link last went down. An entry is removed when the link is up again.
     troubles: BTreeMap<ServerId, LinkError>,
 }
 
 impl Operator<Remote> {
-    /// Works from the directory that the user's client has now. The user need not be enrolled.
+    /// An operator with the directory that the user's client has now. The user need not be enrolled.
     pub fn remote(user: User) -> Self {
         Self::new(user.client().directory(), Remote { user, links: Mutex::default(), calls: Arc::default() })
     }
 
-    /// Goes on with the directory that the user's client has now.
+    /// Switches to the directory that the user's client has now.
     pub(crate) fn take_directory_of_client(&mut self) {
         let new = self.transport.user.client().directory();
         let links = self.transport.links.get_mut().expect("no holder panics");
@@ -49,7 +49,7 @@ impl Operator<Remote> {
         &self.transport.user
     }
 
-    /// Why a server could not be reached, if its link said.
+    /// Why a server could not be reached, if that is known.
     pub fn trouble_with(&self, server: ServerId) -> Option<LinkError> {
         self.transport.calls.lock().expect("no holder panics").troubles.get(&server).cloned()
     }

@@ -8,14 +8,15 @@ use keel_wire::admin::Instruction;
 use crate::{Authority, Error, Operator, RingSurvey, Survey, Transport};
 
 const POLL: Duration = Duration::from_millis(500);
-/// A split takes one block. It is refused while a ring still sheds the other half of its last one.
+/// How long to wait for a split. It takes one block, but is refused while a ring is still dropping the other half
+/// of its last split.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// Time for administrators on other machines to sign.
+/// How long an order is valid, which leaves time for administrators on other machines to sign it.
 const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-/// Over how long a ring's rate is measured.
+/// How long a ring is watched to measure its rate of updates.
 const WATCH: Duration = Duration::from_secs(5);
 
-/// Beyond either of these, a ring is to split.
+/// A ring that exceeds either of these limits should be split.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Limits {
     pub bytes: Option<u64>,
@@ -31,7 +32,7 @@ pub struct Halves {
 }
 
 impl<L: Transport> Operator<L> {
-    /// With no key, the ring is to split at the middle of its files.
+    /// Plans a split at this key. Without a key, the ring splits at the middle of its files.
     pub fn plan_split(&self, survey: &Survey, ring: RingId, at: Option<Key>) -> Result<Split, Error> {
         let refuse = |why| Err(Error::Unsplittable { ring, why });
         let Some(surveyed) = survey.rings.get(&ring) else { return refuse("there is no such ring") };
@@ -54,7 +55,7 @@ impl<L: Transport> Operator<L> {
         }
     }
 
-    /// A split of each ring that is over a limit, by the median of its members' word.
+    /// Plans a split of each ring that is over a limit, judged by the median of its members' reports.
     pub async fn plan_growth(&self, limits: Limits) -> Result<Vec<Split>, Error> {
         let (before, began) = (self.survey().await, self.transport.now());
         if limits.updates_a_second.is_some() {
@@ -72,7 +73,7 @@ impl<L: Transport> Operator<L> {
         survey.rings.iter().filter(is_over).map(|(id, _)| self.plan_split(&survey, *id, None)).collect()
     }
 
-    /// Splits each ring in turn. One that will not split does not stop the others.
+    /// Splits each ring in turn. A ring that fails to split does not stop the others.
     pub async fn split(
         &self,
         authority: &dyn Authority,
@@ -86,7 +87,7 @@ impl<L: Transport> Operator<L> {
         Ok(results)
     }
 
-    /// Ends when both halves have certified a header, and the catalog knows them.
+    /// Sends the order until both halves have certified a header, and then announces them to the catalog.
     async fn see_split_through(&self, split: &Split, proven_order: ProvenOrder) -> Result<Halves, Error> {
         let (lower, upper, began) = (split.ring, split.ring.child_ring(&split.range), self.transport.now());
         while self.transport.now().since(began) < PATIENCE {

@@ -1,4 +1,5 @@
-//! From what the servers said to what it means. What is under `claimed` is only their own word.
+//! The cluster's status, as `keel status` shows it. Figures under `claimed` are what servers say of themselves, and
+//! are not verified.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,16 +15,17 @@ use crate::{balance, words};
 /// A disk that is fuller than this has no room to take over a lost server's seats.
 pub const FULL_PERCENT: u64 = 85;
 
-/// A ring certifies a header every second.
+/// A server counts as lagging once its newest header is this much older than the ring's. A ring certifies a header
+/// every second.
 const STALE: Duration = Duration::from_secs(10);
 
-/// For how long a decision of the catalog's is shown after it was made.
+/// How long a balancing decision is still shown after it was made.
 const LATELY: Duration = Duration::from_secs(600);
 
 /// The status must not wait long for a catalog that has stopped.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
-/// The characters of a server's version that are shown.
+/// How many characters of a server's version are shown.
 const VERSION_LENGTH: usize = 24;
 
 type AllHoldings = BTreeMap<ServerId, (Holdings, Duration)>;
@@ -52,9 +54,9 @@ pub struct Ring {
     pub faults: usize,
     pub epoch: u64,
     pub members: Vec<String>,
-    /// Whether it certified a new header while we watched, and decided any test request.
+    /// Whether the ring certified a new header while we watched, and gave an outcome to any test request.
     pub saving: bool,
-    /// These three are of the newest certificate that any member showed.
+    /// The height, age and leader of the newest certificate that any member showed.
     pub height: Option<u64>,
     pub age_s: Option<f64>,
     pub leader: Option<String>,
@@ -64,7 +66,7 @@ pub struct Ring {
 
 #[derive(Serialize)]
 pub struct RingClaims {
-    /// How many more members may fail before it stops saving.
+    /// How many more members may fail before the ring stops saving.
     pub spare: isize,
     pub bytes: u64,
 }
@@ -81,7 +83,7 @@ pub struct Machine {
 
 #[derive(Serialize)]
 pub struct MachineClaims {
-    /// Of Keel. It is short, and has only letters, digits and `.+-`.
+    /// The version of Keel that the server runs, cut short and reduced to letters, digits and `.+-`.
     pub version: Option<String>,
     pub disk_free_bytes: Option<u64>,
     pub disk_used_percent: Option<u64>,
@@ -90,12 +92,13 @@ pub struct MachineClaims {
 #[derive(Serialize)]
 pub struct Finding {
     pub severity: Severity,
-    /// Whether it rests on signatures, or on our own trying, and not on a server's word.
+    /// Whether the finding rests on signatures or on our own attempts, and not on a server's claim.
     pub verified: bool,
     pub text: String,
     pub rings: Vec<String>,
 }
 
+/// Collects the findings.
 struct Judge<'a> {
     operator: &'a Operator<Remote>,
     survey: &'a Survey,
@@ -170,7 +173,8 @@ impl Status {
     }
 }
 
-/// Names the servers that differ from most, which during an upgrade are those done first or those still to do.
+/// Names the servers whose version differs from the most common one. During an upgrade, those are the first to be
+/// done or the last still to do.
 fn mixed_versions(servers: &[Machine]) -> Vec<String> {
     let mut by_version = BTreeMap::<&str, Vec<&str>>::new();
     for server in servers {
@@ -186,7 +190,7 @@ fn mixed_versions(servers: &[Machine]) -> Vec<String> {
     by_version.into_iter().map(describe).collect()
 }
 
-/// A server may lie, and its words will be shown on a terminal.
+/// Makes a claimed version safe to show on a terminal.
 fn harmless_version(claimed: &str) -> String {
     let shown =
         |letter: char| if letter.is_ascii_alphanumeric() || ".+-".contains(letter) { letter } else { '-' };
@@ -194,7 +198,7 @@ fn harmless_version(claimed: &str) -> String {
 }
 
 impl Judge<'_> {
-    /// The same thing in several rings is one finding.
+    /// Adds a finding. The same text in several rings becomes one finding.
     fn find(&mut self, severity: Severity, verified: bool, ring: Option<RingId>, text: String) {
         let same = self.findings.iter().position(|finding| finding.text == text);
         let at = same.unwrap_or(self.findings.len());
@@ -247,7 +251,7 @@ impl Judge<'_> {
         if let Some(stoppage) = stoppage {
             let text = match stoppage {
                 Stoppage::NoNewHeader => {
-                    format!("no head was certified in {STOPPED_AFTER:?}: nothing is being saved")
+                    format!("no header was certified in {STOPPED_AFTER:?}: nothing is being saved")
                 }
                 Stoppage::NoOutcome => format!(
                     "no request got an outcome in {STOPPED_AFTER:?}, not even a test: its leader lies, or cannot be reached"
@@ -286,7 +290,7 @@ impl Judge<'_> {
         }
     }
 
-    /// A full link is no fault, so it leaves the verdict as it is.
+    /// Reports the members whose links are full. That is no fault, so it does not change the verdict.
     fn full_link(&mut self, surveyed: &RingSurvey) {
         for (server, seat) in &surveyed.seats {
             if let Some(mbit_s) = seat.full_link_mbit_s {
@@ -299,7 +303,7 @@ impl Judge<'_> {
         }
     }
 
-    /// And those who are about to be.
+    /// Reports on each member, and on each server that is joining.
     fn members(&mut self, surveyed: &RingSurvey) {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
         let (ring, guests) =
@@ -338,7 +342,8 @@ impl Judge<'_> {
         }
     }
 
-    /// Up to f members may be slandering it.
+    /// Reports a member that others say has failed storage challenges. Up to f of them may be lying, so it takes
+    /// f+1 to degrade the verdict.
     fn challenges(&mut self, surveyed: &RingSurvey, server: ServerId, kind: fn(&Doubt) -> bool, what: &str) {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
         let (severity, who) = match self.survey.doubters(surveyed, server, kind).len() {
@@ -350,7 +355,7 @@ impl Judge<'_> {
         self.find(severity, false, Some(committee.ring), text);
     }
 
-    /// What an earlier job left undone.
+    /// Reports what an earlier job has left undone.
     fn history(&mut self, surveyed: &RingSurvey) {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
         let ring = committee.ring;

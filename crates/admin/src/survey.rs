@@ -1,4 +1,4 @@
-//! Asking every primary how its rings stand, and keeping apart what is proven and what is only said.
+//! A survey: asking every primary about its rings, and keeping what is proven apart from what is only claimed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,27 +18,28 @@ pub struct Survey {
     /// The primaries that answered, and the voting keys that each would bring to a new epoch.
     pub voting: BTreeMap<ServerId, VotingKeys>,
     pub rings: BTreeMap<RingId, RingSurvey>,
-    /// What each primary says of the others.
+    /// For each primary, the other members that it says fail or ignore storage challenges.
     pub doubts: BTreeMap<ServerId, Vec<Doubt>>,
 }
 
 #[derive(Clone)]
 pub struct RingSurvey {
-    /// The longest that anyone could show.
+    /// The longest epoch chain that any server showed, preferring one that agrees with the catalog.
     pub epoch_chain: EpochChain,
-    /// Of every server that reported on the ring, member or not.
+    /// The report of every server that has a replica of the ring, whether or not it is a member.
     pub seats: BTreeMap<ServerId, Seat>,
     pub evidence: BTreeMap<ServerId, Verified<Evidence>>,
     /// Whether the ring certified a new header while it was watched. `None` unless [`Operator::survey_and_watch`] made this.
     pub(crate) certifies: Option<bool>,
 }
 
+/// One server's report on one ring.
 #[derive(Clone)]
 pub struct Seat {
     pub certificate: Option<Verified<Certificate>>,
-    /// Of the newest epoch.
+    /// The server's held lock (rule F3), if that is of the ring's newest epoch.
     pub kept: Option<Verified<Arc<QuorumCert>>>,
-    /// These are the server's own word.
+    /// This field and those below are the server's own claims.
     pub voting: PublicKey,
     pub epoch: Epoch,
     pub view: View,
@@ -65,7 +66,8 @@ impl<L: Transport> Operator<L> {
         // A server that offers keys which are not its own counts as silent.
         reports.retain(|server, _| voting.contains_key(server));
         let mut rings = BTreeMap::new();
-        // An announced child ring is traced only if its parent's members do not show the way to it.
+        // Child rings are normally found through their parents' epoch chains. An announced child ring is traced
+        // from its own members' reports only if that fails.
         let founded = self.directory.rings.keys().filter_map(|id| self.directory.epoch_chain(*id));
         let mut unweighed = Vec::from_iter(founded);
         while let Some(known) = unweighed.pop().or_else(|| self.trace_another(&rings, &reports)) {
@@ -87,6 +89,7 @@ impl<L: Transport> Operator<L> {
         })
     }
 
+    /// The epoch chain of one announced ring that some server reports, and that is not in `found` yet.
     fn trace_another(
         &self,
         found: &BTreeMap<RingId, RingSurvey>,
@@ -100,7 +103,7 @@ impl<L: Transport> Operator<L> {
         })
     }
 
-    /// What each of these servers says that it holds, and how long it took to say so.
+    /// What each of these servers says that it holds, and how long it took to answer.
     pub async fn holdings(&self, servers: &[ServerId]) -> BTreeMap<ServerId, (Holdings, Duration)> {
         let heard = self.ask_each(servers, &Question::Holdings).await.into_iter();
         heard
@@ -111,7 +114,7 @@ impl<L: Transport> Operator<L> {
             .collect()
     }
 
-    /// Whatever does not verify is passed over, as if it had not been said.
+    /// Combines the reports on one ring. Anything that does not verify is ignored.
     pub(crate) fn weigh(&self, known: EpochChain, reports: &BTreeMap<ServerId, Report>) -> RingSurvey {
         let (ring, verifier) = (known.committee().ring, &self.verifier);
         let said = || {
@@ -124,7 +127,7 @@ impl<L: Transport> Operator<L> {
             _ = epoch_chain.extend(verifier, &seat.epoch_changes);
             epoch_chain
         });
-        // Stolen keys could make a longer chain, but not one that the catalog bears out.
+        // Stolen keys could make a longer chain, but not one that agrees with the catalog's announcement.
         let announced = self.directory.announcements.get(&ring).map(|it| &it.committee);
         let borne_out = |epoch_chain: &EpochChain| {
             announced.is_some_and(|it| epoch_chain.committee_at(it.epoch).is_some_and(|at| **at == *it))
@@ -163,7 +166,7 @@ impl Survey {
         self.seats_of(server) == 0 && self.rings.values().any(sat)
     }
 
-    /// The other members of the ring whose doubt of this server is of some kind.
+    /// The ring's other members that report this server for its storage challenges, in a way that `kind` accepts.
     pub fn doubters(&self, ring: &RingSurvey, server: ServerId, kind: fn(&Doubt) -> bool) -> Vec<ServerId> {
         let doubts = |member: &ServerId| {
             self.doubts.get(member).into_iter().flatten().any(|doubt| doubt.server == server && kind(doubt))
@@ -181,7 +184,7 @@ impl RingSurvey {
         self.epoch_chain.since(Epoch(0)).to_vec()
     }
 
-    /// The highest that anyone showed.
+    /// The highest certificate that any server showed.
     pub fn certificate(&self) -> Option<&Verified<Certificate>> {
         self.seats
             .values()
@@ -194,13 +197,14 @@ impl RingSurvey {
         self.certificate().is_some_and(|certificate| certificate.header.epoch == self.committee().epoch)
     }
 
-    /// The sizes of its versions together, by the median of its members' word. 0 if none has counted yet.
+    /// The total size of the ring's versions, as the median of its members' reports. 0 if no member has counted
+    /// yet.
     pub fn bytes(&self) -> u64 {
         let counted = self.committee().servers().filter_map(|server| self.seats.get(&server)?.inventory);
         median(counted.map(|inventory| inventory.bytes))
     }
 
-    /// How many updates it has taken since an earlier survey, by the median of its members' word.
+    /// How many updates the ring has taken since an earlier survey, as the median of its members' reports.
     pub fn updates_since(&self, before: &Self) -> u64 {
         let grown = |server: ServerId| {
             self.seats.get(&server)?.updates.checked_sub(before.seats.get(&server)?.updates)
@@ -217,7 +221,7 @@ impl RingSurvey {
         self.committee().servers().filter(has_grown).count() > self.committee().faults()
     }
 
-    /// The members that answered and still have the log that goes with their key, but for those in `lost`.
+    /// The members that answered, are not in `lost`, and still have their voting key, and so their vote log.
     pub fn survivors(&self, lost: &[ServerId]) -> Vec<ServerId> {
         let members = self.committee().members.iter().filter(|member| !lost.contains(&member.server));
         let remembers = |member: &&Member| {
@@ -226,7 +230,7 @@ impl RingSurvey {
         members.filter(remembers).map(|member| member.server).collect()
     }
 
-    /// The members that answered with some of the ring's data and without its key, but for those in `lost`.
+    /// The members that answered, are not in `lost`, and have some of the ring's data but not their voting key.
     pub fn keyless(&self, lost: &[ServerId]) -> Vec<ServerId> {
         let survivors = self.survivors(lost);
         let has_data = |server: &ServerId| {
@@ -236,7 +240,8 @@ impl RingSurvey {
         others.filter(has_data).collect()
     }
 
-    /// Goes by a new certificate if the ring was watched, and otherwise by whether 2f+1 members say that they can vote.
+    /// Whether the ring can certify. If the ring was watched, a new certificate decides. Otherwise 2f+1 members
+    /// must say that they can vote.
     pub(crate) fn has_quorum(&self) -> bool {
         let unfenced = self.survivors(&[]).into_iter().filter(|server| !self.is(*server, Activity::Fenced));
         self.certifies.unwrap_or(unfenced.count() >= self.committee().quorum())

@@ -8,11 +8,12 @@ use keel_proof::{Command, KeyRange, Op, PublicKey, SetOwner};
 
 use crate::{Authority, Error, Operator, Remote};
 
-/// Time for administrators on other machines to sign.
+/// How long an order is valid, which leaves time for administrators on other machines to sign it.
 pub(crate) const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 impl Operator<Remote> {
-    /// Makes `owner` an owner in every ring of the project. If it is cut short, calling it again finishes the job.
+    /// Makes `owner` an owner in every ring of the project. If this is interrupted, calling it again finishes the
+    /// job.
     pub async fn set_owner(
         &self,
         authority: &dyn Authority,
@@ -20,7 +21,7 @@ impl Operator<Remote> {
         owner: PublicKey,
     ) -> Result<(), Error> {
         let (user, rings) = (self.user(), KeyRange::of(project.id));
-        // In case the project's creation was cut short.
+        // Import the project first, in case its creation was interrupted.
         user.import(user.prove(project_key(&project.name), Recency::Fresh).await?, &rings).await?;
         let command =
             Command::SetOwner(SetOwner { project, owner, expires: keel_net::now() + ORDER_LIFETIME });

@@ -1,4 +1,4 @@
-//! All that a job needs of the world.
+//! The interface through which a job reaches the cluster and the clock.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use keel_wire::{Message, Tag};
 pub trait Transport {
     fn now(&self) -> Time;
 
-    /// Asks all at once. Gives the replies in the same order, with `None` for those that did not come soon.
+    /// Sends all the questions at once. Returns the replies in the same order, with `None` for each that did not
+    /// come in time.
     fn ask(&self, questions: Vec<(ServerId, Question)>) -> impl Future<Output = Vec<Option<Heard>>>;
 
     /// Has the catalog carry out an operation that anyone may submit.

@@ -1,4 +1,4 @@
-//! Times, rings, progress and evidence as a person reads them, in a terminal or in a browser.
+//! Times, rings, progress and evidence, put into words for a terminal or a browser.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -16,7 +16,7 @@ pub fn date(time: Time) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + time.since(Time(0)).min(END_OF_DATES)).to_string()
 }
 
-/// The sites whose members signed.
+/// The sites of the members that signed this certificate.
 pub fn signers<T>(directory: &Directory, evidence: &Certified<T>) -> Vec<String> {
     let site = |id: &ServerId| match directory.servers.get(id) {
         Some(server) => directory.site_name(server.site),
@@ -63,7 +63,7 @@ pub fn stage(progress: &Progress) -> String {
     }
 }
 
-/// All that a policy allows, since an administrator signs on the strength of this.
+/// Describes everything that a policy allows, since an administrator relies on this text when signing.
 pub fn policy(directory: &Directory, Policy { paused, limits, except, .. }: &Policy) -> String {
     let dead = limits.replace_after().map_or("never replace a silent primary".into(), |wait| {
         format!("replace a primary that is silent for {}, at another site if need be", span(wait))
@@ -116,7 +116,7 @@ pub fn used_percent(Space { free, total }: Space) -> u64 {
     (u128::from(total.saturating_sub(free)) * 100 / u128::from(total.max(1))) as u64
 }
 
-/// The two statements that a member signed, and that no honest member signs both of.
+/// Describes the two statements that prove a member to have lied.
 pub fn charge(directory: &Directory, Evidence { ring: id, epoch, culprit, claims }: &Evidence) -> String {
     let vote_target = |VoteTarget { position, header }| {
         format!("{header:.8} at height {} in view {}", position.height, position.view)
@@ -124,7 +124,7 @@ pub fn charge(directory: &Directory, Evidence { ring: id, epoch, culprit, claims
     let [one, other] = claims.each_ref().map(|(claim, _)| match *claim {
         Claim::Vote(_, voted) => format!("a vote for {}", vote_target(voted)),
         Claim::ViewChange { view, lock } => {
-            format!("a change to view {view} that names {}", lock.map_or("no head".into(), vote_target))
+            format!("a change to view {view} that names {}", lock.map_or("no header".into(), vote_target))
         }
         other => format!("{other:?}"),
     });

@@ -1,7 +1,8 @@
 //! The job that every member of the catalog runs while there is a policy.
 //!
-//! It has no authority and makes no choice. It reports what it observes, and hands the catalog's decisions to the
-//! servers that they concern. Any one member is enough for the second, and any 2f+1 for the first.
+//! The job has no authority, and makes no choices. It reports what it observes, and hands the catalog's decisions
+//! to the servers that they concern. Decisions need reports from any 2f+1 members, and any one member is enough to
+//! hand them out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,8 +17,9 @@ use keel_wire::admin::Instruction;
 use super::{Observer, decisions};
 use crate::{Error, Operator, Remote, RingSurvey, Survey, Transport};
 
-/// How many rings are shown the catalog's epochs in one round, and how long the round waits for each request.
+/// How many rings are sent the catalog's epoch chain in one round.
 const SHOWN_AT_ONCE: usize = 64;
+/// How long a round waits for each of those requests.
 const SHOW_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Balancer {
@@ -33,7 +35,7 @@ impl Balancer {
         Self { operator: Operator::remote(user), observer: Observer::default(), shown: BTreeMap::new() }
     }
 
-    /// How long this server waits for its first round, so that the catalog's members take turns.
+    /// How long this server waits before its first round, so that the catalog's members take turns.
     pub fn first_wait(&self, policy: &Policy) -> Duration {
         let (user, members) = (self.operator.user().key(), &policy.catalog.members);
         let place = members.iter().position(|member| member.identity == user).unwrap_or(0);
@@ -64,8 +66,9 @@ impl Balancer {
         announced.and(carried).and(reported.map_err(Error::from))
     }
 
-    /// A ring obeys decisions signed with the keys of any epoch of the catalog, until it is shown that the epoch has
-    /// ended. Returns the rings that have now been shown `epoch`.
+    /// Sends the catalog's epoch chain to the rings. A ring accepts decisions that are signed with the keys of any
+    /// catalog epoch, until it is shown that the epoch has ended. Returns the rings that have now been shown
+    /// `epoch`.
     async fn show_catalog(&self, epoch: Epoch, survey: &Survey) -> Vec<RingId> {
         let user = &self.operator.user().with_patience(SHOW_PATIENCE);
         let runs = &in_runs(user.client().catalog_epoch_changes());
@@ -84,7 +87,7 @@ impl Balancer {
         join_all(due.map(show)).await.into_iter().flatten().collect()
     }
 
-    /// A decision ends when the catalog is told of the epoch that it led to.
+    /// Announces the rings' new epochs. That is also how the catalog learns that a decision has been carried out.
     async fn announce(&self, survey: &Survey) -> Result<(), Error> {
         let begun = survey.rings.values().filter(|ring| ring.has_certified());
         // The catalog must not send clients to a child ring that has yet to certify a header.

@@ -1,4 +1,5 @@
-//! From surveys to the observation that a member of the catalog reports. No f members of a ring can sway it.
+//! Turning surveys into the observation that a member of the catalog reports. No f members of a ring can distort
+//! it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,15 +12,16 @@ use keel_wire::admin::{Activity, Holdings};
 
 use crate::{RingSurvey, Survey};
 
-/// It remembers each ring's count of updates from one survey to the next.
+/// Remembers each ring's count of updates from one survey to the next, to compute rates.
 #[derive(Default)]
 pub struct Observer(BTreeMap<RingId, Count>);
 
 struct Count {
-    /// A count from before a split covers the other half too.
+    /// The ring's range at the time. A count from before a split includes the other half, and cannot be compared.
     range: KeyRange,
     updates: u64,
-    /// By our own clock, since a leader may stamp its headers some seconds early or late.
+    /// When the survey began. This is by our own clock, since a leader may stamp its headers some seconds early or
+    /// late.
     asked: Time,
 }
 
@@ -38,7 +40,7 @@ impl Observer {
         };
         let mut rings = Vec::from_iter(survey.rings.iter().filter_map(measure));
         rings.sort_by_key(|(_, it)| Reverse((it.load.updates_per_s, it.load.bytes)));
-        // A server that does not report its space is given the benefit of the doubt, as a liar would be.
+        // A server that does not report its space counts as having plenty. A liar could claim that anyway.
         let free = |server: &ServerId| {
             Some((*server, holdings.get(server)?.0.space.map_or(u64::MAX, |space| space.free)))
         };
@@ -61,14 +63,14 @@ impl Observer {
 }
 
 impl Survey {
-    /// The primaries whose answer to a survey is half filled by their rings' past epochs. The rest is left for
-    /// repairs and for the administrators, since a server whose answer fits in no frame cannot be surveyed.
+    /// The primaries whose rings' epoch chains fill half of a frame. The other half is reserved for repairs and for
+    /// the administrators, since a server whose answer does not fit in a frame cannot be surveyed.
     pub fn long_histories(&self) -> BTreeSet<ServerId> {
         self.histories().into_iter().filter(|(_, bytes)| *bytes > FRAME_BYTES / 2).map(|(id, _)| id).collect()
     }
 
-    /// For each primary, the bytes of the epoch changes that it reports: those of every ring that it has sat in, up to
-    /// the one that ended its last epoch there.
+    /// For each primary, the size of the epoch changes in its answer to a survey. Those are the changes of every
+    /// ring that it has been a member of, up to the end of its last epoch there.
     pub fn histories(&self) -> BTreeMap<ServerId, usize> {
         let mut all = BTreeMap::new();
         for RingSurvey { epoch_chain, .. } in self.rings.values() {
@@ -85,8 +87,9 @@ impl Survey {
         all
     }
 
-    /// Strangers share one budget at a server, so a flood could keep a live server from answering a survey. The heartbeats
-    /// between members go ahead of all clients, so the other members of some ring must have missed those too.
+    /// Whether a server seems to be down. Missing a survey is not enough, because unknown clients share one budget
+    /// at a server, and a flood could keep a live server from answering. Heartbeats go ahead of all clients'
+    /// messages, so a quorum of some ring must have missed those too.
     fn is_silent(&self, server: ServerId) -> bool {
         let is_missed = |ring: &RingSurvey| {
             let seats = ring.committee().servers().filter_map(|member| ring.seats.get(&member));
@@ -98,8 +101,8 @@ impl Survey {
 }
 
 impl RingSurvey {
-    /// From the certificate of the member that is (f+1)-th furthest ahead. A liar could answer late with a newer
-    /// certificate, or early with an older one, to bend the rate.
+    /// The ring's count of updates, from the certificate of the member that is (f+1)th furthest ahead. A liar could
+    /// otherwise distort the rate, by showing an unusually new or old certificate.
     fn certified_updates(&self) -> Option<u64> {
         let committee = self.committee();
         let headers = committee
@@ -112,7 +115,8 @@ impl RingSurvey {
         (counts.len() >= committee.quorum()).then(|| counts[committee.faults()])
     }
 
-    /// The median of the members' word, if 2f+1 of them vote and have found all content since the last move or split.
+    /// The median size that the members report. `None` unless 2f+1 of them vote, and have found all content since
+    /// the last move or split.
     fn bytes_if_whole(&self) -> Option<u64> {
         let committee = self.committee();
         let is_alike = |epoch: &Epoch| {
