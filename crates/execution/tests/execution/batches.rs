@@ -117,7 +117,7 @@ fn time_never_goes_backward() {
     block.header.time = ring.time;
     assert_eq!(
         ring.check(&block).err(),
-        Some(Invalid::Malformed("a head is stamped before its parent").into())
+        Some(Invalid::Malformed("a header is stamped before its parent").into())
     );
 }
 
