@@ -15,7 +15,7 @@ pub struct Certified<T> {
     pub proof: Proof,
     /// How old the answer may be, by this machine's clock. Zero for a fresh read and for an update.
     pub age: Duration,
-    /// Who handed it over. That server is not trusted.
+    /// The server that sent the answer. It is not trusted.
     pub server: ServerId,
 }
 
@@ -25,7 +25,7 @@ impl<T> Certified<T> {
         ((*self.certificate).clone(), self.proof.clone())
     }
 
-    /// Splits off the value, so that the evidence can go [`Self::with`] another form of it.
+    /// Separates the value from the evidence, so that [`Self::with`] can attach a converted value.
     pub(crate) fn split(self) -> (T, Certified<()>) {
         let Self { value, certificate, proof, age, server } = self;
         (value, Certified { value: (), certificate, proof, age, server })
@@ -48,7 +48,7 @@ impl<T> Deref for Certified<T> {
 }
 
 impl Certified<Outcome> {
-    /// The version that the update made, with every other outcome as an error.
+    /// The version that the update created. Any other outcome becomes an error.
     pub fn saved(&self) -> Result<VersionNumber, Error> {
         match self.value {
             Outcome::Saved(version) => Ok(version),

@@ -1,7 +1,7 @@
-//! Runs the core over the network. It decides nothing.
+//! Runs the core over the network. The driver makes no decisions.
 //!
-//! The core has no task of its own: a caller, a link or the alarm takes the lock, gives it one input,
-//! and carries out what it asks after letting go. So an answer crosses no thread on its way in.
+//! The core has no tokio task of its own. A caller, a link or the timer takes the lock, gives the core one input,
+//! releases the lock, and carries out the core's outputs. So a reply is handled on the thread that received it.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -17,14 +17,14 @@ use tokio::sync::{Notify, oneshot, watch};
 use crate::Error;
 use crate::core::{ClusterView, Core, Done, Operation, Output, Session};
 
-/// A client that uses more servers than this dials a link for large content only when it has some to move. Each such
-/// link would seldom be used, and together they would double the client's open files.
+/// A client that uses more servers than this opens its links for large content only on demand. Each such link would
+/// seldom be used, and together they would double the client's open files.
 const MOST_WARM_FOR_BULK: usize = 128;
 
 pub(crate) struct Driver {
     state: Mutex<State>,
     links: Mutex<HashMap<(ServerId, Lane), Arc<Dialled>>>,
-    /// The servers that have been dialled to some end, good or bad.
+    /// The servers to which a dial has either succeeded or failed.
     settled: watch::Sender<BTreeSet<ServerId>>,
     endpoint: Endpoint,
     runtime: Handle,
@@ -36,7 +36,7 @@ pub(crate) struct Driver {
 struct State {
     core: Core,
     waiters: HashMap<Tag, oneshot::Sender<Result<Done, Error>>>,
-    /// When the alarm will next poll the core unprompted.
+    /// When [`keep_time`] will next poll the core.
     alarm: Option<Instant>,
 }
 
@@ -85,7 +85,7 @@ impl Driver {
         result
     }
 
-    /// Begins to dial the member that a save of this key would go to.
+    /// Starts connecting to the leader of this key's ring, ahead of a save.
     pub fn dial_leader(self: &Arc<Self>, key: &Key) {
         let leader = self
             .cluster_view(|cluster_view| cluster_view.ring_of(key).map(|it| cluster_view.ring(it).leader()));
@@ -107,6 +107,7 @@ impl Driver {
         let _ = self.settled.subscribe().wait_for(|settled| dialled.is_subset(settled)).await;
     }
 
+    /// Gives the core one input under the lock, and carries out its outputs after releasing the lock.
     fn step<T>(self: &Arc<Self>, input: impl FnOnce(&mut State, Now, &mut Vec<Output>) -> T) -> T {
         let mut out = Vec::new();
         let mut state = lock(&self.state);
@@ -139,7 +140,7 @@ impl Driver {
         }
     }
 
-    /// `None` for a server that the directory lacks.
+    /// The link to a server, which is created on first use. `None` if the directory does not list the server.
     fn link(self: &Arc<Self>, id: ServerId, lane: Lane) -> Option<Arc<Dialled>> {
         let mut links = lock(&self.links);
         if let Some(link) = links.get(&(id, lane)) {
@@ -172,13 +173,14 @@ impl Driver {
         };
         self.step(|state, now, out| state.core.link(now, server, up, out));
         self.settled.send_if_modified(|settled| settled.insert(server));
-        // The core sends nothing to a server that is down, so only redialling can bring it back.
+        // The core sends nothing to a server that is down, so the link must redial by itself.
         if let Some(link) = self.link(server, lane).filter(|_| !up) {
             link.warm();
         }
     }
 }
 
+/// Polls the core whenever its next timer is due, until the client is dropped.
 async fn keep_time(driver: Weak<Driver>, alarm: Arc<Notify>) {
     while let Some(strong) = driver.upgrade() {
         let next = strong.step(|state, now, out| {

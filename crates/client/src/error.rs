@@ -1,4 +1,4 @@
-//! How an operation can fail, and which server did what on the way.
+//! How an operation can fail, and what each server did.
 
 use std::{fmt, io, time::Duration};
 
@@ -9,18 +9,19 @@ use crate::{PrivacyError, Ticket};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The update may yet apply. Submit it again, or ask for it by its key.
+    /// The update may still apply. Submit it again, or recall it with the ticket.
     #[error("not known to be saved, and it may yet apply (request {request}): {report}")]
     Unknown { request: Ticket, report: FailureReport },
-    /// Certified: the request's lifetime ended before the ring took it.
+    /// A certificate shows that the request expired before the ring ordered it.
     #[error("the request expired and will never apply; it is safe to make a new one")]
     Expired,
-    /// A change to a whole project was cut short. Each of its rings has either taken the change or works as before.
+    /// A change to a whole project was interrupted. Each of its rings has either applied the change or works as
+    /// before.
     #[error(
         "the change may not have reached all of the project's rings; run the same command again to finish it: {0}"
     )]
     Unfinished(Box<Error>),
-    /// Nothing was submitted.
+    /// The content did not reach a quorum, so the update was not submitted.
     #[error("not saved: too few of the ring's members took the content: {0}")]
     NotStored(FailureReport),
     #[error("no server gave an answer in time: {0}")]
@@ -42,27 +43,27 @@ pub enum Error {
     NameTaken(String),
     #[error("{0}")]
     NotFound(String),
-    /// Certified: the version was saved once, which is not so of one that is merely not found.
+    /// A certificate shows that the version once existed. That distinguishes this error from `NotFound`.
     #[error("version {0} was saved, but has expired or been erased since")]
     Gone(VersionNumber),
     #[error("no known ring holds this project")]
     NoRing,
     #[error(transparent)]
     Privacy(#[from] PrivacyError),
-    /// Nothing was sent.
+    /// The request was rejected before it was sent.
     #[error("{}", complaint(.0))]
     Invalid(Invalid),
     #[error("{what}: {cause}")]
     Io { what: String, cause: io::Error },
 }
 
-/// What a script needs to know about an error.
+/// The kind of an error, which is all that a script needs. The `keel` command has an exit code for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     Usage,
     NotFound,
     Conflict,
-    /// Or the outcome is unknown.
+    /// The service is unavailable, or an update's outcome is unknown.
     Unavailable,
     Denied,
     Unverified,
@@ -70,10 +71,10 @@ pub enum Class {
     Local,
 }
 
-/// What the servers did instead of answering.
+/// What the servers did in place of answering.
 #[derive(Clone, Debug, Default)]
 pub struct FailureReport {
-    /// The commit votes that reached us and the number needed, if any did.
+    /// How many commit votes arrived, and how many were needed. `None` if no vote arrived.
     pub signatures: Option<(usize, usize)>,
     pub servers: Vec<ServerReport>,
 }
@@ -81,11 +82,12 @@ pub struct FailureReport {
 #[derive(Clone, Debug)]
 pub struct ServerReport {
     pub server: ServerId,
-    /// The server's name and its site's.
+    /// The names of the server and of its site.
     pub name: String,
     pub server_error: ServerError,
 }
 
+/// Why one server did not supply a usable answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ServerError {
     #[error("timed out")]
@@ -98,7 +100,7 @@ pub enum ServerError {
     Stale(Duration),
     #[error("answered for members that have since been replaced")]
     Retired,
-    /// No honest server would have sent it.
+    /// No honest server would have sent this reply.
     #[error("sent a false answer ({0})")]
     Lied(Invalid),
 }
@@ -131,7 +133,8 @@ impl Error {
         }
     }
 
-    /// For the first request of a change to a whole project. Its outcome alone says nothing of the other rings.
+    /// For the first request of a change to a whole project. Recalling that request would say nothing about the
+    /// other rings, so the user is told to run the command again.
     pub(crate) fn unfinished_if_unknown(self) -> Self {
         if matches!(self, Self::Unknown { .. }) { self.unfinished() } else { self }
     }
@@ -158,7 +161,8 @@ fn complaint(why: &Invalid) -> String {
 }
 
 impl FailureReport {
-    /// The error of a read that ran out of time. One honest word makes it an outage, not a forgery.
+    /// The error for a read that timed out. It is `Unverified` only if some server lied and no server gave an
+    /// honest reason. Otherwise it is an outage.
     pub(crate) fn into_failed_read(self) -> Error {
         let server_errors = || self.servers.iter().map(|entry| &entry.server_error);
         let lied = server_errors().any(|server_error| matches!(server_error, ServerError::Lied(_)));
@@ -169,7 +173,7 @@ impl FailureReport {
 }
 
 impl fmt::Display for FailureReport {
-    /// Servers that did the same are named together.
+    /// Servers with the same error are listed together.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut groups: Vec<(String, Vec<&str>)> = Vec::new();
         for entry in &self.servers {

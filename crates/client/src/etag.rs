@@ -1,7 +1,8 @@
-//! The MD5 of a file, which S3 tools compare with their own copy's. Keel's own hash is what protects the bytes.
+//! The MD5 of a file, which S3 tools compare with that of their own copy. Keel's own hash is what protects the
+//! bytes.
 //!
-//! MD5 cannot use more than one core, and is slower than a fast link. So an upload never waits for it: a thread hashes
-//! behind the upload, and a file goes without an MD5 if that thread falls too far behind.
+//! MD5 cannot use more than one core, and is slower than a fast link. So an upload never waits for it. A thread
+//! hashes behind the upload, and the file gets no MD5 if that thread falls too far behind.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -15,9 +16,10 @@ use tokio_util::io::InspectReader;
 /// The label of a version's metadata that S3 shows as the ETag.
 pub const ETAG_LABEL: &str = "s3.etag";
 
-/// So much is hashed by the caller, so that a small file needs no thread.
+/// The caller hashes this many bytes itself, so that a small file needs no thread.
 const CALLERS_BYTES: usize = 1024 * 1024;
-/// How far the thread may fall behind: about half a second of its work, and over three of an upload's widest windows.
+/// How far the thread may fall behind: about half a second of hashing, and over three times an upload's widest
+/// window.
 const BACKLOG_BYTES: usize = 256 * 1024 * 1024;
 
 pub struct Md5(Stage);
@@ -42,7 +44,7 @@ impl Default for Md5 {
 }
 
 impl Md5 {
-    /// Passes `source` through, and takes in each byte that is read.
+    /// Wraps `source`, so that each byte read from it is also hashed.
     pub fn watch(&mut self, source: impl AsyncRead + Unpin) -> impl AsyncRead + Unpin {
         InspectReader::new(source, |piece| self.update(piece))
     }
@@ -66,7 +68,7 @@ impl Md5 {
         }
     }
 
-    /// An entry for the version's metadata. `None` if the upload outran the hash.
+    /// The entry for the version's metadata. `None` if the hash fell too far behind the upload.
     pub async fn into_label(self) -> Option<(String, Blob)> {
         let hasher = match self.0 {
             Stage::InCaller { hasher, .. } => hasher,

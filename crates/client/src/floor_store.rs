@@ -1,7 +1,8 @@
-//! Keeps a user who stays connected, as a gateway's does, level with their profile.
+//! Keeps the floors of a long-lived user, such as a gateway's, in step with the user's profile on disk.
 //!
-//! Commands, other gateways and this one's next run all share that profile, and none of them may show the
-//! user anything older than another has. So recall before each request, and remember before each answer.
+//! Commands, other gateways and this gateway's next run all share the profile, and none of them may show the user
+//! anything older than another has shown. So call [`FloorStore::recall`] before each request, and
+//! [`FloorStore::remember`] before each answer.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -18,11 +19,11 @@ use crate::{Error, Profile, User};
 pub struct FloorStore {
     profile: Profile,
     user: User,
-    /// The memory as last recalled. It is only ever replaced whole, and while this is open no other file
-    /// can have its number.
+    /// The profile's `memory` file as last read, with its inode number. The file is only ever replaced whole, so a
+    /// new number means new contents. Holding the file open keeps its number from being reused.
     recalled: Mutex<Option<(File, u64)>>,
     remembered: Mutex<Seen>,
-    /// One write serves all the answers that waited for the one before.
+    /// Held during a write. The next write covers all the answers that waited meanwhile.
     writing: tokio::sync::Mutex<()>,
 }
 
@@ -41,7 +42,7 @@ impl FloorStore {
         Ok(Arc::new(Self { profile, user, recalled, remembered, writing }))
     }
 
-    /// Raises the user's floors to the profile's, and takes in what it knows of private projects.
+    /// Raises the user's floors to the profile's, and merges in what the profile knows of private projects.
     pub fn recall(&self) -> Result<(), Error> {
         let (path, mut recalled) = (self.profile.memory_path(), self.recalled.lock());
         let number = recalled.as_ref().map(|(_, number)| *number);

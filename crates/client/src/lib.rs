@@ -22,8 +22,8 @@
 //! # Ok(()) }
 //! ```
 //!
-//! [`core`] makes every decision, without IO. The driver runs it over the network, and the handles
-//! put its operations in everyday terms.
+//! [`core`] makes every decision, without IO. The driver runs the core over the network, and
+//! [`Client`] and [`User`] offer its operations as ordinary async calls.
 
 pub mod core;
 

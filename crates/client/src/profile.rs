@@ -1,7 +1,7 @@
-//! A user's state directory: the cluster they pinned, their key, their site, and what they have seen.
+//! A user's state directory: the cluster that the user pinned, the user's key and site, and what the user has seen.
 //!
-//! Any number of commands may share one. Each merges what it learnt under a lock, and replaces the file
-//! whole, so a crash leaves the old memory or the new.
+//! Any number of commands may share a profile. Each merges in what it has learnt under a lock, and replaces the
+//! file whole, so a crash leaves either the old file or the new.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
@@ -22,7 +22,7 @@ use crate::handle::Records;
 use crate::private::trust::Trust;
 use crate::{Client, Error, User};
 
-/// Names the state directory.
+/// The environment variable that names the state directory.
 pub const HOME_VARIABLE: &str = "KEEL_HOME";
 
 const FOUNDING: &str = "founding.keel";
@@ -40,10 +40,11 @@ pub struct Profile {
     site: SiteId,
 }
 
+/// The `memory` file: the user's floors, and what has been verified about rings and the catalog.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Memory {
     floors: BTreeMap<RingId, Floor>,
-    /// With the epoch that they lead to.
+    /// Each ring's epoch changes, with the epoch that they lead to.
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: Records,
     confirmation_due: Time,
@@ -64,8 +65,8 @@ impl Profile {
             .ok_or_else(|| Error::io("cannot find your profile")(io::Error::other("set KEEL_HOME")))
     }
 
-    /// Writes a profile. Over one of the same cluster and user, it keeps what that has seen. It never
-    /// replaces another's key.
+    /// Writes a profile. If the folder holds a profile of the same cluster and user, its memory is kept. A profile
+    /// of another user or cluster is never replaced.
     pub fn create(
         folder: impl AsRef<Path>,
         founding: &Founding,
@@ -102,7 +103,8 @@ impl Profile {
         Self::open(folder)
     }
 
-    /// The key of the profile in this folder, which is made now if there is none. The rest can follow later.
+    /// The key of the profile in this folder. If there is none, a key is created, and the rest of the profile can
+    /// be written later.
     pub fn key_in(folder: &Path) -> Result<SecretKey, Error> {
         let make = || {
             DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
@@ -151,19 +153,20 @@ impl Profile {
         &self.directory
     }
 
-    /// The profile's user, on a new client that knows all that was remembered. It needs a tokio runtime.
+    /// Connects as the profile's user, with a new client that starts from all that the profile remembers. It needs
+    /// a tokio runtime.
     pub fn connect(&self) -> Result<User, Error> {
         let memory = self.memory()?;
         let client = Client::new(Arc::clone(&self.directory), self.site, Verifier::default());
         client.learn(memory.records);
         client.put_off_confirmation(memory.confirmation_due);
-        // A child ring becomes known by following its parent.
+        // A child ring becomes known only once its parent's epoch changes have been followed.
         let (mut epoch_chains, knows) =
             (memory.epoch_changes, |ring| client.driver().cluster_view(|it| it.knows(ring)));
         while let Some((ring, (_, epoch_changes))) =
             epoch_chains.extract_if(.., |ring, _| knows(*ring)).next()
         {
-            // The catalog may since have shown that they were forged with stolen keys.
+            // An error is ignored, since the catalog may have shown meanwhile that these changes were forged.
             _ = client.follow(ring, &epoch_changes);
         }
         let user = client.user(self.key.clone());
@@ -195,7 +198,8 @@ impl Profile {
         if trust != trusted_before {
             replace(&self.folder, TRUST, trust.to_text().as_bytes()).map_err(failed())?;
         }
-        // A gateway watches only the memory for changes.
+        // A gateway watches only the `memory` file for changes, so that file is also replaced when only the trust
+        // changed.
         if memory != before || trust != trusted_before {
             replace(&self.folder, MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
         }
@@ -206,7 +210,7 @@ impl Profile {
         Ok(())
     }
 
-    /// A damaged memory is an error: starting afresh would let reads go backward unannounced.
+    /// Reads the `memory` file. Damage is an error, since starting afresh would silently let reads go backward.
     fn memory(&self) -> Result<Memory, Error> {
         if !self.memory_path().exists() {
             return Ok(Memory::default());
@@ -214,7 +218,7 @@ impl Profile {
         document(&self.folder, MEMORY)
     }
 
-    /// It is apart from the memory, which a user may be told to remove.
+    /// Reads what is known of private projects. That has its own file, since a user may be told to remove `memory`.
     fn trust(&self) -> Result<Trust, Error> {
         let exists = fs::exists(self.folder.join(TRUST)).unwrap_or(true);
         if exists { document(&self.folder, TRUST) } else { Ok(Trust::default()) }
@@ -279,14 +283,14 @@ fn damaged(folder: &Path, name: &str) -> Error {
     Error::io(format!("{} is damaged", folder.join(name).display()))(io::Error::other(advice))
 }
 
-/// Held until the file is dropped.
+/// Locks the profile, until the returned file is dropped.
 fn lock(folder: &Path) -> io::Result<File> {
     let file = File::create(folder.join(LOCK))?;
     file.lock()?;
     Ok(file)
 }
 
-/// The caller holds the lock, so one temporary name is enough.
+/// Replaces a file atomically and durably. The caller holds the lock, so one temporary name is enough.
 fn replace(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     let draft = folder.join(format!("{name}.new"));
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;

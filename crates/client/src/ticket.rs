@@ -1,12 +1,13 @@
-//! The name under which a person asks later what became of an update.
+//! The name by which a person can later ask what became of an update.
 
 use std::fmt;
 use std::str::FromStr;
 
 use keel_proof::{Hash, Key, RequestKey};
 
-/// A request's key, tied to the file that the request was for. A ring keeps outcomes by request alone, so an
-/// outcome that was asked of another file would be taken for that file's, and one asked of another ring for "never".
+/// A request's key, tied to the file that the request was for. A ring indexes outcomes by request alone. Without
+/// the tie, asking about the wrong file could return another file's outcome, or a false "never applied" from
+/// another ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ticket {
     pub request: RequestKey,
@@ -19,13 +20,13 @@ impl Ticket {
         Self { request, file_digest: u64::from_be_bytes(std::array::from_fn(|index| digest[index])) }
     }
 
-    /// Also false if any part of the ticket was mistyped.
+    /// Whether the ticket is for this file. It is also false if any part of the ticket was mistyped.
     pub fn is_for(&self, file: &Key) -> bool {
         *self == Self::new(file, self.request)
     }
 }
 
-/// As a person passes it around: `ID@EXPIRY@FILE`.
+/// The form that people see: `ID@EXPIRY@FILE`.
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}@{:016x}", self.request, self.file_digest)

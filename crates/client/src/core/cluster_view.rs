@@ -1,4 +1,4 @@
-//! What a client has learnt about rings and servers. All its users share it.
+//! What a client has learnt about rings and servers: committees, leaders, read routes and misbehaviour.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,9 +19,10 @@ use super::save::window::UpdateWindow;
 use super::{Floor, Session};
 use crate::{Error, ServerError};
 
-/// How long a server that lied is asked only when nobody else is left.
+/// After a server is caught lying, it is asked only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(60);
 
+/// One client's knowledge of the cluster. All the client's users and tasks share it.
 pub struct ClusterView {
     directory: Arc<Directory>,
     site: SiteId,
@@ -29,47 +30,49 @@ pub struct ClusterView {
     entropy: Hash,
     draws: u64,
     rings: BTreeMap<RingId, Ring>,
-    /// Whether some keys may have gone to another ring since the core last looked.
+    /// Set when some keys may have moved to another ring. The core then reroutes its open operations.
     pub(super) ranges_changed: bool,
-    /// The founded rings whose links are worth keeping open, with those of their child rings.
+    /// The founded rings that the client uses. Links to their servers, and to their child rings', are kept open.
     in_use: BTreeSet<RingId>,
-    /// By ring, and by whether the reads are fresh: a server may be good for one kind and not the other.
+    /// Keyed by ring and by whether reads are fresh, since a server may serve one kind well and the other badly.
     routes: BTreeMap<(RingId, bool), Route>,
     pub(super) servers: Servers,
     pub(super) proofs: ProofCache,
     /// How much longer than the network a save may take before it is late.
     pub(crate) save_slack: Slack,
     pub(super) overtaken: Overtaken,
-    /// The members that lately held an upload up. They get chunks, and are given none to pass on.
+    /// Members that recently delayed an upload. They still receive chunks, but are not asked to relay any.
     pub(crate) poor_relays: BanList,
     pub(crate) detours: BTreeMap<RingId, Detours>,
-    /// The rings whose gates may have someone to admit.
+    /// The rings whose [`UpdateWindow`] may now have room for a queued update.
     pub(super) windows_to_check: Vec<RingId>,
-    /// The rings that have changed their view since the core last looked.
+    /// The rings whose leader has changed. The core tells their open updates.
     pub(super) new_leaders: Vec<RingId>,
 }
 
+/// What the client knows of one ring.
 pub(crate) struct Ring {
     pub epoch_chain: EpochChain,
-    /// It split off by a handover that the catalog has since contradicted, and is sent nothing.
+    /// Set if this ring came from a handover that the catalog has since contradicted. No key is routed to it.
     disowned: bool,
-    /// Where its recoveries cut it, those from before the epoch chain included.
+    /// The height that each recovery of the ring kept, including recoveries from before `epoch_chain` starts.
     cuts: Vec<Cut>,
-    /// Of the newest certificate seen in this epoch.
+    /// The view of the newest certificate seen in this epoch.
     view: View,
-    /// What the network alone makes a save wait under this view's leader.
+    /// The network delay of a save from our site under the current leader.
     pub save_time: Duration,
     pub update_window: UpdateWindow,
-    /// The members that have lately said "busy". They are offered an update before they are sent its content.
+    /// The members that recently replied "busy". They get an update's id first, and its content only if they ask.
     pub busy: BanList,
-    /// The members that have lately confirmed that the leader is busy.
+    /// The members that recently confirmed that the leader is busy.
     pub say_leader_is_busy: BanList,
-    /// Until then each update has f witnesses, because an update was late.
+    /// Until this time each update gets f witnesses in place of one, because an earlier update was late.
     pub wary_until: Instant,
-    /// The certificate verified last, and against whom. The next answer often carries the same.
+    /// The last certificate verified, with its committee. The next answer often carries the same certificate.
     checked: Option<(Arc<Committee>, Verified<Certificate>)>,
 }
 
+/// What the client knows of each server, across all rings.
 #[derive(Default)]
 pub(crate) struct Servers {
     pub hedges: Hedges,
@@ -112,7 +115,7 @@ impl ClusterView {
         self.site
     }
 
-    /// Takes a newer directory of the same cluster.
+    /// Adopts a newer directory of the same cluster, and checks each ring's epoch chain against it.
     pub fn amend(&mut self, directory: Arc<Directory>) {
         self.rings.values_mut().for_each(|ring| ring.disowned = true);
         let founded = directory.rings.values().map(|founders| (Arc::clone(founders), &[][..]));
@@ -130,7 +133,7 @@ impl ClusterView {
         }
         self.directory = directory;
         self.routes.clear();
-        // The catalog may have disowned the signers of a cached certificate.
+        // The catalog may have contradicted the committee that signed a cached certificate.
         self.proofs = ProofCache::default();
         for id in Vec::from_iter(self.rings.iter().filter(|(_, ring)| !ring.disowned).map(|(id, _)| *id)) {
             self.adopt_child_rings(id, Epoch(0));
@@ -138,7 +141,7 @@ impl ClusterView {
         self.ranges_changed = true;
     }
 
-    /// Learns of the rings that split off from this one, and of theirs.
+    /// Adds the rings that have split off from `parent` since this epoch, and their descendants.
     fn adopt_child_rings(&mut self, parent: RingId, since: Epoch) {
         let Ring { epoch_chain, cuts, .. } = &self.rings[&parent];
         let (child_rings, cuts) = (Vec::from_iter(epoch_chain.child_rings(since)), cuts.clone());
@@ -165,7 +168,7 @@ impl ClusterView {
         self.rings.values().map(|ring| &ring.epoch_chain)
     }
 
-    /// Follows a ring's handovers. Those before a bad one are kept.
+    /// Extends a ring's epoch chain. If one of the changes is invalid, the changes before it are still kept.
     pub fn follow(&mut self, id: RingId, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
         let Some(ring) = self.rings.get_mut(&id) else { return Ok(()) };
         let before = ring.committee().epoch;
@@ -185,6 +188,7 @@ impl ClusterView {
         self.servers.lies.clone()
     }
 
+    /// Notes that the project's rings are in use, for [`Self::likely_servers`].
     pub fn expect_use_of(&mut self, project: ProjectId) {
         self.in_use.insert(project.born_in());
     }
@@ -203,7 +207,8 @@ impl ClusterView {
         servers
     }
 
-    /// If we know of a split from one half alone, the two overlap, and the later epoch is right.
+    /// The ring that holds this key. If we have heard of a split from only one half, two ranges overlap, and the
+    /// later epoch is right.
     pub fn ring_of(&self, key: &Key) -> Result<RingId, Error> {
         let founded = key.project.born_in();
         let child_rings =
@@ -214,7 +219,7 @@ impl ClusterView {
         holders.max_by_key(|it| it.epoch).map(|it| it.ring).ok_or(Error::NoRing)
     }
 
-    /// Whether some of these keys are known to have gone to a ring of their own.
+    /// Whether part of this range is known to have split off into a child ring.
     pub(crate) fn is_divided(&self, range: &KeyRange) -> bool {
         let child_rings = self.rings.range(RingId::FIRST_CHILD_RING..).filter(|(_, ring)| !ring.disowned);
         child_rings
@@ -238,19 +243,24 @@ impl ClusterView {
         &self.verifier
     }
 
-    /// Fresh reads are not spread, since they gain by sharing one secondary's rounds.
+    /// A secondary says that it has too many of this ring's reads. Fresh reads are not spread in response, since
+    /// they are cheapest when they share one secondary's rounds of attestations.
     pub(crate) fn on_crowded(&mut self, now: Instant, ring: RingId, server: ServerId) {
         self.routes.entry((ring, false)).and_modify(|route| route.on_crowded(now, server));
     }
 
+    /// The route for reads of this kind, which is planned on first use.
     pub(crate) fn route(&mut self, ring: RingId, fresh: bool) -> (&mut Route, &Servers) {
         let (directory, rings) = (&self.directory, &self.rings);
         let plan = || Route::plan(directory, self.site, rings[&ring].committee(), fresh, self.entropy);
         (self.routes.entry((ring, fresh)).or_insert_with(plan), &self.servers)
     }
 
-    /// Verifies a certificate, and learns the leader from it. Of the epochs before `known`, only the
-    /// last header counts, which the epoch chain pins; of those that have ended since, nothing past it.
+    /// Verifies a certificate, and learns the current leader from it.
+    ///
+    /// `known` is the newest epoch that the client knew when the task began. From an earlier epoch, only the last
+    /// header is accepted, since the epoch chain names that header. From an epoch that has ended during the task,
+    /// the last header and any lower one are accepted.
     pub(crate) fn certificate(
         &mut self,
         id: RingId,
@@ -284,8 +294,8 @@ impl ClusterView {
         Ok(verified)
     }
 
-    /// Fails if a recovery went on from below a header that this user has seen. The ring will reach that
-    /// height again, with other contents.
+    /// Fails if a recovery restarted the ring from below a header that the user has seen. The floor alone would not
+    /// reveal that loss, since the ring reaches the same height again with other contents.
     pub(crate) fn check_kept(&self, ring: RingId, floor: Floor) -> Result<(), Error> {
         let since = self.rings[&ring].cuts.iter().filter(|cut| cut.epoch > floor.epoch);
         match since.map(|cut| cut.height).min() {
@@ -294,7 +304,8 @@ impl ClusterView {
         }
     }
 
-    /// A user who has seen nothing of a child ring may have seen what its ancestors lost.
+    /// As [`Self::check_kept`], for a child ring in which the user has no floor yet. The user may have seen headers
+    /// that a related ring lost, so the floors in all rings of the same family are checked.
     pub(crate) fn check_inherited(&self, ring: RingId, session: &Session) -> Result<(), Error> {
         if ring == ring.founded() || session.floor(ring) != Floor::default() {
             return Ok(());
@@ -304,11 +315,12 @@ impl ClusterView {
         kin.try_for_each(|(of, floor)| self.check_kept(of, floor))
     }
 
+    /// Whether the ring has a member that the directory does not list.
     pub(crate) fn lacks_a_member(&self, ring: RingId) -> bool {
         self.committee(ring).servers().any(|server| !self.directory.servers.contains_key(&server))
     }
 
-    /// Whether this is news.
+    /// Records whether the link to a server is up. Returns whether that is a change.
     pub(super) fn set_link(&mut self, server: ServerId, up: bool) -> bool {
         if up { self.servers.down.remove(&server) } else { self.servers.down.insert(server) }
     }
@@ -321,17 +333,19 @@ impl ClusterView {
         !self.servers.is_down(server) && !self.servers.is_shunned(now, server)
     }
 
+    /// Records that a server lied, and shuns it.
     pub(crate) fn caught(&mut self, now: Instant, server: ServerId) {
         *self.servers.lies.entry(server).or_default() += 1;
         self.servers.shunned.ban(now, server, SHUN);
     }
 
-    /// A value that nobody else can predict.
+    /// A pseudo-random value that nobody else can predict.
     pub(crate) fn draw(&mut self) -> Hash {
         self.draws += 1;
         Hash::of("keel/client/draw", &(self.entropy, self.draws))
     }
 
+    /// The server's name and site, for error messages.
     pub(crate) fn name(&self, id: ServerId) -> String {
         let Some(server) = self.directory.servers.get(&id) else { return format!("server {id}") };
         match self.directory.sites.get(&server.site) {
@@ -357,7 +371,9 @@ impl Ring {
         }
     }
 
-    /// ⚠ The catalog's word outranks any chain of handovers, which the thief of old keys could have made.
+    /// Restarts the epoch chain at the catalog's announcement, unless the chain already includes that committee.
+    ///
+    /// ⚠ The catalog overrides any chain of handovers, since a thief of old voting keys could forge such a chain.
     fn anchor(&mut self, Announcement { committee, cuts }: &Announcement) {
         let agreed =
             self.epoch_chain.committee_at(committee.epoch).is_some_and(|known| **known == *committee);
@@ -376,16 +392,18 @@ impl Ring {
         self.committee().leader(self.view).server
     }
 
-    /// It takes f+1 members, of which the leader is usually one. With fewer, liars could hold back our updates.
+    /// Whether f+1 members say that the leader is busy. The leader is usually one of them. If fewer were enough,
+    /// faulty members could make us hold back our updates.
     pub fn leader_is_known_to_be_busy(&self, now: Instant) -> bool {
         let members = self.committee().servers();
         members.filter(|member| self.say_leader_is_busy.contains(now, *member)).count()
             > self.committee().faults()
     }
 
+    /// Moves to `view` if it is newer, and recomputes `save_time`.
     fn lead(&mut self, view: View, directory: &Directory, site: SiteId) {
         if view > self.view {
-            // What the last leader could take says nothing of this one.
+            // The old leader's load says nothing about the new leader's.
             self.view = view;
             (self.busy, self.say_leader_is_busy) = Default::default();
             self.update_window.widen();

@@ -1,9 +1,11 @@
-//! How much longer than the network alone an answer may take before it counts as late.
+//! How much longer than the network delay an answer may take before it counts as late.
 
 use std::time::Duration;
 
-/// The usual excess falls fast and rises slowly, so it follows the quicker answers. A slow signer or
-/// disk delays all of them and so earns slack. One slow leader among many does not, and none gets past the cap.
+/// The allowed excess over the network delay: `least` plus twice the usual excess, and at most `most`.
+///
+/// The usual excess falls fast and rises slowly, so it tracks the quicker answers. A slow signer or disk delays
+/// every answer, and so raises the slack. One slow leader among many does not.
 pub(crate) struct Slack {
     usual: Duration,
     least: Duration,
@@ -15,7 +17,7 @@ impl Slack {
         Self::between(Duration::from_millis(100), Duration::from_millis(350))
     }
 
-    /// Only a fresh read waits for a signer.
+    /// Fresh reads may get more slack, since only they wait for members to sign.
     pub fn for_reads(fresh: bool) -> Self {
         Self::between(Duration::from_millis(40), Duration::from_millis(if fresh { 350 } else { 120 }))
     }
@@ -33,7 +35,7 @@ impl Slack {
     }
 }
 
-/// The next usual excess.
+/// Moves the usual excess toward a new measurement.
 fn follow(usual: Duration, excess: Duration) -> Duration {
     if excess > usual { usual + (excess - usual) / 16 } else { usual - (usual - excess) / 4 }
 }

@@ -1,7 +1,7 @@
-//! All of a client's decisions, with no IO and no clock: operations and replies in, messages and
-//! results out. [`crate::Client`] runs it over the network, and the simulator runs it over none.
+//! All of a client's decisions, with no IO and no clock. Operations and replies go in, and messages and results
+//! come out. [`crate::Client`] runs the core over the network, and the simulator runs the same code.
 //!
-//! Each operation is a task with one timer. The tasks share what the client has learnt.
+//! Each operation runs as a task with one timer. The tasks share a [`ClusterView`].
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -38,13 +38,15 @@ use save::window::QueuedUpdate;
 pub use session::{Floor, Session, SignedUpdate};
 use task::{Ctx, Step, Task};
 
-/// An operation that takes this long may be asking members that have all been replaced.
+/// An operation that takes this long may be asking members that have all been replaced, so the layout is read
+/// again.
 const CHECK_LAYOUT_AFTER: Duration = Duration::from_secs(2);
 
+/// What a caller can ask the core to do.
 #[derive(Clone)]
 pub enum Operation {
     Update(SignedUpdate),
-    /// `span` asks for those bytes of the version found too, if its content is a single chunk.
+    /// If the version found has a single chunk, `span` asks for that range of its bytes too.
     Read {
         query: Query,
         span: Option<Span>,
@@ -60,12 +62,12 @@ pub enum Operation {
         key: Key,
         chunk: Chunk,
     },
-    /// Gets receipts for content whose chunks are with the ring. An update does this itself if it must.
+    /// Gets receipts for content whose chunks the ring already holds. An update does this itself if it has none.
     GetReceipts {
         key: Key,
         content: Content,
     },
-    /// Reads what a walk of this file's content needs, with `queued` bytes of the same transfer under way.
+    /// Reads an index or a piece of this file's content. `queued` bytes of the same transfer are in flight.
     Fetch {
         key: Key,
         need: Need,
@@ -76,21 +78,22 @@ pub enum Operation {
 /// How new a read's answer must be. Either way, it is never older than what its user has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recency {
-    /// It reflects every update that was saved before the read began.
+    /// The answer reflects every update that was saved before the read began.
     Fresh,
-    /// Its header was stamped at most this long before the read began.
+    /// The answer's header was stamped at most this long before the read began.
     Within(Duration),
 }
 
 impl Recency {
-    /// Any age. For what follows from an earlier answer, such as the next page of a listing.
+    /// Any age. Use it for a read that follows from an earlier answer, such as the next page of a listing.
     pub const NEVER_BACKWARD: Self = Self::Within(Duration::MAX);
 }
 
+/// The result of an [`Operation`].
 #[derive(Debug)]
 pub enum Done {
     Read(Certified<Reading>),
-    /// To an update or a recall.
+    /// The outcome of an update or of a recall.
     Updated(Certified<Outcome>),
     ChunkStored,
     Receipts(Vec<Receipt>),
@@ -104,20 +107,22 @@ pub struct Reading {
     pub bytes: Option<Blob>,
 }
 
+/// What the core asks its driver to do.
 pub enum Output {
-    /// Best effort.
+    /// The message may be lost. Tasks retry by themselves.
     Send(ServerId, Message),
     Finished(Tag, Result<Done, Error>),
-    /// A ring has a member that the directory lacks, or is so late that it may have moved. Read the
-    /// catalog's layout, and [`ClusterView::amend`].
+    /// A ring has a member that the directory lacks, or is so late that it may have moved. The driver should read
+    /// the catalog's layout, and call [`ClusterView::amend`].
     LayoutOutdated,
 }
 
+/// The open operations of one client, and their timers.
 pub struct Core {
     cluster_view: ClusterView,
     pending: BTreeMap<Tag, Pending>,
     timers: BTreeSet<(Instant, Tag)>,
-    /// For each operation that has begun again in another ring: the tag of its present task.
+    /// For each operation that was restarted in another ring: the caller's tag, and the tag of the current task.
     rerouted: BTreeMap<Tag, Tag>,
     last_tag: Tag,
     next_layout_check: Instant,
@@ -129,11 +134,11 @@ struct Pending {
     ring: RingId,
     task: Box<dyn Task>,
     timer: Instant,
-    /// Whether it is a small update that has passed its ring's gate.
+    /// Whether this is an update that holds a place in its ring's update window.
     admitted: bool,
 }
 
-/// What the caller asked for, and under which tag it hears of the end.
+/// What the caller asked for, and the tag under which the result is reported.
 struct Call {
     tag: Tag,
     session: Session,
@@ -143,8 +148,8 @@ struct Call {
 }
 
 impl Call {
-    /// Such an update stays at the gate. In a long overload, the ring would otherwise work only on those that
-    /// time out before their answer comes.
+    /// Whether less than a sixteenth of the timeout is left. Such an update is not sent. Otherwise, in a long
+    /// overload, the ring would work only on updates that time out before their answers arrive.
     fn is_nearly_over(&self, now: Instant) -> bool {
         self.deadline.since(now) < self.deadline.since(self.began) / 16
     }
@@ -168,7 +173,7 @@ impl Core {
         &mut self.cluster_view
     }
 
-    /// Begins an operation, which is `Finished` under the tag returned within `patience`.
+    /// Begins an operation. Within `patience`, it ends in an [`Output::Finished`] with the returned tag.
     pub fn start(
         &mut self,
         now: Now,
@@ -198,7 +203,8 @@ impl Core {
         }
     }
 
-    /// Begins again what a split has moved, and begins the updates that their gates now have room for.
+    /// Runs after each input. It restarts the operations that a split has moved, tells updates of a new leader, and
+    /// sends the queued updates for which their ring's window now has room.
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
         self.reroute(now, out);
         self.tell_of_new_leaders(now, out);
@@ -274,6 +280,7 @@ impl Core {
         self.end(self.rerouted.get(&tag).copied().unwrap_or(tag));
     }
 
+    /// Removes a task, and frees its place in the update window.
     fn end(&mut self, tag: Tag) -> Option<Call> {
         let Pending { call, ring, timer, admitted, .. } = self.pending.remove(&tag)?;
         self.timers.remove(&(timer, tag));
@@ -306,7 +313,7 @@ impl Core {
         self.admit(now, out);
     }
 
-    /// Tells that the link to a server broke or came back. Links count as up until told otherwise.
+    /// Reports that the link to a server broke or came back. A link counts as up until it is reported down.
     pub fn link(&mut self, now: Now, server: ServerId, up: bool, out: &mut Vec<Output>) {
         if !up {
             self.introductions.forget(server);
@@ -348,6 +355,7 @@ impl Core {
         admission.or(self.timers.first().map(|(at, _)| *at))
     }
 
+    /// Runs one step of a task, and then either finishes the task or resets its timer.
     fn run(
         &mut self,
         now: Now,

@@ -1,8 +1,8 @@
-//! A task runs in one ring. When a split takes its key to another, the operation begins again there.
+//! A task runs in one ring. When a split moves its key to another ring, the operation restarts there.
 //!
-//! An update is the same signed request, and the child ring carries on its parent's outcomes, so it applies once.
-//! ⚠ A fresh read gets a new nonce, and asks the child ring's members. The new task has a tag of its own, since
-//! a late reply from the old ring would pass for a lie.
+//! An update keeps its signed request, and the child ring inherits its parent's outcomes, so the update still
+//! applies at most once. ⚠ A fresh read gets a new nonce, and asks the child ring's members. The new task has a new
+//! tag, since a late reply from the old ring would be mistaken for a lie.
 
 use keel_machine::Now;
 use keel_proof::{Invalid, Key, Query, RingId};

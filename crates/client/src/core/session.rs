@@ -1,4 +1,4 @@
-//! One user of a client: their key, their pass for its links, and how far they have seen each ring.
+//! One user of a client: the user's key, the delegation for the client's links, and the user's floor in each ring.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +17,8 @@ use parking_lot::Mutex;
 use crate::private::envelope;
 use crate::{Error, PrivacyError, Ticket};
 
-/// Half of what a ring allows, so that this machine's clock may be off by most of a minute either way.
+/// How long a request is valid. It is half of what a ring allows, so that this machine's clock may be off by most
+/// of a minute either way.
 const LIFETIME: Duration = Duration::from_secs(REQUEST_LIFETIME.as_secs() / 2);
 
 /// Clones are the same user, with the same floors.
@@ -31,7 +32,7 @@ struct Shared {
     floors: Mutex<BTreeMap<RingId, Floor>>,
 }
 
-/// The newest header of one ring that a user has seen. No read of theirs accepts an older one.
+/// The newest header of one ring that a user has seen. The user's reads accept no older header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Floor {
     pub epoch: Epoch,
@@ -49,7 +50,7 @@ pub struct SignedUpdate {
 struct Signed {
     signed: SignedRequest,
     bytes: Blob,
-    /// The latest for its large content, so that a retry need not claim them again.
+    /// The latest receipts for the update's large content, so that a retry need not gather them again.
     receipts: Mutex<Vec<Receipt>>,
 }
 
@@ -71,8 +72,8 @@ impl Session {
         self.0.delegation
     }
 
-    /// Signs an update. `nonce` must differ between requests. `bytes` are the content of a save of one
-    /// chunk, or empty if the ring has large content already.
+    /// Signs an update. `nonce` must differ between requests. `bytes` is the content of a save of one chunk. It is
+    /// empty if there is no content, or if the ring already holds the content.
     pub fn prepare(
         &self,
         time: Time,
@@ -95,7 +96,8 @@ impl Session {
         Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::default() }) })
     }
 
-    /// The same update as a new request, for one that was refused. It is the same request however often it is made.
+    /// A new request for the same update as `refused`. Its nonce comes from the refused request's id, so every call
+    /// gives the same successor.
     pub(crate) fn successor(&self, refused: &SignedUpdate) -> SignedUpdate {
         let nonce = u64::from_le_bytes(std::array::from_fn(|index| refused.key.id.0.0[index]));
         let request = Request { nonce, ..refused.request().clone() };
@@ -112,7 +114,7 @@ impl Session {
         self.0.floors.lock().clone()
     }
 
-    /// Whether the user has seen a ring that split off and that `unknown` holds for.
+    /// Whether the user has a floor in any child ring for which `unknown` is true.
     pub(crate) fn saw_child_ring(&self, unknown: impl Fn(RingId) -> bool) -> bool {
         self.0.floors.lock().range(RingId::FIRST_CHILD_RING..).any(|(ring, _)| unknown(*ring))
     }
@@ -126,7 +128,8 @@ impl Session {
     }
 }
 
-/// Whatever has content has metadata too. Rights must change together with the keyring.
+/// Whether the request may go to a private project: its metadata is encrypted, and it does not change rights
+/// without the keyring. Every request with content has metadata, so this check covers content too.
 fn is_fit_for_a_private_project(request: &Request) -> bool {
     request.metadata().is_none_or(envelope::is_sealed) && !matches!(request.op, Op::Share { .. })
 }
@@ -151,7 +154,7 @@ impl SignedUpdate {
         &self.shared.signed.request
     }
 
-    /// In rising order of server.
+    /// The receipts must be sorted by server.
     pub fn set_receipts(&self, receipts: Vec<Receipt>) {
         *self.shared.receipts.lock() = receipts;
     }
@@ -160,7 +163,7 @@ impl SignedUpdate {
         !self.shared.receipts.lock().is_empty()
     }
 
-    /// Its content, if it carries it.
+    /// The update's content, if the update carries it.
     pub(crate) fn chunk(&self) -> Option<Blob> {
         Some(self.shared.bytes.clone()).filter(|bytes| !bytes.is_empty())
     }

@@ -1,4 +1,4 @@
-//! One operation in progress, and what it may touch while it has the turn.
+//! A task is one operation in progress. [`Ctx`] is what it may use while it handles an input.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,12 +15,13 @@ use crate::{Error, FailureReport, ServerError, ServerReport};
 pub(crate) type Step = Option<Result<Done, Error>>;
 
 pub(crate) trait Task: Send {
-    /// Called at the start, and then at each [`Self::wake`].
+    /// Called at the start, and then whenever the time given by [`Self::wake`] has come.
     fn advance(&mut self, ctx: &mut Ctx) -> Step;
 
+    /// A reply to this task has arrived.
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step;
 
-    /// The link to this server broke, and what was sent on it may be lost.
+    /// The link to this server broke, and messages sent on it may be lost.
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step;
 
     /// The ring of this task has a new leader.
@@ -28,7 +29,7 @@ pub(crate) trait Task: Send {
 
     fn wake(&self) -> Instant;
 
-    /// The deadline has passed.
+    /// The error to report once the deadline has passed.
     fn give_up(&mut self, ctx: &mut Ctx) -> Error;
 }
 
@@ -39,7 +40,7 @@ pub(crate) struct Ctx<'a> {
     pub out: &'a mut Vec<Output>,
 }
 
-/// What each server did for one task. A lie is not overwritten.
+/// The latest error of each server in one task. A lie is never overwritten.
 #[derive(Default)]
 pub(crate) struct ServerErrors(BTreeMap<ServerId, ServerError>);
 
@@ -48,15 +49,17 @@ impl Ctx<'_> {
         self.out.push(Output::Send(to, message));
     }
 
-    /// Doubles with each attempt up to `most`, and is jittered so that clients fall out of step.
+    /// The end of a pause that doubles with each attempt, up to `most`. Jitter shortens the pause by up to half, so
+    /// that clients do not retry in step.
     pub fn back_off(&mut self, first: Duration, attempt: u32, most: Duration) -> Instant {
         let pause = first.saturating_mul(1 << attempt.min(16)).min(most);
         let share = u32::from(self.cluster_view.draw().0[0]);
         self.now.instant + (pause / 2 + pause * share / 512)
     }
 
-    /// Verifies an answer's epoch changes and certificate, and learns from them. `known` is the newest
-    /// epoch known when the task began: older members may be gone, and their keys stolen.
+    /// Verifies an answer's epoch changes and certificate, and updates the cluster view from them. `known` is the
+    /// newest epoch known when the task began. Earlier epochs are not trusted, since their keys may have been
+    /// stolen.
     pub fn certificate(
         &mut self,
         ring: RingId,
@@ -67,7 +70,7 @@ impl Ctx<'_> {
         self.cluster_view.certificate(ring, known, &answer.certificate)
     }
 
-    /// What a server's word comes to, once anything that it proves has been learnt.
+    /// Turns a server's refusal into an error, after following any epoch changes that came with it.
     pub fn declined(&mut self, ring: RingId, declined: Declined) -> ServerError {
         match declined {
             Declined::Behind(Some(stamp)) => ServerError::Stale(self.now.time.since(stamp)),
@@ -75,7 +78,7 @@ impl Ctx<'_> {
                 Ok(()) => ServerError::Declined(Declined::NotHere(Vec::new())),
                 Err(lie) => lie,
             },
-            // The words are a stranger's, and will be shown on a terminal.
+            // The text is untrusted, and will be shown on a terminal.
             Declined::Invalid(epoch, why) => {
                 let why = why.chars().filter(|letter| !letter.is_control()).take(200).collect();
                 ServerError::Declined(Declined::Invalid(epoch, why))
@@ -102,7 +105,7 @@ impl From<Invalid> for ServerError {
 }
 
 impl ServerErrors {
-    /// Notes what a server did, and has it shunned if that was a lie.
+    /// Records a server's error. A server that lied is shunned.
     pub fn note(&mut self, ctx: &mut Ctx, server: ServerId, server_error: ServerError) {
         if matches!(server_error, ServerError::Lied(_)) {
             ctx.cluster_view.caught(ctx.now.instant, server);
@@ -120,7 +123,7 @@ impl ServerErrors {
         self.0.get(&server)
     }
 
-    /// What the troublesome did, and that the rest of `awaited` did nothing.
+    /// Reports each recorded error, and that the other `awaited` servers were silent or unreachable.
     pub fn report(
         &self,
         cluster_view: &ClusterView,

@@ -1,7 +1,7 @@
-//! What concerns every ring of a project that has split, or every ring there is.
+//! Operations that span several rings, such as all the rings of a project that has split.
 //!
-//! The rings are found one by one: each certified header says where its range ends, and so where the next begins.
-//! A ring that splits after it has answered hands what it did on to both halves.
+//! The rings are found one by one. Each certified header says where its ring's range ends, which is where the next
+//! ring's begins. If a ring splits after it has answered, both halves inherit what it did.
 
 use keel_proof::{Key, KeyRange, Op, Outcome, ProjectId};
 
@@ -9,15 +9,15 @@ use super::User;
 use crate::{Certified, Error, Recency};
 
 impl<T> Certified<T> {
-    /// The project's first key in the next ring, if it goes on there.
+    /// The project's first key in the next ring. `None` if the project ends in this ring.
     pub(super) fn next_part(&self, project: ProjectId) -> Option<Key> {
         Some(self.certificate.header.range.end.clone()).filter(|end| end.project == project)
     }
 }
 
 impl Certified<super::Page> {
-    /// How to read the next page of a listing that was `asked` so. Only within one ring does the floor that this
-    /// page raised make any age do.
+    /// The recency for the next page of a listing whose first page was read with `asked`. This page raised the
+    /// user's floor in its own ring, so any age will do there, but not in the next ring.
     pub fn next_recency(&self, prefix: &Key, asked: Recency) -> Recency {
         let next = self.next.as_ref().map(|next| Key::new(prefix.project, next));
         let range = &self.certificate.header.range;
@@ -30,8 +30,8 @@ impl Certified<super::Page> {
 }
 
 impl User {
-    /// Submits an operation to each ring that holds some of these keys. The outcome is the last one's, or the
-    /// first that failed.
+    /// Submits an operation to each ring that holds part of this range. Returns the first outcome that is not a
+    /// success, or else the last ring's.
     pub async fn submit_across(&self, range: &KeyRange, op: Op) -> Result<Certified<Outcome>, Error> {
         let mut key = range.start.clone();
         loop {

@@ -1,4 +1,6 @@
-//! What an S3 gateway asks of a ring: calls, a project's versioning, and unfinished uploads.
+//! What an S3 gateway needs from a ring: calls, a project's versioning, and unfinished uploads.
+//!
+//! A call is an update with a token. Attempts that have the same token apply only once.
 
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::upload::{PartsPage, UploadId, UploadsPage};
@@ -11,7 +13,7 @@ use crate::{Certified, Error, Recency, Staged};
 #[derive(Clone, Copy, Debug)]
 pub struct Applied {
     pub effect: Effect,
-    /// Whether an earlier attempt did it.
+    /// Whether an earlier attempt had already applied the call.
     pub is_repeat: bool,
 }
 
@@ -44,16 +46,16 @@ impl User {
         Ok(outcome.split().1.with(applied))
     }
 
-    /// The state in the ring that holds this key. The project's first ring is the first to have each change.
+    /// The versioning state in the ring that holds this key. Each change reaches the project's first ring first.
     pub async fn versioning_at(&self, key: &Key, recency: Recency) -> Result<Versioning, Error> {
         Ok(self.ledger_at(key, recency).await?.settings.versioning)
     }
 
-    /// The state in every ring of the project. If a change has reached only some, an owner finishes it first.
-    /// Anyone else is told `Suspended`, since not every new version would be shown.
+    /// The versioning state of the whole project. If a change has reached only some rings, an owner completes it
+    /// first. Anyone else is told `Suspended`, since some new versions would not be listed.
     pub async fn versioning(&self, project: ProjectId, recency: Recency) -> Result<Versioning, Error> {
         let (parts, right) = tokio::try_join!(self.ledgers(project, recency), self.right(project, recency))?;
-        // An administrator is shown the ledger of any project, even of one that has been removed.
+        // An administrator can read the ledger of any project, even a removed one, so the right is checked too.
         let right = right.ok_or(Error::Denied)?;
         let decided = parts[0].settings.versioning;
         if parts.iter().any(|part| part.settings.versioning != decided) {
@@ -79,7 +81,7 @@ impl User {
         Ok(())
     }
 
-    /// `None` if the file has no such upload.
+    /// One page of the parts of an unfinished upload. `None` if the file has no such upload.
     pub async fn parts(
         &self,
         key: &Key,

@@ -1,5 +1,5 @@
-//! Projects, users and the layout, from the catalog. What was read is kept, so that existing projects
-//! work while the catalog has no quorum.
+//! Reading projects, users and the layout from the catalog. Records are cached, so that existing projects keep
+//! working while the catalog has no quorum.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,15 +16,16 @@ use super::{Client, Pick, User};
 use crate::driver::lock;
 use crate::{Certified, Error, Paging, PrivacyError, Recency};
 
-/// Enough to dial and ask a few servers. Nothing that needs the layout should hang on the catalog.
+/// The timeout for reading the layout. It is enough to dial and ask a few servers, and short so that no operation
+/// hangs on the catalog.
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Verified records by path, each with its version. One that was deleted is `None`.
+/// Verified catalog records by path, each with its version. A deleted record is `None`.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Records(BTreeMap<String, (VersionNumber, Option<Record>)>);
 
 impl Records {
-    /// Keeps the newer of each.
+    /// Keeps the newer version of each record.
     pub fn merge(&mut self, other: Self) {
         for (path, (number, record)) in other.0 {
             if self.0.get(&path).is_none_or(|(known, _)| *known < number) {
@@ -45,7 +46,8 @@ impl Records {
         self.0.values().filter_map(|(_, record)| record.as_ref())
     }
 
-    /// A project's id is made from its name, so a catalog that lies cannot give one project two names.
+    /// The projects whose ids match their names. That check stops a lying catalog from giving one project two
+    /// names.
     pub(super) fn projects(&self) -> impl Iterator<Item = &Project> {
         self.all().filter_map(|record| match record {
             Record::Project(project) if project.check().is_ok() => Some(project),
@@ -64,19 +66,20 @@ impl Records {
 }
 
 impl Client {
-    /// How the catalog's members came to be who they are, as far as this client knows.
+    /// The catalog's epoch changes, as far as this client knows them.
     pub fn catalog_epoch_changes(&self) -> Vec<EpochChange> {
         self.driver().cluster_view(|cluster_view| {
             cluster_view.ring(RingId::CATALOG).epoch_chain.since(Epoch(0)).to_vec()
         })
     }
 
-    /// Takes in changes of a ring's members that were learnt some other way.
+    /// Verifies and adopts epoch changes that were obtained some other way.
     pub fn follow(&self, ring: RingId, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
         self.driver().cluster_view(|cluster_view| cluster_view.follow(ring, epoch_changes))
     }
 
-    /// Any copy of the catalog can show that a project exists. Only a fresh one can show that it does not.
+    /// The project with this name. Any copy of the catalog can prove that a project exists, but only a fresh read
+    /// can prove that it does not.
     pub async fn project(&self, name: &str) -> Result<Project, Error> {
         let mut found = self.known_project(name);
         for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
@@ -87,7 +90,7 @@ impl Client {
         found.ok_or_else(|| Error::no_project(name))
     }
 
-    /// Asks the catalog even if the name is known, since its project may have been removed or made anew.
+    /// Asks the catalog even if the name is cached, since the project may have been removed or created again.
     pub async fn look_up_project(&self, name: &str, recency: Recency) -> Result<Option<Project>, Error> {
         let key = catalog::project_key(name);
         if let Some(version) = self.visitor().stat(&key, Pick::Latest, recency).await?.value {
@@ -97,13 +100,14 @@ impl Client {
         Ok(self.known_project(name))
     }
 
-    /// What the name stood for when it was last looked up.
+    /// The project that had this name when the name was last looked up.
     pub fn known_project(&self, name: &str) -> Option<Project> {
         lock(&self.0.records).project(name)
     }
 
-    /// For a project whose ring turned us away, as it does once a project is removed. If that is why, the name
-    /// is learnt anew. Nothing is retried, since a new project of that name may be someone else's.
+    /// Called when a project's ring has denied us, which also happens once a project is removed. If the project was
+    /// removed, this updates the cached name and returns an error that says so. The operation is not retried, since
+    /// a new project with that name may be someone else's.
     pub(super) async fn check_not_removed(&self, id: ProjectId) -> Result<(), Error> {
         let name = lock(&self.0.records).projects().find(|it| it.id == id).map(|it| it.name.clone());
         let Some(name) = name else { return Ok(()) };
@@ -141,12 +145,13 @@ impl Client {
         Ok(users.collect())
     }
 
-    /// Reads which sites, servers and rings there are now. It is done for you when one is unknown.
+    /// Reads the current sites, servers and rings. The client does this by itself when it meets one that it does
+    /// not know.
     pub async fn refresh_layout(&self) -> Result<(), Error> {
         Box::pin(self.read_layout(Recency::Fresh)).await.map(drop)
     }
 
-    /// Settles for any copy if it must, and says whether it got one as recent as was wanted.
+    /// Reads the layout, and falls back to a copy of any age. Returns whether the copy was as recent as `wanted`.
     pub(super) async fn read_layout(&self, wanted: Recency) -> Result<bool, Error> {
         let brief = self.visitor().with_patience(LAYOUT_PATIENCE);
         let (records, recent) = match brief.records_under(catalog::LAYOUT.into(), wanted).await {
@@ -161,6 +166,8 @@ impl Client {
         lock(&self.0.records).clone()
     }
 
+    /// Caches verified records. If they change the layout, the directory is updated, and changed servers are
+    /// redialled.
     pub(crate) fn learn(&self, news: Records) {
         let amends = news.0.keys().any(|path| path.starts_with(catalog::LAYOUT));
         self.note_names(&news);
@@ -177,6 +184,7 @@ impl Client {
         }
     }
 
+    /// An anonymous user, for reading the catalog.
     fn visitor(&self) -> User {
         User {
             client: self.clone(),
@@ -202,8 +210,8 @@ impl User {
         Ok(found.as_ref().and_then(|version| Record::from_metadata(&version.metadata)))
     }
 
-    /// Claims the name in the catalog, and then founds the project in its ring. If it was cut short
-    /// between the two, calling it again finishes the job.
+    /// Claims the name in the catalog, and then founds the project in its ring. If it is interrupted between the
+    /// two steps, calling it again finishes the job.
     pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
         self.found_project(self.plan_project(name, home, faults).await?).await
     }
@@ -259,7 +267,8 @@ impl User {
             return Err(Error::NameTaken(project.name));
         }
         if found.as_ref().is_some_and(|record| record.number.0 > 1) {
-            // Or a client that remembers the name's last project would go on reading that one.
+            // The name has been used before. Finish that project's removal, or a client that remembers it would go
+            // on reading it.
             self.finish_earlier_removal(&name).await?;
         }
         self.import(self.fact(key, found), &KeyRange::of(project.id)).await?;
@@ -279,7 +288,7 @@ impl User {
         Ok(self.fact(key, found))
     }
 
-    /// Brings a record of the catalog into every ring that holds some of these keys.
+    /// Imports a catalog record into every ring that holds part of this range.
     pub async fn import(&self, fact: Fact, into: &KeyRange) -> Result<(), Error> {
         for op in fact.into_imports() {
             self.submit_across(into, op).await?.saved()?;
@@ -287,8 +296,8 @@ impl User {
         Ok(())
     }
 
-    /// Has every ring that holds some of these keys stop obeying retired administrators. The catalog's own ring
-    /// must be first, since the others take its word.
+    /// Tells every ring that holds part of this range who the administrators now are. Do this for the catalog's own
+    /// ring first, since the other rings rely on the catalog.
     pub async fn appoint(&self, into: &KeyRange) -> Result<(), Error> {
         self.client.refresh_layout().await?;
         let is_catalog = into.meets(ProjectId::CATALOG);

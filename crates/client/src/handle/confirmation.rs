@@ -1,7 +1,9 @@
-//! ⚠ The keys of a ring's past members may be stolen, and then an old epoch could pass as current. So before
-//! it uses any ring, a client reads from the catalog which epochs have ended, and does so again every hour.
+//! Confirming with the catalog which epochs have ended.
 //!
-//! If the catalog cannot show a recent header, the client goes on with what it has and tries again in a minute.
+//! ⚠ The keys of a ring's past members may be stolen, and could make an old epoch pass as current. So a client
+//! reads the catalog's layout before it uses any other ring, and again every hour.
+//!
+//! If the catalog cannot show a recent header, the client goes on with what it has, and tries again in a minute.
 //! Otherwise a catalog without a quorum would stop every project.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,7 +18,7 @@ use crate::Recency;
 const GOOD_FOR: Duration = Duration::from_secs(3600);
 const AFTER_FAILURE: Duration = Duration::from_secs(60);
 
-/// The nearest secondary can answer this by itself.
+/// Recent enough, and the nearest secondary can answer it without asking the members.
 const RECENT: Recency = Recency::Within(Duration::from_secs(60));
 
 #[derive(Default)]
@@ -30,7 +32,7 @@ impl Client {
         self.confirm_if_due_by(keel_net::now()).await;
     }
 
-    /// For the background, so that no operation has to wait for it.
+    /// Confirms shortly before it is due. This runs in the background, so that no operation has to wait.
     pub(super) async fn confirm_epochs_early(&self) {
         self.confirm_if_due_by(keel_net::now() + AFTER_FAILURE / 2).await;
     }
@@ -50,7 +52,8 @@ impl Client {
         Time(self.0.confirmation.due.load(Ordering::Relaxed))
     }
 
-    /// Never by more than an hour from now, in case the clock was once far ahead.
+    /// Sets the time of the next confirmation. A time over an hour ahead means that the clock was once wrong, and
+    /// makes the confirmation due at once.
     pub(crate) fn put_off_confirmation(&self, until: Time) {
         let until = if until > keel_net::now() + GOOD_FOR { Time(0) } else { until };
         self.0.confirmation.due.store(until.0, Ordering::Relaxed);

@@ -1,7 +1,7 @@
-//! Groups, and what their managers do.
+//! Groups, and what their managers can do.
 //!
-//! The catalog decides who is in a group. A change takes effect in each other ring once that ring has imported it,
-//! as a revocation does, so whoever makes the change carries it to every ring.
+//! The catalog decides who is in a group. Like a revocation, a change takes effect in another ring only once that
+//! ring has imported it. So the client that makes the change carries it to every ring.
 
 use futures_util::future::join_all;
 use keel_proof::catalog::{GROUPS, Invitation, MEMBERSHIPS, Record, group_key};
@@ -11,7 +11,7 @@ use keel_proof::{Key, Op, ProjectId, PublicKey, RingId, Time};
 use super::User;
 use crate::{Error, Recency};
 
-/// The founded rings in whose ranges some ring did not take a record, each with the reason.
+/// The founded rings that did not import a record, or whose child rings did not, each with the error.
 pub type MissedRings = Vec<(RingId, Error)>;
 
 impl User {
@@ -22,7 +22,7 @@ impl User {
         }
     }
 
-    /// By name.
+    /// All groups, sorted by name.
     pub async fn groups(&self, recency: Recency) -> Result<Vec<Group>, Error> {
         let records = self.records_under(GROUPS.into(), recency).await?;
         let group =
@@ -32,7 +32,7 @@ impl User {
         Ok(groups)
     }
 
-    /// The memberships of one group, or of all. Those that have ended are among them.
+    /// The memberships of one group, or of all groups, including memberships that have ended.
     pub async fn memberships(
         &self,
         group: Option<PublicKey>,
@@ -43,7 +43,8 @@ impl User {
         Ok(self.records_under(prefix, recency).await?.all().filter_map(membership).collect())
     }
 
-    /// As the group's manager, adds a user or removes a member. Calling it again finishes the job in missed rings.
+    /// As the group's manager, adds or removes a member. If some rings were missed, calling it again finishes the
+    /// job.
     pub async fn set_member(&self, membership: Membership) -> Result<MissedRings, Error> {
         self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), Op::SetMember(membership))?)
             .await?
@@ -65,13 +66,13 @@ impl User {
         self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved().map(drop)
     }
 
-    /// Brings the catalog's record at this key, a membership or a revocation, into every other ring.
+    /// Imports the catalog's record at this key, such as a membership or a revocation, into every other ring.
     pub async fn spread(&self, record: Key) -> Result<MissedRings, Error> {
         self.client.refresh_layout().await?;
         self.spread_to(record, &Vec::from_iter(self.client.directory().rings.keys().copied())).await
     }
 
-    /// Brings the catalog's record at this key into these founded rings, and all that have split from them.
+    /// Imports the catalog's record at this key into these founded rings, and into all their child rings.
     pub async fn spread_to(&self, record: Key, rings: &[RingId]) -> Result<MissedRings, Error> {
         let (fact, directory) = (self.prove(record, Recency::Fresh).await?, self.client.directory());
         let rings = rings.iter().filter(|ring| **ring != RingId::CATALOG);

@@ -1,4 +1,4 @@
-//! What programs hold: a [`Client`] for the connections, and a [`User`] for each person behind it.
+//! The library's interface: a [`Client`] for the connections, and a [`User`] for each person who uses them.
 
 mod across;
 mod calls;
@@ -45,20 +45,21 @@ use private::PrivateProjects;
 pub use reads::{File, Page, Paging, Pick, WHOLE};
 pub use settings::divide_quota;
 
-/// Well within the time after which an idle link closes.
+/// How often links are kept from going idle. It is well within the time after which an idle link closes.
 const REWARM: Duration = Duration::from_secs(15);
 const LONGEST_WARMING: Duration = Duration::from_secs(3);
 
-/// Clones share everything. The connections close when the last clone and the last user are dropped.
+/// The connections to one cluster. Clones share everything. The connections close when the last clone and the last
+/// user are dropped.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
 struct Shared {
     driver: Arc<Driver>,
-    /// Reads the catalog, which is open to any key.
+    /// An anonymous session for reading the catalog, which any key may read.
     visitor: Session,
     records: Mutex<Records>,
-    /// Of every project that the catalog has shown, even if the name has gone to another since.
+    /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
     confirmation: Confirmation,
     windows: Windows,
@@ -66,7 +67,8 @@ struct Shared {
     kept_warm: AtomicBool,
 }
 
-/// Clones are cheap, and are the same user: none of them reads anything older than another has seen.
+/// One user of a [`Client`]. Clones are cheap, and share floors: no clone reads anything older than another has
+/// seen.
 #[derive(Clone)]
 pub struct User {
     client: Client,
@@ -120,7 +122,7 @@ impl Client {
         self.driver().cluster_view(|cluster_view| Arc::clone(cluster_view.directory()))
     }
 
-    /// The newest committee known of a ring that has answered this client.
+    /// The newest known committee of a ring. The ring must be known to this client, as it is once it has answered.
     pub fn committee(&self, ring: RingId) -> Arc<Committee> {
         self.driver().cluster_view(|cluster_view| Arc::clone(cluster_view.ring(ring).epoch_chain.committee()))
     }
@@ -134,7 +136,7 @@ impl Client {
         self.driver().cluster_view(|cluster_view| cluster_view.lies())
     }
 
-    /// Its meter counts the bytes sent and received.
+    /// The network endpoint, whose meter counts the bytes sent and received.
     pub fn endpoint(&self) -> &Endpoint {
         self.driver().endpoint()
     }
@@ -150,7 +152,7 @@ async fn maintain(shared: Weak<Shared>, layout_outdated: Arc<Notify>) {
         let outdated = tokio::time::timeout(REWARM, layout_outdated.notified()).await.is_ok();
         let Some(client) = shared.upgrade().map(Client) else { return };
         if outdated {
-            // If it fails, the next answer that names the unknown server asks again.
+            // If this fails, the core asks again at the next answer that names an unknown server.
             let _ = client.refresh_layout().await;
         }
         if client.0.kept_warm.load(Ordering::Relaxed) {
@@ -174,7 +176,7 @@ impl User {
         Self { patience: Some(patience), ..self.clone() }
     }
 
-    /// Holds the floors, for a program that keeps them somewhere other than in a [`crate::Profile`].
+    /// The session holds the floors. Use it to keep them somewhere other than in a [`crate::Profile`].
     pub fn session(&self) -> &Session {
         &self.session
     }
@@ -183,7 +185,7 @@ impl User {
         self.client.driver().cluster_view(|cluster_view| cluster_view.verifier().clone())
     }
 
-    /// Runs an operation of the core on this key's ring, looking the ring up first if it is new to us.
+    /// Runs an operation of the core on this key's ring. If no known ring holds the key, the layout is read first.
     async fn run(&self, key: &Key, operation: Operation, usual_patience: Duration) -> Result<Done, Error> {
         let driver = self.client.driver();
         if key.project != ProjectId::CATALOG {

@@ -9,11 +9,11 @@ use super::{Client, User};
 use crate::private::encoder::Roots;
 use crate::{Certified, Error, Pick, Recency};
 
-/// Leaves room for the request's own key, author and signature.
+/// The bytes of moves in one request. The rest is room for the request's own key, author and signature.
 const MOVE_BYTES: usize = ENTRY_BYTES - 2 * PATH_BYTES;
 
 impl Client {
-    /// The ring that holds this key, as far as this client knows. It knows once the key has been read fresh.
+    /// The ring that holds this key, as far as this client knows. A fresh read of the key brings that up to date.
     pub fn ring_of(&self, key: &Key) -> Result<RingId, Error> {
         self.driver().cluster_view(|cluster_view| cluster_view.ring_of(key))
     }
@@ -32,7 +32,7 @@ impl User {
         self.submit(&self.prepare(key, Op::Move(moves))?).await
     }
 
-    /// The ring knows a private file by its stored content.
+    /// Replaces the move's content with its stored form, which is all that the ring knows of a private file.
     async fn name_stored_content(&self, project: ProjectId, next: &mut Move) -> Result<(), Error> {
         if let Some(roots) = Roots::of(project, next.content) {
             next.content = roots.stored;
@@ -40,7 +40,8 @@ impl User {
         }
         let found =
             self.stat_stored(&Key::new(project, &next.from), Pick::Latest, Recency::NEVER_BACKWARD).await?;
-        // If the latest is not the version to be moved, the ring reports a conflict before it looks at the content.
+        // If the latest version is not the one to be moved, the ring reports a conflict before it looks at the
+        // content.
         next.content = found.value.and_then(|latest| latest.content).unwrap_or(Content::of_chunk(&[]));
         Ok(())
     }

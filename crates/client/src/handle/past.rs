@@ -1,4 +1,4 @@
-//! What a folder held earlier, and bringing that back. A restore saves a new version, so it loses nothing.
+//! Finding what a folder held earlier, and restoring it. A restore saves a new version, so it loses nothing.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::{Condition, Key, Listed, Outcome, Time, Version, VersionNumber};
@@ -19,7 +19,7 @@ pub struct DeletedFile {
     pub last_kept: Option<Version>,
 }
 
-/// A page may be short, or empty, and not the last.
+/// One page of deleted files. A page may be short or empty without being the last.
 #[derive(Clone, Debug)]
 pub struct DeletedPage {
     pub files: Vec<DeletedFile>,
@@ -27,7 +27,7 @@ pub struct DeletedPage {
     pub next: Option<String>,
 }
 
-/// A file that differs from what it was at some moment, or that may differ.
+/// A file that differs, or may differ, from what it was at some earlier moment.
 #[derive(Clone, Debug)]
 pub struct Change {
     pub path: String,
@@ -46,7 +46,7 @@ pub enum Earlier {
     Unknown,
 }
 
-/// A page may be short, or empty, and not the last.
+/// One page of changed files. A page may be short or empty without being the last.
 #[derive(Clone, Debug)]
 pub struct ChangesPage {
     pub changes: Vec<Change>,
@@ -111,7 +111,7 @@ impl User {
         } else {
             self.search_history(key, latest, |version| version.time <= moment).await?
         };
-        // Numbers have no gaps, so a gap in the history hides a version, whose time is no longer known.
+        // Versions are numbered consecutively. So a gap means that a version is gone, and its time is unknown.
         if found.as_ref().map_or(VersionNumber(0), |version| version.number).next() != successor {
             return Ok(Earlier::Unknown);
         }
@@ -147,7 +147,8 @@ impl User {
         Ok((items.into_iter().filter_map(file).collect(), next))
     }
 
-    /// The newest kept version below `latest` that is `wanted`, and the number of the last version passed over.
+    /// The newest kept version below `latest` that is `wanted`, and the number of the oldest version that was
+    /// skipped.
     async fn search_history(
         &self,
         key: &Key,

@@ -1,4 +1,4 @@
-//! Who a key stands for, and who has access to a project. Names come from the catalog, and are proved like any file.
+//! Whose a key is, and who has access to a project. Names come from the catalog, and are verified like any file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,20 +11,21 @@ use keel_proof::{Invalid, Key, OfferedKey, Op, ProjectId, PublicKey, Right};
 use super::User;
 use crate::{Error, Recency, Role, printable};
 
-/// Projects work while the catalog is out of reach, so a caller waits no longer than this for a name.
+/// The longest wait for names. It is short, since projects must keep working while the catalog is unreachable.
 const NAME_PATIENCE: Duration = Duration::from_secs(2);
 const LOOKUPS_AT_ONCE: usize = 256;
-/// The characters of a name that are shown.
+/// How many characters of a name are shown.
 const SHOWN_LENGTH: usize = 128;
 
-/// Its `Display` is safe on a terminal. Names need not be unique, so it always shows the start of the key.
+/// A key, and whose it is. Its `Display` is safe on a terminal. Names need not be unique, so a user's name is shown
+/// with the start of the key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub key: PublicKey,
     pub kind: IdentityKind,
 }
 
-/// A name here is as the catalog has it, and may hold any character.
+/// What the catalog says of a key. Names are not escaped, and may hold any character.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum IdentityKind {
     User {
@@ -34,7 +35,7 @@ pub enum IdentityKind {
     Group {
         name: String,
     },
-    /// An owner may share a project with any key.
+    /// The catalog has no record of the key. An owner may still share a project with it.
     NotEnrolled,
     /// The catalog did not answer in time.
     Unknown,
@@ -44,16 +45,16 @@ pub enum IdentityKind {
 #[derive(Clone, Debug)]
 pub struct Access {
     pub who: Identity,
-    /// The highest in any of the project's rings. `None` for someone who only holds a private project's key.
+    /// The highest right in any of the project's rings. `None` for someone who only holds a private project's key.
     pub right: Option<Right>,
-    /// In a private project's keyring. `None` for someone who does not hold such a key.
+    /// The role in a private project's keyring. `None` for someone who does not hold the project's key.
     pub role: Option<Role>,
     /// False while a change has reached only some of the project's rings.
     pub in_step: bool,
 }
 
 impl Identity {
-    /// In the form that [`User::key_named`] takes.
+    /// The name, in the form that [`User::key_named`] takes.
     pub fn name(&self) -> Option<String> {
         match &self.kind {
             IdentityKind::User { name, .. } => Some(name.clone()),
@@ -89,7 +90,7 @@ impl User {
         bearer.submit(&bearer.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved().map(drop)
     }
 
-    /// Has an entry for each of the keys.
+    /// Looks up all of these keys. The result has an entry for each, even if its lookup failed.
     pub async fn identities(
         &self,
         keys: impl IntoIterator<Item = PublicKey>,
@@ -106,7 +107,7 @@ impl User {
             .await
     }
 
-    /// Any copy of the catalog can show a name. Only a fresh copy can show that a key has none.
+    /// Any copy of the catalog can prove a name. Only a fresh read can prove that a key has no name.
     pub(super) async fn identify(&self, key: PublicKey) -> Result<IdentityKind, Error> {
         for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
             match tokio::try_join!(
@@ -124,7 +125,7 @@ impl User {
         Ok(IdentityKind::NotEnrolled)
     }
 
-    /// The key that a person means by an enrolled user's name, by `@` and a group's name, or by a key in hex.
+    /// Resolves an enrolled user's name, `@` and a group's name, or a key in hex.
     pub async fn key_named(&self, name: &str) -> Result<PublicKey, Error> {
         if let Ok(key) = name.parse() {
             return Ok(key);

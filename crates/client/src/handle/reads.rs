@@ -1,4 +1,4 @@
-//! Reading files, histories and listings. That something is absent is a certified answer like any other.
+//! Reading files, histories and listings. "Not found" is a certified answer like any other.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,16 +18,17 @@ pub(super) const READ_PATIENCE: Duration = Duration::from_secs(10);
 /// The range that covers any file.
 pub const WHOLE: Range<u64> = 0..u64::MAX;
 
+/// Which version of a file to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pick {
     Latest,
-    /// Reading one that has expired is [`Error::Gone`].
+    /// Reading a version that has expired gives [`Error::Gone`].
     Version(VersionNumber),
 }
 
 #[derive(Clone, Debug)]
 pub struct File {
-    /// `None` if there never was one. A delete is a version without content.
+    /// `None` if there never was such a version. A delete is a version without content.
     pub version: Option<Version>,
     /// As much of the range as exists.
     pub bytes: Bytes,
@@ -36,16 +37,16 @@ pub struct File {
 /// Which page of a listing to read.
 #[derive(Clone, Copy, Debug)]
 pub struct Paging<'a> {
-    /// The lowest path that it may hold.
+    /// The lowest path that the page may hold.
     pub from: &'a str,
-    /// Files that share their path up to the next of these appear as one folder.
+    /// As in S3: files whose paths are the same up to the next delimiter appear as one folder.
     pub delimiter: Option<&'a str>,
     /// Whether to list files whose latest version is a delete, too.
     pub deleted: bool,
     pub limit: u32,
 }
 
-/// A page may be short, or empty, and not the last.
+/// One page of a listing. A page may be short or empty without being the last.
 #[derive(Clone, Debug)]
 pub struct Page {
     pub items: Vec<Listed>,
@@ -87,7 +88,7 @@ impl User {
         Ok(evidence.with(File { version, bytes }))
     }
 
-    /// A version, and this range of its bytes if they came in the same round trip, as one chunk's may.
+    /// A version, and this range of its bytes if they came in the same round trip. They do for a file of one chunk.
     pub async fn peek(
         &self,
         key: &Key,
@@ -109,6 +110,7 @@ impl User {
         Ok(evidence.with((version, bytes)))
     }
 
+    /// A version's size, metadata and content hash, without its bytes.
     pub async fn stat(
         &self,
         key: &Key,
@@ -132,7 +134,8 @@ impl User {
         Ok(evidence.with(version))
     }
 
-    /// Newest first, from the version below `before`. It may be short; it ends when empty, or at version 1.
+    /// A page of versions, newest first, starting below `before`. A page may be short. The history ends at an empty
+    /// page, or at version 1.
     pub async fn history(
         &self,
         key: &Key,
@@ -173,8 +176,8 @@ impl User {
         self.right_of(self.key(), project, recency).await
     }
 
-    /// A user's right in the project's first ring, whether it is the user's own or a group's. It is `None` also if
-    /// the user who asks may not read the project.
+    /// A user's right in the project's first ring, held directly or through a group. It is also `None` if the
+    /// caller may not read the project.
     pub async fn right_of(
         &self,
         user: PublicKey,

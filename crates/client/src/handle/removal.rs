@@ -1,7 +1,8 @@
-//! Removing a project: carrying proofs between its rings and the catalog, which decide (see [`keel_proof::removal`]).
+//! Removing a project. Its rings and the catalog make the decisions, and the client carries proofs between them
+//! (see [`keel_proof::removal`]).
 //!
-//! No step rests on this client's word, so it may stop anywhere. Before the catalog commits, the project is whole,
-//! and the next writer who meets a frozen ring thaws it. Afterwards the project is gone.
+//! No step relies on this client's word, so the client may stop anywhere. Until the catalog commits the removal,
+//! the project is intact, and the next writer who meets a frozen ring thaws it. Afterwards the project is gone.
 
 use std::ops::RangeToInclusive;
 
@@ -12,7 +13,7 @@ use keel_proof::{Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal};
 use super::{Pick, User};
 use crate::{Certified, Error, Recency};
 
-/// A proof is made again only when its ring has begun a new epoch meanwhile.
+/// How often a proof is tried. It is tried again only if the catalog did not know the ring's current epoch.
 const PROOF_ATTEMPTS: usize = 8;
 
 impl User {
@@ -50,7 +51,7 @@ impl User {
             }
             Err(_) => {}
         }
-        // It only brings the name that this client remembers up to date.
+        // This only updates the client's cache of names.
         _ = self.client.look_up_project(name, Recency::NEVER_BACKWARD).await;
         Ok(())
     }
@@ -77,7 +78,8 @@ impl User {
         frozen.saved().map(drop)
     }
 
-    /// A freeze of any later attempt is someone else's, and may have passed no check.
+    /// Shows the catalog that every ring is frozen for this attempt. A freeze for a later attempt does not count,
+    /// since it is someone else's and may not have passed the caller's check.
     async fn commit_removal(
         &self,
         name: &str,
@@ -96,12 +98,13 @@ impl User {
         let record = removal_key(rings.start.project);
         let cancelled = self.show_freeze(&rings.start, ..=u64::MAX, record, Op::CancelRemoval).await;
         let removal = self.import_removal(rings).await?;
-        // Once any ring has erased the project, no right can be proved, but the decision can still be read.
+        // Once any ring has erased the project, no right can be proved and the cancellation fails. The decision can
+        // still be read.
         if removal.is_committed() { Ok(removal) } else { cancelled.map(|_| removal) }
     }
 
-    /// Proves to the catalog that the ring of `key` is frozen, and gives that ring's ledger. `None` unless it is
-    /// frozen for one of these attempts.
+    /// Proves to the catalog that the ring of `key` is frozen, and returns that ring's ledger. `None` unless the
+    /// ring is frozen for one of these attempts.
     async fn show_freeze(
         &self,
         key: &Key,
@@ -141,8 +144,9 @@ impl User {
         Ok(removal)
     }
 
-    /// If the name's last project was removed by a client that stopped before the rings had erased it.
-    /// The name's latest version is that removal, or the claim of a new project.
+    /// Finishes removing the previous project of this name, in case its remover stopped before the rings had erased
+    /// it. The name's latest version is that removal or a new project's claim, so the search starts one version
+    /// earlier.
     pub(super) async fn finish_earlier_removal(&self, name: &str) -> Result<(), Error> {
         let versions = self.history(&project_key(name), None, 3, Recency::NEVER_BACKWARD).await?.value;
         if let Some(Record::Project(last)) =

@@ -1,4 +1,4 @@
-//! Evidence to take away.
+//! Building a save proof, with which a third party can check offline that a version was saved.
 
 use keel_proof::catalog::{Fact, announcement_key, project_key, ring_key};
 use keel_proof::{Answer, Epoch, EpochChain, Key, SaveProof, VersionNumber};
@@ -6,11 +6,13 @@ use keel_proof::{Answer, Epoch, EpochChain, Key, SaveProof, VersionNumber};
 use super::{Pick, User};
 use crate::{Error, Recency};
 
-/// The parts of a save proof are read one after another, and do not fit if the ring begins a new epoch in between.
+/// The parts of a save proof are read one after another, and do not match if the ring begins a new epoch in
+/// between. The proof is then built again.
 const ATTEMPTS: usize = 3;
 
 impl User {
-    /// Proof that this version was saved in the project of this name. It has been checked as a stranger would.
+    /// Proof that this version was saved in the project of this name. It is verified as a third party would verify
+    /// it.
     pub async fn save_proof(&self, name: &str, key: &Key, number: VersionNumber) -> Result<SaveProof, Error> {
         let verifier = self.verifier();
         let mut attempt = 1;
@@ -42,9 +44,10 @@ impl User {
         Ok(SaveProof { founding, project, ring, path: key.path.clone(), number, answer })
     }
 
-    /// The catalog's record of some committee in this epoch chain, or `None` if the founding document has one.
+    /// The catalog's record of some committee in this epoch chain, or `None` if the founding document names one.
     ///
-    /// The ring's own record comes first. Its parent's may have gone on past the split, to another branch.
+    /// The ring's own record is preferred. Its parent's record may be of an epoch after the split, which is not in
+    /// this chain.
     async fn prove_root(&self, epoch_chain: &EpochChain) -> Result<Option<Fact>, Error> {
         let founded = epoch_chain.ring().founded();
         let rings = [epoch_chain.ring()].into_iter().chain(epoch_chain.ancestors());

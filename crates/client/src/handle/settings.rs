@@ -1,8 +1,8 @@
 //! Changing a project's settings and rights.
 //!
 //! One request to the project's first ring decides a change. If the project has split, the first ring's result is
-//! then copied to the other rings, each on condition that nothing else was copied there meanwhile. So changes
-//! that run at once leave every ring with what the first ring decided last.
+//! then copied to each other ring, on condition that nothing else was copied there meanwhile. So concurrent changes
+//! leave every ring with what the first ring decided last.
 
 use std::collections::BTreeMap;
 
@@ -11,16 +11,17 @@ use keel_proof::{Found, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, 
 use super::User;
 use crate::{Certified, Error, Recency, Role};
 
-/// A copy starts again only when another change or a split got ahead of it.
+/// How often a copy is tried. It is tried again only if another change or a split came first.
 const COPY_ATTEMPTS: usize = 32;
 
+/// The outcome of a conditional change when another change came first.
 pub(super) const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
 
 pub(super) type Grant = (PublicKey, Option<Right>);
 
 impl User {
-    /// Changes these settings, and leaves the others as the ring has them. With no changes, it only brings the
-    /// rings of a split project into line, and divides the quota among them anew.
+    /// Changes these settings, and leaves the others as they are. With no changes, it only copies the first ring's
+    /// settings to the project's other rings, and divides the quota among them again.
     pub async fn configure(
         &self,
         project: ProjectId,
@@ -35,8 +36,9 @@ impl User {
 
     /// Sets users' rights in a project that this user owns. `None` takes a right away.
     ///
-    /// In a private project this hands over the key, and taking a right away changes the key, which takes a few seconds.
-    /// ⚠ There, each user's key must come from that user, and not from the catalog.
+    /// In a private project this also shares the project's key, and taking a right away changes that key, which
+    /// takes a few seconds. ⚠ In a private project, get each user's public key from that user, and not from the
+    /// catalog.
     pub async fn share(&self, project: ProjectId, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
         if project.is_private() {
             return Box::pin(self.change_holders(project, &grants, Role::Owner)).await;
@@ -60,8 +62,8 @@ impl User {
         Ok(())
     }
 
-    /// Who has what right, in each of the project's rings. The rings differ only while a change is under way, or
-    /// after one was cut short.
+    /// Who has which right, in each of the project's rings. The rings differ only while a change is under way, or
+    /// after a change was interrupted.
     pub async fn members(
         &self,
         project: ProjectId,
@@ -97,12 +99,15 @@ impl User {
         }
     }
 
+    /// Submits a change to the project's first ring.
     pub(super) async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
         self.submit(&self.prepare(Key::new(project, ""), op)?).await.map_err(Error::unfinished_if_unknown)
     }
 
-    /// The first ring gets a copy too. That gives it its part of the quota, and shows that its settings were still
-    /// current after the other rings' revisions had been read.
+    /// Copies the first ring's settings to every ring of the project, with a share of the quota for each.
+    ///
+    /// The first ring gets a copy too. That gives it its share, and confirms that its settings were still current
+    /// after the other rings' revisions had been read.
     pub(super) async fn copy_settings(&self, project: ProjectId) -> Result<(), Error> {
         'attempts: for _ in 0..COPY_ATTEMPTS {
             let parts = self.ledgers(project, Recency::Fresh).await?;
@@ -146,8 +151,8 @@ impl User {
     }
 }
 
-/// Each ring's part of a quota: what it holds, and an equal share of the rest.
-/// Parts that hold too much together are all cut down alike.
+/// Divides a quota among rings that hold these numbers of bytes. Each ring gets what it holds, and an equal share
+/// of the rest. If the rings already hold more than the quota, it is divided in proportion.
 pub fn divide_quota(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
     let total: u128 = held.iter().copied().map(u128::from).sum();
     held.iter().map(move |bytes| match u128::from(quota).checked_sub(total) {

@@ -16,7 +16,8 @@ use crate::{Certified, Error, SignedUpdate, Ticket};
 
 pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
 
-/// More are needed only while an owner tries again and again to remove the project.
+/// How many successors of a request are tried. More would be needed only if an owner kept trying to remove the
+/// project.
 const SUCCESSORS: usize = 3;
 
 impl User {
@@ -43,10 +44,10 @@ impl User {
         self.sign(key, op, Blob::default())
     }
 
-    /// May be called again for the same request, which then gets its first outcome.
+    /// Submits a signed update. It may be called again for the same request, which then gets its first outcome.
     ///
-    /// If the project is frozen for a removal, that is cancelled, and the refused request's successor takes its
-    /// place. A request has only one successor, so the update still applies at most once.
+    /// If the project is frozen for a removal, the removal is cancelled, and the refused request's successor is
+    /// submitted. A request has only one successor, so the update still applies at most once.
     pub async fn submit(&self, prepared: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
         let (mut prepared, mut can_thaw) = (prepared.clone(), true);
         for _ in 0..SUCCESSORS {
@@ -54,7 +55,7 @@ impl User {
             if outcome.value != Outcome::Refused(Refusal::Frozen) {
                 return Ok(outcome);
             }
-            // Even if this fails, the successor is asked for: an earlier call may have submitted it.
+            // The successor is submitted even if the thaw fails, since an earlier call may have got it applied.
             can_thaw = can_thaw && Box::pin(self.thaw(&prepared.request().key)).await.is_ok();
             prepared = self.session.successor(&prepared);
         }

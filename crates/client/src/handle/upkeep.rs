@@ -1,4 +1,4 @@
-//! What a project holds and who was given it, and erasing what it keeps.
+//! A project's ledger of usage, its takeovers by the administrators, and erasing old versions.
 
 use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, Takeover, VersionNumber};
 
@@ -6,7 +6,7 @@ use super::User;
 use crate::{Certified, Error, Recency};
 
 impl User {
-    /// A project's settings, and how much it holds in all its rings. The evidence is that of the last.
+    /// A project's settings, and how much it holds in all its rings together. The evidence is from the last ring.
     pub async fn ledger(&self, project: ProjectId, recency: Recency) -> Result<Certified<Ledger>, Error> {
         let mut parts = self.ledgers(project, recency).await?;
         let mut whole = parts.pop().expect("a project is in some ring");
@@ -14,7 +14,7 @@ impl User {
         Ok(whole)
     }
 
-    /// One for each of the project's rings, in the order of their keys.
+    /// The ledger in each of the project's rings, in the order of their key ranges.
     pub async fn ledgers(
         &self,
         project: ProjectId,

@@ -1,4 +1,5 @@
-//! Cutting a private file into chunks. With the public table, the chunks' sizes would identify a known file.
+//! Cutting a private file into chunks with a secret table. With the public table, the chunks' sizes would identify
+//! a known file.
 
 use fastcdc::v2020::{Normalization, cut_gear, select_masks};
 use keel_proof::content::CHUNK_BYTES;
@@ -10,7 +11,7 @@ pub(super) const MOST_PLAIN_BYTES: usize = (CHUNK_BYTES - SEGMENT_BYTES) as usiz
 
 const MIN_BYTES: usize = PADDED_FROM_BYTES as usize;
 const USUAL_BYTES: usize = CHUNK_BYTES as usize / 2;
-/// What is left after a cut is never under the minimum either, so a file's last chunk is padded like the others.
+/// It leaves at least [`MIN_BYTES`] after each cut, so that a file's last chunk is padded like the others.
 const MAX_BYTES: usize = MOST_PLAIN_BYTES - MIN_BYTES;
 
 /// FastCDC, with a table that is derived from one generation of the project's key.
@@ -32,7 +33,7 @@ impl Chunker {
         Self { generation: key.generation, shifted_gear: gear.iter().map(|entry| entry << 1).collect(), gear }
     }
 
-    /// The length of the first chunk of `bytes`, which are too many for one chunk.
+    /// The length of the first chunk of `bytes`, which must be too long for a single chunk.
     pub fn boundary(&self, bytes: &[u8]) -> usize {
         let (strict, loose) = select_masks(USUAL_BYTES, Normalization::Level1);
         let Self { gear, shifted_gear, .. } = self;

@@ -18,7 +18,7 @@ use keel_proof::{Hash, encode};
 
 use super::PrivacyError;
 
-/// Of plain text.
+/// The bytes of plain text in one segment.
 pub(super) const SEGMENT_BYTES: u64 = 16 * 1024;
 
 /// A data chunk of this size or more is padded to whole segments, which hides where exactly its file was cut.
@@ -35,7 +35,7 @@ const STORED_SEGMENT_BYTES: u64 = SEGMENT_BYTES + OVERHEAD_BYTES;
 
 type Salt = [u8; SALT_BYTES];
 
-/// What a message is. It is authenticated, so that one kind cannot be passed off as another.
+/// What a message holds. The kind is authenticated, so that one kind cannot be passed off as another.
 #[derive(Clone, Copy, BorshSerialize)]
 pub(crate) enum Kind {
     Data,
@@ -60,7 +60,7 @@ pub(crate) fn stored_size(size: u64) -> u64 {
     padded.saturating_add(padded.div_ceil(SEGMENT_BYTES) * OVERHEAD_BYTES)
 }
 
-/// Where in a message the segments lie that hold this range of its plain text. The end may be past the message's.
+/// The stored range of the segments that hold this range of plain text. It may end past the end of the message.
 pub(crate) fn stored_range(range: &Range<u64>) -> Range<u64> {
     let (first, past) = (range.start / SEGMENT_BYTES, range.end.div_ceil(SEGMENT_BYTES));
     first.saturating_mul(STORED_SEGMENT_BYTES)..past.saturating_mul(STORED_SEGMENT_BYTES)
@@ -83,19 +83,21 @@ fn nonce(segment: u64) -> Nonce {
 }
 
 impl ProjectKey {
-    /// A secret for one use.
+    /// Derives a secret for one purpose.
     pub(super) fn derive(&self, label: &str, context: &impl BorshSerialize) -> [u8; 32] {
         *blake3::keyed_hash(&self.secret, &encode(&(label, self.generation, context))).as_bytes()
     }
 
-    /// Public. With it, each holder checks that the key wrapped for them is the one wrapped for the others.
+    /// A public commitment to the key, with which each holder checks that they were given the same key as the
+    /// others.
     pub(super) fn commitment(&self) -> Hash {
         Hash(self.derive("commitment", &()))
     }
 
-    /// The same plain text gives the same message, so an unchanged chunk need not be sent again.
+    /// Encrypts deterministically, so that an unchanged chunk need not be sent again.
     ///
-    /// ⚠ The salt depends on all that goes into the cipher. Otherwise one key and nonce could meet two inputs.
+    /// ⚠ The salt depends on everything that goes into the cipher. Otherwise one key and nonce could be used for
+    /// two inputs.
     pub fn encrypt(&self, kind: Kind, plain: &[u8]) -> Vec<u8> {
         let digest = blake3::keyed_hash(&self.derive("salt", &kind), plain);
         let salt: &Salt = digest.as_bytes().first_chunk().expect("a hash is longer than a salt");
@@ -143,7 +145,7 @@ impl ProjectKey {
         Some(plain)
     }
 
-    /// For a whole message of any kind but [`Kind::Data`], whose padding hides its size.
+    /// Decrypts a whole message. Not for [`Kind::Data`], whose padding hides its size.
     pub(super) fn decrypt(&self, kind: Kind, message: &[u8]) -> Option<Vec<u8>> {
         let stored = message.len() as u64;
         let size = stored.checked_sub(stored.div_ceil(STORED_SEGMENT_BYTES) * OVERHEAD_BYTES)?;
@@ -169,7 +171,7 @@ impl Keys {
         self.0.iter().rev()
     }
 
-    /// For a whole message of any kind but [`Kind::Data`].
+    /// Decrypts a whole message of any kind but [`Kind::Data`].
     pub fn decrypt(&self, kind: Kind, message: &[u8]) -> Result<Vec<u8>, PrivacyError> {
         self.key_of(message)?.decrypt(kind, message).ok_or(PrivacyError::Undecryptable)
     }

@@ -15,7 +15,7 @@ use super::chunker::{Chunker, MOST_PLAIN_BYTES};
 use super::cipher::{Kind, ProjectKey, stored_size};
 use super::envelope::is_unreadable;
 
-/// How one project's content is stored.
+/// Turns one project's bytes into chunks. It holds the key if the project is private.
 #[derive(Clone)]
 pub(crate) struct Encoder(Option<Arc<ProjectKey>>);
 
@@ -36,7 +36,7 @@ pub(crate) struct Trees {
     stored: Indexer,
 }
 
-/// Makes the chunks and trees of a stream of bytes. The key may change on the way.
+/// Makes the chunks and trees of a stream of bytes. The key may change in mid-stream.
 pub(crate) enum Builder {
     Public(content::Builder),
     Private(PrivateBuilder),
@@ -65,7 +65,7 @@ impl Encoder {
         Self(Some(key))
     }
 
-    /// The most bytes of a file that is one chunk.
+    /// The largest file that fits in one chunk.
     pub fn chunk_bytes(project: ProjectId) -> u64 {
         if project.is_private() { MOST_PLAIN_BYTES as u64 } else { CHUNK_BYTES }
     }
@@ -97,7 +97,7 @@ impl Outgoing {
 }
 
 impl Roots {
-    /// `None` if the stored root cannot be told from the readers'.
+    /// The roots of this content. `None` if the stored root cannot be computed from the readers' root.
     pub fn of(project: ProjectId, readers: Content) -> Option<Self> {
         if !project.is_private() {
             return Some(Self { readers, stored: readers });
@@ -177,7 +177,7 @@ impl Builder {
 
 impl PrivateBuilder {
     fn push(&mut self, encoder: &Encoder, bytes: &[u8], out: &mut Vec<Outgoing>) {
-        // A former member knows the table of the old key.
+        // A former member knows the old key's table, so a new key needs a new table.
         if self.chunker.generation != encoder.key().generation {
             self.chunker = Chunker::new(encoder.key());
         }

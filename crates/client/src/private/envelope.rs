@@ -1,7 +1,8 @@
-//! The one label of a private version. It holds the user's metadata and the root of the readers' tree, encrypted.
+//! The envelope is the only metadata label of a private version. It holds the user's metadata and the root of the
+//! readers' tree, encrypted.
 //!
-//! The stored content is its associated data. So a holder of the key vouches for the whole file, and not only for
-//! each chunk.
+//! The stored content's root is the envelope's associated data. So a holder of the key authenticates the whole
+//! file, and not only each chunk.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Content;
@@ -22,7 +23,7 @@ const UNREADABLE_ROOT: Hash = Hash([0; 32]);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Plain {
-    /// Random, so that equal metadata does not show.
+    /// Random, so that equal metadata does not give equal envelopes.
     nonce: Hash,
     /// `None` for an unfinished upload.
     content: Option<Content>,
@@ -49,12 +50,12 @@ pub(crate) fn is_sealed(metadata: &Metadata) -> bool {
     metadata.len() == 1 && metadata.contains_key(LABEL)
 }
 
-/// The generation of the key that it takes to open this.
+/// The generation of the key that opens this envelope.
 pub(crate) fn generation(sealed: &Metadata) -> u32 {
     sealed.get(LABEL).map_or(0, |envelope| generation_of(envelope))
 }
 
-/// The readers' content and the user's metadata.
+/// Decrypts an envelope into the readers' content and the user's metadata.
 pub(crate) fn open(
     keys: &Keys,
     stored: Option<Content>,
@@ -70,8 +71,8 @@ pub(crate) fn open(
     Ok((content, metadata))
 }
 
-/// Makes a stored version the readers' version. If that fails, the version keeps its stored size, loses its metadata,
-/// and has content that [`is_unreadable`]. A delete has no envelope.
+/// Turns a stored version into the version that readers see. If that fails, the version keeps its stored size,
+/// loses its metadata, and gets content that [`is_unreadable`]. A delete has no envelope.
 pub(crate) fn open_version(
     keys: Result<&Keys, PrivacyError>,
     version: &mut Version,

@@ -1,4 +1,4 @@
-//! How an operation on a private project can fail for want of a key, or of trust.
+//! How an operation on a private project can fail, because a key is missing or a keyring cannot be trusted.
 
 use super::keyring::MOST_HOLDERS;
 use crate::Class;

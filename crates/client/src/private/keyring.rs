@@ -1,7 +1,9 @@
-//! Who holds a private project's key: a log of entries, each signed by an owner according to the entries before.
+//! Who holds a private project's key. The keyring is a log, in which each entry is signed by someone whom the
+//! earlier entries made an owner.
 //!
-//! The first entry is signed by the founder, whom the project's id names. So the log proves itself, and no
-//! certificate is trusted. The ring lets anyone with an owner's right append, so an invalid entry is skipped.
+//! The first entry is signed by the founder, whose key is hashed into the project's id. So the log proves itself,
+//! and needs no trust in a certificate. The ring lets anyone with an owner's right append, so an invalid entry is
+//! skipped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -16,18 +18,19 @@ use super::PrivacyError;
 use super::cipher::{Keys, Kind, ProjectKey};
 use super::wrap::WrappedKey;
 
-/// A new key for this many fits in one entry.
+/// The most holders. A new key, wrapped for this many, fits in one entry.
 pub(super) const MOST_HOLDERS: usize = 400;
 
-/// A recovery of a ring may lose its last updates, so this many entries are kept whole, to be appended again.
+/// How many of the last entries are kept whole. A ring's recovery may lose its last updates, and these can then be
+/// appended again.
 const RECENT_ENTRIES: usize = 8;
 
-/// What a holder of the key may do to the keyring. Whether a member may write is for the ring to say.
+/// What a holder of the key may do to the keyring. The right to write files is separate, and the ring enforces it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
     Member,
     Owner,
-    /// An owner whose secret is in a file.
+    /// An owner whose secret key is kept in a file, for use when other keys are lost.
     Recovery,
 }
 
@@ -71,14 +74,15 @@ struct Generation {
 struct Entry {
     author: PublicKey,
     parent: Parent,
-    /// With a new key, `holders` are all that there are. So nobody leaves without a change of key.
+    /// With a new key, `holders` lists every holder, and otherwise only the additions and changes. So nobody can be
+    /// removed without a change of key.
     new_key: Option<Generation>,
     holders: BTreeMap<PublicKey, (Role, WrappedKey)>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Parent {
-    /// With the author's key, these make the project's id.
+    /// The first entry. With the author's key, these fields hash to the project's id.
     Founding {
         name: String,
         salt: u64,
@@ -130,17 +134,18 @@ impl Keyring {
         Some(self.recent.iter().skip(self.recent.len().checked_sub(missing)?))
     }
 
-    /// Where to read the log from: at the last valid entry, which must still be there.
+    /// Where to resume reading the log: at the last valid entry, so that the reader can check that it is still
+    /// there.
     pub fn position(&self) -> u64 {
         self.recent.back().map_or(0, |(position, _)| *position)
     }
 
-    /// Whether this, found at [`Self::position`], is what was there before.
+    /// Whether `found`, the log's entry at [`Self::position`], is still this keyring's last entry.
     pub fn ends_with(&self, found: Option<&Blob>) -> bool {
         self.recent.back().is_none_or(|(_, last)| found == Some(last))
     }
 
-    /// Takes in the log's entry at this position, and says whether it is valid. If not, nothing changes.
+    /// Applies the log's entry at this position, and returns whether it is valid. An invalid entry changes nothing.
     pub fn apply(&mut self, verifier: &Verifier, position: u64, bytes: &[u8]) -> bool {
         let Ok((entry, signature)) = borsh::from_slice::<(Entry, Signature)>(bytes) else { return false };
         let hash = self.hash(position, &entry);
@@ -166,7 +171,7 @@ impl Keyring {
         true
     }
 
-    /// Whether the entry follows our last, and its author could make it there.
+    /// Whether the entry follows our last entry, and its author is the founder or a current owner.
     fn is_by_an_owner(&self, entry: &Entry) -> bool {
         match (&entry.parent, self.entries.last()) {
             (Parent::Founding { name, salt }, None) => {
@@ -204,7 +209,7 @@ impl Keyring {
         Ok(Keys(keys))
     }
 
-    /// The first entry. `secret` is random.
+    /// Makes the first entry. `secret` must be random, and becomes the project's key.
     pub fn found(
         &self,
         project: &Project,
@@ -222,8 +227,8 @@ impl Keyring {
         Ok(self.sign(founder, position, &entry))
     }
 
-    /// These changes, and the removal of the recovery keys of anyone who stops being an owner by them. She may have
-    /// kept the file.
+    /// Adds to these changes the removal of every recovery key whose maker stops being an owner. That person may
+    /// have kept the key's file.
     pub fn with_consequences(
         &self,
         mut changes: BTreeMap<PublicKey, Option<Role>>,
@@ -232,7 +237,7 @@ impl Keyring {
             holder.role == Role::Recovery
                 && matches!(changes.get(&holder.added_by), Some(None | Some(Role::Member)))
         };
-        // A recovery key may have made another.
+        // Repeat, since one recovery key may have made another.
         while let Some((user, _)) = self
             .holders
             .iter()
@@ -243,9 +248,11 @@ impl Keyring {
         changes
     }
 
-    /// The entry that makes these changes. If one is a removal, the random `secret` becomes the project's key.
+    /// Makes the entry for these changes. If any of them is a removal, the random `secret` becomes the project's
+    /// key.
     ///
-    /// ⚠ That holds for a user who is no holder too. An entry that the ring refused has still given its key away.
+    /// ⚠ That is so even if the removed user is not a holder. An entry that the ring refused may still have
+    /// revealed the key to that user.
     pub fn change(
         &self,
         owner: &SecretKey,
@@ -290,7 +297,7 @@ impl Keyring {
     }
 }
 
-/// Whether holders with these roles can go on changing the key.
+/// Whether a keyring with these roles can still change its key: it has an owner, and not too many holders.
 fn are_valid(mut roles: impl ExactSizeIterator<Item = Role>) -> bool {
     roles.len() <= MOST_HOLDERS && roles.any(|role| role != Role::Member)
 }
@@ -313,7 +320,7 @@ impl FromStr for Fingerprint {
     }
 }
 
-/// What an attacker can sign who has a key of their own, and ignores the rules.
+/// For tests: an entry that an attacker signs with their own key, ignoring the rules.
 #[cfg(test)]
 impl Keyring {
     pub(super) fn forge(

@@ -81,7 +81,7 @@ fn no_two_inputs_share_a_salt() {
     assert_eq!(BTreeSet::from(salts).len(), inputs.len());
 }
 
-/// Old files can be read only for as long as this holds.
+/// Pins the format. If this test fails, files that were saved earlier can no longer be read.
 #[test]
 fn the_bytes_of_an_encrypted_file() {
     let (roots, _) = build(&keys(1), &noise(3 * CHUNK_BYTES));
@@ -223,7 +223,8 @@ fn a_removal_changes_the_key_and_a_newcomer_gets_all_the_earlier_ones() {
     let kept = secrets(&keyring, ATTACKER).unwrap();
     change(&mut keyring, FOUNDER, &[(ATTACKER, None)]).unwrap();
     assert_eq!(secrets(&keyring, ATTACKER), Err(PrivacyError::NoKey));
-    // Again, since a share that the ring refused has given the key to someone who is no holder.
+    // Remove the user again. The key must change even for a non-holder, to whom a refused share may have revealed
+    // it.
     change(&mut keyring, FOUNDER, &[(ATTACKER, None)]).unwrap();
     change(&mut keyring, FOUNDER, &[(COLLEAGUE, Some(Role::Member))]).unwrap();
     let all = secrets(&keyring, COLLEAGUE).unwrap();

@@ -1,6 +1,7 @@
-//! What a client remembers of private projects: which one each name means, and each keyring as far as it was verified.
+//! What a client remembers of private projects: which project each name means, and each keyring as far as it has
+//! been verified.
 //!
-//! Several commands and gateways may share a profile, so every change is a merge, and none goes backward.
+//! Several commands and gateways may share a profile. So every change is a merge, and no merge goes backward.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ pub(crate) struct Trust {
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Pin {
-    /// `None` once the user has had the name forgotten.
+    /// `None` after `keel project forget`.
     project: Option<ProjectId>,
     /// Counts the changes of this pin, so that a merge keeps the latest.
     revision: u64,
@@ -30,7 +31,7 @@ struct Pin {
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Known {
     pub keyring: Arc<Keyring>,
-    /// When the user last vouched for this keyring with a fingerprint.
+    /// When the user last accepted this keyring, usually by checking a fingerprint.
     pub accepted: Option<Time>,
 }
 
@@ -61,7 +62,7 @@ impl Trust {
         self.names.insert(name.into(), Pin { project, revision });
     }
 
-    /// Frees the name, and takes the project that it meant to be removed.
+    /// Frees the name, and records its project as removed.
     pub fn forget(&mut self, name: &str, now: Time) {
         let project = self.pinned(name);
         self.pin(name, None);
@@ -70,7 +71,7 @@ impl Trust {
         self.forgotten.extend(project.filter(|_| !is_in_use).map(|project| (project, now)));
     }
 
-    /// Whether the user has had this project forgotten, and has not accepted it since.
+    /// Whether the user has run `keel project forget` on this project, and has not accepted it since.
     pub fn is_forgotten(&self, project: ProjectId) -> bool {
         self.forgotten.get(&project).copied() > self.keyring(project).and_then(|known| known.accepted)
     }
@@ -79,7 +80,8 @@ impl Trust {
         self.keyrings.get(&project)
     }
 
-    /// Keeps the longer keyring. Of two that have forked, it keeps ours unless the user accepted the other later.
+    /// Keeps the longer keyring. If the two have forked, it keeps ours, unless the user accepted the other more
+    /// recently.
     pub fn learn(&mut self, project: ProjectId, other: Known) {
         let ours = self.keyrings.entry(project).or_insert_with(|| other.clone());
         let is_better = other.keyring.extends(&ours.keyring) || other.accepted > ours.accepted;
@@ -89,7 +91,7 @@ impl Trust {
         ours.accepted = ours.accepted.max(other.accepted);
     }
 
-    /// Where neither is the later, ours stays.
+    /// Keeps the later of each item. In a tie, ours stays.
     pub fn merge(&mut self, other: &Self) {
         for (name, pin) in &other.names {
             if self.names.get(name).is_none_or(|ours| ours.revision < pin.revision) {

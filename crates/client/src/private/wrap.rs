@@ -19,7 +19,7 @@ pub(super) struct WrappedKey {
 }
 
 impl WrappedKey {
-    /// `None` unless `user` is a key that someone can hold alone.
+    /// `None` if `user` is not a valid key, or is a weak key that anyone could use.
     pub fn new(project: ProjectId, key: &ProjectKey, user: &PublicKey) -> Option<Self> {
         let point = CompressedEdwardsY(user.0).decompress().filter(|_| !user.is_weak())?;
         let receiver = HpkePublicKey(point.to_montgomery().0.into());

@@ -1,11 +1,12 @@
-//! Going round members that pass chunks on slowly, without ever being silent.
+//! Routing uploads around members that relay chunks slowly, but never slowly enough to time out.
 //!
-//! A slow member looks like a slow link, and one hop is always the slowest. So a detour is an experiment.
+//! A slow member looks the same as a slow link, and some hop is always the slowest. So each detour is an
+//! experiment.
 //!
-//! - While chunks are slow, both ends of the hop where they wait longest are given none to pass on.
-//!   That is done up to f times, since each such hop may hide the next.
-//! - If f detours have not doubled the rate, the links are just slow. The upload goes back to the
-//!   cheapest way, and tries again only if its rate halves.
+//! - While chunks are slow, the members at both ends of the slowest hop stop relaying. That is repeated up to f
+//!   times, since one slow hop may hide another.
+//! - If f detours have not doubled the rate, the links themselves are slow. The upload returns to the cheapest
+//!   plan, and tries detours again only if its rate halves.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,29 +16,29 @@ use keel_proof::ServerId;
 
 use super::window::PROMPT;
 
-/// How long a way is used before it is judged.
+/// How long chunks must have been in flight under one plan before the plan is judged.
 const SAMPLE_TIME: Duration = Duration::from_secs(3);
 
-/// How long a judgement stands.
+/// How long a judgement is remembered.
 const MEMORY: Duration = Duration::from_secs(120);
 
-/// The members at the ends of a hop. The first hop has one.
+/// The members at the two ends of a hop. The first hop starts at the client, so it has only one.
 pub(super) type Hop = Vec<ServerId>;
 
-/// How one chunk reached a quorum.
+/// The timing of one chunk that has reached a quorum.
 pub(super) struct ChunkTiming {
     pub began: Instant,
     pub bytes: u64,
     pub slowest: Hop,
 }
 
-/// What a client has learnt of the ways through one ring. Rates are in bytes a second.
+/// The detours that a client takes in one ring. Rates are in bytes a second.
 #[derive(Default)]
 pub(crate) struct Detours {
     avoided: Vec<Hop>,
     /// The rate before the first detour.
     direct: u64,
-    /// The rate for which we have settled.
+    /// The rate that was accepted when the last experiment ended.
     usual: Option<u64>,
     judged: Instant,
     sample: Sample,
@@ -45,11 +46,11 @@ pub(crate) struct Detours {
 
 #[derive(Default)]
 struct Sample {
-    /// The time in which some chunk was under way, and when that last ended.
+    /// The total time during which some chunk was in flight, and when the last chunk arrived.
     busy: Duration,
     busy_until: Instant,
     bytes: u64,
-    /// The bytes that were slow, by where they waited longest.
+    /// The bytes of slow chunks, by the hop at which each chunk waited longest.
     slow: BTreeMap<Hop, u64>,
 }
 
@@ -62,7 +63,7 @@ impl Detours {
         if now >= self.judged + MEMORY {
             *self = Self { judged: timing.began, ..Self::default() };
         }
-        // It took the way that has been judged already.
+        // This chunk followed a plan that has already been judged.
         if timing.began < self.judged {
             return;
         }
@@ -101,7 +102,7 @@ impl Sample {
         }
     }
 
-    /// With the rate. `None` unless a quarter of the bytes were slow.
+    /// The slowest hop, and the sample's rate. `None` unless at least a quarter of the bytes were slow.
     fn bottleneck(self) -> Option<(Hop, u64)> {
         let is_slow = 4 * self.slow.values().sum::<u64>() >= self.bytes;
         let (hop, _) = self.slow.into_iter().max_by_key(|(_, bytes)| *bytes).filter(|_| is_slow)?;
@@ -115,8 +116,8 @@ mod tests {
 
     const FAULTS: usize = 2;
 
-    /// Uploads for a minute. Each detour in turn meets the next of these rates, in MB/s.
-    /// Returns how many hops are avoided at the end, and for how many seconds any was.
+    /// Uploads for a minute. With n hops avoided, the rate is `rates[n]` MB/s. Returns how many hops are avoided at
+    /// the end, and for how many seconds any hop was avoided.
     fn upload(detours: &mut Detours, from_s: u64, rates: [u64; FAULTS + 1]) -> (usize, u64) {
         let mut seconds = 0;
         for second in (from_s..from_s + 60).step_by(2) {

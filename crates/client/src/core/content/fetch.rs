@@ -1,4 +1,4 @@
-//! Reading one chunk, or a range of one. Its hash is known already, so any server's bytes will do.
+//! Reading one chunk, or a range of one. The chunk's hash is already known, so any server may supply the bytes.
 
 use std::time::Duration;
 
@@ -13,8 +13,8 @@ use crate::core::task::Ctx;
 use crate::core::{Done, Session};
 use crate::{Error, ServerError};
 
-/// A hedge moves the bytes twice, so a server gets time to dial its source, and for the bytes ahead
-/// in the queue to move at 2 MB a second.
+/// A hedged fetch moves the bytes twice, so the hedge waits longer than for a small read. The server gets
+/// `DIAL_TIME` to connect to its source, and `BYTE_NANOS` for each byte that is queued ahead (2 MB a second).
 const DIAL_TIME: Duration = Duration::from_millis(300);
 const BYTE_NANOS: u64 = 500;
 const LONGEST_ALLOWANCE: Duration = Duration::from_secs(4);

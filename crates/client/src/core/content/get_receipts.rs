@@ -1,7 +1,7 @@
-//! Gathering receipts for some content from a quorum of the ring.
+//! Gathering receipts for large content from a quorum of the ring.
 //!
-//! If the content is one chunk, it goes to the entry member at the same time, and is pushed on from
-//! there. When that is late, it is sent to each member directly.
+//! Content of a single chunk is sent at the same time to the entry member, which relays it to the others. If that
+//! is late, the client sends the chunk to each member directly.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,17 +19,17 @@ use crate::core::task::{Ctx, Step, Task};
 use crate::core::{Done, Session};
 use crate::{Error, ServerError};
 
-/// What a byte may take to be sent, relayed and synced before it is late: 5 MB a second.
+/// The time allowed for each byte to be sent, relayed and synced: 5 MB a second.
 const BYTE_TIME: Duration = Duration::from_nanos(200);
 
 pub(crate) struct GetReceipts {
     quorum_call: QuorumCall,
     content: Content,
-    /// If the content is one chunk, which the members may not have.
+    /// The content itself, if it is a single chunk that the members may not have yet.
     bytes: Option<Blob>,
-    /// The members that have said that the bytes arrived.
+    /// The members that have confirmed that they hold `bytes`.
     holders: BTreeSet<ServerId>,
-    /// Those that could get a chunk from nobody.
+    /// The members that lack part of the content, and could not fetch it from any peer.
     lacking_chunks: BTreeSet<ServerId>,
     receipts: BTreeMap<ServerId, Receipt>,
 }
@@ -63,7 +63,8 @@ impl GetReceipts {
         enough.then(|| Ok(Done::Receipts(self.receipts.values().cloned().collect())))
     }
 
-    /// One receipt that the ring would not take spoils the update, so it must outlast any request.
+    /// Verifies a receipt, and checks that it lasts longer than any request. The ring refuses a whole update if one
+    /// of its receipts is invalid or has expired.
     fn check(&self, ctx: &Ctx, from: ServerId, receipt: &Receipt) -> Result<(), ServerError> {
         let QuorumCall { committee, project, .. } = &self.quorum_call;
         if receipt.server != from || receipt.epoch != committee.epoch {
@@ -92,7 +93,8 @@ impl GetReceipts {
         }
     }
 
-    /// The first round rests on the entry member.
+    /// A member declined or became unreachable. The next round starts at once if this was the first round's entry
+    /// member, or if the epoch has changed.
     fn failed(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
         let stuck = self.quorum_call.rounds == 1 && server == self.quorum_call.relay_plan.entry;
         if stuck || self.quorum_call.is_outdated(ctx) { self.advance(ctx) } else { None }

@@ -1,9 +1,10 @@
-//! Content that is too large to ride in a batch.
+//! Saving and reading content that is too large to travel in a batch.
 //!
-//! To save it, each chunk is [`PutChunk`]ed on a quorum of the ring, receipts are [`GetReceipts`]ed for the whole,
-//! and the update goes with them ([`Save`]). A file of one chunk is sent along with its claim, which
-//! then takes about one round trip. To read it, each chunk is [`Fetch`]ed. A [`Window`] says how many
-//! chunks to move at a time, and [`Detours`] which members are too slow to pass them on.
+//! A save has three steps. [`PutChunk`] stores each chunk on a quorum of the ring, [`GetReceipts`] gathers receipts
+//! for the whole content, and [`Save`] submits the update with those receipts. For a file of one chunk the first
+//! two steps are combined, and take about one round trip. [`Fetch`] reads a chunk.
+//!
+//! A [`Window`] limits the bytes in flight, and [`Detours`] finds members that relay chunks too slowly.
 
 mod detours;
 mod fetch;

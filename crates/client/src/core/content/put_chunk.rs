@@ -1,8 +1,9 @@
-//! Getting one chunk of a large file onto a quorum of the ring.
+//! Storing one chunk of a large file on a quorum of the ring.
 //!
-//! It is offered to the entry member, and sent only if that member lacks it: so an upload resumes, and
-//! an edited file sends only what is new. The others are then told where to pull it from. The bytes are
-//! kept until 2f+1 members say that they hold them, since any f may have thrown them away.
+//! The client offers the chunk's hash to the entry member, and sends the bytes only if that member lacks them. So
+//! an interrupted upload resumes, and an edited file sends only its new chunks. The other members are then told
+//! which peer to pull the chunk from. The client keeps the bytes until 2f+1 members say that they hold them, since
+//! f members may be lying.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,10 +21,10 @@ use crate::Error;
 use crate::core::task::{Ctx, Step, Task};
 use crate::core::{Done, Session};
 
-/// For the entry member to answer an offer, on a link that may have to be dialled.
+/// The time allowed for the entry member to answer an offer, including the time to connect.
 const OFFER_TIME: Duration = Duration::from_millis(1500);
 
-/// For the bytes to move. Members work around a silent relay by themselves in less.
+/// The time allowed for the bytes to move. Members get around a silent relay by themselves in less time.
 const MOVE_TIME: Duration = Duration::from_secs(5);
 
 pub(crate) struct PutChunk {
@@ -31,15 +32,19 @@ pub(crate) struct PutChunk {
     chunk: Chunk,
     stage: Stage,
     began: Instant,
-    /// With when each said so.
+    /// The members that say that they hold the chunk, and when each said so.
     holders: BTreeMap<ServerId, Instant>,
-    /// Those that were behind when it began to spread, or could get it from nobody, and will not fetch it unless asked again.
+    /// The members that declined this round's offer, because they were behind or found no source. They will not
+    /// fetch the chunk unless it is offered again.
     behind: BTreeSet<ServerId>,
-    /// Whether this round will have waited in vain for the bytes to move, and how many have.
+    /// `waiting` is set while this round waits for the bytes to move. `overdue` counts the rounds in which that
+    /// wait timed out, and each of them lengthens the next wait.
     waiting: bool,
     overdue: u32,
 }
 
+/// How far the current round has got: the hash was offered to the entry member, the bytes were sent to it, or the
+/// other members were told to pull them.
 #[derive(PartialEq, Eq)]
 enum Stage {
     Offered,
@@ -110,7 +115,8 @@ impl PutChunk {
         None
     }
 
-    /// A chunk that needed more rounds has had its relays blamed already.
+    /// Reports the chunk's timing to [`Detours`](super::detours::Detours). A chunk that needed a second round is
+    /// left out, since its relays have already been blamed.
     fn note_timing(&self, ctx: &mut Ctx, last: ServerId) {
         let (QuorumCall { committee, relay_plan, rounds: 1, .. }, now) = (&self.quorum_call, ctx.now.instant)
         else {
@@ -131,6 +137,7 @@ impl PutChunk {
         self.stage == Stage::Spreading && absent.count() > committee.faults()
     }
 
+    /// Ends the round after a short pause, without waiting for its timeout.
     fn hurry(&mut self, ctx: &mut Ctx) {
         self.waiting = false;
         self.quorum_call.wake = self.quorum_call.wake.min(self.quorum_call.after_a_pause(ctx));
@@ -143,12 +150,12 @@ impl Task for PutChunk {
             self.quorum_call.blame(ctx, |server| self.holders.contains_key(&server));
         }
         self.overdue += u32::from(std::mem::take(&mut self.waiting));
-        // Whoever says that they hold it has had the chance to pass it on.
+        // A member that holds the chunk has had its chance to relay it, so the new plan prefers the others.
         self.quorum_call.next_round(ctx, |server| self.holders.contains_key(&server));
         self.stage = Stage::Offered;
         self.offer(ctx, self.quorum_call.relay_plan.entry);
-        // One of f+1 holders is honest. With fewer, the rest would search in vain, and be waiting for a silent
-        // member when the chunk does arrive.
+        // Among f+1 holders, one is honest. With fewer holders, the other members might search in vain, and still
+        // be waiting for a silent member when the chunk does arrive.
         if self.holders.len() > self.quorum_call.committee.faults() {
             self.offer_to_the_rest(ctx);
         }

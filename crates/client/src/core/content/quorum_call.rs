@@ -1,4 +1,5 @@
-//! Asking a ring's depots for something until a quorum has done it, in rounds.
+//! What [`PutChunk`](super::PutChunk) and [`GetReceipts`](super::GetReceipts) share: asking a ring's members in
+//! rounds until a quorum has answered, with a new relay plan for each round.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,13 +16,13 @@ use crate::core::Session;
 use crate::core::task::{Ctx, ServerErrors};
 use crate::{Error, ServerError};
 
-/// How long a member that held an upload up is given no chunks to pass on.
+/// How long a member that delayed an upload is not used as a relay.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
 
 const FIRST_PAUSE: Duration = Duration::from_millis(400);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
-/// A refusal is believed only when it lasts, since a member may not yet have heard of a new right.
+/// Refusals end the task only after this many rounds, since a member may not have heard of a new right yet.
 const ROUNDS_BEFORE_GIVING_UP: u32 = 3;
 
 pub(super) struct QuorumCall {
@@ -30,10 +31,10 @@ pub(super) struct QuorumCall {
     pub committee: Arc<Committee>,
     shape: Shape,
     pub relay_plan: RelayPlan,
-    /// How many have begun.
+    /// How many rounds have begun.
     pub rounds: u32,
     pub wake: Instant,
-    /// The members that refused in this round, for a reason that time is unlikely to mend.
+    /// The members that refused in this round for a reason that is unlikely to go away, such as a full disk.
     refusers: BTreeSet<ServerId>,
     server_errors: ServerErrors,
 }
@@ -54,7 +55,7 @@ impl QuorumCall {
         })
     }
 
-    /// Plans around the members that held up the last round, and around those to be `passed_over`.
+    /// Begins a round. Its plan avoids, as relays, the members that were blamed and those that are `passed_over`.
     pub fn next_round(&mut self, ctx: &mut Ctx, passed_over: impl Fn(ServerId) -> bool) {
         if self.rounds > 0 {
             self.committee = Arc::clone(ctx.cluster_view.committee(self.committee.ring));
@@ -64,17 +65,19 @@ impl QuorumCall {
         self.refusers.clear();
     }
 
+    /// Stops using, as relays, the members that may have delayed this round. `prompt` says who answered in time.
     pub fn blame(&self, ctx: &mut Ctx, prompt: impl Fn(ServerId) -> bool) {
         for server in self.relay_plan.suspects(self.committee.faults(), prompt) {
             ctx.cluster_view.poor_relays.ban(ctx.now.instant, server, PASSED_OVER_FOR);
         }
     }
 
-    /// When a round that fails quickly may be followed by the next.
+    /// The earliest time at which the next round may begin, if this round fails quickly.
     pub fn after_a_pause(&self, ctx: &mut Ctx) -> Instant {
         ctx.back_off(FIRST_PAUSE, self.rounds.saturating_sub(1), LONGEST_PAUSE)
     }
 
+    /// Whether the ring has entered a new epoch since this round began.
     pub fn is_outdated(&self, ctx: &Ctx) -> bool {
         ctx.cluster_view.committee(self.committee.ring).epoch > self.committee.epoch
     }
@@ -104,7 +107,7 @@ impl QuorumCall {
         self.note(ctx, from, server_error);
     }
 
-    /// Whether too many refuse for a quorum to be left.
+    /// Whether so many members refuse that no quorum is left.
     pub fn is_blocked(&self) -> bool {
         self.refusers.len() > self.committee.faults()
     }
@@ -113,6 +116,7 @@ impl QuorumCall {
         self.rounds >= ROUNDS_BEFORE_GIVING_UP && self.is_blocked()
     }
 
+    /// The error to report, which says what each member that is not `done` did.
     pub fn failure(&self, ctx: &Ctx, done: impl Fn(ServerId) -> bool) -> Error {
         let awaited = self.committee.servers().filter(|server| !done(*server));
         let mut report = self.server_errors.report(ctx.cluster_view, awaited);
@@ -134,7 +138,8 @@ fn plan(
             && !ctx.cluster_view.detours.get(&committee.ring).is_some_and(|it| it.avoids(now, server))
             && !passed_over(server)
     };
-    // Or the nearest member would be the entry whatever it did, and could get the rest blamed for ever.
+    // If every member is under suspicion, forget the suspicions. Otherwise the nearest member would always be the
+    // entry, however it behaved, and could get the others blamed for ever.
     if !committee.servers().any(|server| is_fit(ctx, server)) {
         committee.servers().for_each(|server| ctx.cluster_view.poor_relays.lift(server));
         ctx.cluster_view.detours.remove(&committee.ring);

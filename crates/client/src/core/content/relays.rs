@@ -1,6 +1,6 @@
-//! The way that an upload takes: into the nearest member, and on from member to member.
+//! The path of an upload: to the nearest member, which is called the entry, and then from member to member.
 //!
-//! Members join the way one by one, each where it is cheapest.
+//! The plan is built greedily. Each step adds the member that is cheapest to reach.
 
 use std::time::Duration;
 
@@ -11,22 +11,22 @@ use super::detours::Hop;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Shape {
-    /// Soonest, for one chunk. A hop costs its own delay, which alone would cross each ocean once, plus half
-    /// the delay before it, which keeps the detours short.
+    /// The lowest latency, for a single chunk. A hop costs its own delay plus half the delay before it. The first
+    /// term makes the bytes cross each ocean only once, and the second keeps paths short.
     Tree,
-    /// Most bytes a second, for many chunks: no member's uplink carries them twice.
+    /// The highest throughput, for many chunks: no member sends a chunk twice.
     Chain,
 }
 
 pub(super) struct RelayPlan {
     pub entry: ServerId,
     pub relays: Vec<Relay>,
-    /// When the network alone would have brought a quorum's replies.
+    /// The network delay until a quorum's replies have reached the client.
     pub quorum_time: Duration,
 }
 
 impl RelayPlan {
-    /// Only the members that are `fit` pass chunks on, unless none is.
+    /// Only members that are `fit` relay chunks. If no member is fit, the nearest sends to all the others.
     pub fn plan(
         shape: Shape,
         committee: &Committee,
@@ -62,11 +62,12 @@ impl RelayPlan {
         Self { entry: entry.server, relays, quorum_time: replies[committee.quorum() - 1] }
     }
 
+    /// The member from which `server` gets the chunks. `None` for the entry.
     pub fn source_of(&self, server: ServerId) -> Option<ServerId> {
         self.relays.iter().find(|relay| relay.to == server).map(|relay| relay.from)
     }
 
-    /// The hop that took longest on the way to `last`, by the time that the chunk took to reach each member.
+    /// The slowest hop on the path to `last`. `reached` gives the time that the chunk took to reach each member.
     pub fn slowest_hop(&self, last: ServerId, reached: impl Fn(ServerId) -> Duration) -> Hop {
         let hops =
             std::iter::successors(Some(last), |to| self.source_of(*to)).map(|to| match self.source_of(to) {
@@ -76,8 +77,9 @@ impl RelayPlan {
         hops.max().expect("there is a hop to every member").1
     }
 
-    /// Who may be to blame, when the members that are not `prompt` were late. The entry member is
-    /// the cheapest way in, so it keeps its place unless it is late itself, or its hops fail: all, or more than f.
+    /// The members that may have caused a delay: both ends of each hop from a `prompt` member to a late member. The
+    /// entry is the client's cheapest way in, so it is blamed only if it is late itself, or if all its hops or more
+    /// than f of them failed.
     pub fn suspects(&self, faults: usize, prompt: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
         if !prompt(self.entry) {
             return vec![self.entry];

@@ -1,7 +1,7 @@
-//! A save of large content: receipts first, and then the update.
+//! A save of large content: first gather receipts, and then submit the update.
 //!
-//! Receipts travel outside the signed bytes. If the ring will not take them, because they have expired
-//! or a member has been replaced, new ones are claimed for the same request.
+//! Receipts travel outside the signed bytes. So if the ring rejects them, because they have expired or a member has
+//! been replaced, the client gathers new receipts for the same request.
 
 use keel_machine::Instant;
 use keel_proof::ServerId;
@@ -14,7 +14,7 @@ use crate::core::save::update::Update;
 use crate::core::task::{Ctx, Step, Task};
 use crate::core::{Done, Session, SignedUpdate};
 
-/// After this many, the receipts are not what the ring objects to.
+/// After this many new sets of receipts, the ring must be objecting to something else.
 const RENEWALS: u32 = 3;
 
 pub(crate) struct Save {
@@ -38,6 +38,7 @@ impl Save {
         Ok(Self { session, prepared, content, phase, is_getting_receipts, renewals: 0 })
     }
 
+    /// Handles the result of the current phase. When a phase ends and the save does not, the other phase begins.
     fn follow(&mut self, ctx: &mut Ctx, step: Step) -> Step {
         match step? {
             Ok(Done::Receipts(receipts)) => self.prepared.set_receipts(receipts),
@@ -52,7 +53,7 @@ impl Save {
         self.advance(ctx)
     }
 
-    /// A request that once had receipts may have reached the ring.
+    /// Turns "not stored" into "unknown" if the request once had receipts, since it may then have reached the ring.
     fn unknown_if_submitted(&self, error: Error) -> Error {
         match error {
             Error::NotStored(report) if self.prepared.has_receipts() => {
@@ -78,7 +79,7 @@ fn phase(
     })
 }
 
-/// The slower members are still answering the claim when the update goes out.
+/// Slow members may still be answering [`GetReceipts`] after the update has been sent, under the same tag.
 fn is_reply_to_an_upload(reply: &Reply) -> bool {
     matches!(
         reply,

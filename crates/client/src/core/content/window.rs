@@ -1,5 +1,5 @@
-//! How many bytes of a transfer may be under way: enough to fill a long path, and few enough on a slow
-//! one that no chunk waits until it looks lost.
+//! How many bytes of a transfer may be in flight. The window must be wide enough to fill a long path, and narrow
+//! enough on a slow path that no chunk queues until it times out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,25 +10,26 @@ const MIB: u64 = 1024 * 1024;
 const NARROWEST: u64 = 2 * MIB;
 const FIRST: u64 = 8 * MIB;
 
-/// It carries 280 MB/s down a chain and back in 300 ms, and bounds the memory of a client's transfers.
+/// Enough for 280 MB/s over a path of 300 ms. It also bounds the memory of all a client's transfers together.
 const WIDEST: u64 = 80 * MIB;
 
-/// A chunk that takes longer than this was mostly queueing.
+/// A chunk that takes longer than this spent most of the time in a queue.
 pub(super) const PROMPT: Duration = Duration::from_millis(1500);
 
-/// A chunk that takes less than this came from nearby. More at a time would only overflow the processor's caches.
+/// A chunk that takes less than this came from nearby. A wider window would only overflow the processor's caches.
 const NEAR: Duration = Duration::from_millis(25);
 
-/// The least that a chunk counts for, so that a file of tiny chunks is not all asked for at once.
+/// Each chunk counts as at least this many bytes, so that a file of tiny chunks is not requested all at once.
 const LIGHTEST: u64 = 128 * 1024;
 
-/// One client's windows. Those that have grown divide the widest between them.
+/// All of one client's windows. Those that have grown share [`WIDEST`] equally, and the `Arc` counts them.
 #[derive(Default)]
 pub struct Windows(Arc<()>);
 
+/// The window of one upload or download.
 pub struct Window<'a> {
     among: &'a Windows,
-    /// Counts it among those that have grown.
+    /// Held while this window has grown, so that [`Windows`] counts it.
     share: Option<Arc<()>>,
     flow: flow::Window,
 }
@@ -49,12 +50,13 @@ impl Window<'_> {
         self.flow.has_room()
     }
 
-    /// Returns all that is now under way.
+    /// Starts a chunk. Returns the total bytes now in flight.
     pub fn begin(&mut self, bytes: u64) -> u64 {
         self.flow.begin(bytes);
         self.flow.under_way()
     }
 
+    /// Finishes a chunk, and adjusts the width by the time that the chunk took.
     pub fn end(&mut self, bytes: u64, took: Duration) {
         let (feedback, narrowest) = if took >= PROMPT {
             (Feedback::Queued, NARROWEST)
@@ -73,7 +75,7 @@ impl Window<'_> {
 mod tests {
     use super::*;
 
-    /// Its width after many chunks, which take these times in turn.
+    /// The window's width after many chunks, whose times cycle through `waits_ms`.
     fn after(window: &mut Window, waits_ms: &[u64]) -> u64 {
         for wait in waits_ms.iter().cycle().take(1000) {
             while window.has_room() {

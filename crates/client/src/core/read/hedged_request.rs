@@ -1,8 +1,9 @@
-//! A task that puts one [`Question`] to the servers of a [`Route`](super::route::Route): one at a time, in rounds.
+//! A task that puts one [`Question`] to the servers of a [`Route`](super::route::Route), one at a time and in
+//! rounds.
 //!
-//! A server that is late stays asked, so the first good answer wins, whoever sends it. What one read can cost is
-//! bounded, whatever is late and however many clients there are. In its 10 s it sends at most 22 requests, and at
-//! most 9 unless servers refuse it:
+//! A request to a late server is not cancelled, so the first valid answer wins, whoever sends it. The cost of one
+//! read is bounded, however many servers are late. In its 10 s a read sends at most 22 requests, and at most 9
+//! unless servers refuse it:
 //!
 //! | requests | when |
 //! |---|---|
@@ -26,30 +27,30 @@ use crate::core::Done;
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
 use crate::{Error, FailureReport, ServerError};
 
-/// Between two rounds of the servers.
+/// The pause after every server of the route has been asked. It doubles with each round.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// How long a server may keep a read in its queue. By then the read has gone to another server, however busy the first is.
+/// How long a server may keep a read in its queue. After that time the client has asked another server anyway.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
-/// Of that time and of the slack, which double with each late server.
+/// That time and the slack both double with each late server, up to this many times.
 const MOST_DOUBLINGS: usize = 3;
 
-/// Enough to get past every server that a route has at the reader's own site.
+/// The retries that need no pause. They are enough to get past every server at the reader's own site.
 const PROMPT_RETRIES: u32 = 4;
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
-/// What any one server can answer, since the answer proves itself.
+/// A request that any single server can answer, since the client can verify the answer.
 pub(crate) trait Question: Send {
     fn user(&self) -> PublicKey;
 
-    /// `patience` is how long the message is worth keeping in a server's queue.
+    /// The request. A server should drop it after `patience` in its queue.
     fn message(&self, ctx: &Ctx, patience: Duration) -> Message;
 
-    /// The result that a reply proves, or else what is wrong with it.
+    /// The result that a reply proves, or else what is wrong with the reply.
     fn judge(&self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError>;
 
-    /// The deadline has passed.
+    /// The error to report once the deadline has passed.
     fn unanswered(&self, _: &Ctx, report: FailureReport) -> Error {
         report.into_failed_read()
     }
@@ -60,10 +61,10 @@ pub(crate) struct HedgedRequest<Q> {
     ring: RingId,
     fresh: bool,
     round: u32,
-    /// It counts against these only if another answers in time. Otherwise a general slowdown would drive
-    /// a site's reads from its secondaries to its primary.
+    /// The servers that were late. That is held against them only if another server answers in time. Otherwise a
+    /// general slowdown would drive a site's reads from its secondaries to its primary.
     late: Vec<ServerId>,
-    /// In this round, with when.
+    /// The servers asked in this round, and when.
     asked: Vec<(ServerId, Instant)>,
     /// The server asked last, until it is late or fails.
     awaited: Option<ServerId>,
@@ -71,7 +72,7 @@ pub(crate) struct HedgedRequest<Q> {
     timer: Option<HedgeTimer>,
     refusals: u32,
     wake: Instant,
-    /// What each server may take beyond what a small read does.
+    /// The extra time that each server gets for a large chunk. Zero for a small read.
     allowance: Duration,
     server_errors: ServerErrors,
 }
@@ -100,7 +101,8 @@ impl<Q: Question> Task for HedgedRequest<Q> {
         let idle = server_error == ServerError::Declined(Declined::Behind(None));
         self.server_errors.note(ctx, from, server_error);
         if self.awaited == Some(from) {
-            // One at our own site costs next to nothing to ask, and follows the ring only if it keeps being asked.
+            // This server does not follow the ring yet. At our own site, that is not held against it: asking it
+            // costs almost nothing, and it follows the ring only while it is being asked.
             if idle && ctx.cluster_view.route(self.ring, self.fresh).0.is_local(from) {
                 self.awaited = None;
             }
@@ -150,7 +152,7 @@ impl<Q: Question> HedgedRequest<Q> {
         Self { allowance, ..self }
     }
 
-    /// The server that was asked last has refused, lied or been cut off.
+    /// Moves on after the awaited server has refused, lied or become unreachable.
     fn retry(&mut self, ctx: &mut Ctx) {
         let now = ctx.now.instant;
         match self.awaited.take() {
@@ -195,6 +197,7 @@ impl<Q: Question> HedgedRequest<Q> {
             (Some(choice.server), hedges.asked(timer, choice.server, expected, slack));
     }
 
+    /// Updates the servers' records after `server` gave a valid answer.
     fn found(&self, ctx: &mut Ctx, server: ServerId) {
         let (Some(asked), Some(timer)) = (self.asked_at(server), &self.timer) else { return };
         let (now, (route, _)) = (ctx.now.instant, ctx.cluster_view.route(self.ring, self.fresh));
@@ -224,6 +227,7 @@ impl<Q: Question> HedgedRequest<Q> {
         route.servers().filter(tried).collect()
     }
 
+    /// The factor by which the slack and the queueing time have grown.
     fn patience(&self) -> u32 {
         1 << self.late.len().min(MOST_DOUBLINGS)
     }

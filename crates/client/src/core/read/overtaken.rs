@@ -1,7 +1,7 @@
 //! Reads that our site's member answered before the secondary that was asked first.
 //!
-//! A secondary that is merely busy answers soon after, and that is not held against it. If it were, a busy
-//! moment would move its readers to the member, and saves would wait behind them.
+//! A secondary that is merely busy answers soon afterwards, and is then not counted as having missed the read.
+//! Otherwise a busy moment would move its readers to the member, where saves would wait behind them.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,9 +10,10 @@ use keel_machine::Instant;
 use keel_proof::{RingId, ServerId};
 use keel_wire::Tag;
 
+/// How long after the member a secondary may answer without penalty.
 const GRACE: Duration = Duration::from_millis(40);
 
-/// Oldest first. Only hedged reads come here, and those are few.
+/// The late servers, each with the end of its grace, oldest first. Only hedged reads add entries, so there are few.
 #[derive(Default)]
 pub(crate) struct Overtaken(VecDeque<(Instant, LateServer)>);
 

@@ -1,8 +1,9 @@
-//! The parts of earlier answers that a server need not send again: a ring's last certificate, and nodes of its map.
+//! The parts of earlier answers that a server need not send again: each ring's last certificate, and nodes of its
+//! Merkle map.
 //!
-//! A read names what the client holds on the way to its file, and keeps those parts until it ends. So a server
-//! remembers nothing of a client, and a lost or late reply does no harm. A node is used only where a verified
-//! parent has its hash, so what is cached cannot change an answer.
+//! A read names the cached parts on the path to its file, and holds on to them until it ends. So a server keeps no
+//! state for a client, and a lost or late reply does no harm. A node is used only where a verified parent has its
+//! hash, so the cache cannot change an answer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +27,7 @@ pub(crate) struct ProofCache {
     bytes: usize,
 }
 
-/// What one read holds.
+/// The cached parts that one read has named to the server.
 #[derive(Default)]
 pub(crate) struct CachedParts {
     pub certificate: Option<Certificate>,

@@ -1,7 +1,7 @@
-//! A read: what a [`HedgedRequest`] asks of each server, and the evidence that it takes for an answer.
+//! A read: what a [`HedgedRequest`] asks of each server, and the checks that an answer must pass.
 //!
-//! The floor, the oldest stamp and the nonce are fixed when the read begins. Servers are told all
-//! three, so an answer that falls short of one is a lie.
+//! The floor, the oldest acceptable timestamp and the nonce are fixed when the read begins. Servers are told all
+//! three, so an answer that fails one of them is a lie.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,11 +24,11 @@ use crate::{Certified, Error, FailureReport, ServerError, Ticket};
 pub(crate) struct Read {
     session: Session,
     ring: RingId,
-    /// What picked the ring.
+    /// The key by which the ring was chosen.
     key: Key,
     query: Query,
     span: Option<Span>,
-    /// The newest epoch that the client or the user knew when the read began.
+    /// The newest epoch of the ring that the client knew when the read began.
     known: Epoch,
     floor: Floor,
     not_before: Time,
@@ -46,7 +46,8 @@ impl Read {
         recency: Recency,
     ) -> Result<HedgedRequest<Self>, Error> {
         let ring = ctx.cluster_view.ring_of(&key)?;
-        // ⚠ The user's floor for this key may be in a ring that we have not heard of.
+        // ⚠ The user's floor for this key may be in a child ring that this client has not heard of. Then only a
+        // fresh read is sure not to go backward.
         let saw_unknown_ring =
             session.saw_child_ring(|it| it.founded() == ring.founded() && !ctx.cluster_view.knows(it));
         let recency = if saw_unknown_ring { Recency::Fresh } else { recency };
@@ -94,8 +95,9 @@ impl Read {
             age = Duration::ZERO;
         }
         let (value, visited) = certificate.lookup_holding(query, &answer.proof, left_out)?;
-        // Rule S5. Both halves of a split hold outcomes and rights, but only the key's own half has the latest.
-        // ⚠ A header from before a split speaks for both halves, and the user may have seen more of the other.
+        // Rule S5. Both halves of a split hold outcomes and rights, but only the half with the key has the latest.
+        // ⚠ A header from before a split covers both halves, and the user may have seen newer state in the other
+        // half.
         if !header.range.contains(&self.key) || ctx.cluster_view.is_divided(&header.range) {
             return Err(ServerError::Retired);
         }
@@ -118,7 +120,7 @@ impl Read {
         }))
     }
 
-    /// Raises the user's floor, unless the ring has lost what it stood on.
+    /// Raises the user's floor to the answer's header. Fails if a recovery has lost headers that the user has seen.
     fn raise_floor<T>(&self, ctx: &Ctx, answer: &Certified<T>) -> Result<(), Error> {
         ctx.cluster_view.check_kept(self.ring, self.floor)?;
         ctx.cluster_view.check_inherited(self.ring, &self.session)?;
@@ -126,6 +128,8 @@ impl Read {
         Ok(())
     }
 
+    /// Verifies the bytes that came with a version. `None` if none were asked for, or the content has several
+    /// chunks.
     fn bytes(&self, found: &Found, slice: Option<Slice>) -> Result<Option<Blob>, ServerError> {
         let (Some(span), Found::Version(Some(Version { content: Some(content), .. }))) = (self.span, found)
         else {
@@ -179,7 +183,8 @@ impl Question for Read {
             Reply::Denied { answer, freshness } => {
                 let project =
                     self.query.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
-                // A server that has not heard of a new administrator is behind, and another server may answer.
+                // A server that denies an administrator may not have heard of the appointment yet, so ask another
+                // server.
                 let administrators = &ctx.cluster_view.directory().administrators;
                 if self.query.guarded_project(&self.session.user(), administrators).is_none() {
                     return Err(ServerError::Declined(Declined::Behind(None)));
@@ -207,7 +212,8 @@ impl Question for Read {
     }
 }
 
-/// A missing outcome means "never" only after the request's expiry, and before outcomes are pruned.
+/// The result of a recall. A missing outcome proves that the request never applied only if the header is later than
+/// the request's expiry, and earlier than the pruning of its outcome.
 fn recalled(ticket: Ticket, found: &Found, evidence: Certified<()>) -> Result<Done, Error> {
     let (request, time) = (ticket.request, evidence.certificate.header.time);
     match found {

@@ -1,16 +1,17 @@
-//! Whom to ask for a ring's data, in what order, and how long to wait for each.
+//! Which servers to ask for a ring's data, in what order, and how long to wait for each.
 //!
-//! The order is fixed by the layout, so that a site's readers meet at the same caches. A server in poor
-//! [`PeerHealth`] is passed over. The reads of a ring that crowds its first secondary are [`Spread`] over several.
+//! The layout fixes the order, so that all the readers at a site use the same caches. A server with poor
+//! [`PeerHealth`] is skipped. If the first secondary has too many of a ring's reads, they are [`Spread`] over
+//! several.
 //!
-//! The site's member stands in for followers that fail, but only for a moment. Then the reads go to a spare
-//! secondary, which begins to follow the ring because of them.
+//! When the secondaries that follow the ring fail, the site's member serves the reads, but only briefly. Then the
+//! reads go to a spare secondary, which makes that secondary start to follow the ring.
 //!
-//! Where the site has no member, a late read goes straight to the nearest. Another secondary would take a round
-//! trip to that member too, and if it were slow as well, nobody would show either of them up.
+//! At a site with no member, a late read goes straight to the nearest member. Another local secondary would also
+//! need a round trip to that member. If both secondaries were slow, no timely answer would reveal it.
 //!
-//! A read that two servers have kept waiting goes to members only, since one of any f+1 of them answers and any
-//! number of secondaries may be silent. So does a large chunk that the reader's own site cannot supply.
+//! After two late servers, a read goes to members only: one of any f+1 members answers, but any number of
+//! secondaries may be silent. The same holds for a large chunk that the reader's own site cannot supply.
 
 use std::time::Duration;
 
@@ -21,14 +22,16 @@ use super::spread::Spread;
 use crate::core::cluster_view::Servers;
 use crate::core::lateness::Slack;
 
-/// A spare has to copy the ring, which a restart or a slow moment of the followers is not worth.
+/// How long the followers must have been unfit before a spare is used. A spare has to copy the ring's state, which
+/// is not worthwhile for a restart or a slow moment.
 const USE_SPARE_AFTER: Duration = Duration::from_secs(2);
 /// How many of the followers at the reader's own site are tried before going further.
 const OWN_FOLLOWERS: usize = 2;
 
+/// The servers that can answer one kind of read of one ring, nearest first.
 pub(crate) struct Route {
     candidates: Vec<Candidate>,
-    /// How many of the first stops are at the reader's site.
+    /// How many of the first candidates are at the reader's site.
     local: usize,
     slack: Slack,
     /// Since when no follower at the reader's site has been fit to ask.
@@ -39,9 +42,9 @@ pub(crate) struct Route {
 struct Candidate {
     server: ServerId,
     role: Role,
-    /// What the network alone makes an answer take.
+    /// The network delay of an answer.
     least: Duration,
-    /// What it adds if the server must first fetch the content.
+    /// The further network delay if the server must first fetch the content from a member.
     fetch: Duration,
     peer_health: PeerHealth,
 }
@@ -53,17 +56,17 @@ enum Role {
     Spare,
 }
 
-/// What the choice of a server depends on, of one read.
+/// The properties of one read on which the choice of a server depends.
 #[derive(Clone, Copy)]
 pub(crate) struct Urgency {
     /// How many servers have kept the read waiting.
     pub late: usize,
-    /// Whether it is of a large chunk, which takes seconds to show that a server is of no use.
+    /// Whether the read is of a large chunk. Such a read takes seconds to show that a server is failing.
     pub is_bulk: bool,
     pub user: PublicKey,
 }
 
-/// The next server to ask, and what its answer may take.
+/// The next server to ask, and how long its answer may take.
 pub(crate) struct Choice {
     pub server: ServerId,
     pub has_poor_record: bool,
@@ -79,7 +82,8 @@ impl Route {
         fresh: bool,
         entropy: Hash,
     ) -> Self {
-        // Every secondary holds the catalog, so its readers spread over them. Fresh ones gain by sharing rounds.
+        // Every secondary holds the catalog, so each client starts at a random secondary. Fresh reads all go to the
+        // same secondary, so that they share its rounds of attestations.
         let spreads = committee.ring == RingId::CATALOG && !fresh;
         let skip = if spreads { Hash::of("keel/client/route", &entropy).0[0].into() } else { 0 };
         let mut sites: Vec<SiteId> = directory.sites.keys().copied().collect();
@@ -107,7 +111,8 @@ impl Route {
                 peer_health: PeerHealth::default(),
             };
             let mut servers = servers_at(site, directory.placement(site), committee, site == from, skip);
-            // Every server holds the catalog, which is how a client finds rings that have moved altogether.
+            // Every primary holds the catalog too. So a client can still read it if all its members have been
+            // replaced.
             if committee.ring == RingId::CATALOG {
                 let primaries = directory.primaries().filter(|server| server.site == site);
                 let spare = primaries.map(|server| server.id).find(|id| committee.member(*id).is_err());
@@ -169,6 +174,7 @@ impl Route {
         })
     }
 
+    /// Takes one more local secondary into use, if [`Spread`] says so.
     pub fn on_crowded(&mut self, now: Instant, server: ServerId) {
         if let Some(next) = self.spread.on_crowded(now, server).filter(|next| !self.is_local(*next)) {
             let Candidate { least, fetch, .. } = self.candidates[0];
@@ -184,6 +190,7 @@ impl Route {
         }
     }
 
+    /// Whether this candidate is of the kind that the read should go to next. The module's comment gives the rules.
     fn suits(&self, index: usize, Urgency { late, is_bulk, .. }: Urgency) -> bool {
         let (candidate, is_local) = (&self.candidates[index], index < self.local);
         candidate.role == Role::Member
@@ -194,7 +201,8 @@ impl Route {
             }
     }
 
-    /// A suspect that comes before the `chosen` server, and is due another chance. It is asked, but not waited for.
+    /// A suspect server that ranks before the `chosen` server, and is due another chance. The read is sent to it
+    /// too, but does not wait for it.
     pub fn probe(
         &mut self,
         now: Instant,
@@ -234,20 +242,21 @@ impl Route {
         self.candidates[..self.local].iter().any(|candidate| candidate.server == server)
     }
 
-    /// The server was late, or would not answer.
+    /// Records that the server was late, or refused.
     pub fn missed(&mut self, now: Instant, server: ServerId) {
         if let Some(candidate) = self.candidate(server) {
             candidate.peer_health.missed(now);
         }
     }
 
-    /// The server gave a good answer, which `took` this long. Returns how much of that the network does not
-    /// explain, and whether it was in time.
+    /// Records a valid answer. Returns by how much `took` exceeds the network delay, and whether the answer was in
+    /// time.
     pub fn answered(&mut self, server: ServerId, asked: Instant, took: Duration) -> Option<(Duration, bool)> {
         let allowed = self.slack.allowed();
         let candidate = self.candidate(server)?;
         let excess = took.saturating_sub(candidate.least + candidate.fetch);
-        // A late answer pays off no debt, or a reader with few tokens would never leave a server that is always late.
+        // A late answer does not improve the server's record. Otherwise a reader with few hedge tokens would never
+        // leave a server that is always late.
         if excess <= allowed {
             candidate.peer_health.answered(asked);
         } else {
@@ -263,8 +272,8 @@ impl Route {
 }
 
 impl Candidate {
-    /// Whether its answer is not worth waiting for. A server with a poor record is waited for only if the read
-    /// has a token with which to leave it again.
+    /// Whether this server's answer is not worth waiting for. A server with a poor record is waited for only if the
+    /// client has a hedge token, with which the read can move on promptly.
     fn is_suspect(&self, now: Instant, servers: &Servers, urgency: Urgency) -> bool {
         servers.hedges.is_silent(now, self.server)
             || urgency.is_bulk && self.peer_health.is_doubted()
@@ -272,7 +281,8 @@ impl Candidate {
     }
 }
 
-/// The secondaries that follow the ring, the site's member, and a spare that follows once it is wanted.
+/// The candidates at one site, in order: the secondaries that follow the ring, the site's member, and a spare. Only
+/// the reader's `own` site contributes a spare.
 fn servers_at(
     site: SiteId,
     placement: &Placement,

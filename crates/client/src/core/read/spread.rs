@@ -1,10 +1,11 @@
-//! Over how many of its site's secondaries a client spreads the plain reads of one ring.
+//! Spreading one ring's reads, other than fresh reads, over several of the site's secondaries.
 //!
-//! One secondary serves a ring best, since its cache is warm. When it says that it is crowded, the client takes the
-//! next in the site's ranking into use too, long before the first is slow. Each user keeps to one secondary, or the
-//! user's floor would often be ahead of the next server asked.
+//! A single secondary serves a ring best, since its cache stays warm. It reports that it is crowded well before it
+//! becomes slow, and the client then also uses the next secondary in the site's ranking. Each user stays with one
+//! secondary. Otherwise the user's floor would often be ahead of the next server asked.
 //!
-//! A secondary that says so falsely loses readers, and at worst makes [`WIDEST`] secondaries follow the ring.
+//! A secondary that falsely reports crowding loses readers, and at worst makes [`WIDEST`] secondaries follow the
+//! ring.
 
 use std::time::Duration;
 
@@ -12,15 +13,15 @@ use keel_machine::Instant;
 use keel_proof::{PublicKey, ServerId};
 
 const WIDEST: usize = 8;
-/// Time for a secondary that has just been taken into use to show in the others' counts.
+/// The least time between two widenings, so that the load on the other secondaries has time to fall.
 const WIDENING: Duration = Duration::from_secs(2);
-/// After this long with no word of crowding, one secondary fewer is used.
+/// After each such period with no report of crowding, one secondary fewer is used.
 const NARROWING: Duration = Duration::from_secs(30);
 
 pub(crate) struct Spread {
-    /// The first of the site's ranking for the ring.
+    /// The first [`WIDEST`] secondaries in the site's ranking for the ring.
     secondaries: Vec<ServerId>,
-    /// How many were in use at `last_crowded`.
+    /// How many secondaries were in use at `last_crowded`.
     width: usize,
     last_crowded: Instant,
     next_widening: Instant,

@@ -1,7 +1,8 @@
-//! Tells a member whose connection this is, before the first update goes over it.
+//! Tells a member which user is on this connection, before the first update is sent over it.
 //!
-//! A server gives all strangers one small allowance, and knows a user by a pass. Updates carry no pass, so the
-//! client also reads its user's own right in the project, which shows both the pass and the right.
+//! A server gives all unknown clients together one small allowance, and recognises a user by a delegation. Updates
+//! carry no delegation. So the client also reads the user's own right in the project, which shows the server both
+//! the delegation and the right.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,13 +17,13 @@ use keel_wire::{Message, Tag};
 
 use crate::core::{Call, Operation, Output};
 
-/// No task has this tag.
+/// The tag of every introduction. No task has this tag.
 pub const INTRODUCTION: Tag = Tag(0);
 
-/// When to repeat an introduction that has had no answer, or only its first.
+/// The wait before an introduction is repeated, if it has had no answer or only one.
 const RETRY: Duration = Duration::from_secs(2);
-/// Each further answer doubles the wait, up to this. The user may have had no right yet, as while founding a project,
-/// or may be only the first of several who share the connection.
+/// Each further answer doubles the wait, up to this limit. Introductions are repeated because the user may have had
+/// no right yet, as while creating a project, and because several users may share the connection.
 const REFRESH: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -38,7 +39,7 @@ struct Next {
 }
 
 impl Introductions {
-    /// The introduction that must go ahead of this output of this call, if one is due.
+    /// The introduction to send before `output`, if one is due.
     pub fn before(&mut self, now: Instant, call: &Call, output: &Output) -> Option<Output> {
         let Output::Send(server, message) = output else { return None };
         let (ring, epoch) = match message {
@@ -80,7 +81,7 @@ impl Introductions {
         Some(Output::Send(*server, Message::Reads(ToReads::Read(Box::new(read)))))
     }
 
-    /// The answer is not verified, since it only decides when to ask this same server again.
+    /// Notes an answer. It is not verified, since it only decides when to ask the same server again.
     pub fn hear(&mut self, now: Instant, from: ServerId, reply: &Reply) {
         if let Reply::Answer { answer, .. } = reply
             && let Some(next) = self.next.get_mut(&(from, answer.certificate.header.ring))
@@ -90,7 +91,7 @@ impl Introductions {
         }
     }
 
-    /// The server may have restarted.
+    /// Called when a link breaks, since the server knows nothing of the user on the next connection.
     pub fn forget(&mut self, server: ServerId) {
         self.next.retain(|(known, _), _| *known != server);
     }

@@ -1,4 +1,5 @@
-//! Assembles a certificate from commit votes, which spares a far client the wait for a member to do so.
+//! Assembles a certificate from the members' commit votes. A client with no member at its site gets its certificate
+//! sooner this way than by waiting for a member to assemble one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,16 +13,16 @@ pub(crate) struct Vote {
     pub view: View,
     pub header: Box<Header>,
     pub batch_signature: BatchSignature,
-    /// Of the outcome under that header. It can be checked only once the header is certified.
+    /// The proof of the update's outcome under `header`. It can be checked only once the header is certified.
     pub proof: Proof,
 }
 
-/// Each member's latest vote, so that a liar can fill only its own place.
+/// Each member's latest vote, so that a faulty member can take up only one entry.
 #[derive(Default)]
 pub(crate) struct Tally(BTreeMap<ServerId, Vote>);
 
 impl Tally {
-    /// Counts a vote, and gives the certificate if that makes 2f+1 on one header in one view.
+    /// Verifies and counts a vote. Returns the certificate once 2f+1 members have voted for one header in one view.
     pub fn add(
         &mut self,
         verifier: &Verifier,

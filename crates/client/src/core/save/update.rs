@@ -1,8 +1,9 @@
-//! An update: send it to the leader and to one witness, and try again at doubling intervals. Only a certificate ends it.
+//! An update: send it to the leader and to one witness, and retry at doubling intervals. Only a certificate gives
+//! it an outcome.
 //!
-//! The witness is a nearby member, which forwards the update only if the leader does not propose it in time. Each later
-//! try gives the update to one more member, and offers it by its id to the members that were told before. So a member
-//! is sent the content once, and again only if it asks.
+//! The witness is a nearby member, which forwards the update only if the leader does not propose it in time. Each
+//! retry sends the update to one more member, and offers only its id to the members that were told before. So a
+//! member is sent the content once, and again only if it asks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,32 +20,33 @@ use crate::core::task::{Ctx, ServerErrors, Step, Task};
 use crate::core::{Done, Session, SignedUpdate};
 use crate::{Certified, Error, ServerError};
 
-/// The pause after the first retry, and the longest. Each is drawn from its upper half.
+/// The pause after the first retry, and the longest pause. Jitter shortens each pause by up to half.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 
-/// For this long after a member has said "busy", it is offered each update that it is to order.
+/// For this long after a member has replied "busy", it is offered each update's id before it is sent the content.
 const BUSY_FOR: Duration = Duration::from_secs(5);
 
-/// A member's word that the leader is busy counts for this long.
+/// How long a member's report that the leader is busy stays valid.
 const CONFIRMED_FOR: Duration = Duration::from_secs(1);
 
-/// For this long after an update was late, each has f witnesses: the nearest member may be the leader's accomplice.
+/// For this long after a late update, each update gets f witnesses, since the nearest member may be colluding with
+/// the leader.
 const WARY_FOR: Duration = Duration::from_secs(60);
 
 pub(crate) struct Update {
     session: Session,
     prepared: SignedUpdate,
     ring: RingId,
-    /// The newest epoch known when the update began, and the epoch that it was last sent in.
+    /// The newest epoch known when the update began, and the epoch in which the update was last sent.
     known: Epoch,
     sent_in: Option<Epoch>,
     began: Instant,
-    /// What the network alone would make the update take.
+    /// The network delay of the update.
     network: Duration,
     /// The members that were sent or offered the update.
     told: BTreeSet<ServerId>,
-    /// The members that may ask for the content, once for each offer.
+    /// The members that were offered the id. Each may ask for the content once for each offer.
     offered: BTreeSet<ServerId>,
     next_try: Instant,
     retries: u32,
@@ -72,6 +74,7 @@ impl Update {
         }
     }
 
+    /// Sends the update to the leader and the witnesses, and asks for its outcome. A new epoch starts it again.
     fn begin(&mut self, ctx: &mut Ctx) {
         let leader = ctx.cluster_view.ring(self.ring).leader();
         self.told.clear();
@@ -89,7 +92,8 @@ impl Update {
         }
     }
 
-    /// If the leader lies, one of any f other members is honest.
+    /// The nearest member, or the nearest f while the client is wary. If the leader is faulty, at least one of any
+    /// f other members is honest.
     fn witnesses(&self, ctx: &mut Ctx) -> Vec<ServerId> {
         let (now, mut nearest) = (ctx.now.instant, self.untold(ctx));
         let ring = ctx.cluster_view.ring(self.ring);
@@ -97,7 +101,7 @@ impl Update {
         nearest
     }
 
-    /// The members that have yet to hear of the update: those that we can use first, and the nearest first.
+    /// The members that have not been told of the update. Usable members come first, and then the nearest.
     fn untold(&self, ctx: &Ctx) -> Vec<ServerId> {
         let cluster_view = &*ctx.cluster_view;
         let members = cluster_view.committee(self.ring).members.iter();
@@ -116,8 +120,8 @@ impl Update {
         if leader_is_busy && self.retries > 0 {
             ring.update_window.narrow(now, self.began);
         }
-        // If our own link or the leader's is what is slow, more copies make it slower. So f witnesses get a second
-        // try, and f+1 witnesses of a busy leader are enough.
+        // If the delay is on our link or the leader's, more copies only add to it. So no member is added at the
+        // first retry if there are f witnesses, nor while the leader is busy and there are f+1.
         let (witnesses, faults) = (self.told.len() - 1, ring.committee().faults());
         let has_enough_witnesses =
             self.retries == 0 && witnesses >= faults || leader_is_busy && witnesses > faults;
@@ -139,6 +143,7 @@ impl Update {
         }
     }
 
+    /// Asks a member to get the update ordered. A busy member is sent only the id.
     fn tell(&mut self, ctx: &mut Ctx, member: ServerId) {
         self.told.insert(member);
         if ctx.cluster_view.ring(self.ring).busy.contains(ctx.now.instant, member) {
@@ -148,13 +153,14 @@ impl Update {
         }
     }
 
-    /// The member at our own site, which is the first that could hand us the certificate.
+    /// The member at our own site, if it is usable. No other member can deliver the certificate sooner.
     fn neighbour(&self, ctx: &Ctx) -> Option<ServerId> {
         let members = &ctx.cluster_view.committee(self.ring).members;
         let server = members.iter().find(|member| member.site == ctx.cluster_view.site())?.server;
         ctx.cluster_view.is_usable(ctx.now.instant, server).then_some(server)
     }
 
+    /// Asks every member for its commit vote, so that the client can assemble the certificate itself.
     fn gather_votes(&self, ctx: &mut Ctx) {
         for server in Arc::clone(ctx.cluster_view.committee(self.ring)).servers() {
             self.watch(ctx, server, true);
@@ -181,6 +187,7 @@ impl Update {
         );
     }
 
+    /// Asks a member to send the outcome. With `early`, the member sends its own commit vote first.
     fn watch(&self, ctx: &mut Ctx, server: ServerId, early: bool) {
         let (reply_to, request) = (self.reply_to(ctx), self.prepared.request_key());
         ctx.send(server, Message::Consensus(ToConsensus::Await { reply_to, request, early }));
@@ -209,6 +216,7 @@ impl Update {
         }
     }
 
+    /// Counts a commit vote. Returns the outcome once there is a certificate and a valid proof under it.
     fn count(
         &mut self,
         ctx: &mut Ctx,
@@ -216,14 +224,14 @@ impl Update {
         vote: Vote,
     ) -> Result<Option<Certified<Outcome>>, ServerError> {
         let committee = ctx.cluster_view.committee(self.ring);
-        // A vote of another epoch is no lie. The answer that follows it brings the handover.
+        // A vote from another epoch is not a lie. The member's full answer will follow, with the epoch changes.
         if vote.header.epoch != committee.epoch {
             return Ok(None);
         }
         let Some(certificate) = self.tally.add(ctx.cluster_view.verifier(), committee, from, vote)? else {
             return Ok(None);
         };
-        // It fails only if it mixes in votes from before a handover, which is not this voter's fault.
+        // This fails only if the tally includes votes from before a handover, which is not this voter's fault.
         let Ok(verified) = ctx.cluster_view.certificate(self.ring, self.known, &certificate) else {
             return Ok(None);
         };
@@ -257,7 +265,8 @@ impl Update {
         if !ring.leader_is_known_to_be_busy(now) {
             ring.update_window.answered();
         }
-        // A floor in the new epoch would hide a loss from this user's reads.
+        // If a recovery lost headers that the user has seen, leave the floor alone. Raising it into the new epoch
+        // would hide the loss from the user's next read.
         let kept = ctx.cluster_view.check_kept(self.ring, self.session.floor(self.ring));
         if kept.and_then(|()| ctx.cluster_view.check_inherited(self.ring, &self.session)).is_ok() {
             self.session.saw(&outcome.certificate.header);
@@ -265,6 +274,7 @@ impl Update {
         Some(Ok(Done::Updated(outcome)))
     }
 
+    /// Responds to a reply that is not an outcome.
     fn work_around(&mut self, ctx: &mut Ctx, from: ServerId, server_error: ServerError) -> Step {
         if server_error == ServerError::Declined(Declined::Lacking) {
             if self.offered.remove(&from) {
@@ -288,7 +298,7 @@ impl Update {
         if self.sent_in < Some(committee.epoch) {
             self.begin(ctx);
         } else if !self.told.contains(&from) {
-            // Any server can send us words, and any number of those outside the ring may lie.
+            // Ignore a server that we did not ask. Any number of servers outside the ring may be lying.
         } else if is_busy {
             let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
             ring.busy.ban(now, from, BUSY_FOR);
@@ -302,7 +312,8 @@ impl Update {
     }
 }
 
-/// Once 2f+1 members say this, waiting is futile. It is still no outcome.
+/// Whether a member says that the request is invalid in this epoch. Once 2f+1 members say so, waiting is futile.
+/// The result is still "unknown", since their replies are not a certificate.
 fn rejects(server_error: &ServerError, epoch: Epoch) -> bool {
     matches!(server_error, ServerError::Declined(Declined::Invalid(judged_in, _)) if *judged_in >= epoch)
 }
@@ -331,7 +342,7 @@ impl Task for Update {
         None
     }
 
-    /// A witness may have forwarded the update already, so the new leader is only offered it.
+    /// A witness may already have forwarded the update, so the new leader is offered only the id.
     fn on_new_leader(&mut self, ctx: &mut Ctx) {
         let leader = ctx.cluster_view.ring(self.ring).leader();
         self.told.insert(leader);

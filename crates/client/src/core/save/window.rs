@@ -1,7 +1,8 @@
-//! How many updates a client has open with one ring. The rest wait here, and users take turns.
+//! Limits how many updates a client has open with one ring. The rest wait in a queue that is fair among users.
 //!
-//! The backlog of a bulk copy then stands here, where it costs nothing. The gate holds back only when f+1 members say
-//! that the leader is busy. Otherwise liars could throttle clients where no honest member can see it.
+//! The backlog of a bulk copy then waits in the client, where it costs the ring nothing. The window narrows only
+//! when f+1 members say that the leader is busy. Otherwise faulty members could throttle clients without any honest
+//! member noticing.
 
 use std::time::Duration;
 
@@ -36,7 +37,7 @@ impl UpdateWindow {
         self.waiting.push(user, tag);
     }
 
-    /// The next update that may go, which is open until it [`Self::left`].
+    /// The next queued update, if there is room. It counts as open until [`Self::left`] is called.
     pub fn admit(&mut self) -> Option<Tag> {
         let (_, tag) = (self.open < self.width).then(|| self.waiting.pop())??;
         self.open += 1;
@@ -47,13 +48,14 @@ impl UpdateWindow {
         self.open -= 1;
     }
 
-    /// An update has its answer, and the leader is not known to be busy.
+    /// Widens the window by one, if over half of it is in use. Called when an update gets its outcome while the
+    /// leader is not known to be busy.
     pub fn answered(&mut self) {
         self.width += usize::from(self.open > self.width / 2);
     }
 
-    /// An update that began then has waited long for a busy leader. As in TCP, only an update that began after the
-    /// last narrowing shows that the gate is still too wide.
+    /// Halves the window, because an update that started at `began` has waited long for a busy leader. As in TCP,
+    /// only an update that started after the last narrowing shows that the window is still too wide.
     pub fn narrow(&mut self, now: Instant, began: Instant) {
         if self.narrowed.is_none_or(|at| at < began) {
             self.narrowed = Some(now);
@@ -67,7 +69,7 @@ impl UpdateWindow {
     }
 }
 
-/// Stands in for an update until the gate admits it.
+/// The task of an update that is waiting for room in the window. It sends nothing.
 pub(crate) struct QueuedUpdate(pub SignedUpdate);
 
 impl Task for QueuedUpdate {
@@ -87,7 +89,7 @@ impl Task for QueuedUpdate {
         Instant(Duration::MAX)
     }
 
-    /// Still unknown, since an earlier try may have sent the same request.
+    /// The outcome is unknown, since an earlier call may have sent the same request.
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
         let ring = ctx.cluster_view.ring_of(&self.0.request().key).ok();
         let members: Vec<_> =

@@ -1,4 +1,4 @@
-//! Reading content of any size. No byte is handed over before it is verified.
+//! Reading content of any size. No byte reaches the caller before it is verified.
 
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
@@ -21,10 +21,10 @@ use crate::handle::reads::READ_PATIENCE;
 use crate::private::encoder::Encoder;
 use crate::{Draft, Error, User, WHOLE};
 
-/// The walk runs this far ahead, so that the transfer never waits for an index.
+/// How many pieces the walk of the chunk tree may run ahead, so that the transfer never waits for an index.
 const PIECES_AHEAD: usize = 512;
 
-/// The most that is allocated on the word of a file's author.
+/// The most memory that is reserved in advance. A file's stated size comes from its author, who may lie.
 const RESERVED_BYTES: u64 = 256 * 1024 * 1024;
 
 impl User {
@@ -41,8 +41,8 @@ impl User {
             .map(drop)
     }
 
-    /// Fills a draft with this content, and syncs it. What an earlier download left in the draft is
-    /// checked, and kept as far as it is right.
+    /// Fills a draft with this content, and syncs it. Bytes that an earlier download left in the draft are checked,
+    /// and kept as far as they match.
     pub async fn download_draft(&self, key: &Key, content: Content, draft: &Draft) -> Result<(), Error> {
         let failed = || Error::io("cannot write what was read");
         let mut file = draft.file().try_clone().map_err(failed())?;
@@ -101,7 +101,8 @@ impl User {
         Ok(bytes.into())
     }
 
-    /// Tells the pieces of a range, for as long as anyone listens.
+    /// Walks the chunk tree, and sends each piece of the range to `found`. It stops early if the receiver is
+    /// dropped.
     pub(super) async fn walk(
         &self,
         key: &Key,
@@ -110,7 +111,7 @@ impl User {
         found: mpsc::Sender<Piece>,
     ) -> Result<(), Error> {
         self.require_readable(key.project, content)?;
-        // A range of more than one piece has its indexes queue behind them.
+        // An index is fetched behind the pieces that were found before it, so its timeout allows for them.
         let mut queued = 0;
         let mut walk = Walk::range(content, range).map_err(Error::Invalid)?;
         while let Some(need) = walk.need().filter(|_| !found.is_closed()) {
@@ -170,7 +171,7 @@ impl User {
         Ok((bytes, began.elapsed()))
     }
 
-    /// How much of what an earlier download left is the start of this content.
+    /// The length of the longest run of whole chunks at the start of `file` that matches this content.
     async fn sound_length(&self, key: &Key, content: Content, file: &File) -> Result<u64, Error> {
         if file.metadata().is_ok_and(|file| file.len() == 0) {
             return Ok(0);
@@ -193,7 +194,8 @@ impl User {
     }
 }
 
-/// Whether one of these encoders makes this chunk of these bytes. That encoder moves to the front, for the next chunk.
+/// Whether one of these encoders turns `bytes` into the chunk with this hash. The encoder that does is moved to the
+/// front, so that it is tried first for the next chunk.
 fn is_chunk(encoders: &mut [Encoder], bytes: Bytes, hash: Hash) -> bool {
     let found = encoders.iter().position(|encoder| encoder.chunk(bytes.clone()).0.readers.root == hash);
     found.inspect(|position| encoders.swap(0, *position)).is_some()

@@ -41,7 +41,7 @@ impl Draft {
             TryLockError::WouldBlock => in_use(),
             TryLockError::Error(error) => error,
         })?;
-        // The last holder of the lock may have given the file its final name since it was opened here.
+        // The previous holder of the lock may have renamed the file since we opened it.
         let (opened, draft) = (rustix::fs::fstat(&file)?, Self { folder, name: name.to_owned(), file });
         if !draft.has_hidden_name() {
             return Err(in_use());
@@ -77,7 +77,7 @@ impl Draft {
         }
     }
 
-    /// Once the draft has been renamed, another download may use the hidden name.
+    /// Whether the hidden name still refers to our file. After a rename, another download may be using that name.
     fn has_hidden_name(&self) -> bool {
         let named =
             rustix::fs::statat(&self.folder, Self::hidden_name(&self.name), AtFlags::SYMLINK_NOFOLLOW);

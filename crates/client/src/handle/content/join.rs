@@ -1,6 +1,7 @@
-//! New content out of ranges of content that is saved already.
+//! Building new content from ranges of content that is already saved.
 //!
-//! The new tree lists the old trees' chunks. Only its indexes are sent, and the chunks that a range cuts.
+//! The new tree lists the old trees' chunks. So only its indexes are sent, and any chunks that a range cuts
+//! through.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -13,7 +14,7 @@ use tokio::sync::mpsc;
 use crate::private::encoder::{Encoder, Roots, Trees};
 use crate::{Error, Staged, User};
 
-/// The ranges being walked at a time, and the indexes being sent.
+/// How many ranges are walked at a time, and how many indexes are sent at a time.
 const AT_ONCE: usize = 32;
 
 impl User {
@@ -38,12 +39,13 @@ impl User {
         }
     }
 
+    /// Whether content of `from` can be named by `to` without being sent again.
     pub(super) fn shares_chunks(&self, from: &Key, to: &Key) -> bool {
         let ring = |key| self.client.driver().cluster_view(|cluster_view| cluster_view.ring_of(key).ok());
         from.project == to.project && ring(from) == ring(to)
     }
 
-    /// Reads the bytes, and sends them again.
+    /// Downloads the bytes, and uploads them again.
     pub(super) async fn relay(
         &self,
         from: &Key,
@@ -75,7 +77,8 @@ impl User {
         Ok(roots)
     }
 
-    /// The data chunks that make up a range. Where it cuts one, the piece is stocked as a new chunk.
+    /// The data chunks that make up a range. If the range cuts through a chunk, that piece is uploaded as a new
+    /// chunk.
     async fn chunks_of(&self, key: &Key, content: Content, range: Range<u64>) -> Result<Vec<Content>, Error> {
         let (found, mut pieces) = mpsc::channel(AT_ONCE);
         let gather = async move {

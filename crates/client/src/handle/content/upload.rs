@@ -1,6 +1,6 @@
-//! Staging content with its ring, so that a save can name it.
+//! Staging content: putting it on its ring's members, so that a save can name it.
 //!
-//! Staging changes no file. If it is cut short, staging the same bytes again sends only what is missing.
+//! Staging changes no file. If it is interrupted, staging the same bytes again sends only what is missing.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -21,21 +21,23 @@ use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
 use crate::{Error, FailureReport, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE};
 
-/// A member that fell behind in an upload may have all of it still to fetch, at 5 MB a second.
+/// The rate allowed for when waiting for receipts. A member that fell behind may still have to fetch the whole
+/// content.
 const BYTES_A_SECOND: u64 = 5_000_000;
 
-/// An upload that takes longer than this asks whether its user may write at all.
+/// After this long, an upload checks whether its user may write to the project at all.
 const CHECK_RIGHT_AFTER: Duration = Duration::from_secs(2);
 
 /// Content that is ready to be saved in the project for which it was staged.
 #[derive(Clone, Debug)]
 pub struct Staged {
-    /// As readers will see it.
+    /// The content as readers will see it.
     pub content: Content,
-    /// As the servers have it.
+    /// The content as the servers hold it. It differs only in a private project.
     stored: Content,
     project: ProjectId,
-    /// A file of one chunk is sent with its save. Anything else is with the ring, and has receipts.
+    /// A file of one chunk is sent with its save, in `bytes`. Larger content is already on the ring, and has
+    /// `receipts`.
     bytes: Blob,
     receipts: Vec<Receipt>,
 }
@@ -83,7 +85,7 @@ impl User {
         self.sign_staged(key.clone(), Op::Save { condition, content: staged.stored, metadata }, staged)
     }
 
-    /// `op` names the staged content.
+    /// Signs `op`, which must name the staged content.
     pub(in crate::handle) fn sign_staged(
         &self,
         key: Key,
@@ -99,7 +101,7 @@ impl User {
         Ok(prepared)
     }
 
-    /// Reads `source` to its end.
+    /// Stages all the bytes of `source`.
     pub async fn stage(&self, key: &Key, mut source: impl AsyncRead + Unpin) -> Result<Staged, Error> {
         let mut start = Vec::new();
         (&mut source).take(CHUNK_BYTES + 1).read_to_end(&mut start).await.map_err(unreadable)?;
@@ -116,13 +118,14 @@ impl User {
         }
     }
 
-    /// For a file of one chunk.
+    /// Stages a file of one chunk. Nothing is uploaded until the save.
     async fn stage_chunk(&self, key: &Key, bytes: Bytes) -> Result<Staged, Error> {
         let (roots, chunk) = self.encoder(key.project).await?.chunk(bytes);
         Ok(Staged::new(key.project, roots, chunk.into_chunk().bytes, Vec::new()))
     }
 
-    /// Ends only on proof that the user may not write. Members may be slow to tell that to a user without rights.
+    /// Returns only if a fresh read proves that the user may not write. Members may be slow to refuse an upload
+    /// from a user without rights.
     async fn denial(&self, key: &Key) -> Error {
         tokio::time::sleep(CHECK_RIGHT_AFTER).await;
         if self.right(key.project, Recency::Fresh).await.is_ok_and(|right| right < Some(Right::Write)) {
@@ -131,7 +134,8 @@ impl User {
         std::future::pending().await
     }
 
-    /// A file that changes or vanishes meanwhile is an error, never a mix of two versions. `md5` takes in its bytes.
+    /// Stages a local file, and feeds its bytes to `md5`. A file that changes or vanishes meanwhile is an error,
+    /// and never a mix of two versions.
     pub async fn stage_file(&self, key: &Key, path: &Path, md5: &mut Md5) -> Result<Staged, Error> {
         let failed = || Error::io(format!("cannot read {}", path.display()));
         let (owned, chunk_bytes) = (path.to_owned(), Encoder::chunk_bytes(key.project));
@@ -150,7 +154,8 @@ impl User {
         check_unchanged(path, &before).map(|()| staged).map_err(failed())
     }
 
-    /// Stages the content of a version of `from`. Within a project, no large file's bytes move.
+    /// Stages the content of a version of `from`. Within one project and ring, a large file's bytes are not sent
+    /// again.
     pub async fn stage_copy(&self, from: &Key, content: Content, to: &Key) -> Result<Staged, Error> {
         if !self.shares_chunks(from, to) || content.size <= INLINE_BYTES {
             return self.relay(from, &[(content, WHOLE)], to).await;
@@ -178,7 +183,8 @@ impl User {
                 window.begin(chunk.size());
                 under_way.push(self.put_chunk(key, chunk));
             }
-            // A source in memory is always ready, and hashing a window of it would hold up other tasks.
+            // A source in memory is always ready, and hashing a whole window of it at once would hold up other
+            // tasks.
             tokio::task::yield_now().await;
             tokio::select! {
                 biased;
@@ -212,8 +218,9 @@ impl User {
         }
     }
 
-    /// Members whose disks are far behind are slow, and not lost. So unless the caller set a limit, this
-    /// goes on for as long as each attempt gets further than the last.
+    /// Runs an upload operation, and repeats it after a timeout as long as each attempt leaves fewer members
+    /// missing. Members whose disks are far behind are slow, but do catch up. There is no repeat if the caller set
+    /// a timeout.
     async fn persist(&self, key: &Key, operation: Operation, patience: Duration) -> Result<Done, Error> {
         let mut awaited = usize::MAX;
         loop {
@@ -232,7 +239,8 @@ impl User {
         }
     }
 
-    /// Members' word that the user may not write is no refusal until a certificate bears it out.
+    /// If members said that the user may not write, checks that with a fresh read, and then reports a refusal. The
+    /// members' word alone is not proof.
     pub(in crate::handle) async fn explain(&self, key: &Key, error: Error) -> Error {
         let Error::NotStored(report) = &error else { return error };
         let said =
@@ -260,7 +268,7 @@ enum Opened {
     Stream(fs::File, Box<fs::Metadata>),
 }
 
-/// A file of one chunk is read there and then, so that thousands of saves hold no files open.
+/// Opens a file. A file of one chunk is read and closed at once, so that thousands of saves do not hold files open.
 fn open(path: &Path, chunk_bytes: u64) -> io::Result<Opened> {
     let mut file = fs::File::open(path)?;
     let before = file.metadata()?;
@@ -270,7 +278,7 @@ fn open(path: &Path, chunk_bytes: u64) -> io::Result<Opened> {
     let mut bytes = Vec::with_capacity(before.len() as usize);
     io::Read::read_to_end(&mut io::Read::take(&mut file, chunk_bytes + 1), &mut bytes)?;
     if bytes.len() as u64 > chunk_bytes {
-        // It is growing, or is one of those that the kernel makes up as they are read.
+        // The file is growing, or is a virtual file whose size is not known in advance.
         io::Seek::rewind(&mut file)?;
         return Ok(Opened::Stream(file, Box::new(before)));
     }
@@ -288,7 +296,7 @@ fn unreadable(cause: io::Error) -> Error {
     Error::io("cannot read what is to be saved")(cause)
 }
 
-/// Any write changes the change time, and no program can set that back.
+/// What changes when a file is written. It includes the change time, which no program can set back.
 fn fingerprint(file: &fs::Metadata) -> impl Eq + use<> {
     (file.dev(), file.ino(), file.len(), file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec())
 }

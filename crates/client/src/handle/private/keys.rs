@@ -1,7 +1,8 @@
-//! Getting a private project's keys: any that will decrypt, and the current one for encrypting.
+//! Getting a private project's keys: any generation for decrypting, and the current one for encrypting.
 //!
-//! A ring cannot protect a save by refusing an old key, since a dishonest member has the bytes by then. So a writer
-//! encrypts only with a key that was current at most [`LEASE`] ago, and a change of key waits that long to take effect.
+//! It would not help for a ring to refuse a save under an old key, since a faulty member has seen the bytes by
+//! then. So a writer encrypts only with a key that was current at most [`LEASE`] ago, and a change of key waits
+//! that long before it is reported as done.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,8 @@ use crate::{Error, Fingerprint, PrivacyError, Recency, User};
 
 pub(super) const LEASE: Duration = Duration::from_secs(5);
 
-/// A nearby server's copy renews the lease, if it is no older than this and comes within this time.
+/// A nearby server's copy of the keyring renews the lease, if it is at most `NEARBY_AGE` old and arrives within
+/// `NEARBY_PATIENCE`.
 const NEARBY_AGE: Duration = Duration::from_secs(2);
 const NEARBY_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -28,20 +30,20 @@ const RENEWAL_AGE: Duration = Duration::from_secs(3);
 /// What is kept in memory of one private project.
 #[derive(Default)]
 pub(super) struct Cached {
-    /// What the keyring with this fingerprint gave the user.
+    /// The keys that the user unwrapped, with the fingerprint of the keyring that they came from.
     opened: Mutex<Option<(Option<Fingerprint>, Opened)>>,
     /// The latest time at which the keyring is known to have had no newer key.
     confirmed: Mutex<Time>,
-    /// Held while the keyring is read for a save or a read, so that many of those share one request.
+    /// Held while the keyring is being read, so that concurrent saves and reads share one request.
     reading: Arc<tokio::sync::Mutex<()>>,
 }
 
 pub(super) type Opened = Result<Arc<Keys>, PrivacyError>;
 
-/// A keyring as the ring has it now.
+/// The keyring's log, as just read from the ring.
 pub(super) struct Log {
     pub keyring: Arc<Keyring>,
-    /// Invalid entries count too.
+    /// The number of entries in the log, including invalid entries.
     pub length: u64,
     as_of: Time,
 }
@@ -54,7 +56,8 @@ impl Cached {
 }
 
 impl User {
-    /// ⚠ Ask for it when the plain text is in hand, and again for each later piece.
+    /// The encoder for this project. ⚠ Get it only once the plain text is in hand, and again for each later piece,
+    /// so that the lease still holds when the key is used.
     pub(in crate::handle) async fn encoder(&self, project: ProjectId) -> Result<Encoder, Error> {
         match Encoder::public(project) {
             Some(encoder) => Ok(encoder),
@@ -67,7 +70,7 @@ impl User {
         if !cached.is_confirmed(began, LEASE) {
             let _reading = cached.reading.lock().await;
             if !cached.is_confirmed(began, LEASE) {
-                // The handshake then passes while the lease is fetched.
+                // Connecting to the leader then overlaps with renewing the lease.
                 self.client.driver().dial_leader(&Key::new(project, ""));
                 Box::pin(self.renew_lease(project)).await?;
             }
@@ -75,7 +78,7 @@ impl User {
             && let Ok(reading) = Arc::clone(&cached.reading).try_lock_owned()
         {
             let user = self.clone();
-            // If it fails, the save that outlives the lease tries again, and reports the error.
+            // If this fails, the first save after the lease has ended tries again, and reports the error.
             tokio::spawn(async move { (Box::pin(user.renew_lease(project)).await, reading).0 });
         }
         let keys = self.known_keys(project)?;
@@ -83,7 +86,8 @@ impl User {
         Ok(Arc::clone(keys.current()))
     }
 
-    /// The user's keys, up to this generation if the project has it. The outer error is a failure to find out.
+    /// The user's keys, including this generation if the project has it. The outer error means that the keyring
+    /// could not be read, and the inner error that it gives this user no keys.
     pub(super) async fn keys_up_to(&self, project: ProjectId, generation: u32) -> Result<Opened, Error> {
         let has_it = |keys: &Opened| keys.as_ref().is_ok_and(|keys| keys.has(generation));
         let keys = self.known_keys(project);
@@ -102,7 +106,7 @@ impl User {
         Ok(self.known_keys(project))
     }
 
-    /// What the remembered keyring gives the user. Nothing is sent.
+    /// The user's keys from the remembered keyring. Nothing is sent.
     pub(super) fn known_keys(&self, project: ProjectId) -> Opened {
         let (keyring, cached) = (self.known_keyring(project), self.cached(project));
         let mut opened = cached.opened.lock();
@@ -113,11 +117,12 @@ impl User {
             .clone()
     }
 
-    /// Anyone can found a private project and wrap its key for this user. So holding a key shows nothing about who
-    /// else does, until the user has checked the keyring against a fingerprint.
+    /// Fails unless the user founded the project, or has checked its keyring against a fingerprint. Anyone can
+    /// found a private project and wrap its key for this user, so holding a key says nothing about who else holds
+    /// it.
     pub(super) fn require_accepted(&self, project: ProjectId) -> Result<(), PrivacyError> {
         let trust = self.private.trust.lock();
-        // Servers could bring a removed project back, with its members, when its name is used again.
+        // When a name is used again, faulty servers could bring back the removed project, with its old members.
         if trust.is_forgotten(project) {
             return Err(PrivacyError::Forgotten);
         }
@@ -142,7 +147,7 @@ impl User {
         Ok(log)
     }
 
-    /// Verifies the entries that follow this keyring's. Nothing is remembered.
+    /// Reads and verifies the entries that follow this keyring's last. Nothing is remembered.
     pub(super) async fn read_keyring_from(
         &self,
         mut keyring: Keyring,
@@ -174,7 +179,7 @@ impl User {
         }
     }
 
-    /// The first use of a private project also pins its name.
+    /// Remembers a verified keyring. The first use of a private project also pins its name to its id.
     pub(super) fn learn_keyring(&self, keyring: &Arc<Keyring>, accepted: Option<Time>) {
         let (project, name) = (keyring.project(), self.client.name_of(keyring.project()));
         self.change_trust(|trust| {

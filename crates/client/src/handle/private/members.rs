@@ -12,17 +12,18 @@ use crate::handle::settings::{Grant, OVERTAKEN};
 use crate::private::keyring::Keyring;
 use crate::{Certified, Error, Fingerprint, Holder, PrivacyError, Recency, Role, User};
 
-/// An entry is made again only when another owner's got ahead of it.
+/// How often an entry is tried. It is tried again only if another owner's entry was appended first.
 const ATTEMPTS: usize = 16;
 
-/// No ring takes a request from a client whose clock is this far behind its own.
+/// The longest wait for leases to end. No ring takes a request from a client whose clock is this far behind the
+/// ring's.
 const LONGEST_WAIT: Duration = Duration::from_secs(70);
 
 /// A private project's keyring, as verified against its owners' signatures.
 #[derive(Clone, Debug)]
 pub struct KeyHolders {
     pub holders: BTreeMap<PublicKey, Holder>,
-    /// `None` until this user has accepted the project, since the servers could have chosen it.
+    /// `None` until this user has accepted the project, since the servers could have chosen the keyring.
     pub fingerprint: Option<Fingerprint>,
 }
 
@@ -42,7 +43,8 @@ impl User {
             return Err(PrivacyError::NoSuchFingerprint(name.into()).into());
         }
         let (keyring, known) = (self.read_whole_keyring(project).await?, self.known_keyring(project));
-        // An honest owner signs a fork too, if servers hide the last entries from her. So does a recovery key.
+        // An owner's signature does not rule out a fork. An honest owner, or a recovery key, signs one if servers
+        // hide the last entries.
         let goes_back =
             known.has_newer_key_than(&keyring) || (known.includes(fingerprint) && !keyring.extends(&known));
         if !keyring.includes(fingerprint) || goes_back {
@@ -60,7 +62,7 @@ impl User {
         Ok(())
     }
 
-    /// Makes this key an owner that lasts only while this user is one. Its secret must be safe on a disk already.
+    /// Adds a recovery key: an owner that lasts only while this user is an owner. Write its secret to disk first.
     pub async fn add_recovery_key(&self, project: ProjectId, key: PublicKey) -> Result<(), Error> {
         self.change_holders(project, &[(key, Some(Right::Own))], Role::Recovery).await?.saved().map(drop)
     }
@@ -121,14 +123,15 @@ impl User {
         Err(Error::Refused(Refusal::Outdated))
     }
 
-    /// Appends again the entries that this user has seen and the ring has lost. Their changes of rights stay lost.
+    /// Appends again the entries that this user has seen and the ring has lost. The changes of rights that went
+    /// with them are not restored.
     async fn restore_keyring(&self, project: ProjectId) -> Result<Log, Error> {
         self.require_accepted(project)?;
         let (known, shown) = (self.known_keyring(project), self.read_whole_keyring(project).await?);
         for (position, entry) in known.entries_missing_from(&shown).into_iter().flatten() {
             let op = Op::AppendToKeyring { position: *position, entry: entry.clone(), grants: Vec::new() };
             let outcome = self.decide(project, op).await?;
-            // Another owner has appended, and ours must not follow an entry of hers that may be a fork.
+            // Another owner has appended an entry, which may be a fork. Our entries must not follow it.
             if outcome.value == OVERTAKEN {
                 break;
             }
@@ -143,7 +146,7 @@ impl User {
         Ok(self.read_keyring_from(empty, Recency::Fresh).await?.keyring)
     }
 
-    /// An entry that is saved is remembered at once, so that servers cannot hide it from its own author.
+    /// Appends an entry. Once saved, it is remembered at once, so that servers cannot hide it from its own author.
     async fn append(&self, log: Log, entry: Blob, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
         let (mut keyring, position) = (Arc::unwrap_or_clone(log.keyring), log.length);
         let is_valid = keyring.apply(&self.verifier(), position, &entry);
@@ -156,7 +159,8 @@ impl User {
     }
 }
 
-/// Every lease on the old key rests on a header that was stamped by `changed`, or on a fresh read that began before now.
+/// Waits until every lease on the old key has ended. Each such lease started either at a header's timestamp no
+/// later than `changed`, or at a fresh read that began before now.
 async fn outlast_leases(changed: Time) {
     tokio::time::sleep((LEASE + changed.since(keel_net::now())).min(LONGEST_WAIT)).await;
 }

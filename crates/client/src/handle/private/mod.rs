@@ -1,4 +1,4 @@
-//! Where a user's calls meet the cryptography of private projects (see [`crate::private`]).
+//! Applies the cryptography of private projects ([`crate::private`]) to a user's saves and reads.
 
 mod keys;
 mod members;
@@ -22,7 +22,7 @@ pub(super) use versions::{stored_piece, stored_span};
 #[derive(Default)]
 pub(super) struct PrivateProjects {
     trust: Mutex<Trust>,
-    /// How often `trust` has changed.
+    /// How many times `trust` has changed.
     revision: AtomicU64,
     cached: Mutex<BTreeMap<ProjectId, Arc<Cached>>>,
 }
@@ -36,7 +36,7 @@ impl User {
         self.private.revision.load(Ordering::Acquire)
     }
 
-    /// Takes in what the profile remembers.
+    /// Merges in what the profile remembers.
     pub(crate) fn recall_trust(&self, mut remembered: Trust) {
         self.change_trust(|trust| {
             remembered.merge(trust);
@@ -53,7 +53,8 @@ impl User {
         }
     }
 
-    /// ⚠ Every request passes this. It refuses a project that has the name of another, which the user knows as private.
+    /// ⚠ Refuses a project whose name the user has pinned to a different, private project. Every request outside
+    /// the catalog passes this check.
     pub(super) fn check_name(&self, project: ProjectId) -> Result<(), Error> {
         let trust = self.private.trust.lock();
         match trust.has_names().then(|| self.client.name_of(project)).flatten() {

@@ -1,5 +1,5 @@
-//! Sealing what a save carries, and opening what a read returns. In a project that is not private, each of these
-//! leaves things as they are.
+//! Encrypting ("sealing") what a save carries, and decrypting ("opening") what a read returns. In a project that is
+//! not private, these functions change nothing.
 
 use std::io::{self, Read, Seek};
 use std::ops::Range;
@@ -16,7 +16,7 @@ use crate::private::envelope;
 use crate::{Error, PrivacyError, User};
 
 impl User {
-    /// The metadata to send with this content, or with none when an upload begins.
+    /// The metadata to send with this content. `roots` is `None` at the start of a multipart upload.
     pub(in crate::handle) async fn seal(
         &self,
         project: ProjectId,
@@ -30,7 +30,7 @@ impl User {
         envelope::seal(&key, keel_net::entropy(), roots, metadata).map_err(Error::Invalid)
     }
 
-    /// `roots` are those of the staged content that the call names, if any.
+    /// Seals a call. `roots` are those of the staged content that the call names, if any.
     pub(in crate::handle) async fn seal_call(
         &self,
         project: ProjectId,
@@ -40,7 +40,8 @@ impl User {
         if !project.is_private() {
             return Ok(call);
         }
-        // A token is made from an ETag. The secret is the user's own, so a retry matches even after a change of key.
+        // A token is derived from an ETag, so it must be hidden. The secret is the user's own key, so that a retry
+        // still matches after the project's key has changed.
         let hide = |token: Hash| Hash::of("keel/private-token/1", &(self.session.secret().seed(), token));
         (call.token, call.alias) = (call.token.map(hide), call.alias.map(hide));
         match &mut call.action {
@@ -66,8 +67,8 @@ impl User {
         Ok(self.open_each(project, versions).await??)
     }
 
-    /// For a listing, which one bad version must not spoil. A version that does not open is marked, so that reading its
-    /// content fails. The inner error is the first such.
+    /// Opens versions for a listing, which one bad version must not spoil. A version that does not open is marked,
+    /// so that reading its content fails. The inner error is that of the first such version.
     pub(in crate::handle) async fn open_each(
         &self,
         project: ProjectId,
@@ -118,7 +119,8 @@ impl User {
         Ok(())
     }
 
-    /// `segments` are the stored bytes of this range, of a data chunk with `size` bytes of plain text.
+    /// Decrypts a range of a data chunk that has `size` bytes of plain text. `segments` are the range's stored
+    /// bytes.
     pub(in crate::handle) async fn decrypt_data(
         &self,
         project: ProjectId,
@@ -144,7 +146,8 @@ impl User {
         Ok(self.keys_up_to(project, generation_of(chunk)).await??.decrypt(Kind::Index, chunk)?)
     }
 
-    /// One for each key that content in this project may have been saved under, newest first. Nothing is sent.
+    /// An encoder for each key that this project's content may have been saved under, newest first. Nothing is
+    /// sent.
     pub(in crate::handle) fn past_encoders(&self, project: ProjectId) -> Vec<Encoder> {
         match Encoder::public(project) {
             Some(encoder) => vec![encoder],
@@ -158,8 +161,10 @@ impl User {
         }
     }
 
-    /// Whether saving these bytes in this project gave this content. It blocks, and sends nothing. Content that was
-    /// joined from parts, or saved across a change of key, has other chunks: only [`Self::matches_file`] knows those.
+    /// Whether saving these bytes in this project would have given this content. It blocks, and sends nothing.
+    ///
+    /// It returns false for content that was joined from parts, or saved across a change of key, since that has
+    /// other chunks. [`Self::matches_file`] handles those cases.
     pub fn is_content_of(
         &self,
         project: ProjectId,
@@ -181,12 +186,12 @@ impl User {
     }
 }
 
-/// The bytes to ask for, to get this range of a file of one chunk.
+/// The stored bytes that hold this range of a file of one chunk.
 pub(in crate::handle) fn stored_span(project: ProjectId, range: &Range<u64>) -> Range<u64> {
     if project.is_private() && !range.is_empty() { stored_range(range) } else { range.clone() }
 }
 
-/// The piece to fetch for this piece of a readers' tree.
+/// The stored piece to fetch for this piece of the readers' tree.
 pub(in crate::handle) fn stored_piece(project: ProjectId, piece: &Piece) -> Piece {
     let size = if project.is_private() { stored_size(piece.size) } else { piece.size };
     let range = stored_span(project, &piece.range);
