@@ -79,6 +79,7 @@ pub struct FailureReport {
     pub servers: Vec<ServerReport>,
 }
 
+/// What one server did.
 #[derive(Clone, Debug)]
 pub struct ServerReport {
     pub server: ServerId,
@@ -150,6 +151,22 @@ impl Error {
     /// For `map_err`: an IO error, with what was being attempted.
     pub fn io(what: impl fmt::Display) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::Io { what: what.to_string(), cause }
+    }
+}
+
+impl PrivacyError {
+    fn class(&self) -> Class {
+        match self {
+            Self::NoKey | Self::WrongKey | Self::NoKeyring | Self::NotAccepted | Self::NotOwner => {
+                Class::Denied
+            }
+            Self::Undecryptable
+            | Self::KeyringRolledBack
+            | Self::Forgotten
+            | Self::NoSuchFingerprint(_)
+            | Self::NameChanged(_) => Class::Unverified,
+            Self::SelfRemoval | Self::InvalidHolders | Self::Bypassed => Class::Usage,
+        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! Saves and reads files in Keel, and verifies every answer.
 //!
-//! A [`Client`] holds connections and what it has learnt about servers. Any number of [`User`]s share
-//! it, each with their own key and their own memory of what they have seen. Whatever a user is handed
-//! is [`Certified`]: it was proved against a header that 2f+1 members of the file's ring signed.
+//! A [`Client`] holds the connections, and what has been learnt about servers. Any number of [`User`]s share a
+//! client, each with their own key and their own record of what they have seen. Every answer is [`Certified`]: it
+//! was proved against a header that 2f+1 members of the file's ring signed.
 //!
 //! ```no_run
 //! use keel_client::{Pick, Profile, Recency, WHOLE};

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_machine::Instant;
 use keel_machine::flow::BanList;
-use keel_machine::{Hedges, Instant};
 use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
 use keel_proof::{Cut, EpochChange, KeyRange, ProjectId, ServerId, SiteId, Verified, Verifier, View};
@@ -16,7 +16,8 @@ use super::read::overtaken::Overtaken;
 use super::read::proof_cache::ProofCache;
 use super::read::route::Route;
 use super::save::window::UpdateWindow;
-use super::{Floor, Session};
+use super::servers::Servers;
+use super::session::{Floor, Session};
 use crate::{Error, ServerError};
 
 /// After a server is caught lying, it is asked only as a last resort for this long.
@@ -70,16 +71,6 @@ pub(crate) struct Ring {
     pub wary_until: Instant,
     /// The last certificate verified, with its committee. The next answer often carries the same certificate.
     checked: Option<(Arc<Committee>, Verified<Certificate>)>,
-}
-
-/// What the client knows of each server, across all rings.
-#[derive(Default)]
-pub(crate) struct Servers {
-    pub hedges: Hedges,
-    down: BTreeSet<ServerId>,
-    /// How many lies each server was caught in.
-    lies: BTreeMap<ServerId, u64>,
-    shunned: BanList,
 }
 
 impl ClusterView {
@@ -411,15 +402,5 @@ impl Ring {
         let committee = self.epoch_chain.committee();
         self.save_time =
             directory.save_time(committee, committee.leader(self.view).site, site, committee.quorum());
-    }
-}
-
-impl Servers {
-    pub fn is_down(&self, server: ServerId) -> bool {
-        self.down.contains(&server)
-    }
-
-    pub fn is_shunned(&self, now: Instant, server: ServerId) -> bool {
-        self.shunned.contains(now, server)
     }
 }

@@ -8,9 +8,11 @@
 mod cluster_view;
 mod content;
 mod lateness;
+mod operation;
 mod read;
 mod reroute;
 mod save;
+mod servers;
 mod session;
 mod task;
 
@@ -19,103 +21,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Instant, Now};
-use keel_proof::content::{Chunk, Content, Need};
-use keel_proof::{Blob, Directory, Found, Hash, Key, Outcome, Query, RequestKey, ServerId, SiteId, Verifier};
-use keel_proof::{Receipt, RingId};
-use keel_wire::reads::Span;
+use keel_proof::RingId;
+use keel_proof::{Directory, Hash, Query, ServerId, SiteId, Verifier};
+use keel_wire::Tag;
 use keel_wire::reply::Reply;
-use keel_wire::{Message, Tag};
 
-use crate::{Certified, Error};
+use crate::Error;
 pub use cluster_view::ClusterView;
 use content::{Fetch, GetReceipts, PutChunk, Save};
 pub use content::{Window, Windows};
+use operation::Call;
+pub use operation::{Done, Operation, Output, Reading, Recency};
 use read::query::Read;
 pub use save::introduction::INTRODUCTION;
 use save::introduction::Introductions;
+use save::queued::QueuedUpdate;
 use save::update::Update;
-use save::window::QueuedUpdate;
 pub use session::{Floor, Session, SignedUpdate};
 use task::{Ctx, Step, Task};
 
 /// An operation that takes this long may be asking members that have all been replaced, so the layout is read
 /// again.
 const CHECK_LAYOUT_AFTER: Duration = Duration::from_secs(2);
-
-/// What a caller can ask the core to do.
-#[derive(Clone)]
-pub enum Operation {
-    Update(SignedUpdate),
-    /// If the version found has a single chunk, `span` asks for that range of its bytes too.
-    Read {
-        query: Query,
-        span: Option<Span>,
-        recency: Recency,
-    },
-    /// Asks what became of a request on this file, without submitting it.
-    Recall {
-        key: Key,
-        request: RequestKey,
-    },
-    /// Puts one chunk of this file's next content on a quorum of its ring.
-    PutChunk {
-        key: Key,
-        chunk: Chunk,
-    },
-    /// Gets receipts for content whose chunks the ring already holds. An update does this itself if it has none.
-    GetReceipts {
-        key: Key,
-        content: Content,
-    },
-    /// Reads an index or a piece of this file's content. `queued` bytes of the same transfer are in flight.
-    Fetch {
-        key: Key,
-        need: Need,
-        queued: u64,
-    },
-}
-
-/// How new a read's answer must be. Either way, it is never older than what its user has seen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Recency {
-    /// The answer reflects every update that was saved before the read began.
-    Fresh,
-    /// The answer's header was stamped at most this long before the read began.
-    Within(Duration),
-}
-
-impl Recency {
-    /// Any age. Use it for a read that follows from an earlier answer, such as the next page of a listing.
-    pub const NEVER_BACKWARD: Self = Self::Within(Duration::MAX);
-}
-
-/// The result of an [`Operation`].
-#[derive(Debug)]
-pub enum Done {
-    Read(Certified<Reading>),
-    /// The outcome of an update or of a recall.
-    Updated(Certified<Outcome>),
-    ChunkStored,
-    Receipts(Vec<Receipt>),
-    Fetched(Blob),
-}
-
-#[derive(Clone, Debug)]
-pub struct Reading {
-    pub found: Found,
-    /// The bytes of the span, if one was asked for and the version's content is a single chunk.
-    pub bytes: Option<Blob>,
-}
-
-/// What the core asks its driver to do.
-pub enum Output {
-    /// The message may be lost. Tasks retry by themselves.
-    Send(ServerId, Message),
-    Finished(Tag, Result<Done, Error>),
-    /// A ring has a member that the directory lacks, or is so late that it may have moved. The driver should read
-    /// the catalog's layout, and call [`ClusterView::amend`].
-    LayoutOutdated,
-}
 
 /// The open operations of one client, and their timers.
 pub struct Core {
@@ -136,23 +63,6 @@ struct Pending {
     timer: Instant,
     /// Whether this is an update that holds a place in its ring's update window.
     admitted: bool,
-}
-
-/// What the caller asked for, and the tag under which the result is reported.
-struct Call {
-    tag: Tag,
-    session: Session,
-    operation: Operation,
-    began: Instant,
-    deadline: Instant,
-}
-
-impl Call {
-    /// Whether less than a sixteenth of the timeout is left. Such an update is not sent. Otherwise, in a long
-    /// overload, the ring would work only on updates that time out before their answers arrive.
-    fn is_nearly_over(&self, now: Instant) -> bool {
-        self.deadline.since(now) < self.deadline.since(self.began) / 16
-    }
 }
 
 impl Core {

@@ -8,7 +8,8 @@ use keel_proof::{Answer, Certificate, Epoch, EpochChange, Invalid, RingId, Serve
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
-use super::{ClusterView, Done, Output};
+use super::cluster_view::ClusterView;
+use super::operation::{Done, Output};
 use crate::{Error, FailureReport, ServerError, ServerReport};
 
 /// `Some` ends the task.

@@ -13,7 +13,6 @@ use keel_proof::{Hash, ProjectId};
 
 use super::chunker::{Chunker, MOST_PLAIN_BYTES};
 use super::cipher::{Kind, ProjectKey, stored_size};
-use super::envelope::is_unreadable;
 
 /// Turns one project's bytes into chunks. It holds the key if the project is private.
 #[derive(Clone)]
@@ -210,4 +209,11 @@ fn emitting<T>(out: &mut Vec<Outgoing>, make: impl FnOnce(&mut Vec<Chunk>) -> T)
     let made = make(&mut chunks);
     out.extend(chunks.into_iter().map(Outgoing));
     made
+}
+
+/// No chunk has this hash. It marks the content of a version whose envelope did not open.
+pub(super) const UNREADABLE_ROOT: Hash = Hash([0; 32]);
+
+pub(crate) fn is_unreadable(content: Content) -> bool {
+    content.root == UNREADABLE_ROOT
 }

@@ -11,15 +11,12 @@ use keel_proof::{Hash, Invalid, Metadata, Version, encode};
 
 use super::PrivacyError;
 use super::cipher::{Keys, Kind, LEAST_PADDING_BYTES, ProjectKey, generation_of};
-use super::encoder::Roots;
+use super::encoder::{Roots, UNREADABLE_ROOT};
 
 const LABEL: &str = "envelope";
 
 /// What is left of [`METADATA_BYTES`] for the user, whatever the padding.
 const USERS_BYTES: usize = METADATA_BYTES - 196;
-
-/// No chunk has this hash. It marks the content of a version whose envelope did not open.
-const UNREADABLE_ROOT: Hash = Hash([0; 32]);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Plain {
@@ -72,7 +69,7 @@ pub(crate) fn open(
 }
 
 /// Turns a stored version into the version that readers see. If that fails, the version keeps its stored size,
-/// loses its metadata, and gets content that [`is_unreadable`]. A delete has no envelope.
+/// loses its metadata, and gets content that [`is_unreadable`](super::encoder::is_unreadable). A delete has no envelope.
 pub(crate) fn open_version(
     keys: Result<&Keys, PrivacyError>,
     version: &mut Version,
@@ -82,8 +79,4 @@ pub(crate) fn open_version(
     version.content = Some(Content { root: UNREADABLE_ROOT, ..stored });
     (version.content, version.metadata) = open(keys?, Some(stored), &sealed)?;
     Ok(())
-}
-
-pub(crate) fn is_unreadable(content: Content) -> bool {
-    content.root == UNREADABLE_ROOT
 }

@@ -1,7 +1,6 @@
 //! How an operation on a private project can fail, because a key is missing or a keyring cannot be trusted.
 
 use super::keyring::MOST_HOLDERS;
-use crate::Class;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PrivacyError {
@@ -58,20 +57,4 @@ pub enum PrivacyError {
     InvalidHolders,
     #[error("that request would send plain text to a private project, or change its members without its key")]
     Bypassed,
-}
-
-impl PrivacyError {
-    pub(crate) fn class(&self) -> Class {
-        match self {
-            Self::NoKey | Self::WrongKey | Self::NoKeyring | Self::NotAccepted | Self::NotOwner => {
-                Class::Denied
-            }
-            Self::Undecryptable
-            | Self::KeyringRolledBack
-            | Self::Forgotten
-            | Self::NoSuchFingerprint(_)
-            | Self::NameChanged(_) => Class::Unverified,
-            Self::SelfRemoval | Self::InvalidHolders | Self::Bypassed => Class::Usage,
-        }
-    }
 }

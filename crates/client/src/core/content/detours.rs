@@ -44,6 +44,7 @@ pub(crate) struct Detours {
     sample: Sample,
 }
 
+/// The chunks that have been measured since the last judgement.
 #[derive(Default)]
 struct Sample {
     /// The total time during which some chunk was in flight, and when the last chunk arrived.

@@ -8,9 +8,10 @@ use keel_wire::Message;
 use keel_wire::reads::{Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
 
+use crate::core::operation::Done;
 use crate::core::read::hedged_request::{HedgedRequest, Question};
+use crate::core::session::Session;
 use crate::core::task::Ctx;
-use crate::core::{Done, Session};
 use crate::{Error, ServerError};
 
 /// A hedged fetch moves the bytes twice, so the hedge waits longer than for a small read. The server gets

@@ -15,8 +15,9 @@ use keel_wire::reply::{Declined, Reply};
 
 use super::quorum_call::QuorumCall;
 use super::relays::Shape;
+use crate::core::operation::Done;
+use crate::core::session::Session;
 use crate::core::task::{Ctx, Step, Task};
-use crate::core::{Done, Session};
 use crate::{Error, ServerError};
 
 /// The time allowed for each byte to be sent, relayed and synced: 5 MB a second.

@@ -18,8 +18,9 @@ use super::detours::ChunkTiming;
 use super::quorum_call::QuorumCall;
 use super::relays::Shape;
 use crate::Error;
+use crate::core::operation::Done;
+use crate::core::session::Session;
 use crate::core::task::{Ctx, Step, Task};
-use crate::core::{Done, Session};
 
 /// The time allowed for the entry member to answer an offer, including the time to connect.
 const OFFER_TIME: Duration = Duration::from_millis(1500);

@@ -12,7 +12,7 @@ use keel_wire::chunks::{Step, ToChunks, Uploader};
 use keel_wire::reply::Declined;
 
 use super::relays::{RelayPlan, Shape};
-use crate::core::Session;
+use crate::core::session::Session;
 use crate::core::task::{Ctx, ServerErrors};
 use crate::{Error, ServerError};
 

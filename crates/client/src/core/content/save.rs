@@ -8,11 +8,12 @@ use keel_proof::ServerId;
 use keel_proof::content::Content;
 use keel_wire::reply::{Declined, Reply};
 
-use super::GetReceipts;
+use super::get_receipts::GetReceipts;
 use crate::Error;
+use crate::core::operation::Done;
 use crate::core::save::update::Update;
+use crate::core::session::{Session, SignedUpdate};
 use crate::core::task::{Ctx, Step, Task};
-use crate::core::{Done, Session, SignedUpdate};
 
 /// After this many new sets of receipts, the ring must be objecting to something else.
 const RENEWALS: u32 = 3;

@@ -23,7 +23,7 @@ use keel_wire::reply::{Declined, Reply};
 
 use super::overtaken::LateServer;
 use super::route::Urgency;
-use crate::core::Done;
+use crate::core::operation::Done;
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
 use crate::{Error, FailureReport, ServerError};
 

@@ -33,6 +33,7 @@ impl Overtaken {
         self.0.retain(|(_, late_server)| (late_server.server, late_server.tag) != (server, tag));
     }
 
+    /// The next server whose grace has ended without an answer.
     pub fn next_missed(&mut self, now: Instant) -> Option<LateServer> {
         self.0.pop_front_if(|(due, _)| *due <= now).map(|(_, late_server)| late_server)
     }

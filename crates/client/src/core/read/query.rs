@@ -17,8 +17,9 @@ use keel_wire::reply::{Declined, Reply};
 
 use super::hedged_request::{HedgedRequest, Question};
 use super::proof_cache::CachedParts;
+use crate::core::operation::{Done, Reading, Recency};
+use crate::core::session::{Floor, Session};
 use crate::core::task::Ctx;
-use crate::core::{Done, Floor, Reading, Recency, Session};
 use crate::{Certified, Error, FailureReport, ServerError, Ticket};
 
 pub(crate) struct Read {

@@ -19,8 +19,8 @@ use keel_machine::{Instant, PeerHealth};
 use keel_proof::{Committee, Directory, Hash, Placement, PublicKey, RingId, ServerId, SiteId};
 
 use super::spread::Spread;
-use crate::core::cluster_view::Servers;
 use crate::core::lateness::Slack;
+use crate::core::servers::Servers;
 
 /// How long the followers must have been unfit before a spare is used. A spare has to copy the ring's state, which
 /// is not worthwhile for a restart or a slow moment.
@@ -41,7 +41,7 @@ pub(crate) struct Route {
 
 struct Candidate {
     server: ServerId,
-    role: Role,
+    kind: Kind,
     /// The network delay of an answer.
     least: Duration,
     /// The further network delay if the server must first fetch the content from a member.
@@ -49,8 +49,9 @@ struct Candidate {
     peer_health: PeerHealth,
 }
 
+/// What a server is to the ring: a secondary that follows it, a member, or a server that could start to follow it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
+enum Kind {
     Follower,
     Member,
     Spare,
@@ -103,9 +104,9 @@ impl Route {
             to_members.sort_unstable();
             let attest = if fresh { to_members[committee.quorum() - 1] } else { Duration::ZERO };
             let least = 2 * directory.delay(from, site) + attest;
-            let candidate = |(server, role)| Candidate {
+            let candidate = |(server, kind)| Candidate {
                 server,
-                role,
+                kind,
                 least,
                 fetch: to_members[0],
                 peer_health: PeerHealth::default(),
@@ -116,7 +117,7 @@ impl Route {
             if committee.ring == RingId::CATALOG {
                 let primaries = directory.primaries().filter(|server| server.site == site);
                 let spare = primaries.map(|server| server.id).find(|id| committee.member(*id).is_err());
-                servers.extend(spare.map(|server| (server, Role::Spare)));
+                servers.extend(spare.map(|server| (server, Kind::Spare)));
             }
             route.candidates.extend(servers.into_iter().map(candidate));
             if site == from {
@@ -157,9 +158,9 @@ impl Route {
                 ((servers.is_shunned(now, candidate.server), is_unfit, !self.suits(index, urgency)), index)
             });
         let (rank, best) = open.clone().min()?;
-        let is = |role, index: usize| index < self.local && self.candidates[index].role == role;
-        let spare = open.clone().filter(|_| needs_spare && is(Role::Member, best));
-        let index = spare.filter(|(its_rank, index)| *its_rank <= rank && is(Role::Spare, *index)).min();
+        let is = |kind, index: usize| index < self.local && self.candidates[index].kind == kind;
+        let spare = open.clone().filter(|_| needs_spare && is(Kind::Member, best));
+        let index = spare.filter(|(its_rank, index)| *its_rank <= rank && is(Kind::Spare, *index)).min();
         let own = self.spread.choice_of(now, &urgency.user);
         let own = open
             .clone()
@@ -180,7 +181,7 @@ impl Route {
             let Candidate { least, fetch, .. } = self.candidates[0];
             let candidate = Candidate {
                 server: next,
-                role: Role::Spare,
+                kind: Kind::Spare,
                 least,
                 fetch,
                 peer_health: PeerHealth::default(),
@@ -193,7 +194,7 @@ impl Route {
     /// Whether this candidate is of the kind that the read should go to next. The module's comment gives the rules.
     fn suits(&self, index: usize, Urgency { late, is_bulk, .. }: Urgency) -> bool {
         let (candidate, is_local) = (&self.candidates[index], index < self.local);
-        candidate.role == Role::Member
+        candidate.kind == Kind::Member
             || match late {
                 0 => is_local || !is_bulk || self.local == 0,
                 1 => is_local && candidate.fetch.is_zero(),
@@ -222,9 +223,10 @@ impl Route {
         Some(candidate.server)
     }
 
+    /// Whether every local follower has been unfit for [`USE_SPARE_AFTER`].
     fn needs_spare(&mut self, now: Instant, servers: &Servers) -> bool {
         let mut followers =
-            self.candidates[..self.local].iter().filter(|candidate| candidate.role == Role::Follower);
+            self.candidates[..self.local].iter().filter(|candidate| candidate.kind == Kind::Follower);
         let unfit = followers.all(|Candidate { server, peer_health, .. }| {
             peer_health.is_doubted() || servers.is_down(*server) || servers.is_shunned(now, *server)
         });
@@ -235,7 +237,7 @@ impl Route {
     pub fn is_local_member(&self, server: ServerId) -> bool {
         self.candidates[..self.local]
             .iter()
-            .any(|candidate| candidate.server == server && candidate.role == Role::Member)
+            .any(|candidate| candidate.server == server && candidate.kind == Kind::Member)
     }
 
     pub fn is_local(&self, server: ServerId) -> bool {
@@ -289,14 +291,14 @@ fn servers_at(
     committee: &Committee,
     own: bool,
     skip: usize,
-) -> Vec<(ServerId, Role)> {
+) -> Vec<(ServerId, Kind)> {
     let (followers, spares) =
         placement.ranked(committee.ring).split_at(placement.followers(committee.ring).len());
     let member = committee.members.iter().find(|member| member.site == site);
     let (following, spare) = if own { (OWN_FOLLOWERS, 1) } else { (1, 0) };
     let followers = followers.iter().cycle().skip(skip).take(following.min(followers.len()));
-    (followers.map(|server| (*server, Role::Follower)))
-        .chain(member.map(|member| (member.server, Role::Member)))
-        .chain(spares.iter().take(spare).map(|server| (*server, Role::Spare)))
+    (followers.map(|server| (*server, Kind::Follower)))
+        .chain(member.map(|member| (member.server, Kind::Member)))
+        .chain(spares.iter().take(spare).map(|server| (*server, Kind::Spare)))
         .collect()
 }

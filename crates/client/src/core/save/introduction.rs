@@ -15,7 +15,7 @@ use keel_wire::reads::{Held, Read, ToReads};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
-use crate::core::{Call, Operation, Output};
+use crate::core::operation::{Call, Operation, Output};
 
 /// The tag of every introduction. No task has this tag.
 pub const INTRODUCTION: Tag = Tag(0);

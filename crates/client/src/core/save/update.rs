@@ -16,8 +16,9 @@ use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::reply::{Declined, Reply};
 
 use super::tally::{Tally, Vote};
+use crate::core::operation::Done;
+use crate::core::session::{Session, SignedUpdate};
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
-use crate::core::{Done, Session, SignedUpdate};
 use crate::{Certified, Error, ServerError};
 
 /// The pause after the first retry, and the longest pause. Jitter shortens each pause by up to half.

@@ -4,16 +4,9 @@
 //! when f+1 members say that the leader is busy. Otherwise faulty members could throttle clients without any honest
 //! member noticing.
 
-use std::time::Duration;
-
 use keel_machine::{FairQueue, Instant};
-use keel_proof::{PublicKey, ServerId};
+use keel_proof::PublicKey;
 use keel_wire::Tag;
-use keel_wire::reply::Reply;
-
-use crate::Error;
-use crate::core::SignedUpdate;
-use crate::core::task::{Ctx, ServerErrors, Step, Task};
 
 const FIRST_WIDTH: usize = 512;
 const LEAST_WIDTH: usize = 16;
@@ -66,35 +59,5 @@ impl UpdateWindow {
     pub fn widen(&mut self) {
         self.width = self.width.max(FIRST_WIDTH);
         self.narrowed = None;
-    }
-}
-
-/// The task of an update that is waiting for room in the window. It sends nothing.
-pub(crate) struct QueuedUpdate(pub SignedUpdate);
-
-impl Task for QueuedUpdate {
-    fn advance(&mut self, _: &mut Ctx) -> Step {
-        None
-    }
-
-    fn hear(&mut self, _: &mut Ctx, _: ServerId, _: Reply) -> Step {
-        None
-    }
-
-    fn lost(&mut self, _: &mut Ctx, _: ServerId) -> Step {
-        None
-    }
-
-    fn wake(&self) -> Instant {
-        Instant(Duration::MAX)
-    }
-
-    /// The outcome is unknown, since an earlier call may have sent the same request.
-    fn give_up(&mut self, ctx: &mut Ctx) -> Error {
-        let ring = ctx.cluster_view.ring_of(&self.0.request().key).ok();
-        let members: Vec<_> =
-            ring.iter().flat_map(|ring| ctx.cluster_view.committee(*ring).servers()).collect();
-        let report = ServerErrors::default().report(ctx.cluster_view, members);
-        Error::Unknown { request: self.0.ticket(), report }
     }
 }

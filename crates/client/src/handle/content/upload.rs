@@ -202,6 +202,7 @@ impl User {
         Ok(roots)
     }
 
+    /// Stores one chunk on a quorum. Returns the chunk's size, and the time that it took.
     pub(super) async fn put_chunk(&self, key: &Key, chunk: Outgoing) -> Result<(u64, Duration), Error> {
         let (bytes, chunk, began) = (chunk.size(), chunk.into_chunk(), Instant::now());
         self.persist(key, Operation::PutChunk { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;

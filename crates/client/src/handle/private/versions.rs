@@ -11,7 +11,7 @@ use keel_proof::upload::Upload;
 use keel_proof::{Blob, Hash, Metadata, ProjectId, Version};
 
 use crate::private::cipher::{Kind, generation_of, stored_range, stored_size};
-use crate::private::encoder::{Builder, Encoder, Roots};
+use crate::private::encoder::{Builder, Encoder, Roots, is_unreadable};
 use crate::private::envelope;
 use crate::{Error, PrivacyError, User};
 
@@ -113,7 +113,7 @@ impl User {
         project: ProjectId,
         content: Content,
     ) -> Result<(), Error> {
-        if project.is_private() && envelope::is_unreadable(content) {
+        if project.is_private() && is_unreadable(content) {
             return Err(self.known_keys(project).err().unwrap_or(PrivacyError::Undecryptable).into());
         }
         Ok(())

@@ -1,0 +1,104 @@
+//! What goes into the core, and what comes out.
+
+use std::time::Duration;
+
+use keel_machine::Instant;
+use keel_proof::content::{Chunk, Content, Need};
+use keel_proof::{Blob, Found, Key, Outcome, Query, Receipt, RequestKey, ServerId};
+use keel_wire::reads::Span;
+use keel_wire::{Message, Tag};
+
+use super::session::{Session, SignedUpdate};
+use crate::{Certified, Error};
+
+/// What a caller can ask the core to do.
+#[derive(Clone)]
+pub enum Operation {
+    Update(SignedUpdate),
+    /// If the version found has a single chunk, `span` asks for that range of its bytes too.
+    Read {
+        query: Query,
+        span: Option<Span>,
+        recency: Recency,
+    },
+    /// Asks what became of a request on this file, without submitting it.
+    Recall {
+        key: Key,
+        request: RequestKey,
+    },
+    /// Puts one chunk of this file's next content on a quorum of its ring.
+    PutChunk {
+        key: Key,
+        chunk: Chunk,
+    },
+    /// Gets receipts for content whose chunks the ring already holds. An update does this itself if it has none.
+    GetReceipts {
+        key: Key,
+        content: Content,
+    },
+    /// Reads an index or a piece of this file's content. `queued` bytes of the same transfer are in flight.
+    Fetch {
+        key: Key,
+        need: Need,
+        queued: u64,
+    },
+}
+
+/// How new a read's answer must be. Either way, it is never older than what its user has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recency {
+    /// The answer reflects every update that was saved before the read began.
+    Fresh,
+    /// The answer's header was stamped at most this long before the read began.
+    Within(Duration),
+}
+
+impl Recency {
+    /// Any age. Use it for a read that follows from an earlier answer, such as the next page of a listing.
+    pub const NEVER_BACKWARD: Self = Self::Within(Duration::MAX);
+}
+
+/// The result of an [`Operation`].
+#[derive(Debug)]
+pub enum Done {
+    Read(Certified<Reading>),
+    /// The outcome of an update or of a recall.
+    Updated(Certified<Outcome>),
+    ChunkStored,
+    Receipts(Vec<Receipt>),
+    Fetched(Blob),
+}
+
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub found: Found,
+    /// The bytes of the span, if one was asked for and the version's content is a single chunk.
+    pub bytes: Option<Blob>,
+}
+
+/// What the core asks its driver to do.
+pub enum Output {
+    /// The message may be lost. Tasks retry by themselves.
+    Send(ServerId, Message),
+    Finished(Tag, Result<Done, Error>),
+    /// A ring has a member that the directory lacks, or is so late that it may have moved. The driver should read
+    /// the catalog's layout, and call [`ClusterView::amend`](super::ClusterView::amend).
+    LayoutOutdated,
+}
+
+/// What the caller asked for, and the tag under which the result is reported.
+pub(crate) struct Call {
+    pub tag: Tag,
+    pub session: Session,
+    pub operation: Operation,
+    pub began: Instant,
+    pub deadline: Instant,
+}
+
+impl Call {
+    /// Whether less than a sixteenth of the timeout is left. Such an update is not sent. Otherwise, in a long
+    /// overload, the ring would work only on updates that time out before their answers arrive.
+    pub fn is_nearly_over(&self, now: Instant) -> bool {
+        self.deadline.since(now) < self.deadline.since(self.began) / 16
+    }
+}
