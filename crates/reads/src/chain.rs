@@ -1,7 +1,7 @@
 //! A ring's newest certified state, and the recent blocks that led to it.
 //!
-//! A push is checked from its certificate backward before any of it is executed, so a liar costs a
-//! signature check and no more. Then the blocks are executed, and must end in the root that it certifies.
+//! A push from a parent is checked from its certificate backward before any block is executed, so a lying parent
+//! costs only a signature check. Then the blocks are executed, and must end in the certified root.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,11 +14,11 @@ use keel_proof::{
 };
 use keel_wire::reads::{Push, Tip};
 
-/// Long enough to mend a lost message, or to bridge from a copied state to the present.
+/// How long blocks are kept: long enough to resend a lost push, or to bring a copied state up to the present.
 const WINDOW: Duration = Duration::from_secs(15);
 const WINDOW_BYTES: usize = 32 << 20;
 
-/// A push grows to this, and then to the next certificate. Together they must fit in a frame.
+/// A push grows to `PUSH_BYTES`, and then to the end of its segment. The two limits together must fit in a frame.
 const PUSH_BYTES: usize = 512 << 10;
 const STRETCH_BYTES: usize = 6 << 20;
 
@@ -29,26 +29,28 @@ pub struct Chain {
     window_bytes: usize,
 }
 
-/// At least one block, and the certificate of the last.
+/// One or more consecutive blocks, and the certificate of the last.
 struct Stretch {
     arrived: Instant,
-    /// As encoded, and as held.
+    /// The blocks' size on the wire, and in memory.
     bytes: usize,
     held_bytes: usize,
     blocks: Vec<Arc<Block>>,
     certificate: Certificate,
 }
 
-/// What a push means to a chain. All but `Advance` may rest on the sender's word alone.
+/// How a push relates to our chain. Only `Advance` is always verified. The other cases may rest on the sender's
+/// word.
 pub enum Pushed {
     Stale,
-    /// It ends in the header that we hold.
+    /// The push ends in the header that we hold.
     Level,
-    /// Its blocks begin past our header: some were lost on the way.
+    /// The push's blocks begin past our header, so an earlier push was lost.
     Gap,
-    /// No blocks lead there from our header. We are too far behind, or the ring was recovered from an earlier one.
+    /// No blocks lead from our header to the pushed one. We are too far behind, or a recovery has dropped our
+    /// header.
     OutOfReach,
-    /// With the first snapshot of each ring that split off on the way.
+    /// The new state, the blocks that led to it, and the first state of each ring that split off on the way.
     Advance(Snapshot, Vec<Arc<Block>>, Vec<Snapshot>),
 }
 
@@ -61,7 +63,7 @@ impl Chain {
         &self.snapshot.certificate.header
     }
 
-    /// The newest header, for a peer that knows `epoch`.
+    /// The newest certificate, with the epoch changes that a peer who knows `epoch` needs to verify it.
     pub fn tip(&self, epoch: Epoch) -> Tip {
         self.tip_at(&self.snapshot.certificate, epoch)
     }
@@ -72,7 +74,8 @@ impl Chain {
         Tip { epoch_changes, certificate: certificate.clone() }
     }
 
-    /// `blocks` end in the snapshot's header. Unless they begin at ours, the window starts anew.
+    /// Moves to a new snapshot, whose header is the last of `blocks`. If the blocks do not start right after our
+    /// header, the older blocks are dropped.
     pub fn advance(&mut self, now: Instant, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
         let bytes = blocks.iter().map(|block| borsh::object_length(block).unwrap_or(0)).sum();
         let begins =
@@ -94,7 +97,7 @@ impl Chain {
         self.snapshot = snapshot;
     }
 
-    /// See [`Block::held_bytes`].
+    /// The memory that the recent blocks take. See [`Block::held_bytes`].
     pub fn block_bytes(&self) -> usize {
         self.window_bytes
     }
@@ -108,7 +111,7 @@ impl Chain {
         self.window_bytes = 0;
     }
 
-    /// The next push for a child that holds this height, and about its size.
+    /// The next push for a child that holds this height, and its approximate size in bytes.
     pub fn push_after(&self, held: Option<Height>) -> (Push, usize) {
         let reaches =
             |held: &Height| self.window.front().is_some_and(|s| s.blocks[0].header.height <= held.next());
@@ -129,8 +132,8 @@ impl Chain {
         (Push { blocks, tip: self.tip_at(certificate, known), more }, bytes)
     }
 
-    /// The epoch that whoever holds this header's parent must know. A handover tells of the next epoch, but
-    /// the header that a recovery builds on does not.
+    /// The epoch that a server must know if it holds this header's parent. A handover names the next epoch, but the
+    /// header that a recovery builds on does not.
     fn epoch_before(&self, header: &Header) -> Epoch {
         let recovered = |epoch: &Epoch| {
             self.snapshot
@@ -141,6 +144,7 @@ impl Chain {
         (0..=header.epoch.0).rev().map(Epoch).find(|epoch| !recovered(epoch)).unwrap_or_default()
     }
 
+    /// Verifies a push, and executes its blocks. The chain itself is not changed.
     pub fn check(&self, context: &Context, push: Push) -> Result<Pushed, Error> {
         let (ours, theirs) = (&self.snapshot.certificate, &push.tip.certificate);
         let height = ours.header.height;
@@ -162,7 +166,7 @@ impl Chain {
         {
             return Ok(if blocks.is_empty() { Pushed::OutOfReach } else { Pushed::Gap });
         }
-        // A parent leaves out the epochs that began below our height, as one does whose recovery dropped our header.
+        // A parent omits the epochs that began below our height. That happens if a recovery dropped our header.
         if skips_epochs(&self.snapshot.epoch_chain, &push.tip) {
             return Ok(Pushed::OutOfReach);
         }
@@ -185,7 +189,8 @@ impl Chain {
     }
 }
 
-/// Verifies a tip, and gives the epoch chain that goes with it in a [`Snapshot`]. `known` must not be ahead of it.
+/// Verifies a tip, and returns its certificate with the epoch chain that belongs in its [`Snapshot`]. `known` must
+/// not be ahead of the tip.
 pub fn verify_tip(
     verifier: &Verifier,
     known: &EpochChain,
@@ -202,15 +207,15 @@ pub fn verify_tip(
     }
 }
 
-/// Whether a tip leaves out epoch changes that `known` lacks. That is no lie: it may answer what we asked
-/// before a restart, when we knew of more epochs than our disk did.
+/// Whether a tip omits epoch changes that `known` lacks. That need not be a lie: the tip may answer a request from
+/// before our restart, when we knew of more epochs than our disk held.
 pub fn skips_epochs(known: &EpochChain, tip: &Tip) -> bool {
     let header = &tip.certificate.header;
     let needed = (header.epoch.0 as usize).saturating_add(header.handover.is_some().into());
     needed > known.committee().epoch.0 as usize + tip.epoch_changes.len()
 }
 
-/// Orders headers. A recovery that lost some may go back in height, but only in a later epoch.
+/// The order of headers. A recovery may go back in height, but only in a later epoch.
 pub fn progress(header: &Header) -> (Epoch, Height) {
     (header.epoch, header.height)
 }
@@ -225,7 +230,7 @@ fn committee_of<'a>(epoch_chain: &'a EpochChain, header: &Header) -> Result<&'a 
     epoch_chain.committee_at(header.epoch).ok_or(unknown)
 }
 
-/// Checks that the blocks lead to the certified header, and gives the hash of the header before them.
+/// Checks that the blocks lead to the certified header. Returns the hash of the header before the first block.
 fn builds_on(blocks: &[Arc<Block>], certified: &Header) -> Result<Hash, Invalid> {
     let mut expected = certified.hash();
     for block in blocks.iter().rev() {

@@ -1,5 +1,5 @@
-//! What the code for one ring has at hand while it handles an input: the time, its place, what it shares
-//! with the other rings, and its outputs.
+//! What one ring's code may use while it handles an input: the time, the topology, the state that all rings share,
+//! and the list of outputs.
 
 use std::time::Duration;
 
@@ -22,11 +22,11 @@ pub struct Ctx<'a> {
     pub out: &'a mut Vec<Action>,
 }
 
-/// What all of a server's rings have in common.
+/// The state that all of a server's rings share.
 #[derive(Default)]
 pub struct Shared {
     pub budget: Budget,
-    /// The servers that were lately caught lying, in any ring.
+    /// The servers that were recently caught lying, in any ring.
     pub liars: BanList,
     last_ticket: Ticket,
 }
@@ -40,7 +40,7 @@ impl Ctx<'_> {
         self.now.instant >= moment
     }
 
-    /// Up to `most`, and different at each server.
+    /// A pseudo-random duration up to `most`, which differs between servers.
     pub fn jitter(&self, most: Duration) -> Duration {
         let drawn = Hash::of("keel/tree/jitter", &(self.topology.context.entropy, self.ring, self.now.time));
         most * u32::from(drawn.0[0]) / 255
@@ -72,11 +72,13 @@ impl Ctx<'_> {
         self.shared.last_ticket
     }
 
+    /// Records and reports that a server lied.
     pub fn blame(&mut self, server: ServerId, why: Invalid) {
         self.shared.liars.ban(self.now.instant, server, LIAR_BAN);
         self.out.push(Action::Notice(Notice::Misbehaved { peer: Peer::Server(server), why }));
     }
 
+    /// Tells admission control that this connection belongs to a known user.
     pub fn recognise(&mut self, link: Link, user: KnownUser) {
         self.out.push(Action::Notice(Notice::Recognised { link, user }));
     }

@@ -7,7 +7,7 @@ use keel_proof::{Directory, Hash};
 
 #[derive(Default)]
 pub struct Layout {
-    /// The catalog's root when we last looked, and the records that it held.
+    /// The catalog's root when it was last read, and the layout records that it held.
     root: Hash,
     records: Vec<Record>,
 }

@@ -1,14 +1,16 @@
-//! Holds certified state and serves it: all of a secondary, and on a primary the root of each ring's tree.
+//! The reads part of a server: it holds certified state, serves reads from it, and passes blocks on.
+//!
+//! A secondary runs only this part. On a primary it is the root of each ring's dissemination tree.
 //!
 //! ```text
-//!  the ring, or a parent ──▶ chain ──▶ follow::feed ──▶ children
-//!       (follow::parent)     ▲   └───▶ serve ─────────▶ readers
-//!  a peer's state ──▶ copy ──┘
+//!  consensus, or a parent (follow::parent) ──▶ chain ──▶ follow::feed ──▶ children
+//!                                              ▲ └────▶ serve ─────────▶ readers
+//!          a peer's state ──▶ state_transfer ──┘
 //! ```
 //!
 //! - Nothing from another server is stored, served or passed on until it is verified.
 //! - A server answers reads of a ring only once it has caught up since it started.
-//! - All that a peer or a client can make it hold is bounded, and times out.
+//! - Everything that a peer or a client can make a server hold is bounded, and times out.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 

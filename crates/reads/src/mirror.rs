@@ -1,8 +1,8 @@
-//! One ring, as this server holds it.
+//! This server's copy of one ring.
 //!
-//! Its state comes from the server's own ring part if it is a member, and else from a parent. Either way
-//! it is *current* only once that source has brought it up to date since the server started. Until then it
-//! answers no read, feeds no child and offers no copy.
+//! On a member, the state comes from the server's own consensus part. On any other server, it comes from a parent.
+//! The mirror is *current* only once that source has brought it up to date since the server started. Until then it
+//! answers no read, pushes to no child, and offers no state transfer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,22 +24,25 @@ use crate::serve::{ChunkRead, Reads};
 use crate::state_transfer::{Supply, Transfer};
 use crate::topology::Topology;
 
-/// A follower that hears of nothing newer for this long may be cut off, and serves what it holds.
+/// A follower that hears nothing newer for this long may be cut off. It then counts as current, and serves what it
+/// holds.
 const CUT_OFF: Duration = Duration::from_secs(3);
-/// Between a follower's checkpoints, and up to as long again at random. It bounds the nodes in memory.
+/// The time between a follower's checkpoints, plus up to as much again at random. It bounds the nodes that are only
+/// in memory.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
-/// This many small saves cut the wait short, since each may leave several kB of new nodes. A heavier update
-/// counts as several.
+/// A checkpoint comes early after this many small saves, since each may leave several kB of new nodes. A heavier
+/// update counts as several saves.
 const CHECKPOINT_UPDATES: usize = 20_000;
 
-/// A `Behind` this soon after a `Copied` crossed it on the way. If it is meant, it is repeated.
+/// A `Behind` event this soon after our `Copied` event is ignored, since the two crossed. Consensus repeats the
+/// event if it is still behind.
 const CROSSING: Duration = Duration::from_millis(200);
 
-/// A ring part that holds a ring tells of it more often than this.
+/// While the consensus part hosts a ring, it sends an event about that ring more often than this.
 const ROOTED: Duration = Duration::from_secs(10);
 
 pub struct Mirror {
-    /// The newest known, which may be ahead of the chain's.
+    /// The newest epochs known, which may be ahead of `chain`.
     epoch_chain: EpochChain,
     chain: Option<Chain>,
     current: bool,
@@ -48,25 +51,27 @@ pub struct Mirror {
     following: Option<Following>,
     transfer: Option<Transfer>,
     crossing_until: Instant,
-    /// Set while our ring part holds the ring, as it does before it has a seat when it joins.
+    /// Set while our consensus part hosts the ring. A joining server does so before it has a seat in the committee.
     rooted_until: Option<Instant>,
     demand: Demand,
     feed: Feed,
     supply: Supply,
     reads: Reads,
-    /// The splits that ended earlier epochs have been told to the holder.
+    /// The child rings from before this epoch have already been reported to the [`ReadServer`](crate::ReadServer).
     child_rings_told: Epoch,
-    /// The first snapshots of child rings, until they are told.
+    /// The first snapshots of child rings that have not been reported yet.
     newborn: Vec<Snapshot>,
 }
 
+/// The state of a mirror that follows a parent.
 struct Following {
     parent: Parent,
     cut_off_at: Instant,
     checkpoint_at: Instant,
-    /// Since the last checkpoint.
+    /// The updates since the last checkpoint, counted in small saves.
     updates: usize,
-    /// The next waits for this one, or a slow disk would have a queue of states to keep in memory.
+    /// The checkpoint that is being written. The next waits for it, or a slow disk would keep a queue of states in
+    /// memory.
     storing: Option<Ticket>,
     /// The root that we last checkpointed.
     stored: Hash,
@@ -112,7 +117,7 @@ impl Mirror {
         self.transfer.is_some()
     }
 
-    /// `None` for a ring that we neither hold nor are trying to.
+    /// The ring's entry in a status report. `None` if we neither hold the ring nor are trying to get it.
     pub fn report(&self, now: Instant) -> Option<HeldRing> {
         let served = self.served().map(|it| (it.certificate.header.height, it.certificate.header.time));
         let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now));
@@ -124,7 +129,7 @@ impl Mirror {
         self.chain.as_ref().map_or(0, Chain::block_bytes)
     }
 
-    /// In small saves: what we have followed since the last checkpoint began.
+    /// The updates that were followed since the last checkpoint began, counted in small saves.
     pub fn unstored_updates(&self) -> usize {
         self.following.as_ref().map_or(0, |following| following.updates)
     }
@@ -144,7 +149,7 @@ impl Mirror {
         known.chain(self.newborn.drain(..).map(|first| (first.epoch_chain.clone(), Some(first)))).collect()
     }
 
-    /// Starts from the state at the split, unless we have a state or are copying one.
+    /// Starts a child ring's mirror from its state at the split, unless it has a state or is copying one.
     pub fn inherit(&mut self, ctx: &mut Ctx, first: Snapshot) {
         if self.chain.is_none() && self.transfer.is_none() {
             ctx.checkpoint(first.clone());
@@ -168,7 +173,7 @@ impl Mirror {
     }
 }
 
-/// What readers ask.
+/// Requests from clients.
 impl Mirror {
     pub fn on_read(&mut self, ctx: &mut Ctx, link: Link, read: Box<Read>) {
         self.count_read(ctx, link, read.tag, 0);
@@ -207,7 +212,7 @@ impl Mirror {
     }
 }
 
-/// What the rest of this server tells.
+/// Events from the other parts of this server.
 impl Mirror {
     pub fn on_certified(&mut self, ctx: &mut Ctx, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
         self.take_root(ctx);
@@ -215,6 +220,7 @@ impl Mirror {
         self.advance(ctx, snapshot, blocks);
     }
 
+    /// Consensus is too far behind to catch up by blocks, or its state is damaged. Starts a state transfer.
     pub fn on_behind(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, damaged: bool) {
         if !ctx.passed(self.crossing_until) {
             return;
@@ -225,20 +231,22 @@ impl Mirror {
         self.copy_as_member(ctx, damaged);
     }
 
-    /// The scrub may have read a ring that we have since left, or a state that a copy is replacing.
+    /// The scrub found a damaged node. That is ignored if we have left the ring since, or are already replacing the
+    /// state.
     pub fn on_scrubbed_damage(&mut self, ctx: &mut Ctx) {
         if self.rooted_until.is_some() && self.current && self.transfer.is_none() {
             self.on_damage(ctx);
         }
     }
 
-    /// Our ring part no longer holds the catalog, so we follow it from where that left off.
+    /// Our consensus part no longer hosts the catalog, so we start to follow it from the state that we have.
     pub fn on_left(&mut self, epoch_chain: &EpochChain) {
         self.learn(epoch_chain);
         self.rooted_until = None;
     }
 
-    /// A primary follows the catalog only while its own ring part does not hold it.
+    /// Notes that our consensus part hosts the ring, and stops following a parent. That matters for the catalog,
+    /// which every primary holds one way or the other.
     fn take_root(&mut self, ctx: &Ctx) {
         self.rooted_until = Some(ctx.after(ROOTED));
         if self.following.take().is_some() {
@@ -254,6 +262,7 @@ impl Mirror {
         }
     }
 
+    /// A checkpoint is durable. If it completes a state transfer, the copied state is adopted.
     pub fn on_checkpointed(&mut self, ctx: &mut Ctx, ticket: Ticket) {
         if let Some(following) = &mut self.following {
             following.storing.take_if(|storing| *storing <= ticket);
@@ -284,7 +293,7 @@ impl Mirror {
     }
 }
 
-/// What other servers send.
+/// Messages from other servers.
 impl Mirror {
     pub fn on_message(&mut self, ctx: &mut Ctx, from: ServerId, message: ToMirror) {
         match message {
@@ -300,7 +309,7 @@ impl Mirror {
                 }
             }
             ToMirror::Compare(epoch) => {
-                // A member that has left still shows the way to its successors.
+                // A member that has left the ring still answers, so that followers can learn who replaced it.
                 let left =
                     ctx.topology.role == Role::Primary && !ctx.topology.sits_in(self.epoch_chain.committee());
                 if let Some(chain) = self.chain.as_ref().filter(|_| self.current || left) {
@@ -313,7 +322,7 @@ impl Mirror {
                 }
             }
             ToMirror::FetchChunks(purpose @ (Purpose::Read | Purpose::Stream), chunks) => {
-                // Members ask each other directly, so a request from one goes no further.
+                // A member asks its peers directly, so a member's request is not relayed.
                 self.reads.contents.on_fetch(ctx, from, purpose, &chunks, !ctx.topology.is_primary(from));
             }
             ToMirror::Chunks(purpose @ (Purpose::Read | Purpose::Stream), chunks) => {
@@ -379,8 +388,8 @@ impl Mirror {
         }
     }
 
-    /// A follower copies the state again at its parent's next push. A member starts at once, since its ring
-    /// part may never touch the lost node, and goes on serving the rest.
+    /// Our disk has lost a node of the state. A follower copies the state again at its parent's next push. A member
+    /// starts a transfer at once, since consensus may never touch the lost node, and goes on serving the rest.
     fn on_damage(&mut self, ctx: &mut Ctx) {
         ctx.rare(RareEvent::LostMapNode);
         match &mut self.following {
@@ -395,7 +404,7 @@ impl Mirror {
 
 /// Timers.
 impl Mirror {
-    /// `budget_opens` is when copiers may next be served.
+    /// `budget_opens` is when the budget next allows serving a state transfer.
     pub fn deadline(&self, budget_opens: Instant) -> Option<Instant> {
         let parent = self.following.as_ref().filter(|_| self.transfer.is_none()).map(|f| f.parent.deadline());
         let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
@@ -480,7 +489,7 @@ impl Mirror {
     }
 }
 
-/// A primary holds only the rings that it sits in, and the catalog.
+/// Whether this server may follow the ring from a parent. A primary holds only its own rings, and the catalog.
 fn may_follow(topology: &Topology, ring: RingId) -> bool {
     topology.role == Role::Secondary || ring == RingId::CATALOG
 }

@@ -1,6 +1,7 @@
-//! What the tree part [prefetches](Prefetcher) while the disk is cold, and the messages that wait for it.
+//! While the disk is cold, each message waits until other threads have [prefetched](Prefetcher) what it will read.
 //!
-//! A message whose lookups find everything in memory does not wait. Pushes keep their order, since each builds on the last.
+//! A message whose lookups find everything in memory does not wait. Pushes keep their order, since each builds on
+//! the one before.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,16 +18,17 @@ use crate::mirror::Mirror;
 use crate::pulls::chunks_a_fetch;
 use crate::state_transfer::NODES_A_FETCH;
 
-/// With more than this waiting, the oldest push is executed at once. That holds back the parents.
+/// If more bytes of pushes than this are waiting, the oldest is executed at once. That slows the parents down.
 const MOST_PUSH_BYTES: usize = 4 << 20;
 
-/// With this charge, about 250 chunks of downloads and copies may wait. The rest are read in their account's turn.
+/// What each large chunk is charged against the prefetcher's memory. About 250 chunks of downloads and state
+/// transfers can then wait. The rest are read on the machine's own thread.
 const BULK_CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Prefetches {
     prefetcher: Prefetcher<Waiting>,
-    /// Numbered in the order in which they came.
+    /// Keyed by their order of arrival.
     pushes: BTreeMap<u64, WaitingPush>,
     last_push: u64,
     push_bytes: usize,
@@ -49,7 +51,8 @@ impl Prefetches {
         !self.pushes.is_empty()
     }
 
-    /// Gives the message back if it is to be handled now. A push is instead given by [`Self::next_push`].
+    /// Starts prefetching for a message, or returns it if it can be handled now. A push from the parent is always
+    /// queued, and comes back from [`Self::next_push`].
     pub fn hold(
         &mut self,
         context: &Context,
@@ -77,7 +80,7 @@ impl Prefetches {
         }
     }
 
-    /// Gives the message that waited for this prefetch, unless it is a push.
+    /// Returns the message that waited for this prefetch, unless it is a push.
     pub fn finish(&mut self, ticket: Ticket) -> Option<(Peer, ToReads)> {
         match self.prefetcher.finish(ticket)? {
             Waiting::Message(from, message) => Some((from, message)),
@@ -110,7 +113,7 @@ impl Prefetches {
     }
 }
 
-/// Such a message is prefetched from a warm disk too, so that several threads share the copying and checking.
+/// Whether the message is prefetched even from a warm disk, so that several threads share the copying and checking.
 pub fn reads_large_chunks(message: &ToReads) -> bool {
     matches!(
         message,
@@ -119,7 +122,7 @@ pub fn reads_large_chunks(message: &ToReads) -> bool {
     )
 }
 
-/// Also gives what each of the message's lookups is charged for the bytes that it may bring into memory.
+/// A message's class, and the bytes that each of its lookups is charged for what it may bring into memory.
 fn class_of(message: &ToReads) -> (PrefetchClass, usize) {
     match message {
         ToReads::Read(_) | ToReads::Mirror { message: ToMirror::FetchChunks(Purpose::Read, _), .. } => {
@@ -136,7 +139,7 @@ fn size_of(message: &ToReads) -> usize {
     borsh::object_length(message).unwrap_or(0)
 }
 
-/// What handling a message other than a push will read.
+/// The lookups that handling this message will make. Not for pushes.
 fn lookups_for(context: &Context, mirror: &Mirror, message: &ToReads) -> Vec<Lookup> {
     let read_chunk = |&chunk: &ChunkId| Lookup::new(move |disk| drop(disk.chunk(&chunk)));
     match (message, mirror.served()) {
@@ -165,7 +168,7 @@ fn lookups_for(context: &Context, mirror: &Mirror, message: &ToReads) -> Vec<Loo
             };
             hashes.iter().take(NODES_A_FETCH).map(read_node).collect()
         }
-        // A copy looks on its own disk for each child of a node that it is sent.
+        // A state transfer looks on its own disk for each child of each node that it receives.
         (ToReads::Mirror { ring, message: ToMirror::Nodes { nodes, .. } }, _) if mirror.is_copying() => {
             let branches = nodes.iter().filter_map(|(_, bytes)| Node::decode(bytes.clone()).ok());
             branches.take(NODES_A_FETCH).map(|node| read_children(*ring, node)).collect()
@@ -174,7 +177,7 @@ fn lookups_for(context: &Context, mirror: &Mirror, message: &ToReads) -> Vec<Loo
     }
 }
 
-/// `hot` are the chunks that need not be read.
+/// Makes the lookups that answering this read will make. `hot` are the chunks that are already in memory.
 fn answer(
     disk: &dyn Disk,
     state: &State,
@@ -207,7 +210,7 @@ fn read_children(ring: RingId, node: Node) -> Lookup {
     })
 }
 
-/// One lookup for each entry of these blocks, and one for their upkeep.
+/// One dry run for each request in these blocks, and one for the ring's periodic upkeep.
 fn dry_runs(context: &Context, base: &Snapshot, blocks: &[Arc<Block>]) -> Vec<Lookup> {
     let (directory, verifier) = (Arc::clone(&context.directory), context.verifier.clone());
     let rules = Rules { directory, committee: Arc::clone(base.epoch_chain.committee()), verifier };

@@ -1,6 +1,8 @@
-//! Fetches chunks by hash. Each is asked of one source at a time, and of the next when that one is late,
-//! lacks it or lies. Known liars come last. A late answer still counts, so asking the next is a hedge, and
-//! [`Hedges`] bounds them.
+//! Fetches chunks by hash from other servers.
+//!
+//! A chunk is requested from one source at a time, and from the next if that source is late, lacks the chunk, or
+//! lies. Known liars are asked last. A late answer still counts, so asking the next source is a hedge, and
+//! [`Hedges`] limits how many there are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,39 +14,40 @@ use keel_wire::reads::{Purpose, ToMirror};
 
 use crate::ctx::Ctx;
 
-/// The most that one message may ask for. A copy's chunks are queued and sent within a budget. The others are read
-/// at once, at up to 1 MiB each, while the source does nothing else.
+/// The most chunks that one message may ask for. A state transfer's chunks are queued, and sent within a budget.
+/// Other chunks, of up to 1 MiB each, are read at once while the source does nothing else.
 pub fn chunks_a_fetch(purpose: Purpose) -> usize {
     if purpose == Purpose::Copy { 64 } else { 8 }
 }
 
-/// What a source is allowed beyond its round trip, while there are others to ask.
+/// How long a source may take beyond its round trip, while there are other sources to ask.
 const READ_PATIENCE: Duration = Duration::from_millis(80);
 const COPY_PATIENCE: Duration = Duration::from_millis(1500);
-/// Large chunks queue behind each other, and a hedge would move them twice.
+/// The extra time for each large chunk in flight. Such chunks queue behind each other, and a hedge would move them
+/// twice.
 const LARGE_CHUNK_TIME: Duration = Duration::from_millis(60);
-/// What the last source is allowed.
+/// How long the last source may take.
 const LAST_PATIENCE: Duration = Duration::from_secs(3);
 
-/// A copy draws on this many sources at once. Each chunk is asked of the one with the fewest answers to give, so a
-/// slow source holds only its share of the copy's window.
+/// A state transfer uses this many sources at once. Each chunk is requested from the source with the fewest open
+/// requests, so a slow source holds up only its share of the window.
 const COPY_STRIPES: usize = 3;
 
-/// `W` is whoever waits for a chunk.
+/// The chunks that are being fetched for one purpose. `W` identifies a waiter.
 pub struct Pulls<W> {
     purpose: Purpose,
     pulls: BTreeMap<ChunkId, Pull<W>>,
     timers: BTreeSet<(Instant, ChunkId)>,
     hedges: Hedges,
     peer_healths: BTreeMap<ServerId, PeerHealth>,
-    /// How many of the running pulls each source has yet to answer.
+    /// How many open requests each source has.
     unanswered: BTreeMap<ServerId, usize>,
     waiting: usize,
 }
 
 struct Pull<W> {
     waiters: Vec<W>,
-    /// In the order in which they were asked.
+    /// The requests for this chunk, oldest first.
     asks: Vec<Ask>,
     timer: HedgeTimer,
     wake: Instant,
@@ -56,11 +59,11 @@ struct Ask {
     answered: bool,
 }
 
-/// A chunk that no source gave.
+/// A chunk that no source supplied.
 pub struct Failure<W> {
     pub chunk: ChunkId,
     pub waiters: Vec<W>,
-    /// The sources that did not answer. The others denied having it, or lied.
+    /// The sources that did not answer. The others said that they lack the chunk, or lied.
     pub unanswered: Vec<ServerId>,
 }
 
@@ -92,7 +95,7 @@ impl<W> Pulls<W> {
         self.waiting += 1;
     }
 
-    /// The chunk and its waiters, if it was wanted and has the right hash.
+    /// Handles a source's answer. Returns the chunk and its waiters, if it was wanted and has the right hash.
     pub fn receive(
         &mut self,
         ctx: &mut Ctx,
@@ -140,7 +143,8 @@ impl<W> Pulls<W> {
         pull
     }
 
-    /// Asks for what is due. `sources` gives whom to ask, best first.
+    /// Sends the requests that are due, and returns the pulls that have run out of sources. `sources` lists the
+    /// servers to ask, best first.
     pub fn poll(&mut self, ctx: &mut Ctx, sources: impl FnOnce() -> Vec<ServerId>) -> Vec<Failure<W>> {
         let mut failures = Vec::new();
         if self.deadline().is_none_or(|due| !ctx.passed(due)) {
@@ -166,7 +170,8 @@ impl<W> Pulls<W> {
         failures
     }
 
-    /// Allows asking the next source, or says when that will be allowed. It is a hedge only if an answer is awaited.
+    /// `Ok` if the next source may be asked now, or else the time at which it may. Only a request that overlaps an
+    /// unanswered one counts as a hedge.
     fn hedge(&mut self, now: Instant, chunk: ChunkId, sources: usize) -> Result<(), Instant> {
         let Pull { asks, timer, .. } = self.pulls.get_mut(&chunk).expect("only a pull that runs has a timer");
         let is_awaited = asks.last().is_some_and(|ask| !ask.answered && asks.len() < sources);
@@ -188,7 +193,7 @@ impl<W> Pulls<W> {
         let unasked =
             sources.iter().enumerate().filter(|(_, source)| asks.iter().all(|ask| ask.source != **source));
         let (_, &source) = unasked.min_by_key(|&(at, source)| {
-            // A doubted source is probed only if the pull can leave it again soon.
+            // A doubted source is tried only if there is a hedge token, with which the pull can move on promptly.
             let avoided = (self.peer_healths.get(source))
                 .is_some_and(|it| it.is_avoided(now) || it.is_doubted() && !self.hedges.has_token());
             let load =

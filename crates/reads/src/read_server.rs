@@ -1,4 +1,5 @@
-//! The machine: hands each input to the [`Mirror`] of its ring, and keeps what the rings share.
+//! The reads part's [`Machine`]. It routes each input to the [`Mirror`] of its ring, and holds what the rings
+//! share.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,20 +18,21 @@ use crate::prefetch::{Prefetches, reads_large_chunks};
 use crate::serve::ChunkRead;
 use crate::topology::Topology;
 
-/// The tree part of a server, primary or secondary.
+/// The reads part of a primary or a secondary.
 pub struct ReadServer {
     topology: Topology,
     holdings: BTreeMap<RingId, Mirror>,
     layout: Layout,
     shared: Shared,
     prefetches: Prefetches,
-    /// The most that the recent blocks of all rings may take together.
+    /// The most memory that the recent blocks of all rings may take together.
     block_bytes: usize,
-    /// The most updates, in small saves, that all followed rings together may leave for their next checkpoints.
+    /// The most updates, counted in small saves, that all followed rings together may hold before one is
+    /// checkpointed early.
     unstored_updates: usize,
-    /// The ring that last spent from the budget. Those after it are polled first, so that none starves.
+    /// The ring that last spent from the budget. The rings after it are polled first, so that no ring starves.
     spent_last: RingId,
-    /// Whether there are new holdings, whose timers are not yet set.
+    /// Whether there are new mirrors, whose timers are not set yet.
     unpolled: bool,
     /// A server that is about to stop takes no new children.
     stopping: bool,
@@ -58,7 +60,7 @@ impl ReadServer {
         read_server
     }
 
-    /// Limits the recent blocks that are kept for children. One that is further behind copies the state.
+    /// Limits the recent blocks that are kept for children. A child that is further behind needs a state transfer.
     pub fn keeping(self, block_bytes: usize) -> Self {
         Self { block_bytes, ..self }
     }
@@ -68,6 +70,7 @@ impl ReadServer {
         Self { unstored_updates, ..self }
     }
 
+    /// Makes a mirror for each ring that this server follows even without readers.
     fn hold_our_share(&mut self) {
         let directory = &self.topology.context.directory;
         for &ring in directory.rings.keys().filter(|ring| self.topology.always_follows(**ring)) {
@@ -77,7 +80,8 @@ impl ReadServer {
         self.unpolled = true;
     }
 
-    /// The directory does not say how a child ring came to be, so it is held from when its epoch chain is known.
+    /// Makes a mirror for this ring, if there is none. The directory lacks a child ring's history, so a child ring
+    /// gets its mirror only once its epoch chain is known.
     fn hold(&mut self, epoch_chain: &EpochChain) {
         self.holdings.entry(epoch_chain.ring()).or_insert_with(|| Mirror::new(epoch_chain.clone(), None));
     }
@@ -96,7 +100,7 @@ impl ReadServer {
         }
     }
 
-    /// `None` for a ring that we have never heard of.
+    /// A ring's mirror, with a context for it. `None` for a ring that we have never heard of.
     fn enter<'a>(
         &'a mut self,
         now: Now,
@@ -110,7 +114,7 @@ impl ReadServer {
         Some((self.holdings.get_mut(&ring)?, ctx))
     }
 
-    /// Handles a message, once what it needs is in memory.
+    /// Handles a message now, or after prefetching what it needs.
     fn prefetch_message(&mut self, now: Now, from: Peer, message: ToReads, out: &mut Vec<Action>) {
         let context = &self.topology.context;
         let ring = match &message {
@@ -137,7 +141,8 @@ impl ReadServer {
         let (ring, tag) = match &message {
             ToReads::Read(read) => (read.ring, Some(read.tag)),
             ToReads::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
-            // Followers that have lost a ring ask every primary, and a holding for each would be polled for ever.
+            // Followers that have lost track of a ring probe every primary. Make no mirror for that, since it would
+            // be polled for ever.
             ToReads::Mirror { ring, message: ToMirror::Compare(_) } if !self.holdings.contains_key(ring) => {
                 return;
             }
@@ -226,7 +231,7 @@ impl ReadServer {
         }
     }
 
-    /// The ring that keeps the most gives way.
+    /// While recent blocks take too much memory, drops the oldest blocks of the ring that has the most.
     fn trim_blocks(&mut self) {
         while self.holdings.values().map(Mirror::block_bytes).sum::<usize>() > self.block_bytes
             && let Some(largest) = self.holdings.values_mut().max_by_key(|mirror| mirror.block_bytes())
@@ -235,7 +240,7 @@ impl ReadServer {
         }
     }
 
-    /// The ring that has changed most goes first.
+    /// If too many updates are only in memory, brings forward the checkpoint of the ring that has the most.
     fn hasten_a_checkpoint(&mut self) {
         if self.holdings.values().map(Mirror::unstored_updates).sum::<usize>() > self.unstored_updates
             && let Some(busiest) = self.holdings.values_mut().max_by_key(|mirror| mirror.unstored_updates())
@@ -244,9 +249,10 @@ impl ReadServer {
         }
     }
 
+    /// Applies changes in the catalog's layout, and tells the other parts of the server.
     fn follow_layout(&mut self, out: &mut Vec<Action>) {
         let Some(catalog) = self.holdings.get(&RingId::CATALOG).and_then(Mirror::served) else { return };
-        // On a damaged disk we try again when the state has been copied anew.
+        // If a node is missing from the disk, this succeeds once the state has been copied again.
         let Ok(Some(directory)) = self.layout.read(catalog, &self.topology.context.directory) else { return };
         let directory = Arc::new(directory);
         out.extend(
@@ -273,7 +279,7 @@ impl Machine for ReadServer {
             Input::Checkpointed(ticket) => {
                 self.for_each_mirror(now, out, |mirror, ctx| mirror.on_checkpointed(ctx, ticket));
             }
-            // Whatever else the client was waiting for times out within seconds.
+            // Anything else that the client was waiting for times out within seconds.
             Input::Gone(link) => self.prefetches.cancel(Peer::Client(link)),
             Input::Message(..) | Input::Synced(_) | Input::Signed(_) => {}
             Input::Computed(_) => {}

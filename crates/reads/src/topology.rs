@@ -1,8 +1,8 @@
-//! Where this server stands in the cluster, and so whom it turns to for a ring.
+//! This server's place in the cluster, which decides where it gets each ring's blocks.
 //!
-//! A site's secondaries form a heap, in the order of their [`Placement`], and the top one hangs from the
-//! nearest member. So a ring's tree enters each site once, and nobody has to be told its shape. A server
-//! turns only to those above it in that order, and to members, which rules out cycles.
+//! A site's secondaries form a heap, in the order of their [`Placement`], and the heap's root follows the nearest
+//! member. So a ring's tree enters each site once, and every server can compute the tree's shape. A server follows
+//! only members and servers that rank before it, which rules out cycles.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,12 +37,13 @@ impl Topology {
         committee.servers().any(|member| member == self.context.me)
     }
 
-    /// Whether to follow the ring even when nobody reads it. Everyone needs the catalog.
+    /// Whether this server follows the ring even without readers. Every server follows the catalog.
     pub fn always_follows(&self, ring: RingId) -> bool {
         ring == RingId::CATALOG || self.placement().followers(ring).contains(&self.context.me)
     }
 
-    /// Whether another secondary at this site could take some of the ring's reads. Those of the catalog are spread already.
+    /// Whether another secondary at this site could take some of the ring's reads. The catalog's reads are always
+    /// spread.
     pub fn shares_reads_of(&self, ring: RingId) -> bool {
         self.role == Role::Secondary && ring != RingId::CATALOG && self.placement().ranked(ring).len() > 1
     }
@@ -66,8 +67,8 @@ impl Topology {
         members
     }
 
-    /// Who may be our parent, best first: our parent in the heap, its neighbour, the other ancestors,
-    /// and then the members.
+    /// The servers that may be our parent, best first: our parent in the heap, the server ranked after it, our
+    /// other ancestors, and then the members.
     pub fn candidates(&self, committee: &Committee) -> Vec<ServerId> {
         let (ranked, rank) = (self.placement().ranked(committee.ring), self.rank(committee.ring));
         let mut ranks = Vec::from_iter(ancestors(rank));
@@ -81,7 +82,8 @@ impl Topology {
             .collect()
     }
 
-    /// How many groups of siblings our level of the heap has room for.
+    /// How many groups of siblings fit in our level of the heap. It estimates how many followers probe at the same
+    /// time.
     pub fn crowd(&self, ring: RingId) -> usize {
         ancestors(self.rank(ring)).skip(1).map(|_| FAN_OUT).product()
     }
@@ -94,7 +96,7 @@ impl Topology {
     }
 }
 
-/// The ranks above this one, its parent's first.
+/// The ranks of this rank's ancestors in the heap, starting with its parent.
 fn ancestors(rank: usize) -> impl Iterator<Item = usize> {
     let up = |rank: &usize| rank.checked_sub(1).map(|before| before / FAN_OUT);
     std::iter::successors(up(&rank), up)

@@ -1,7 +1,9 @@
-//! Whether a ring is read here enough to be worth following. This is how a hot ring spreads, and how a
-//! ring moves off a secondary that its readers shun. A stray read does not start a copy.
+//! Counts a ring's reads at this server, to decide two things.
 //!
-//! Also whether the ring is read here so much that its readers should spread over more secondaries.
+//! - Whether the ring is read enough to be worth following. That is how a hot ring spreads to more secondaries, and
+//!   how a secondary drops a ring that it is no longer asked for. A stray read does not start a state transfer.
+//! - Whether this server is *crowded*: the ring is read so much that its readers should spread over more
+//!   secondaries.
 
 use std::time::Duration;
 
@@ -9,25 +11,28 @@ use keel_machine::Instant;
 
 const PERIOD: Duration = Duration::from_secs(1);
 const READS_A_PERIOD: u32 = 16;
-/// A secondary is crowded beyond this many small reads of one ring, which is a small part of what one core serves.
+/// A secondary is crowded above this many small reads of one ring in a period. That is a small part of what one
+/// core can serve.
 const CROWDED: u64 = 4000;
 /// Sending this much content counts as one more read.
 const BYTES_A_READ: u64 = 32 * 1024;
-/// One in so many of the further reads is told so. That teaches a busy client at once, and costs little.
+/// One in this many of the excess reads gets a report of crowding. A busy client then hears at once, at little
+/// cost.
 const ADVICE_SPACING: u64 = 16;
+/// How long a ring is still followed after its demand has ended.
 const LINGER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Demand {
     period_ends: Instant,
     reads: u32,
-    /// In small reads.
+    /// This period's work, counted in small reads.
     work: u64,
     until: Instant,
 }
 
 impl Demand {
-    /// Returns whether to tell the reader that we are crowded.
+    /// Counts a read. Returns whether to tell the reader that we are crowded.
     pub fn count_read(&mut self, now: Instant, bytes: u64) -> bool {
         if now >= self.period_ends {
             (self.period_ends, self.reads, self.work) = (now + PERIOD, 0, 0);
@@ -41,7 +46,8 @@ impl Demand {
         self.work > CROWDED && self.work / ADVICE_SPACING > before / ADVICE_SPACING
     }
 
-    /// A child has demand enough of its own.
+    /// Keeps the ring followed for another [`LINGER`]. A child's request does this at once, whatever the number of
+    /// reads.
     pub fn insist(&mut self, now: Instant) {
         self.until = now + LINGER;
     }

@@ -1,8 +1,9 @@
-//! Whom else to ask while a ring's header stays old: first the far candidates, then primaries outside the ring.
+//! Which other servers to probe while a ring's header stays old: first the more distant candidates for parent, and
+//! then primaries outside the ring.
 //!
-//! An old header is seen by all of a ring's followers at once, and by every ring's when a cluster starts. Each
-//! new peer costs a handshake. So the more there are who would ask, or could be asked, the slower each goes,
-//! and what one server is asked does not grow with the cluster.
+//! All of a ring's followers see an old header at the same time, and so do all rings' followers when a cluster
+//! starts. Each new peer costs a handshake. So each follower probes more slowly the more followers and targets
+//! there are, and the load on any one server does not grow with the cluster.
 
 use std::time::Duration;
 
@@ -11,11 +12,12 @@ use keel_proof::{Committee, Hash, Header, ServerId};
 
 use crate::ctx::Ctx;
 
-/// A ring certifies a header every second. With an older one, our usual witnesses may be in league.
+/// Even an idle ring certifies a header every second. If ours is older than this, the parent and the usual probe
+/// peers may be colluding.
 pub const SUSPECT_AGE: Duration = Duration::from_millis(1500);
-/// With one this old, every member that we know of may have been replaced.
+/// If our header is older than this, every member that we know of may have been replaced.
 const ORPHANED_AGE: Duration = Duration::from_secs(3);
-/// For each this many strangers, there is a beat more between one and the next.
+/// For each this many primaries outside the ring, the wait between probes of them grows by one tick.
 const STRANGERS_A_BEAT: usize = 8;
 
 pub struct Discovery {
@@ -25,7 +27,7 @@ pub struct Discovery {
     strangers: Round,
 }
 
-/// Goes through some servers in turn.
+/// Goes through a list of servers in rotation.
 #[derive(Default)]
 struct Round {
     ctx: usize,
@@ -39,7 +41,7 @@ impl Discovery {
         Self { began: ctx.now.instant, far: Round::default(), successors: Round::default(), strangers }
     }
 
-    /// Those to ask at this beat. `far` are the candidates that are not our usual witnesses.
+    /// The extra servers to probe at this tick. `far` are the candidates other than the usual probe peers.
     pub fn choose(
         &mut self,
         ctx: &Ctx,
@@ -62,7 +64,7 @@ impl Discovery {
                 Vec::from_iter(newer.into_iter().flat_map(Committee::servers).filter(is_stranger));
             chosen.extend(self.successors.next(&successors, crowd));
 
-            // The catalog may not have been told, or may be the ring that moved.
+            // The catalog may not know the new members, or may itself be the ring that moved.
             let strangers = Vec::from_iter(context.directory.primaries().map(|it| it.id).filter(is_stranger));
             chosen
                 .extend(self.strangers.next(&strangers, crowd * strangers.len().div_ceil(STRANGERS_A_BEAT)));
@@ -72,7 +74,7 @@ impl Discovery {
 }
 
 impl Round {
-    /// The next server, once in so many calls.
+    /// Returns the next server at one call in `every`, and `None` at the others.
     fn next(&mut self, servers: &[ServerId], every: usize) -> Option<ServerId> {
         self.rested += 1;
         let at = self.ctx.checked_rem(servers.len()).filter(|_| self.rested >= every)?;

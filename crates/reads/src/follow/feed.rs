@@ -1,9 +1,11 @@
 //! Pushes certified blocks to a bounded number of children.
 //!
-//! A child holds its seat by asking again. One that finds no seat is a guest: it gets one push for each
-//! time that it asks, out of the [budget](crate::budget), so liars in every seat cannot starve it.
+//! A child with a *slot* gets every push, and keeps the slot by renewing its request. A child that finds no free
+//! slot is a *guest*. It gets one push for each request, out of the [budget](crate::budget), so faulty servers
+//! cannot starve it by taking every slot.
 //!
-//! Pushes are paced. A user who reads just after saving would wait out the pace, so a child may hurry its own.
+//! Pushes are paced. A user who reads right after saving would have to wait for the next push, so a child may ask
+//! for its push to be hurried.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,17 +20,19 @@ use crate::chain::Chain;
 use crate::ctx::Ctx;
 
 const SEATS: usize = 12;
-/// A site needs one of a member's seats. The others are for when the top of its tree fails.
+/// A site needs only one of a member's slots. The others are for when the root of that site's tree fails.
 const MEMBER_SEATS_A_SITE: usize = 3;
 const GUESTS: usize = 16;
 const LEASE: Duration = Duration::from_secs(2);
 
-/// Each certificate that leaves a member costs every follower, and every reader, 2f+1 signature checks.
+/// The least time between pushes. A member's is longer, since each certificate that it sends out costs every
+/// follower, and every reader, 2f+1 signature checks.
 const MEMBER_PACE: Duration = Duration::from_millis(20);
 const SECONDARY_PACE: Duration = Duration::from_millis(2);
 const HURRIED_PACE: Duration = Duration::from_millis(6);
 
-/// Mending goes before copies, which keep the budget in debt.
+/// How far a push may overdraw the budget. That puts resent blocks ahead of state transfers, which keep the budget
+/// exhausted.
 const OVERDRAFT: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -39,21 +43,23 @@ pub struct Feed {
 }
 
 struct Child {
-    /// The height that it will hold if all that was sent arrives.
+    /// The height that the child will hold if every push arrives.
     sent: Option<Height>,
-    /// As `sent` was when it last asked. That much should have arrived by now.
+    /// The value of `sent` at the child's previous request. The child should hold that much by now.
     expected: Option<Height>,
-    /// Where the chain stood at its last push.
+    /// The position of our certificate at the last push to this child.
     pushed: Position,
-    /// Whether it waits for an answer, or for blocks that the others have had.
+    /// Whether the child needs a push of its own: an answer to its request, or blocks that the other children
+    /// already have.
     owed: bool,
-    /// A height that a reader waits for there.
+    /// A height that a reader at the child is waiting for.
     wanted: Option<Height>,
-    /// `None` for a guest.
+    /// When the child's slot expires. `None` for a guest.
     seated_until: Option<Instant>,
 }
 
 impl Feed {
+    /// Adds a child, or renews its slot. With `resync`, or if pushes were lost, pushes start again from `held`.
     pub fn on_follow(&mut self, ctx: &Ctx, from: ServerId, held: Option<Height>, mend: bool, idle: bool) {
         self.expire(ctx);
         let known = self.children.remove(&from);
@@ -78,7 +84,7 @@ impl Feed {
         }
     }
 
-    /// Of two heights the lower counts, so that one reader's wild floor hides no other's.
+    /// The lowest requested height counts, so that one reader's impossible floor cannot hide another reader's.
     pub fn on_hurry(&mut self, from: ServerId, height: Height) {
         if let Some(child) = self.children.get_mut(&from).filter(|child| child.sent < Some(height)) {
             child.wanted = Some(child.wanted.map_or(height, |wanted| wanted.min(height)));
@@ -92,7 +98,8 @@ impl Feed {
         seated().count() < SEATS && (ctx.topology.role == Role::Secondary || neighbours < MEMBER_SEATS_A_SITE)
     }
 
-    /// They are fed for as long as we run, but should not wait to find out that we have stopped.
+    /// Tells the children that this server is about to stop, so that they need not wait for a timeout. They are
+    /// still fed until it does.
     pub fn bid_farewell(&self, ctx: &mut Ctx) {
         ctx.broadcast(self.children.keys().copied().collect(), ToMirror::Farewell);
     }
@@ -124,7 +131,7 @@ impl Feed {
 
     fn push_to_all(&mut self, ctx: &mut Ctx, chain: &Chain) {
         self.expire(ctx);
-        // Those that keep up come first, and share one encoding.
+        // Children that are up to date come first. Children at the same height share one encoded push.
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (server, child) in self.children.iter().filter(|(_, child)| child.lacks(chain)) {
             groups.entry((child.owed, child.sent)).or_default().push(*server);
@@ -145,7 +152,7 @@ impl Feed {
         }
         for server in &to {
             match self.children.get_mut(server) {
-                // A child that has to copy asks again when it has.
+                // A child that holds no state must copy one first, and asks again afterwards.
                 Some(child) if child.seated_until.is_some() && sent.is_some() => {
                     child.sent = sent.max(Some(push.tip.certificate.header.height));
                     (child.pushed, child.owed) = (chain.snapshot.certificate.position(), push.more);

@@ -1,4 +1,4 @@
-//! A ring's tree: how a server chooses its parent, and how it feeds its children.
+//! A ring's dissemination tree: how a server chooses its parent, and how it pushes blocks to its children.
 
 mod demand;
 mod discovery;

@@ -1,14 +1,14 @@
-//! Chooses a parent, and leaves one that trails, stalls or lies.
+//! Chooses a parent, and leaves a parent that lags, stalls or lies.
 //!
-//! Withholding looks like idleness, so silence alone proves nothing. We ask a few other candidates, in turn,
-//! for their newest certificate. If one shows a header that our parent still has not given us a moment later,
-//! we move to that witness. We move back up to a better candidate once it is forgiven and shows that it is current.
+//! A parent that withholds blocks looks like an idle ring, so silence alone proves nothing. We probe a few other
+//! candidates, in rotation, for their newest certificate. If a probed peer shows a header that our parent still has
+//! not pushed a moment later, that peer becomes our parent. We return to a better candidate once its ban has ended
+//! and it shows a current header.
 //!
-//! A parent may trail a little once, as in a slow moment. One that makes a habit of it is left too, and so is
-//! one that was caught lying, whatever it lied about.
+//! A parent may lag a little once. We leave a parent that does so repeatedly, or that was caught in any lie.
 //!
-//! An idle ring still certifies an empty block each second. While those keep coming, the parent cannot be hiding
-//! much, so we ask it and the witnesses less often.
+//! An idle ring still certifies an empty block each second. While those blocks keep coming, the parent cannot be
+//! hiding much, so we renew and probe less often.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,43 +23,49 @@ use super::discovery::{Discovery, SUSPECT_AGE};
 use crate::chain::{skips_epochs, verify_tip};
 use crate::ctx::Ctx;
 
-/// How often we renew our seat, and ask one witness.
+/// How often we renew our slot at the parent, and probe one peer.
 const BEAT: Duration = Duration::from_millis(500);
-/// The same while the ring is idle.
+/// The same interval while the ring is idle.
 pub const IDLE_BEAT: Duration = Duration::from_secs(8);
 const WITNESSES: usize = 3;
-/// How far a parent may trail. Up to half as much again is added at random before we fall back to a member.
+/// How far a parent may lag. If the new parent would be a member, up to half as much again is added at random.
 const LAG: Duration = Duration::from_millis(400);
-/// Beyond the round trip to it, how far a parent may trail twice within this time.
+/// A parent that lags by more than `HABITUAL_LAG`, beyond the round trip, is on probation. We leave it if it does
+/// so again within `PROBATION`.
 const HABITUAL_LAG: Duration = Duration::from_millis(100);
 const PROBATION: Duration = Duration::from_secs(4);
-/// If one parent after another trails, the fault is likely ours or the network's, and moving only adds
-/// load. So each move doubles the lag that we allow, up to this, until there has been none for a while.
+/// If one parent after another lags, the fault is probably ours or the network's, and moving only adds load. So
+/// each move doubles the allowed lag, up to `LONGEST_LAG`. After `CALM` without a move, it is reset.
 const LONGEST_LAG: Duration = Duration::from_millis(3200);
 const CALM: Duration = Duration::from_secs(10);
 const MEND_REST: Duration = Duration::from_millis(100);
-/// A link loses pushes only when it breaks, which shows as two gaps at most. So many in a row are the parent's doing.
+/// This many gaps in a row are the parent's fault. A link loses pushes only when it breaks, which shows as two gaps
+/// at most.
 const GAPS: u32 = 4;
 
-/// Nobody is compared with a parent while we copy from it. So it may not send us to copy again so soon.
+/// We do not probe during a state transfer, so a faulty parent could stall us with one transfer after another. It
+/// may therefore not cause a second transfer within this time.
 const COPY_REST: Duration = Duration::from_secs(10);
-/// And with a header this young we try one other candidate first, which most likely has the blocks since.
+/// If our header is younger than this, we try one other candidate before a state transfer. That candidate most
+/// likely has the blocks that we lack.
 const BARELY_BEHIND: Duration = Duration::from_secs(1);
 
 const FIRST_SHUN: Duration = Duration::from_secs(2);
 const LONGEST_SHUN: Duration = Duration::from_secs(64);
 
+/// Why we leave a parent. It decides how long the parent is banned.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Offence {
     Slow,
-    /// It keeps leaving out pushes. Between them it looks current, so only a long shun keeps us from going back.
+    /// The parent keeps omitting pushes. Between the gaps it looks current, so only a long ban keeps us from
+    /// returning.
     Skipped,
     Lied,
 }
 
 pub struct Parent {
     server: ServerId,
-    /// Best first.
+    /// The servers that may be our parent, best first.
     candidates: Vec<ServerId>,
     shunned: BanList,
     lag: Duration,
@@ -68,21 +74,22 @@ pub struct Parent {
     gaps: u32,
     beat: Instant,
     beats: usize,
-    /// Until when the last push shows that the ring is idle, and until when our seat then needs no renewing.
+    /// Until `idle_until`, the last push shows that the ring is idle. While it is, our slot needs no renewal before
+    /// `idle_tick`.
     idle_until: Instant,
     idle_beat: Instant,
     discovery: Discovery,
-    /// Whether the parent should start again from the height that we hold.
+    /// Whether to ask the parent to resend from the height that we hold.
     mend: bool,
     mend_rests_until: Instant,
     copy_rests_until: Instant,
     second_opinion_until: Instant,
-    /// Those that we have asked, and that have not answered.
+    /// The peers that we have probed, and that have not answered yet.
     asked: Vec<ServerId>,
     ahead: BTreeMap<ServerId, Sighting>,
 }
 
-/// What a witness showed past our header. It is verified only if the parent has not matched it when it is due.
+/// A probed peer's tip that is past our header. It is verified only if the parent has not caught up by `due`.
 struct Sighting {
     tip: Tip,
     slightly_late: Instant,
@@ -118,12 +125,12 @@ impl Parent {
         self.server
     }
 
-    /// Asks for the blocks past our header again.
+    /// Asks the parent to resend the blocks past our header.
     pub fn mend(&mut self) {
         self.mend = true;
     }
 
-    /// The parent pushed these blocks, and they were good.
+    /// The parent pushed these valid blocks. Notes whether they show an idle ring.
     pub fn on_blocks(&mut self, ctx: &Ctx, blocks: &[Arc<Block>]) {
         let is_idle =
             blocks.iter().all(|block| block.batch.entries.is_empty()) && self.server == self.candidates[0];
@@ -149,7 +156,8 @@ impl Parent {
         }
     }
 
-    /// Going from one far member to another only moves load about, so it is not done lightly after a recent move.
+    /// Whether the rules for small lags and gaps apply. After a recent move they do not, if a better member has
+    /// already been left: going from one distant member to another only shifts the load.
     fn is_strict(&self, ctx: &Ctx) -> bool {
         let mut better = self.candidates.iter().take_while(|candidate| **candidate != self.server);
         self.lag == LAG || !better.any(|candidate| ctx.topology.is_primary(*candidate))
@@ -159,7 +167,8 @@ impl Parent {
         (self.lag, self.calm_at) = ((2 * self.lag).min(LONGEST_LAG), ctx.after(CALM));
     }
 
-    /// Only a member's pace is worth hurrying, and from another site the request would come too late.
+    /// Asks the parent to push this height early, if it is a member at our site. A secondary pushes quickly anyway,
+    /// and a request to another site would come too late.
     pub fn hurry(&self, ctx: &mut Ctx, height: Height) {
         if ctx.topology.is_primary(self.server)
             && ctx.topology.site_of(self.server) == Some(ctx.topology.site)
@@ -168,12 +177,12 @@ impl Parent {
         }
     }
 
-    /// We have copied a state from the parent, and go on from there.
+    /// A state transfer from the parent has finished. Pushes resume from the copied state.
     pub fn on_copied(&mut self, ctx: &Ctx) {
         (self.mend, self.copy_rests_until) = (true, ctx.after(COPY_REST));
     }
 
-    /// Whether to believe that no blocks lead on from the `header` that we hold.
+    /// Whether to start a state transfer, when the parent says that no blocks lead on from our `header`.
     pub fn may_copy(&self, ctx: &Ctx, header: Option<&Header>) -> bool {
         let barely_behind = header.is_some_and(|header| ctx.now.time.since(header.time) < BARELY_BEHIND);
         let second_opinion = !ctx.passed(self.second_opinion_until);
@@ -185,12 +194,14 @@ impl Parent {
         self.leave(ctx, Offence::Slow);
     }
 
-    /// Moves to the best candidate that is not shunned, or else to the one that is forgiven first.
+    /// Bans the parent, and moves to the best candidate that is not banned, or else to the one whose ban ends
+    /// first.
     pub fn leave(&mut self, ctx: &mut Ctx, offence: Offence) {
         self.shun(ctx, self.server, offence);
         let forgiven = |candidate: &&ServerId| self.forgiven_at(ctx, **candidate).max(ctx.now.instant);
         self.adopt(*self.candidates.iter().min_by_key(forgiven).expect("a ring has other members"));
-        // The rest spares a parent repeated requests. Among shunned candidates it also slows our going round.
+        // A new parent is asked at once. If all candidates are banned, the pause stays, so that we cycle through
+        // them slowly.
         if !self.shuns(ctx, self.server) {
             self.mend_rests_until = ctx.now.instant;
         }
@@ -224,7 +235,7 @@ impl Parent {
         late.chain(self.mend.then_some(self.mend_rests_until)).fold(self.next_beat(), Instant::min)
     }
 
-    /// `header` is the one that we hold. `epoch_chain` learns the epoch changes that witnesses show.
+    /// `header` is the header that we hold. `epoch_chain` is extended with epoch changes that probed peers show.
     pub fn poll(&mut self, ctx: &mut Ctx, epoch_chain: &mut EpochChain, header: Option<&Header>) {
         let held = header.map(|header| header.height);
         self.judge(ctx, epoch_chain, held);
@@ -251,7 +262,7 @@ impl Parent {
         }
     }
 
-    /// Asks the next usual witness, and others too if our header is old.
+    /// Probes the next of the usual peers, and others too if our header is old.
     fn compare(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, header: Option<&Header>) {
         let mut others: Vec<_> =
             self.candidates.iter().copied().filter(|candidate| *candidate != self.server).collect();
@@ -277,7 +288,7 @@ impl Parent {
         let shown = &tip.certificate.header;
         let rank =
             |server| self.candidates.iter().position(|candidate| *candidate == server).unwrap_or(usize::MAX);
-        // Its word is enough here: if it then feeds us nothing, it is shunned for four times as long.
+        // The tip is not verified here. If this peer then pushes nothing, its next ban is four times as long.
         let keeps_up = header.is_none_or(|header| {
             header.time.since(shown.time) < HABITUAL_LAG + ctx.topology.round_trip(from) / 2
         });
@@ -302,6 +313,7 @@ impl Parent {
         Sighting { tip, slightly_late: ctx.after(slight), due: ctx.after(lag + jitter) }
     }
 
+    /// Leaves the parent if it has failed to match a probed peer's tip in time, and that tip is valid.
     fn judge(&mut self, ctx: &mut Ctx, epoch_chain: &mut EpochChain, held: Option<Height>) {
         if ctx.passed(self.calm_at) {
             self.lag = LAG;

@@ -1,7 +1,7 @@
-//! Gives content to readers and to other servers, and pulls it by hash on a miss.
+//! Serves content to readers and to other servers, and pulls it by hash on a cache miss.
 //!
-//! Misses of one chunk share one pull, and a site's secondaries pull through their parents, so a cold file
-//! crosses to a site about once.
+//! Concurrent misses of one chunk share one pull, and a site's secondaries pull through their parents. So a cold
+//! file crosses to a site about once.
 
 use std::collections::VecDeque;
 
@@ -17,22 +17,23 @@ use crate::ctx::Ctx;
 use crate::pulls::{Pulls, chunks_a_fetch};
 
 const WAITERS: usize = 8192;
-/// The first slice of a large chunk hashes all of it. So the last few chunks keep their inner hashes.
+/// Cutting the first slice of a large chunk means hashing the whole chunk. So the inner hashes of this many recent
+/// chunks are kept.
 const HOT_CHUNKS: usize = 4;
-/// A message of chunks grows to this, and then by one more.
+/// A message of chunks is closed as soon as it reaches this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
 pub struct Contents {
     reads: Pulls<Waiter>,
     streams: Pulls<Waiter>,
-    /// The most recently read first.
+    /// The most recently read large chunks, newest first.
     hot: VecDeque<(ChunkId, Slicer)>,
 }
 
 enum Waiter {
     Reader(Box<Delivery>),
     Server(ServerId),
-    /// A reader is expected.
+    /// A prefetch for a read that is still waiting for its header.
     Nobody,
 }
 
@@ -45,7 +46,7 @@ pub struct Delivery {
     pub answer: Option<Proved>,
 }
 
-/// The evidence for an answer.
+/// The proof of an answer.
 pub enum Proved {
     Whole(Answer, Option<Freshness>),
     /// See [`Reply::Abridged`].
@@ -62,7 +63,7 @@ impl Proved {
 }
 
 impl Delivery {
-    /// For a span with no bytes in it.
+    /// Replies to a read whose span is empty.
     pub fn send_nothing(self, ctx: &mut Ctx) {
         self.send(ctx, &Slicer::new(Blob::default()));
     }
@@ -121,7 +122,7 @@ impl Contents {
         }
     }
 
-    /// With `relay`, we pull what we lack for the asker.
+    /// Answers another server's request for chunks. With `relay`, we pull the chunks that we lack on its behalf.
     pub fn on_fetch(
         &mut self,
         ctx: &mut Ctx,
@@ -189,7 +190,7 @@ impl Contents {
     }
 }
 
-/// In as many messages as it takes.
+/// Sends chunks, in as many messages as they need.
 fn send_chunks(ctx: &mut Ctx, to: ServerId, purpose: Purpose, chunks: Vec<(ChunkId, Option<Blob>)>) {
     let (mut message, mut bytes, mut chunks) = (Vec::new(), 0, chunks.into_iter().peekable());
     while let Some(chunk) = chunks.next() {

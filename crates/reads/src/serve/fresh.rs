@@ -1,8 +1,9 @@
-//! Merges fresh reads into rounds, so that the ring's work grows with sites and not with readers.
+//! Merges fresh reads into rounds, so that the ring's work grows with the number of sites, and not of readers.
 //!
-//! A round puts its readers' nonces under one Merkle root and asks every member to attest it. So a reader
-//! shares only a round that began after its read did. The round ends when any 2f+1 attestations are at or
-//! below the certificate that we hold. A member that attests too high is left out, like a silent one.
+//! A round puts its readers' nonces under one Merkle root, and asks every member to attest to that root. So a
+//! reader shares only a round that began after its read did. The round ends when any 2f+1 attestations are at or
+//! below the certificate that we hold. A member that attests to a higher position is left out, like a silent
+//! member.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,13 +18,13 @@ use super::Reader;
 use crate::ctx::Ctx;
 
 const PACE: Duration = Duration::from_millis(16);
-/// Longer than the slowest round trip and a signature.
+/// When silent members are asked again. It is longer than the slowest round trip plus a signature.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 const GIVE_UP: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Rounds {
-    /// For the next round.
+    /// The readers that wait for the next round.
     gathered: Vec<Reader>,
     rests_until: Instant,
     open: Vec<Round>,
@@ -33,9 +34,9 @@ pub struct Rounds {
 struct Round {
     root: Hash,
     readers: Vec<(Reader, MerklePath)>,
-    /// Verified only when they would end the round.
+    /// The attestations so far. They are verified only once they would end the round.
     heard: BTreeMap<ServerId, (Epoch, Attestation)>,
-    /// Whether anything has happened since we last counted them.
+    /// Whether an attestation or a certificate has arrived since the attestations were last counted.
     news: bool,
     asks_again: Instant,
     gives_up: Instant,
@@ -69,10 +70,10 @@ impl Rounds {
         self.open.iter().map(|round| round.asks_again).chain(next).min()
     }
 
-    /// The readers for whom this snapshot is now shown to be fresh.
+    /// Starts and ends rounds. Returns the readers for whom this snapshot is now proved fresh.
     pub fn poll(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) -> Vec<(Reader, Freshness)> {
         if !self.gathered.is_empty() && ctx.passed(self.rests_until) {
-            // Rounds fall on the same ticks of the clock in every ring, so they share packets and signatures.
+            // Every ring's rounds start on the same ticks of the clock, so that they share packets and signatures.
             let past_tick = Duration::from_micros(ctx.now.time.0 % PACE.as_micros() as u64);
             self.rests_until = ctx.after(PACE - past_tick);
             self.open.push(Round::new(ctx, std::mem::take(&mut self.gathered)));
@@ -111,7 +112,7 @@ impl Round {
         Self { root, readers, heard: BTreeMap::new(), news: false, asks_again, gives_up }
     }
 
-    /// Asks those that have not attested in this epoch. The nonce is as good after a handover as before.
+    /// Asks the members that have not attested in this epoch. The same nonce is still valid after a handover.
     fn ask(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         let committee = snapshot.epoch_chain.committee();
         let silent = |member: &_| self.heard.get(member).is_none_or(|(epoch, _)| *epoch != committee.epoch);
@@ -120,7 +121,8 @@ impl Round {
         self.asks_again = ctx.after(ASK_AGAIN);
     }
 
-    /// 2f+1 good attestations that the snapshot is at or past, in rising order of server.
+    /// 2f+1 valid attestations at or below the snapshot's position, sorted by server. `None` until there are
+    /// enough.
     fn settle(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) -> Option<Vec<Attestation>> {
         let (committee, certificate) = (snapshot.epoch_chain.committee(), &snapshot.certificate);
         if !std::mem::take(&mut self.news) || certificate.header.epoch != committee.epoch {

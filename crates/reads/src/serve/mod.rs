@@ -1,7 +1,7 @@
-//! Serves reads: checks the reader, waits for a header that is new enough, proves the answer, adds content.
+//! Serves reads: checks the reader, waits for a header that is new enough, proves the answer, and adds content.
 //!
-//! Honest servers serve a project only to its readers. The newest header always decides that, even when an older
-//! one is [`recent`] enough to prove the answer, and a denial is proved like any answer.
+//! Honest servers serve a project only to users with a right in it. The newest header always decides that, even if
+//! an older, [`recent`] header proves the answer. A denial is proved like any other answer.
 
 mod content;
 mod fresh;
@@ -27,22 +27,22 @@ use content::{Contents, Delivery, Proved};
 use fresh::Rounds;
 use recent::{RecentHeaders, name_of};
 
-/// How long a read waits for a header that is new enough, and how many may wait for one or for a round.
+/// How long a read waits for a header that is new enough, and how many reads may wait for a header or a round.
 const HOLD: Duration = Duration::from_millis(500);
 const WAITING: usize = 16_384;
-/// With a header older than this we are not slightly behind, and the reader had better look elsewhere.
+/// If our header is older than this, we are far behind, and a read that needs a newer header is declined at once.
 const HOLD_AGE: Duration = Duration::from_secs(2);
-/// Three paths, and then some.
+/// The largest query: three paths, with room to spare.
 const QUERY_BYTES: usize = 4096;
 
 /// The reads of one ring that are under way.
 pub struct Reads {
-    /// Oldest first.
+    /// The reads that wait for a newer header, each with its deadline, oldest first.
     held: VecDeque<(Instant, Reader)>,
     /// Whether the header has moved since the last poll.
     advanced: bool,
     recent: RecentHeaders,
-    /// The lowest floor of the reads that have been held since this was last taken.
+    /// The lowest height that a newly held read waits for. The mirror takes it, and asks the parent to hurry.
     pub wanted: Option<Height>,
     pub rounds: Rounds,
     pub contents: Contents,
@@ -50,7 +50,7 @@ pub struct Reads {
     pub damaged: bool,
 }
 
-/// A read whose pass is good.
+/// A read whose delegation has been verified.
 pub struct Reader {
     link: Link,
     read: Box<Read>,
@@ -102,8 +102,8 @@ impl Reads {
         }
     }
 
-    /// Where no member is near, content costs a round trip, which can overlap with a wait for a round or a header.
-    /// Most such reads end in the version that we know already.
+    /// Starts pulling a waiting read's content. At a site with no member that pull costs a round trip, which can
+    /// overlap with the wait for a round or a header. Most such reads end in the version that we already know.
     fn prefetch(&mut self, ctx: &Ctx, snapshot: &Snapshot, read: &Read) -> Result<(), MissingNode> {
         let far =
             snapshot.epoch_chain.committee().members.iter().all(|member| member.site != ctx.topology.site);
@@ -145,7 +145,7 @@ impl Reads {
         self.advanced = true;
     }
 
-    /// Answers the held reads that this new header is good for.
+    /// Answers the held reads for which this header is new enough.
     fn release(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         for (until, reader) in std::mem::take(&mut self.held) {
             if accepts(&reader.read, &snapshot.certificate.header) {
@@ -162,7 +162,7 @@ impl Reads {
         [held, self.rounds.deadline(), self.contents.deadline()].into_iter().flatten().min()
     }
 
-    /// `snapshot` is `None` while we may not answer.
+    /// `snapshot` is `None` while the mirror is not current.
     pub fn poll(&mut self, ctx: &mut Ctx, snapshot: Option<&Snapshot>) {
         let behind = || Declined::Behind(snapshot.map(|snapshot| snapshot.certificate.header.time));
         while let Some((_, reader)) = self.held.pop_front_if(|(until, _)| ctx.passed(*until)) {
@@ -240,7 +240,8 @@ impl Reads {
         Ok(())
     }
 
-    /// Under the header that the client holds if that will do, and else under the newest.
+    /// Proves an answer without the parts that the client holds. It uses the client's header if that gives the same
+    /// answer as the newest, and otherwise the newest.
     fn prove_abridged(
         &mut self,
         ctx: &Ctx,
@@ -251,7 +252,8 @@ impl Reads {
         let prove = |snapshot: &Snapshot| {
             snapshot.state.prove_without(&snapshot.certificate.header.range, &read.query, &read.held.nodes)
         };
-        // Readers refuse the header that split a ring, once they know of the halves. So the epoch must be the newest.
+        // Clients refuse the header that split a ring, once they know of the halves. So the older header must be
+        // from the newest epoch.
         let older = read.held.header.filter(|held| *held < name_of(newest) && held.0 == read.epoch);
         if let Query::Latest(key) = &read.query
             && let Some(older) = older.and_then(|held| self.recent.get(held))
@@ -297,8 +299,8 @@ fn check_delegation(ctx: &mut Ctx, link: Link, delegation: &Delegation) -> Resul
     })
 }
 
-/// Whether a read that was not denied shows that its user is no stranger. Anyone may read the catalog, their
-/// own right and an outcome.
+/// Whether a read that was not denied shows that its user is enrolled or has a right. Not every read does: anyone
+/// may read the catalog, their own right, and an outcome.
 fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, MissingNode> {
     Ok(match (read.query.project(), found) {
         (Some(ProjectId::CATALOG), _) => {

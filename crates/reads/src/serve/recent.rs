@@ -1,8 +1,8 @@
-//! The headers that reads were lately answered under.
+//! The headers under which reads were recently answered.
 //!
-//! A new certificate costs a reader 2f+1 signature checks, and most files do not change from one header to the next.
-//! So a read names the header that its client has checked, and is proved under that header if the newest header gives the
-//! same answer. No save shows any later for it.
+//! A new certificate costs a reader 2f+1 signature checks, and most files do not change from one header to the
+//! next. So a read names the header that its client has already verified. The answer is proved under that header if
+//! the newest header gives the same answer, so no save becomes visible any later.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,10 +10,11 @@ use std::time::Duration;
 use keel_machine::{Instant, Snapshot};
 use keel_proof::{Epoch, Height};
 
-/// How much older than it need be an answer's header may be. It also bounds the states that are kept.
+/// How long a header may still be used after it was last known to be the newest. It also bounds the states that are
+/// kept.
 const KEPT: Duration = Duration::from_millis(250);
 
-/// Oldest first, each with when it was last known to be the newest.
+/// The headers' snapshots, oldest first, each with the time at which it was last known to be the newest.
 #[derive(Default)]
 pub struct RecentHeaders(VecDeque<(Instant, Snapshot)>);
 
@@ -34,7 +35,7 @@ impl RecentHeaders {
     }
 }
 
-/// A ring certifies one header at each height of an epoch.
+/// What identifies a header: a ring certifies only one at each height of an epoch.
 pub fn name_of(snapshot: &Snapshot) -> (Epoch, Height) {
     (snapshot.certificate.header.epoch, snapshot.certificate.header.height)
 }

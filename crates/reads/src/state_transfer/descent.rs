@@ -1,10 +1,10 @@
-//! Goes down a Merkle map from its certified root, fetching the nodes that our disk lacks.
+//! Walks down a Merkle map from its certified root, and fetches the nodes that our disk lacks.
 //!
-//! - A node is asked for by the hash in its parent, so each is checked as it comes.
-//! - A node is stored only after all below it.
-//! - Being on our disk proves nothing of a node's subtree, or of its content. Only a node that is also old
-//!   enough to belong to the base, a state that we hold whole, ends the descent.
-//! - The deepest nodes are asked for first, so memory is bounded by the window and not by the map.
+//! - A node is requested by the hash in its parent, so each node is verified on arrival.
+//! - A node is stored only after its whole subtree.
+//! - A node on our disk may still lack its subtree or its content. The walk stops only at a node that is also old
+//!   enough to belong to the [`Base`].
+//! - The deepest nodes are requested first, so the window bounds the memory, whatever the map's size.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,18 +18,19 @@ use keel_wire::reads::ToMirror;
 use super::refill::Refill;
 use crate::ctx::Ctx;
 
-/// The most that one message may ask for.
+/// The most nodes that one message may ask for.
 pub const NODES_A_FETCH: usize = 256;
 pub const WINDOW: usize = 32 * NODES_A_FETCH;
-/// What a source is allowed for each message, beyond its round trip.
+/// How long a source may take for each message, beyond its round trip.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A state that we hold whole, content included. Whatever is older in a later state was in this one too.
+/// A state that we hold whole, with its content. Any node of a later state whose serial number is at most this
+/// state's was in this state too.
 #[derive(Clone, Copy)]
 pub struct Base {
-    /// Of its root.
+    /// The serial number of the state's root.
     pub serial: u64,
-    /// The content of earlier versions is durable once the copy is.
+    /// The content of versions from before this time need not be fetched: it is durable once the copy is.
     pub time: Time,
 }
 
@@ -37,20 +38,20 @@ pub struct Descent {
     pub source: ServerId,
     root: Hash,
     pub base: Option<Base>,
-    /// Each node with its parent. The next one is last.
+    /// The nodes to visit, each with its parent, as a stack.
     wanted: Vec<(Hash, Option<Hash>)>,
     asked: BTreeMap<Hash, Option<Hash>>,
-    /// The messages that may be unanswered, oldest first.
+    /// The requests that may be unanswered, each with its deadline, oldest first.
     fetches: VecDeque<(Instant, Vec<Hash>)>,
     open: BTreeMap<Hash, Open>,
-    /// Children first.
+    /// The finished nodes that are yet to be written, children before parents.
     unwritten: Vec<(Hash, Blob)>,
     root_serial: Option<u64>,
 }
 
 /// A node with unfinished children.
 struct Open {
-    /// `None` if the disk has it.
+    /// `None` if the node is already on our disk.
     bytes: Option<Blob>,
     parent: Option<Hash>,
     unfinished: usize,
@@ -72,7 +73,7 @@ impl Descent {
         }
     }
 
-    /// The root's serial, once every node is written.
+    /// The root's serial number, once every node has been written.
     pub fn finished(&self) -> Option<u64> {
         self.root_serial.filter(|_| self.open.is_empty() && self.unwritten.is_empty())
     }
@@ -110,7 +111,7 @@ impl Descent {
         Ok(())
     }
 
-    /// Does one message's worth of work, so that reads of other rings get their turn.
+    /// Does one message's worth of work, so that reads of other rings are not held up.
     pub fn poll(&mut self, ctx: &mut Ctx, mut refill: Option<&mut Refill>) {
         if self.can_go_on(refill.as_deref()) {
             let (disk, mut hashes) = (ctx.topology.context.disk.nodes(ctx.ring), Vec::new());
@@ -142,7 +143,7 @@ impl Descent {
         if parent.is_none() {
             self.root_serial = Some(node.serial());
         }
-        // ⚠ It was in our memory only, so its content may not be durable either.
+        // ⚠ This node of the base was only in our memory, so the base's content may not be durable either.
         if let Some(base) = self.base.as_mut().filter(|base| !stored && node.serial() <= base.serial) {
             *base = Base { serial: node.serial().saturating_sub(1), time: Time(0) };
         }
@@ -157,7 +158,7 @@ impl Descent {
         self.close_upward(hash);
     }
 
-    /// Finishes this node if it has no unfinished child, and so on up.
+    /// Finishes this node if it has no unfinished child, and then its ancestors likewise.
     fn close_upward(&mut self, mut hash: Hash) {
         while self.open[&hash].unfinished == 0 {
             let Open { bytes, parent, .. } = self.open.remove(&hash).expect("it was just seen");

@@ -1,12 +1,13 @@
-//! Copies a certified state from a peer: for a secondary that is empty or too far behind, and with all its
-//! content for a member.
+//! State transfer: copying a certified state from a peer, for a server that is empty or too far behind. A secondary
+//! copies only the map. A member copies all the content too.
 //!
-//! A round asks the sources to pin their newest state, picks one, and fetches the nodes that we lack. A long
-//! round is followed by another, which fetches only what changed meanwhile, so that what we end with is recent
-//! enough to go on from by blocks. A source that is slow or lies is dropped, and what it gave is kept.
+//! In each round we ask the sources to pin their newest state, pick one of those offers, and fetch the nodes that
+//! we lack. A long round is followed by another, which fetches only what changed meanwhile. The final state is then
+//! recent enough to continue from by blocks. A slow or lying source is dropped, and the verified nodes that it sent
+//! are kept.
 //!
-//! A member then goes through those nodes again, on its own disk, for their content. That may take hours, and
-//! a source keeps an old state's nodes for minutes only.
+//! A member fetches content in a second pass over the nodes, on its own disk. That may take hours, and a source
+//! keeps an old state's nodes for only minutes.
 
 mod descent;
 mod refill;
@@ -30,23 +31,24 @@ use refill::Refill;
 pub use descent::NODES_A_FETCH;
 pub use supply::Supply;
 
-/// How long to wait for offers, unless one is recent or all have come.
+/// How long to wait for offers. The wait ends early if an offer is younger than `RECENT`, or all sources have
+/// answered.
 const OFFERS: Duration = Duration::from_millis(1500);
 const RECENT: Duration = Duration::from_secs(2);
-/// A round that takes longer is followed by another, up to this many.
+/// A round that takes longer than `LONG_ROUND` is followed by another, up to `ROUNDS` in all.
 const LONG_ROUND: Duration = Duration::from_secs(2);
 const ROUNDS: u32 = 6;
 
 pub struct Transfer {
-    /// Those that have not failed us.
+    /// The sources that have not been dropped.
     sources: Vec<ServerId>,
     epoch_chain: EpochChain,
-    /// No earlier state is taken.
+    /// No state older than this is accepted.
     floor: (Epoch, Height),
     base: Option<Base>,
-    /// A member's content.
+    /// Fetches the content. Only a member has it.
     refill: Option<Refill>,
-    /// Whether this round has its nodes, and is now after their content.
+    /// Whether this round has all its nodes, and is now fetching their content.
     is_refilling: bool,
     rounds: u32,
     began: Instant,
@@ -62,7 +64,7 @@ enum Stage {
 }
 
 impl Transfer {
-    /// `held` is the state that we have. If it is `damaged`, none of it is taken on trust.
+    /// `held` is the state that we have. If it is `damaged`, every part of it is checked again.
     pub fn new(
         ctx: &mut Ctx,
         sources: Vec<ServerId>,
@@ -98,12 +100,12 @@ impl Transfer {
         Self { refill: Some(Refill::new()), ..self }
     }
 
-    /// What the last source did, if none is left.
+    /// Once every source has been dropped: what the last source did wrong.
     pub fn failure(&self) -> Option<Offence> {
         if let Stage::Failed(offence) = self.stage { Some(offence) } else { None }
     }
 
-    /// The copy, if this ticket makes it durable.
+    /// The copied state, if the checkpoint with this ticket has made it durable.
     pub fn stored(&self, done: Ticket) -> Option<Snapshot> {
         match &self.stage {
             Stage::Storing(snapshot, ticket) if *ticket <= done => Some(snapshot.clone()),
@@ -134,11 +136,11 @@ impl Transfer {
         }
         silent.swap_remove(at);
         let header = &tip.certificate.header;
-        // If a recovery has dropped the header that we hold, the ring's state may be an earlier one.
+        // If a recovery has dropped the header that we hold, the ring's state may be at a lower height.
         let floor = Some(self.floor).filter(|(epoch, height)| !self.epoch_chain.has_lost(*epoch, *height));
         let lowest =
             best.as_ref().map_or(floor.unwrap_or_default(), |(_, best)| progress(&best.certificate.header));
-        // An offer from an epoch that we know to have ended is old, not forged.
+        // An offer from an epoch that we know has ended is merely old, and is not a lie.
         let ended = epoch_after(header) < self.epoch_chain.committee().epoch;
         if progress(header) < lowest
             || ended && !(self.refill.is_some() && leads_to_recovery(&self.epoch_chain, header))
@@ -214,7 +216,7 @@ impl Transfer {
         self.end_round(ctx);
     }
 
-    /// The nearest source answers first, and is taken unless its state is old.
+    /// Picks an offer. The nearest source answers first, and is taken unless its state is old.
     fn choose(&mut self, ctx: &mut Ctx) {
         let Stage::Choosing { silent, best } = &mut self.stage else { return };
         let recent =
@@ -226,13 +228,14 @@ impl Transfer {
             Some((source, snapshot)) => {
                 let header = &snapshot.certificate.header;
                 let (epoch, height) = self.floor;
-                // After a recovery that went back, serials are used a second time.
+                // After a recovery that went back, serial numbers are reused, so the base proves nothing.
                 if snapshot.epoch_chain.has_lost(epoch, height) {
                     self.base = None;
                 }
                 (self.floor, self.epoch_chain) = (progress(header), snapshot.epoch_chain.clone());
                 if self.refill.is_some() {
-                    // ⚠ The collector knows only our older state, which needs none of what is about to come.
+                    // ⚠ Pin the content. The garbage collector knows only our older state, which refers to none of
+                    // the content that is about to arrive.
                     let pin = Write::Pin(ctx.ring, header.time, Pinned::All(header.range.clone()));
                     ctx.out.push(Action::Write(pin));
                 }
@@ -267,7 +270,8 @@ fn ask_for_offers(ctx: &mut Ctx, sources: &[ServerId], epoch_chain: &EpochChain)
     Stage::Choosing { silent: sources.to_vec(), best: None }
 }
 
-/// A recovered ring certifies nothing until its new members have copied a state from before the recovery.
+/// Whether the recovered ring builds on this header from an earlier epoch. Such a ring certifies nothing until its
+/// new members have copied a state from before the recovery.
 fn leads_to_recovery(epoch_chain: &EpochChain, header: &Header) -> bool {
     let mut cuts = epoch_chain.since(header.epoch).iter().filter_map(EpochChange::cut);
     epoch_chain.committee().recovered_from.is_some() && cuts.all(|cut| header.height <= cut.height)

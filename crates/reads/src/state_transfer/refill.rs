@@ -1,9 +1,9 @@
-//! Fetches the content that a copied state refers to, from any of the other members, to keep for good.
+//! Fetches the content that a copied state refers to, from any of the other members, and stores it durably.
 //!
-//! A chunk may be gone, because its version expired during the copy. The copy cannot know that, and never decides
-//! that a chunk is not needed. Once every member has denied having it, but for at most f that are silent, the copy
-//! goes on, and leaves the search to the depot. The depot goes by the ring's current state, and no member that is
-//! leaving deletes anything while the depot lacks a chunk.
+//! A chunk may be gone because its version expired during the transfer. The transfer cannot tell, so it never
+//! decides that a chunk is not needed. Once every member has denied having a chunk, except at most f silent
+//! members, the transfer goes on and leaves the search to the chunks part. That part goes by the ring's current
+//! state, and a departing member deletes nothing while that part lacks a chunk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -18,22 +18,24 @@ use keel_wire::reads::Purpose;
 use crate::ctx::Ctx;
 use crate::pulls::{Failure, Pulls};
 
-/// How much content may be asked for at once, and what even the smallest chunk counts as.
+/// The bounds of the window of requested bytes, and the least that a chunk counts for.
 const WINDOW_BYTES: RangeInclusive<u64> = 2 << 20..=64 << 20;
 const LEAST_CHARGE: u64 = 4096;
 pub const MOST_CHUNKS: usize = (*WINDOW_BYTES.end() / LEAST_CHARGE) as usize;
-/// An answer that takes this much longer than the round trip has queued: at the source, on the link, or for our own disk.
+/// An answer that takes this much longer than the round trip was queued: at the source, on the link, or for our own
+/// disk.
 const QUEUED: Duration = Duration::from_millis(120);
 
-/// Beyond this the descent waits for us.
+/// With this many contents queued, the walk of the map waits.
 const QUEUE: usize = 8192;
-/// How much of our own disk one poll reads, and what a lookup counts as.
+/// How many bytes of our own disk one poll may read, and how many bytes each lookup counts for.
 const POLL_BYTES: usize = 1 << 20;
 const LOOKUP_BYTES: usize = 4096;
-/// A guess: an index does not say how large its child indexes are.
+/// The assumed size of an index. An index does not list the sizes of its child indexes.
 const INDEX_BYTES: u64 = 16 << 10;
-/// A member is silent, and not just slow, if a chunk has been wanted for this long and it has delivered no other
-/// meanwhile. A denial does not count, since liars could take turns at denying for ever.
+/// A member counts as silent, and not just slow, if a chunk has been wanted for this long and the member has
+/// delivered no other chunk meanwhile. Denials do not count as activity, since faulty members could keep denying
+/// for ever.
 const SILENCE: Duration = Duration::from_secs(10);
 
 pub struct Refill {
@@ -49,7 +51,7 @@ pub struct Refill {
 struct Wanted {
     bytes: u64,
     asked: Instant,
-    /// For an index: the walk that it holds up.
+    /// For an index: the walk that is waiting for it.
     parked: Option<Box<DistinctWalk>>,
 }
 
@@ -105,7 +107,7 @@ impl Refill {
     }
 
     fn open(&mut self, mut walk: DistinctWalk, index: &[u8]) {
-        // Malformed content is its author's fault, and gets no honest member's receipt.
+        // Malformed content is its author's fault, and no honest member gave a receipt for it.
         if walk.open(index).is_err() {
             walk.skip();
         }
@@ -128,9 +130,9 @@ impl Refill {
         }
     }
 
-    /// Takes the next chunk, and gives the bytes that it read from our disk.
+    /// Handles the next chunk of the first walk. Returns how many bytes it read from our disk.
     fn step(&mut self, ctx: &mut Ctx, range: &KeyRange) -> usize {
-        // A half that has not yet shed the other's projects needs none of their content.
+        // After a split, the map may still list the other half's projects. Their content is not needed.
         let Some(mut walk) = self.queue.pop_front().filter(|walk| range.meets(walk.project())) else {
             return 0;
         };
@@ -151,12 +153,13 @@ impl Refill {
         };
         let read = bytes.len();
         self.open(walk, &bytes);
-        // It may be only cached. The disk drops a duplicate.
+        // The index may be only in the cache, so write it. The disk ignores a duplicate.
         self.keep(ctx, chunk, bytes);
         read
     }
 
-    /// A chunk that is kept is not read, since any number of indexes may list it. The scrub finds damage.
+    /// Makes sure that a data chunk is stored. A stored chunk is not read, since any number of indexes may list it,
+    /// and the scrub finds damage.
     fn take_data(&mut self, ctx: &mut Ctx, chunk: ChunkId, size: u64) -> usize {
         let disk = &ctx.topology.context.disk;
         if self.pulls.wants(&chunk) {
@@ -192,7 +195,8 @@ impl Refill {
         ctx.rare(RareEvent::NoMemberHasChunk);
         ctx.out.push(Action::Tell(Part::Chunks, Event::Lacking(ctx.ring, chunk)));
         for Wanted { bytes, parked, .. } in waiters {
-            // Denials fill no link. A narrow window would wait out the silent members for each two chunks in turn.
+            // Denials use no bandwidth, so the window may grow. A narrow window would wait for the silent members
+            // again for every two chunks.
             self.window.end(bytes, Feedback::Prompt, WINDOW_BYTES);
             if let Some(mut walk) = parked {
                 walk.skip();
@@ -211,7 +215,7 @@ fn feedback_from(delay: Duration) -> Feedback {
 mod tests {
     use super::*;
 
-    /// Fills the window, has all of it answered, and gives how many chunks that was.
+    /// Fills the window, and answers every request after `delay`. Returns how many chunks that was.
     fn round(window: &mut Window, delay: Duration) -> usize {
         let asked = std::iter::from_fn(|| window.has_room().then(|| window.begin(1))).count();
         (0..asked).for_each(|_| window.end(1, feedback_from(delay), WINDOW_BYTES));

@@ -1,5 +1,5 @@
-//! The source's side of a copy: keeps a state still for each copier, and serves them in turn, within the
-//! [budget](crate::budget).
+//! The source's side of a state transfer. It pins a state for each copier, and serves the copiers in rotation,
+//! within the [budget](crate::budget).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,12 +19,13 @@ use crate::chain::Chain;
 use crate::ctx::Ctx;
 use crate::pulls::chunks_a_fetch;
 
-/// Members are served beyond this, so that secondaries cannot keep one from coming back.
+/// The most copiers. Primaries are served beyond this limit, so that secondaries cannot keep a member from catching
+/// up.
 const COPIERS: usize = 16;
 const IDLE: Duration = Duration::from_secs(10);
-/// A message grows to this, and then by one more item.
+/// A message is closed as soon as it reaches this size.
 const MESSAGE_BYTES: usize = 256 << 10;
-/// What it costs us to look up an item, however small.
+/// The bytes that each lookup is charged, however small the item is.
 const LOOKUP_BYTES: usize = 256;
 
 #[derive(Default)]
@@ -43,7 +44,7 @@ struct Copier {
 
 struct Pinned {
     state: State,
-    /// Made on first use, since a member asks every source to pin and then picks one.
+    /// Created on first use, since a member asks every source to pin a state and then uses only one.
     nodes: Option<Arc<dyn NodeSource>>,
 }
 
@@ -84,12 +85,12 @@ impl Supply {
         }
     }
 
-    /// `opens` is when the budget does.
+    /// `opens` is when the budget next allows sending.
     pub fn deadline(&self, opens: Instant) -> Option<Instant> {
         self.copiers.values().map(|copier| if copier.waits() { opens } else { copier.until }).min()
     }
 
-    /// Serves one copier, the next in turn.
+    /// Serves the next copier in rotation.
     pub fn poll(&mut self, ctx: &mut Ctx) {
         if self.copiers.is_empty() {
             return;
@@ -117,7 +118,7 @@ impl Copier {
         let (mut nodes, mut bytes) = (Vec::new(), 0);
         while let Some(hash) = self.nodes.pop_front_if(|_| bytes < MESSAGE_BYTES) {
             bytes += LOOKUP_BYTES;
-            // Our disk may have collected it since the state was pinned.
+            // Our disk may have collected the node since the state was pinned.
             let Ok(node) = source.node(&hash) else {
                 nodes.clear();
                 self.nodes.clear();
