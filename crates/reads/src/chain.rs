@@ -20,17 +20,17 @@ const WINDOW_BYTES: usize = 32 << 20;
 
 /// A push grows to `PUSH_BYTES`, and then to the end of its segment. The two limits together must fit in a frame.
 const PUSH_BYTES: usize = 512 << 10;
-const STRETCH_BYTES: usize = 6 << 20;
+const SEGMENT_BYTES: usize = 6 << 20;
 
 pub struct Chain {
     pub snapshot: Snapshot,
     /// Oldest first, with no gap, ending in the snapshot's header.
-    window: VecDeque<Stretch>,
+    window: VecDeque<Segment>,
     window_bytes: usize,
 }
 
 /// One or more consecutive blocks, and the certificate of the last.
-struct Stretch {
+struct Segment {
     arrived: Instant,
     /// The blocks' size on the wire, and in memory.
     bytes: usize,
@@ -80,13 +80,13 @@ impl Chain {
         let bytes = blocks.iter().map(|block| borsh::object_length(block).unwrap_or(0)).sum();
         let begins =
             blocks.first().map_or(snapshot.certificate.header.height.next(), |first| first.header.height);
-        if begins != self.header().height.next() || bytes > STRETCH_BYTES {
+        if begins != self.header().height.next() || bytes > SEGMENT_BYTES {
             self.forget_blocks();
         }
-        if !blocks.is_empty() && bytes <= STRETCH_BYTES {
+        if !blocks.is_empty() && bytes <= SEGMENT_BYTES {
             let certificate = (*snapshot.certificate).clone();
             let held_bytes = blocks.iter().map(|block| block.held_bytes()).sum();
-            self.window.push_back(Stretch { arrived: now, bytes, held_bytes, blocks, certificate });
+            self.window.push_back(Segment { arrived: now, bytes, held_bytes, blocks, certificate });
             self.window_bytes += held_bytes;
         }
         while let Some(oldest) = self.window.front()
@@ -117,12 +117,12 @@ impl Chain {
             |held: &Height| self.window.front().is_some_and(|s| s.blocks[0].header.height <= held.next());
         let (mut blocks, mut bytes, mut certificate) = (Vec::new(), 0, &*self.snapshot.certificate);
         if let Some(held) = held.filter(reaches) {
-            let first = self.window.partition_point(|stretch| stretch.certificate.header.height <= held);
-            for stretch in self.window.range(first..) {
-                blocks.extend(stretch.blocks.iter().filter(|block| block.header.height > held).cloned());
-                bytes += stretch.bytes;
+            let first = self.window.partition_point(|segment| segment.certificate.header.height <= held);
+            for segment in self.window.range(first..) {
+                blocks.extend(segment.blocks.iter().filter(|block| block.header.height > held).cloned());
+                bytes += segment.bytes;
                 if bytes >= PUSH_BYTES {
-                    certificate = &stretch.certificate;
+                    certificate = &segment.certificate;
                     break;
                 }
             }
@@ -172,7 +172,7 @@ impl Chain {
         }
         let (epoch_chain, certificate) = verify_tip(&context.verifier, &self.snapshot.epoch_chain, push.tip)?;
         if builds_on(&blocks, &certificate.header)? != self.header().hash() {
-            let elsewhere = Invalid::Malformed("pushed blocks do not follow our head");
+            let elsewhere = Invalid::Malformed("pushed blocks do not follow our header");
             return if later_epoch { Ok(Pushed::OutOfReach) } else { Err(elsewhere.into()) };
         }
         let (mut parent, mut state) = (self.header(), self.snapshot.state.clone());

@@ -39,7 +39,7 @@ const CHECKPOINT_UPDATES: usize = 20_000;
 const CROSSING: Duration = Duration::from_millis(200);
 
 /// While the consensus part hosts a ring, it sends an event about that ring more often than this.
-const ROOTED: Duration = Duration::from_secs(10);
+const HOSTED_FOR: Duration = Duration::from_secs(10);
 
 pub struct Mirror {
     /// The newest epochs known, which may be ahead of `chain`.
@@ -52,7 +52,7 @@ pub struct Mirror {
     transfer: Option<Transfer>,
     crossing_until: Instant,
     /// Set while our consensus part hosts the ring. A joining server does so before it has a seat in the committee.
-    rooted_until: Option<Instant>,
+    hosted_until: Option<Instant>,
     demand: Demand,
     feed: Feed,
     supply: Supply,
@@ -60,7 +60,7 @@ pub struct Mirror {
     /// The child rings from before this epoch have already been reported to the [`ReadServer`](crate::ReadServer).
     child_rings_told: Epoch,
     /// The first snapshots of child rings that have not been reported yet.
-    newborn: Vec<Snapshot>,
+    child_snapshots: Vec<Snapshot>,
 }
 
 /// The state of a mirror that follows a parent.
@@ -87,13 +87,13 @@ impl Mirror {
             following: None,
             transfer: None,
             crossing_until: Instant::default(),
-            rooted_until: None,
+            hosted_until: None,
             demand: Demand::default(),
             feed: Feed::default(),
             supply: Supply::default(),
             reads: Reads::new(),
             child_rings_told: Epoch(0),
-            newborn: Vec::new(),
+            child_snapshots: Vec::new(),
         }
     }
 
@@ -146,7 +146,9 @@ impl Mirror {
     pub fn take_child_rings(&mut self) -> Vec<(EpochChain, Option<Snapshot>)> {
         let since = std::mem::replace(&mut self.child_rings_told, self.epoch_chain.committee().epoch);
         let known = self.epoch_chain.child_rings(since).map(|epoch_chain| (epoch_chain, None));
-        known.chain(self.newborn.drain(..).map(|first| (first.epoch_chain.clone(), Some(first)))).collect()
+        known
+            .chain(self.child_snapshots.drain(..).map(|first| (first.epoch_chain.clone(), Some(first))))
+            .collect()
     }
 
     /// Starts a child ring's mirror from its state at the split, unless it has a state or is copying one.
@@ -215,7 +217,7 @@ impl Mirror {
 /// Events from the other parts of this server.
 impl Mirror {
     pub fn on_certified(&mut self, ctx: &mut Ctx, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
-        self.take_root(ctx);
+        self.note_hosted(ctx);
         self.current = true;
         self.advance(ctx, snapshot, blocks);
     }
@@ -226,7 +228,7 @@ impl Mirror {
             return;
         }
         self.learn(epoch_chain);
-        self.take_root(ctx);
+        self.note_hosted(ctx);
         self.current = false;
         self.copy_as_member(ctx, damaged);
     }
@@ -234,7 +236,7 @@ impl Mirror {
     /// The scrub found a damaged node. That is ignored if we have left the ring since, or are already replacing the
     /// state.
     pub fn on_scrubbed_damage(&mut self, ctx: &mut Ctx) {
-        if self.rooted_until.is_some() && self.current && self.transfer.is_none() {
+        if self.hosted_until.is_some() && self.current && self.transfer.is_none() {
             self.on_damage(ctx);
         }
     }
@@ -242,13 +244,13 @@ impl Mirror {
     /// Our consensus part no longer hosts the catalog, so we start to follow it from the state that we have.
     pub fn on_left(&mut self, epoch_chain: &EpochChain) {
         self.learn(epoch_chain);
-        self.rooted_until = None;
+        self.hosted_until = None;
     }
 
     /// Notes that our consensus part hosts the ring, and stops following a parent. That matters for the catalog,
     /// which every primary holds one way or the other.
-    fn take_root(&mut self, ctx: &Ctx) {
-        self.rooted_until = Some(ctx.after(ROOTED));
+    fn note_hosted(&mut self, ctx: &Ctx) {
+        self.hosted_until = Some(ctx.after(HOSTED_FOR));
         if self.following.take().is_some() {
             self.transfer = None;
         }
@@ -367,7 +369,7 @@ impl Mirror {
             Some(Ok(Pushed::Stale)) => {}
             Some(Ok(Pushed::Level)) => self.current |= !more,
             Some(Ok(Pushed::Advance(snapshot, blocks, child_rings))) => {
-                self.newborn.extend(child_rings);
+                self.child_snapshots.extend(child_rings);
                 let entries = blocks.iter().flat_map(|block| &block.batch.entries);
                 following.updates += entries.map(|entry| weight(entry) / ENTRY_WEIGHT).sum::<usize>();
                 following.parent.on_blocks(ctx, &blocks);
@@ -394,7 +396,7 @@ impl Mirror {
         ctx.rare(RareEvent::LostMapNode);
         match &mut self.following {
             Some(following) => {
-                following.parent.mend();
+                following.parent.resync();
                 (self.damaged, self.current, self.transfer) = (true, false, None);
             }
             None => self.copy_as_member(ctx, true),
@@ -409,7 +411,7 @@ impl Mirror {
         let parent = self.following.as_ref().filter(|_| self.transfer.is_none()).map(|f| f.parent.deadline());
         let feed = self.chain.as_ref().filter(|_| self.current).and_then(|chain| self.feed.deadline(chain));
         let transfer = self.transfer.as_ref().and_then(Transfer::deadline);
-        [parent, feed, transfer, self.rooted_until, self.supply.deadline(budget_opens), self.reads.deadline()]
+        [parent, feed, transfer, self.hosted_until, self.supply.deadline(budget_opens), self.reads.deadline()]
             .into_iter()
             .flatten()
             .min()
@@ -447,9 +449,9 @@ impl Mirror {
 
     fn start_or_stop_following(&mut self, ctx: &mut Ctx) {
         let (topology, ring) = (ctx.topology, ctx.ring);
-        self.rooted_until.take_if(|until| ctx.passed(*until));
+        self.hosted_until.take_if(|until| ctx.passed(*until));
         let wanted = may_follow(topology, ring)
-            && self.rooted_until.is_none()
+            && self.hosted_until.is_none()
             && (self.demand.lasts(ctx.now.instant) || topology.always_follows(ring))
             && !topology.sits_in(self.epoch_chain.committee());
         if wanted && self.following.is_none() && self.transfer.is_none() {

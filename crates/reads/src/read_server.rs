@@ -21,7 +21,7 @@ use crate::topology::Topology;
 /// The reads part of a primary or a secondary.
 pub struct ReadServer {
     topology: Topology,
-    holdings: BTreeMap<RingId, Mirror>,
+    mirrors: BTreeMap<RingId, Mirror>,
     layout: Layout,
     shared: Shared,
     prefetches: Prefetches,
@@ -42,7 +42,7 @@ impl ReadServer {
     pub fn new(context: Context, recovered: &Recovered, _now: Now) -> Self {
         let mut read_server = Self {
             topology: Topology::new(context),
-            holdings: BTreeMap::new(),
+            mirrors: BTreeMap::new(),
             layout: Layout::default(),
             shared: Shared::default(),
             prefetches: Prefetches::default(),
@@ -54,7 +54,7 @@ impl ReadServer {
         };
         for snapshot in &recovered.snapshots {
             let mirror = Mirror::new(snapshot.epoch_chain.clone(), Some(snapshot));
-            read_server.holdings.insert(snapshot.ring(), mirror);
+            read_server.mirrors.insert(snapshot.ring(), mirror);
         }
         read_server.hold_our_share();
         read_server
@@ -75,7 +75,7 @@ impl ReadServer {
         let directory = &self.topology.context.directory;
         for &ring in directory.rings.keys().filter(|ring| self.topology.always_follows(**ring)) {
             let founded = directory.epoch_chain(ring).expect("the ring is in the directory");
-            self.holdings.entry(ring).or_insert_with(|| Mirror::new(founded, None));
+            self.mirrors.entry(ring).or_insert_with(|| Mirror::new(founded, None));
         }
         self.unpolled = true;
     }
@@ -83,12 +83,12 @@ impl ReadServer {
     /// Makes a mirror for this ring, if there is none. The directory lacks a child ring's history, so a child ring
     /// gets its mirror only once its epoch chain is known.
     fn hold(&mut self, epoch_chain: &EpochChain) {
-        self.holdings.entry(epoch_chain.ring()).or_insert_with(|| Mirror::new(epoch_chain.clone(), None));
+        self.mirrors.entry(epoch_chain.ring()).or_insert_with(|| Mirror::new(epoch_chain.clone(), None));
     }
 
     fn hold_child_rings(&mut self, now: Now, out: &mut Vec<Action>) {
         for (epoch_chain, first) in
-            Vec::from_iter(self.holdings.values_mut().flat_map(Mirror::take_child_rings))
+            Vec::from_iter(self.mirrors.values_mut().flat_map(Mirror::take_child_rings))
         {
             self.hold(&epoch_chain);
             self.unpolled = true;
@@ -107,11 +107,11 @@ impl ReadServer {
         ring: RingId,
         out: &'a mut Vec<Action>,
     ) -> Option<(&'a mut Mirror, Ctx<'a>)> {
-        if !self.holdings.contains_key(&ring) {
-            self.holdings.insert(ring, Mirror::new(self.topology.context.directory.epoch_chain(ring)?, None));
+        if !self.mirrors.contains_key(&ring) {
+            self.mirrors.insert(ring, Mirror::new(self.topology.context.directory.epoch_chain(ring)?, None));
         }
         let ctx = Ctx { now, ring, topology: &self.topology, shared: &mut self.shared, out };
-        Some((self.holdings.get_mut(&ring)?, ctx))
+        Some((self.mirrors.get_mut(&ring)?, ctx))
     }
 
     /// Handles a message now, or after prefetching what it needs.
@@ -123,7 +123,7 @@ impl ReadServer {
             ToReads::Attested { .. } | ToReads::GetStatus(_) => None,
         };
         let may_wait = context.disk.is_cold() || self.prefetches.any_push() || reads_large_chunks(&message);
-        let ready = match ring.filter(|_| may_wait).and_then(|ring| self.holdings.get(ring)) {
+        let ready = match ring.filter(|_| may_wait).and_then(|ring| self.mirrors.get(ring)) {
             Some(mirror) => self.prefetches.hold(context, mirror, (from, message), out),
             None => Some((from, message)),
         };
@@ -143,7 +143,7 @@ impl ReadServer {
             ToReads::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
             // Followers that have lost track of a ring probe every primary. Make no mirror for that, since it would
             // be polled for ever.
-            ToReads::Mirror { ring, message: ToMirror::Compare(_) } if !self.holdings.contains_key(ring) => {
+            ToReads::Mirror { ring, message: ToMirror::Compare(_) } if !self.mirrors.contains_key(ring) => {
                 return;
             }
             ToReads::Attested { ring, .. } | ToReads::Mirror { ring, .. } => (*ring, None),
@@ -175,7 +175,7 @@ impl ReadServer {
     }
 
     fn report(&self, now: Now) -> Reply {
-        let rings = self.holdings.values().filter_map(|mirror| mirror.report(now.instant)).collect();
+        let rings = self.mirrors.values().filter_map(|mirror| mirror.report(now.instant)).collect();
         Reply::Holdings(Holdings {
             clock: now.time,
             space: self.topology.context.disk.space(),
@@ -205,9 +205,9 @@ impl ReadServer {
             }
             Event::Left(epoch_chain) => {
                 let ring = epoch_chain.committee().ring;
-                match self.holdings.get_mut(&ring).filter(|_| ring == RingId::CATALOG) {
+                match self.mirrors.get_mut(&ring).filter(|_| ring == RingId::CATALOG) {
                     Some(catalog) => catalog.on_left(&epoch_chain),
-                    None => drop(self.holdings.insert(ring, Mirror::new(epoch_chain, None))),
+                    None => drop(self.mirrors.insert(ring, Mirror::new(epoch_chain, None))),
                 }
             }
             Event::Stop => {
@@ -221,7 +221,7 @@ impl ReadServer {
     fn for_each_mirror(&mut self, now: Now, out: &mut Vec<Action>, act: impl Fn(&mut Mirror, &mut Ctx)) {
         let first = RingId(self.spent_last.0.saturating_add(1));
         for rings in [first..RingId(u64::MAX), RingId::CATALOG..first] {
-            for (&ring, mirror) in self.holdings.range_mut(rings) {
+            for (&ring, mirror) in self.mirrors.range_mut(rings) {
                 let opened = self.shared.budget.opens();
                 act(mirror, &mut Ctx { now, ring, topology: &self.topology, shared: &mut self.shared, out });
                 if self.shared.budget.opens() != opened {
@@ -233,8 +233,8 @@ impl ReadServer {
 
     /// While recent blocks take too much memory, drops the oldest blocks of the ring that has the most.
     fn trim_blocks(&mut self) {
-        while self.holdings.values().map(Mirror::block_bytes).sum::<usize>() > self.block_bytes
-            && let Some(largest) = self.holdings.values_mut().max_by_key(|mirror| mirror.block_bytes())
+        while self.mirrors.values().map(Mirror::block_bytes).sum::<usize>() > self.block_bytes
+            && let Some(largest) = self.mirrors.values_mut().max_by_key(|mirror| mirror.block_bytes())
         {
             largest.forget_oldest_blocks();
         }
@@ -242,8 +242,8 @@ impl ReadServer {
 
     /// If too many updates are only in memory, brings forward the checkpoint of the ring that has the most.
     fn hasten_a_checkpoint(&mut self) {
-        if self.holdings.values().map(Mirror::unstored_updates).sum::<usize>() > self.unstored_updates
-            && let Some(busiest) = self.holdings.values_mut().max_by_key(|mirror| mirror.unstored_updates())
+        if self.mirrors.values().map(Mirror::unstored_updates).sum::<usize>() > self.unstored_updates
+            && let Some(busiest) = self.mirrors.values_mut().max_by_key(|mirror| mirror.unstored_updates())
         {
             busiest.checkpoint_soon();
         }
@@ -251,7 +251,7 @@ impl ReadServer {
 
     /// Applies changes in the catalog's layout, and tells the other parts of the server.
     fn follow_layout(&mut self, out: &mut Vec<Action>) {
-        let Some(catalog) = self.holdings.get(&RingId::CATALOG).and_then(Mirror::served) else { return };
+        let Some(catalog) = self.mirrors.get(&RingId::CATALOG).and_then(Mirror::served) else { return };
         // If a node is missing from the disk, this succeeds once the state has been copied again.
         let Ok(Some(directory)) = self.layout.read(catalog, &self.topology.context.directory) else { return };
         let directory = Arc::new(directory);
@@ -299,6 +299,6 @@ impl Machine for ReadServer {
         if self.unpolled {
             return Some(Instant::default());
         }
-        self.holdings.values().filter_map(|mirror| mirror.deadline(self.shared.budget.opens())).min()
+        self.mirrors.values().filter_map(|mirror| mirror.deadline(self.shared.budget.opens())).min()
     }
 }

@@ -18,27 +18,27 @@ pub const SUSPECT_AGE: Duration = Duration::from_millis(1500);
 /// If our header is older than this, every member that we know of may have been replaced.
 const ORPHANED_AGE: Duration = Duration::from_secs(3);
 /// For each this many primaries outside the ring, the wait between probes of them grows by one tick.
-const STRANGERS_A_BEAT: usize = 8;
+const OUTSIDERS_A_TICK: usize = 8;
 
 pub struct Discovery {
     began: Instant,
-    far: Round,
-    successors: Round,
-    strangers: Round,
+    far: Rotation,
+    successors: Rotation,
+    outsiders: Rotation,
 }
 
 /// Goes through a list of servers in rotation.
 #[derive(Default)]
-struct Round {
-    ctx: usize,
+struct Rotation {
+    next: usize,
     rested: usize,
 }
 
 impl Discovery {
     pub fn new(ctx: &Ctx) -> Self {
         let drawn = Hash::of("keel/tree/strangers", &(ctx.topology.context.entropy, ctx.ring)).0;
-        let strangers = Round { ctx: u16::from_le_bytes([drawn[0], drawn[1]]).into(), rested: 0 };
-        Self { began: ctx.now.instant, far: Round::default(), successors: Round::default(), strangers }
+        let outsiders = Rotation { next: u16::from_le_bytes([drawn[0], drawn[1]]).into(), rested: 0 };
+        Self { began: ctx.now.instant, far: Rotation::default(), successors: Rotation::default(), outsiders }
     }
 
     /// The extra servers to probe at this tick. `far` are the candidates other than the usual probe peers.
@@ -57,28 +57,28 @@ impl Discovery {
             chosen.extend(self.far.next(far, crowd));
         }
         if age > ORPHANED_AGE {
-            let is_stranger = |id: &ServerId| *id != context.me && known.member(*id).is_err();
+            let is_outsider = |id: &ServerId| *id != context.me && known.member(*id).is_err();
             let announced = context.directory.announcements.get(&ctx.ring).map(|it| &it.committee);
             let newer = announced.filter(|announced| announced.epoch > known.epoch);
             let successors =
-                Vec::from_iter(newer.into_iter().flat_map(Committee::servers).filter(is_stranger));
+                Vec::from_iter(newer.into_iter().flat_map(Committee::servers).filter(is_outsider));
             chosen.extend(self.successors.next(&successors, crowd));
 
             // The catalog may not know the new members, or may itself be the ring that moved.
-            let strangers = Vec::from_iter(context.directory.primaries().map(|it| it.id).filter(is_stranger));
+            let outsiders = Vec::from_iter(context.directory.primaries().map(|it| it.id).filter(is_outsider));
             chosen
-                .extend(self.strangers.next(&strangers, crowd * strangers.len().div_ceil(STRANGERS_A_BEAT)));
+                .extend(self.outsiders.next(&outsiders, crowd * outsiders.len().div_ceil(OUTSIDERS_A_TICK)));
         }
         chosen
     }
 }
 
-impl Round {
+impl Rotation {
     /// Returns the next server at one call in `every`, and `None` at the others.
     fn next(&mut self, servers: &[ServerId], every: usize) -> Option<ServerId> {
         self.rested += 1;
-        let at = self.ctx.checked_rem(servers.len()).filter(|_| self.rested >= every)?;
-        (self.ctx, self.rested) = (at + 1, 0);
+        let at = self.next.checked_rem(servers.len()).filter(|_| self.rested >= every)?;
+        (self.next, self.rested) = (at + 1, 0);
         Some(servers[at])
     }
 }

@@ -14,14 +14,14 @@ use keel_machine::Instant;
 use keel_proof::{Height, Position, Role, ServerId};
 use keel_wire::reads::ToMirror;
 
-use super::parent::IDLE_BEAT;
+use super::parent::IDLE_TICK;
 use crate::budget::TO_SECONDARIES;
 use crate::chain::Chain;
 use crate::ctx::Ctx;
 
-const SEATS: usize = 12;
+const SLOTS: usize = 12;
 /// A site needs only one of a member's slots. The others are for when the root of that site's tree fails.
-const MEMBER_SEATS_A_SITE: usize = 3;
+const MEMBER_SLOTS_A_SITE: usize = 3;
 const GUESTS: usize = 16;
 const LEASE: Duration = Duration::from_secs(2);
 
@@ -55,20 +55,20 @@ struct Child {
     /// A height that a reader at the child is waiting for.
     wanted: Option<Height>,
     /// When the child's slot expires. `None` for a guest.
-    seated_until: Option<Instant>,
+    slot_until: Option<Instant>,
 }
 
 impl Feed {
     /// Adds a child, or renews its slot. With `resync`, or if pushes were lost, pushes start again from `held`.
-    pub fn on_follow(&mut self, ctx: &Ctx, from: ServerId, held: Option<Height>, mend: bool, idle: bool) {
+    pub fn on_follow(&mut self, ctx: &Ctx, from: ServerId, held: Option<Height>, resync: bool, idle: bool) {
         self.expire(ctx);
         let known = self.children.remove(&from);
-        let seated =
-            known.as_ref().is_some_and(|child| child.seated_until.is_some()) || self.has_seat(ctx, from);
-        let seated_until = seated.then(|| ctx.after(if idle { IDLE_BEAT + LEASE } else { LEASE }));
+        let has_slot =
+            known.as_ref().is_some_and(|child| child.slot_until.is_some()) || self.has_free_slot(ctx, from);
+        let slot_until = has_slot.then(|| ctx.after(if idle { IDLE_TICK + LEASE } else { LEASE }));
         let child = match known {
-            Some(child) if !mend && held >= child.expected => {
-                Child { sent: child.sent.max(held), expected: child.sent, seated_until, ..child }
+            Some(child) if !resync && held >= child.expected => {
+                Child { sent: child.sent.max(held), expected: child.sent, slot_until, ..child }
             }
             _ => Child {
                 sent: held,
@@ -76,10 +76,10 @@ impl Feed {
                 pushed: Position::default(),
                 owed: true,
                 wanted: None,
-                seated_until,
+                slot_until,
             },
         };
-        if seated || self.children.len() < SEATS + GUESTS {
+        if has_slot || self.children.len() < SLOTS + GUESTS {
             self.children.insert(from, child);
         }
     }
@@ -91,11 +91,12 @@ impl Feed {
         }
     }
 
-    fn has_seat(&self, ctx: &Ctx, server: ServerId) -> bool {
-        let seated = || self.children.iter().filter(|(_, child)| child.seated_until.is_some());
+    fn has_free_slot(&self, ctx: &Ctx, server: ServerId) -> bool {
+        let with_slots = || self.children.iter().filter(|(_, child)| child.slot_until.is_some());
         let site = ctx.topology.site_of(server);
-        let neighbours = seated().filter(|(child, _)| ctx.topology.site_of(**child) == site).count();
-        seated().count() < SEATS && (ctx.topology.role == Role::Secondary || neighbours < MEMBER_SEATS_A_SITE)
+        let neighbours = with_slots().filter(|(child, _)| ctx.topology.site_of(**child) == site).count();
+        with_slots().count() < SLOTS
+            && (ctx.topology.role == Role::Secondary || neighbours < MEMBER_SLOTS_A_SITE)
     }
 
     /// Tells the children that this server is about to stop, so that they need not wait for a timeout. They are
@@ -105,7 +106,7 @@ impl Feed {
     }
 
     fn expire(&mut self, ctx: &Ctx) {
-        self.children.retain(|_, child| child.seated_until.is_none_or(|until| !ctx.passed(until)));
+        self.children.retain(|_, child| child.slot_until.is_none_or(|until| !ctx.passed(until)));
     }
 
     pub fn deadline(&self, chain: &Chain) -> Option<Instant> {
@@ -153,7 +154,7 @@ impl Feed {
         for server in &to {
             match self.children.get_mut(server) {
                 // A child that holds no state must copy one first, and asks again afterwards.
-                Some(child) if child.seated_until.is_some() && sent.is_some() => {
+                Some(child) if child.slot_until.is_some() && sent.is_some() => {
                     child.sent = sent.max(Some(push.tip.certificate.header.height));
                     (child.pushed, child.owed) = (chain.snapshot.certificate.position(), push.more);
                     child.wanted.take_if(|wanted| Some(*wanted) <= child.sent);

@@ -24,10 +24,10 @@ use crate::chain::{skips_epochs, verify_tip};
 use crate::ctx::Ctx;
 
 /// How often we renew our slot at the parent, and probe one peer.
-const BEAT: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(500);
 /// The same interval while the ring is idle.
-pub const IDLE_BEAT: Duration = Duration::from_secs(8);
-const WITNESSES: usize = 3;
+pub const IDLE_TICK: Duration = Duration::from_secs(8);
+const PROBE_PEERS: usize = 3;
 /// How far a parent may lag. If the new parent would be a member, up to half as much again is added at random.
 const LAG: Duration = Duration::from_millis(400);
 /// A parent that lags by more than `HABITUAL_LAG`, beyond the round trip, is on probation. We leave it if it does
@@ -38,7 +38,7 @@ const PROBATION: Duration = Duration::from_secs(4);
 /// each move doubles the allowed lag, up to `LONGEST_LAG`. After `CALM` without a move, it is reset.
 const LONGEST_LAG: Duration = Duration::from_millis(3200);
 const CALM: Duration = Duration::from_secs(10);
-const MEND_REST: Duration = Duration::from_millis(100);
+const RESYNC_REST: Duration = Duration::from_millis(100);
 /// This many gaps in a row are the parent's fault. A link loses pushes only when it breaks, which shows as two gaps
 /// at most.
 const GAPS: u32 = 4;
@@ -72,25 +72,25 @@ pub struct Parent {
     calm_at: Instant,
     probation_ends: Instant,
     gaps: u32,
-    beat: Instant,
-    beats: usize,
+    tick: Instant,
+    ticks: usize,
     /// Until `idle_until`, the last push shows that the ring is idle. While it is, our slot needs no renewal before
     /// `idle_tick`.
     idle_until: Instant,
-    idle_beat: Instant,
+    idle_tick: Instant,
     discovery: Discovery,
     /// Whether to ask the parent to resend from the height that we hold.
-    mend: bool,
-    mend_rests_until: Instant,
+    resync: bool,
+    resync_rests_until: Instant,
     copy_rests_until: Instant,
     second_opinion_until: Instant,
     /// The peers that we have probed, and that have not answered yet.
     asked: Vec<ServerId>,
-    ahead: BTreeMap<ServerId, Sighting>,
+    ahead: BTreeMap<ServerId, PeerTip>,
 }
 
 /// A probed peer's tip that is past our header. It is verified only if the parent has not caught up by `due`.
-struct Sighting {
+struct PeerTip {
     tip: Tip,
     slightly_late: Instant,
     due: Instant,
@@ -103,17 +103,17 @@ impl Parent {
             server: candidates[0],
             candidates,
             shunned: BanList::default(),
-            beat: ctx.now.instant + ctx.jitter(BEAT),
-            beats: 0,
+            tick: ctx.now.instant + ctx.jitter(TICK),
+            ticks: 0,
             idle_until: Instant::default(),
-            idle_beat: Instant::default(),
+            idle_tick: Instant::default(),
             discovery: Discovery::new(ctx),
             lag: LAG,
             calm_at: ctx.now.instant,
             probation_ends: Instant::default(),
             gaps: 0,
-            mend: true,
-            mend_rests_until: ctx.now.instant,
+            resync: true,
+            resync_rests_until: ctx.now.instant,
             copy_rests_until: ctx.now.instant,
             second_opinion_until: ctx.now.instant,
             asked: Vec::new(),
@@ -126,8 +126,8 @@ impl Parent {
     }
 
     /// Asks the parent to resend the blocks past our header.
-    pub fn mend(&mut self) {
-        self.mend = true;
+    pub fn resync(&mut self) {
+        self.resync = true;
     }
 
     /// The parent pushed these valid blocks. Notes whether they show an idle ring.
@@ -139,19 +139,19 @@ impl Parent {
         self.idle_until = ctx.after(SUSPECT_AGE.saturating_sub(age));
     }
 
-    fn next_beat(&self) -> Instant {
-        self.beat.max(self.idle_beat.min(self.idle_until))
+    fn next_tick(&self) -> Instant {
+        self.tick.max(self.idle_tick.min(self.idle_until))
     }
 
     /// A push began past our header.
     pub fn on_gap(&mut self, ctx: &mut Ctx) {
-        if !std::mem::replace(&mut self.mend, true) {
+        if !std::mem::replace(&mut self.resync, true) {
             self.gaps = if ctx.passed(self.probation_ends) { 1 } else { self.gaps + 1 };
             self.probation_ends = ctx.after(PROBATION);
         }
         if self.gaps >= GAPS && self.is_strict(ctx) {
             ctx.rare(RareEvent::LeftSkippingParent);
-            self.unsettle(ctx);
+            self.double_allowed_lag(ctx);
             self.leave(ctx, Offence::Skipped);
         }
     }
@@ -163,7 +163,7 @@ impl Parent {
         self.lag == LAG || !better.any(|candidate| ctx.topology.is_primary(*candidate))
     }
 
-    fn unsettle(&mut self, ctx: &Ctx) {
+    fn double_allowed_lag(&mut self, ctx: &Ctx) {
         (self.lag, self.calm_at) = ((2 * self.lag).min(LONGEST_LAG), ctx.after(CALM));
     }
 
@@ -179,7 +179,7 @@ impl Parent {
 
     /// A state transfer from the parent has finished. Pushes resume from the copied state.
     pub fn on_copied(&mut self, ctx: &Ctx) {
-        (self.mend, self.copy_rests_until) = (true, ctx.after(COPY_REST));
+        (self.resync, self.copy_rests_until) = (true, ctx.after(COPY_REST));
     }
 
     /// Whether to start a state transfer, when the parent says that no blocks lead on from our `header`.
@@ -203,12 +203,12 @@ impl Parent {
         // A new parent is asked at once. If all candidates are banned, the pause stays, so that we cycle through
         // them slowly.
         if !self.shuns(ctx, self.server) {
-            self.mend_rests_until = ctx.now.instant;
+            self.resync_rests_until = ctx.now.instant;
         }
     }
 
     fn adopt(&mut self, server: ServerId) {
-        (self.server, self.mend, self.copy_rests_until) = (server, true, Instant::default());
+        (self.server, self.resync, self.copy_rests_until) = (server, true, Instant::default());
         (self.probation_ends, self.idle_until, self.gaps) = (Instant::default(), Instant::default(), 0);
         self.ahead.clear();
     }
@@ -231,8 +231,8 @@ impl Parent {
     }
 
     pub fn deadline(&self) -> Instant {
-        let late = self.ahead.values().map(|sighting| sighting.due);
-        late.chain(self.mend.then_some(self.mend_rests_until)).fold(self.next_beat(), Instant::min)
+        let late = self.ahead.values().map(|peer_tip| peer_tip.due);
+        late.chain(self.resync.then_some(self.resync_rests_until)).fold(self.next_tick(), Instant::min)
     }
 
     /// `header` is the header that we hold. `epoch_chain` is extended with epoch changes that probed peers show.
@@ -242,23 +242,23 @@ impl Parent {
         if ctx.is_liar(self.server) && self.candidates.iter().any(|candidate| !self.shuns(ctx, *candidate)) {
             self.leave(ctx, Offence::Lied);
         }
-        let beat = ctx.passed(self.next_beat());
-        if beat {
-            self.beat = ctx.after(BEAT);
+        let tick = ctx.passed(self.next_tick());
+        if tick {
+            self.tick = ctx.after(TICK);
             self.candidates = ctx.topology.candidates(epoch_chain.committee());
             if !self.candidates.contains(&self.server) {
                 self.adopt(self.candidates[0]);
             }
             self.compare(ctx, epoch_chain, header);
         }
-        if beat || self.mend && ctx.passed(self.mend_rests_until) {
-            let mend = std::mem::take(&mut self.mend);
-            if mend {
-                self.mend_rests_until = ctx.after(MEND_REST + ctx.topology.round_trip(self.server));
+        if tick || self.resync && ctx.passed(self.resync_rests_until) {
+            let resync = std::mem::take(&mut self.resync);
+            if resync {
+                self.resync_rests_until = ctx.after(RESYNC_REST + ctx.topology.round_trip(self.server));
             }
             let idle = !ctx.passed(self.idle_until);
-            self.idle_beat = if idle { ctx.after(IDLE_BEAT) } else { ctx.now.instant };
-            ctx.send(self.server, ToMirror::Follow { held, mend, idle });
+            self.idle_tick = if idle { ctx.after(IDLE_TICK) } else { ctx.now.instant };
+            ctx.send(self.server, ToMirror::Follow { held, mend: resync, idle });
         }
     }
 
@@ -269,17 +269,15 @@ impl Parent {
         if others.iter().any(|candidate| !self.shuns(ctx, *candidate)) {
             others.retain(|candidate| !self.shuns(ctx, *candidate));
         }
-        let (usual, far) = others.split_at(WITNESSES.min(others.len()));
-        let next = self.beats.checked_rem(usual.len()).map(|at| usual[at]);
-        for witness in
-            next.into_iter().chain(self.discovery.choose(ctx, epoch_chain.committee(), header, far))
-        {
-            ctx.send(witness, ToMirror::Compare(epoch_chain.committee().epoch));
-            if !self.asked.contains(&witness) {
-                self.asked.push(witness);
+        let (usual, far) = others.split_at(PROBE_PEERS.min(others.len()));
+        let next = self.ticks.checked_rem(usual.len()).map(|at| usual[at]);
+        for peer in next.into_iter().chain(self.discovery.choose(ctx, epoch_chain.committee(), header, far)) {
+            ctx.send(peer, ToMirror::Compare(epoch_chain.committee().epoch));
+            if !self.asked.contains(&peer) {
+                self.asked.push(peer);
             }
         }
-        self.beats += 1;
+        self.ticks += 1;
     }
 
     pub fn on_compared(&mut self, ctx: &mut Ctx, from: ServerId, tip: Tip, header: Option<&Header>) {
@@ -296,12 +294,12 @@ impl Parent {
             self.adopt(from);
             self.probation_ends = ctx.after(PROBATION);
         } else if from != self.server && header.is_none_or(|header| header.height < shown.height) {
-            let sighting = self.sighting(ctx, from, tip);
-            self.ahead.entry(from).or_insert(sighting);
+            let peer_tip = self.peer_tip(ctx, from, tip);
+            self.ahead.entry(from).or_insert(peer_tip);
         }
     }
 
-    fn sighting(&self, ctx: &Ctx, witness: ServerId, tip: Tip) -> Sighting {
+    fn peer_tip(&self, ctx: &Ctx, peer: ServerId, tip: Tip) -> PeerTip {
         let slight = HABITUAL_LAG + ctx.topology.round_trip(self.server);
         let lag = if !ctx.passed(self.probation_ends) && self.is_strict(ctx) {
             slight.min(self.lag)
@@ -309,8 +307,8 @@ impl Parent {
             self.lag
         };
         let jitter =
-            if ctx.topology.is_primary(witness) { ctx.jitter(lag.min(LAG) / 2) } else { Duration::ZERO };
-        Sighting { tip, slightly_late: ctx.after(slight), due: ctx.after(lag + jitter) }
+            if ctx.topology.is_primary(peer) { ctx.jitter(lag.min(LAG) / 2) } else { Duration::ZERO };
+        PeerTip { tip, slightly_late: ctx.after(slight), due: ctx.after(lag + jitter) }
     }
 
     /// Leaves the parent if it has failed to match a probed peer's tip in time, and that tip is valid.
@@ -324,8 +322,8 @@ impl Parent {
                 self.probation_ends = ctx.after(PROBATION);
             }
         }
-        let late = self.ahead.extract_if(.., |_, sighting| ctx.passed(sighting.due)).next();
-        let Some((witness, Sighting { tip, .. })) = late else { return };
+        let late = self.ahead.extract_if(.., |_, peer_tip| ctx.passed(peer_tip.due)).next();
+        let Some((peer, PeerTip { tip, .. })) = late else { return };
         if tip.certificate.header.epoch < epoch_chain.committee().epoch || skips_epochs(epoch_chain, &tip) {
             return;
         }
@@ -335,10 +333,10 @@ impl Parent {
                 ctx.rare(RareEvent::LeftTrailingParent);
                 let skipped = self.gaps > 0 && !ctx.passed(self.probation_ends);
                 self.shun(ctx, self.server, if skipped { Offence::Skipped } else { Offence::Slow });
-                self.adopt(witness);
-                self.unsettle(ctx);
+                self.adopt(peer);
+                self.double_allowed_lag(ctx);
             }
-            Err(why) => ctx.blame(witness, why),
+            Err(why) => ctx.blame(peer, why),
         }
     }
 }

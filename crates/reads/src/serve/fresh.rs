@@ -14,7 +14,7 @@ use keel_wire::Message;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reply::Declined;
 
-use super::Reader;
+use super::reader::Reader;
 use crate::ctx::Ctx;
 
 const PACE: Duration = Duration::from_millis(16);

@@ -5,6 +5,7 @@
 
 mod content;
 mod fresh;
+mod reader;
 mod recent;
 
 use std::collections::VecDeque;
@@ -25,6 +26,7 @@ use keel_wire::reply::{Declined, Reply};
 use crate::ctx::Ctx;
 use content::{Contents, Delivery, Proved};
 use fresh::Rounds;
+use reader::Reader;
 use recent::{RecentHeaders, name_of};
 
 /// How long a read waits for a header that is new enough, and how many reads may wait for a header or a round.
@@ -48,12 +50,6 @@ pub struct Reads {
     pub contents: Contents,
     /// Whether a lookup met a node that our disk has lost.
     pub damaged: bool,
-}
-
-/// A read whose delegation has been verified.
-pub struct Reader {
-    link: Link,
-    read: Box<Read>,
 }
 
 /// A client's request for part of a chunk.
@@ -271,12 +267,6 @@ impl Reads {
     fn fail(&mut self, ctx: &mut Ctx, link: Link, tag: Tag) {
         self.damaged = true;
         ctx.decline(link, tag, Declined::Behind(None));
-    }
-}
-
-impl Reader {
-    fn decline(self, ctx: &mut Ctx, why: Declined) {
-        ctx.decline(self.link, self.read.tag, why);
     }
 }
 
