@@ -1,9 +1,9 @@
-//! Threads for what would hold up votes: the handshakes of those who dial us, and the further stripes of bulk
-//! links, which carry the chunks of large files.
+//! Separate threads for work that would hold up votes: incoming handshakes, and the extra stripes of bulk links,
+//! which carry the chunks of large files.
 //!
-//! A stripe keeps a thread busy for milliseconds at a time, and eight can use several cores. The threads
-//! that carry votes and small reads are few on purpose, so the stripes get their own. A process that moves
-//! no large file never starts them.
+//! A stripe keeps a thread busy for milliseconds at a time, and eight stripes can use several cores. The threads
+//! that carry votes and small reads are few on purpose, so the stripes get their own. A process that moves no large
+//! file never starts the bulk threads.
 
 use std::num::NonZero;
 use std::os::fd::AsFd;
@@ -17,13 +17,13 @@ use tokio::task::JoinSet;
 use crate::LinkError;
 use crate::socket::Stream;
 
-/// Each encrypts and sends about a gigabyte a second.
+/// The most bulk threads. Each encrypts and sends about a gigabyte a second.
 pub(crate) const MOST_THREADS: usize = 4;
 
-/// Their name. A panic there ends one connection, and nothing else.
+/// The name of the bulk threads. A panic there ends one connection, and nothing else.
 pub const BULK_THREAD: &str = "net-bulk";
 
-/// Likewise.
+/// The name of the handshake thread. A panic there also ends only one connection.
 pub const HANDSHAKE_THREAD: &str = "net-handshake";
 
 pub(crate) static GREETER: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
@@ -36,7 +36,8 @@ pub(crate) static HAULERS: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(threads).thread_name(BULK_THREAD).enable_all().build()
 });
 
-/// Runs a connection on these threads, until it ends or this is dropped. It must [`adopt`] its socket.
+/// Runs a connection on these threads, until it ends or this future is dropped. The connection must [`adopt`] its
+/// socket.
 pub(crate) async fn run<T: Send + 'static>(
     threads: &io::Result<Runtime>,
     connection: impl Future<Output = Result<T, LinkError>> + Send + 'static,
@@ -47,7 +48,7 @@ pub(crate) async fn run<T: Send + 'static>(
     task.join_next().await.and_then(Result::ok).unwrap_or(Err(LinkError::Closed))
 }
 
-/// Has the present runtime watch this socket, in place of the one that opened it.
+/// Moves a socket to the current runtime, from the runtime that opened it.
 pub(crate) fn adopt(stream: &mut Stream) -> io::Result<()> {
     let socket = &mut stream.socket;
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;

@@ -1,4 +1,4 @@
-//! The wall clock, a sleep that is finer than tokio's, which ends up to 2 ms late, and a busy thread's rest.
+//! Time: the wall clock, a precise sleep (tokio's ends up to 2 ms late), and short rests for busy threads.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -24,23 +24,26 @@ pub fn now() -> Time {
     Time(0) + UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// Never ends early.
+/// Sleeps until `due`, and never wakes early.
 pub async fn sleep_until(due: Instant) {
     if due > Instant::now() {
         let _ = ALARMS.set(due).await;
     }
 }
 
-/// For a runtime's `on_thread_park`. Waking a thread costs more than a small frame does. So a thread that runs
-/// out of work twice within one `cycle` sleeps to the cycle's end, where nobody has to wake it, and then takes
-/// all that has gathered. A quiet thread never rests.
+/// A hook for a runtime's `on_thread_park`, which batches the work of a busy thread.
+///
+/// Waking a thread costs more than handling a small frame. So a thread that runs out of work twice within one
+/// `cycle` sleeps until the cycle's end, when it wakes by itself and takes all the work that has gathered. A quiet
+/// thread never rests.
 pub fn rest(cycle: Duration) {
     thread_local! {
         /// When the thread last ran out of work, and whether it rested then.
         static LAST: Cell<Option<(Instant, bool)>> = const { Cell::new(None) };
     }
     let now = Instant::now();
-    // Work from other threads keeps tokio from looking at the sockets, so it gets a turn between rests.
+    // Never rest twice in a row. Work from other threads keeps tokio from polling the sockets, so it must get to
+    // park between rests.
     let rests = LAST.get().is_some_and(|(last, rested)| !rested && now - last < cycle);
     if rests {
         std::thread::sleep(ALARMS.tick_after(now, cycle) - now);

@@ -1,4 +1,4 @@
-//! The dialling side of a link. It connects when it is used, and again for as long as it is used.
+//! The dialling side of a link. It connects on first use, and reconnects for as long as it is in use.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -21,24 +21,27 @@ use crate::stripes::Traffic;
 use crate::tcp_info::TcpSampler;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, bulk_runtime, entropy, frame, padding, socket, tls};
 
-/// Covers the kernel's first repeat of a lost SYN. Its later ones are slower than dialling afresh.
+/// The timeout for connecting. It covers the kernel's first retransmission of a SYN. Later ones are slower than
+/// dialling again.
 const CONNECT: Duration = Duration::from_millis(1800);
 
-/// A user may name a site and be far from it, so the round trip must bear that out.
+/// The longest round trip that counts as within a site. A user may name a site and be far from it, so this is
+/// measured.
 const NEARBY: Duration = Duration::from_millis(4);
 
-/// For each of the TLS handshake and the greeting.
+/// The timeout for the TLS handshake, and again for the greeting.
 pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-/// A full server pays for a whole handshake before it can refuse, and those it refuses may be thousands.
+/// The pause after a server says that it is full. Each refusal costs it a whole handshake, and it may be refusing
+/// thousands.
 const FULL_PAUSE: Duration = Duration::from_secs(5);
 
-/// How long a frame outlives failed dials. After that, whoever sent it has sent something newer.
+/// How long a queued frame survives failed dials. By then its sender has sent something newer.
 const KEEP_UNSENT: Duration = Duration::from_secs(1);
 
-/// A link that goes unused for one whole period is closed.
+/// A link that is not used for one whole such period is closed.
 pub(crate) const IDLE: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
@@ -46,12 +49,11 @@ pub enum LinkEvent {
     /// The server accepted us.
     Up,
     Message(Message),
-    /// A dial failed or the connection ended. What was written to it may be lost, and no reply to that
-    /// will come.
+    /// A dial failed or the connection ended. Frames written to it may be lost, and will get no reply.
     Down(LinkError),
 }
 
-/// One connection of a link. Dropping it closes it.
+/// One connection of a link. Dropping it closes the connection.
 pub(crate) struct Stripe {
     shared: Arc<Shared>,
     task: AbortHandle,
@@ -60,10 +62,10 @@ pub(crate) struct Stripe {
 #[derive(Default)]
 struct Shared {
     outbox: Outbox,
-    /// Set by any use, and cleared by the task when it dials or looks for idleness.
+    /// Set by any use, and cleared by the task when it dials or checks for idleness.
     used: AtomicBool,
     wake: Notify,
-    /// Neither, if it is idle or on its first dial.
+    /// Neither `up` nor `down` is set while the connection is idle, or on its first dial.
     up: AtomicBool,
     down: AtomicBool,
 }
@@ -78,7 +80,8 @@ struct Task {
     lane: Lane,
     is_further: bool,
     is_bulk_within_site: bool,
-    /// It may have to carry proposals to another site at any moment.
+    /// Whether to send [`padding`], because the connection may have to carry proposals to another site at any
+    /// moment.
     is_padded: bool,
     /// Where to report the queueing delay, if the connection carries proposals.
     tcp_feedback: Option<(ServerId, TcpFeedback)>,
@@ -158,7 +161,7 @@ impl Task {
             while !shared.used.swap(false, SeqCst) && shared.outbox.is_empty() {
                 shared.wake.notified().await;
             }
-            // Boxed, so that a link which is not connected holds no room for a connection.
+            // Boxed, so that an unconnected link does not hold the memory of a connection.
             let Err(error) = Box::pin(self.connect()).await;
             shared.up.store(false, SeqCst);
             let was_down = shared.down.swap(error != LinkError::Idle, SeqCst);
@@ -223,7 +226,7 @@ impl Task {
     }
 }
 
-/// Ends when nobody has set the flag for one whole period.
+/// Returns once nobody has set `used` for one whole period.
 pub(crate) async fn unused_for(period: Duration, used: &AtomicBool) {
     loop {
         sleep(period).await;

@@ -1,4 +1,4 @@
-//! Our own end of every link: who we are, and how much we have sent.
+//! Our own end of every link: our identity, and counters of our traffic.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -21,7 +21,7 @@ pub struct Endpoint {
     pub(crate) credentials: Arc<Credentials>,
     meter: Arc<Meter>,
     pub(crate) tcp_feedback: TcpFeedback,
-    /// The most that may wait to be written to one link, if not the default.
+    /// The most bytes that may wait to be written to one link. `None` means the default.
     pub(crate) unsent_bytes: Option<usize>,
 }
 
@@ -38,7 +38,8 @@ pub struct Meter {
 pub(crate) struct Counted<'a>(&'a Meter);
 
 impl Endpoint {
-    /// Any key will do. Servers know a user by a pass, not by the link.
+    /// A client's endpoint. Any key will do, since servers recognise a user by a delegation, and not by the link's
+    /// key.
     pub fn client(cluster: ClusterId, key: &SecretKey, site: SiteId) -> Self {
         Self::new(cluster, key, Dialer { site, server: None })
     }
@@ -92,7 +93,7 @@ impl Meter {
         self.received.load(Relaxed)
     }
 
-    /// Dialled and accepted alike.
+    /// The open connections, both dialled and accepted.
     pub fn connections(&self) -> u64 {
         self.connections.load(Relaxed)
     }

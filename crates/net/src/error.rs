@@ -4,7 +4,7 @@ use std::io;
 
 use crate::Refusal;
 
-/// Each reads on from the name of the peer: "tokyo timed out".
+/// Each message is worded to follow the peer's name, as in "tokyo timed out".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LinkError {
     #[error("is not listening")]
@@ -13,7 +13,7 @@ pub enum LinkError {
     TimedOut,
     #[error("closed the connection")]
     Closed,
-    /// No fault: the link is dialled again when it is next used.
+    /// Not a fault: the link is dialled again when it is next used.
     #[error("was not in use")]
     Idle,
     #[error("does not hold the key that the cluster lists for it; another server may be at its address")]

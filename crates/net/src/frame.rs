@@ -18,15 +18,15 @@ const COPIED_BYTES: usize = 128 * 1024;
 #[derive(Clone, Debug)]
 pub struct Frame {
     head: Bytes,
-    /// A large chunk is not copied: it goes to the connection from where it lies.
+    /// A large chunk at the end of the message. It is written from its own buffer, without a copy.
     tail: Bytes,
-    /// For a reply.
+    /// The tag, if the message is a reply.
     pub(crate) tag: Option<Tag>,
     /// See [`Message::save_content_bytes`].
     pub(crate) save_content_bytes: usize,
 }
 
-/// Keeps as much of what is written as it has room for.
+/// A writer that keeps the first `room` bytes and discards the rest, which is the frame's tail.
 struct Head {
     bytes: Vec<u8>,
     room: usize,
@@ -115,7 +115,7 @@ pub(crate) async fn read_up_to(
     Ok(())
 }
 
-/// The bodies of the whole frames with which these bytes begin.
+/// The bodies of the complete frames at the start of these bytes.
 pub(crate) fn bodies(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let (length, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{ClusterId, Directory, PublicKey, ServerId, SiteId};
 use keel_wire::{Lane, VERSION};
 
-/// The limit on both frames.
+/// The size limit of both frames.
 pub(crate) const GREETING_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,9 +23,9 @@ pub(crate) struct Hello {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Dialer {
-    /// The dialer's own word.
+    /// The site that the dialer claims. It is not verified.
     pub site: SiteId,
-    /// Proved by its key. `None` is a client.
+    /// The server's id, which is checked against its key. `None` for a client.
     pub server: Option<ServerId>,
 }
 
@@ -46,7 +46,7 @@ pub enum Refusal {
 }
 
 impl Hello {
-    /// Judges the first frame from a dialer who proved that it holds `key`.
+    /// Checks the first frame from a dialer that has proved that it holds `key`.
     pub fn check(body: &[u8], key: &PublicKey, directory: &Directory) -> Result<Self, Refusal> {
         let version = u16::from_le_bytes(*body.first_chunk().ok_or(Refusal::Malformed)?);
         if version != VERSION {
@@ -69,7 +69,7 @@ impl Hello {
 mod tests {
     use super::*;
 
-    /// If this fails, raise `VERSION` with the bytes. The first refusal must never change.
+    /// If these bytes change, raise `VERSION`. The encoding of the first refusal must never change.
     #[test]
     fn the_bytes_of_both_greetings() {
         use keel_proof::{Hash, encode};

@@ -27,11 +27,11 @@ pub struct Network {
 /// Limits on the memory of frames, in bytes.
 #[derive(Clone, Copy)]
 pub struct Buffers {
-    /// For the frames that users are sending us. One user or server may have a quarter of this.
+    /// For the frames that users are sending us. One user, or one server, may have a quarter of this.
     pub arriving: usize,
     /// The largest frame that a client may send.
     pub client_frame: usize,
-    /// For what waits to be written to one lane of one server.
+    /// For the frames that wait to be written to one lane of one server.
     pub unsent: usize,
 }
 
@@ -62,7 +62,7 @@ impl Network {
         self.runtime.spawn(Arc::new(acceptor).run(listener));
     }
 
-    /// False if the message was dropped at once: the peer is unknown, gone or too far behind.
+    /// Queues a message. False if it was dropped at once, because the peer is unknown, gone or too far behind.
     pub fn send(&self, to: Peer, message: &Message) -> bool {
         Frame::new(message).is_some_and(|frame| self.send_frame(to, message.lane(), frame))
     }
@@ -86,8 +86,8 @@ impl Network {
         self.accepted.lock().retain(|(server, ..), _| old.servers.get(server) == new.servers.get(server));
     }
 
-    /// Beyond this many connections of clients, new ones are refused. Beyond this many bytes of replies
-    /// that they have not read, new replies are dropped.
+    /// Above `most` connections of clients, new connections are refused. Above `reply_bytes` of replies that
+    /// clients have not read, new replies are dropped.
     pub fn limit_clients(&self, most: usize, reply_bytes: usize) {
         self.clients.limit(most, reply_bytes);
     }
@@ -118,7 +118,7 @@ impl Network {
     }
 }
 
-/// Logs changes only, so that a dead peer is one line and not two a second.
+/// Logs only changes of a link's state, so that a dead peer causes one line, and not two a second.
 fn logger(to: &Server, lane: Lane) -> impl FnMut(LinkEvent) + use<> {
     let (name, mut last) = (to.name.clone(), None);
     move |event| match event {

@@ -1,10 +1,10 @@
 //! The frames that wait to be written to one connection, bounded in bytes.
 //!
-//! Whatever has gathered while the last write was under way goes out in the next, so a busy link makes
-//! few system calls and a quiet one adds no delay.
+//! Frames that were queued during one write all go out in the next. So a busy link makes few system calls, and a
+//! quiet link adds no delay.
 //!
 //! A frame that finds no room is dropped. That would cost a download seconds, so room for a chunk is reserved
-//! before its request is let in, and downloads wait for each other instead.
+//! before its request is admitted, and downloads wait for each other instead.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -23,46 +23,49 @@ use tokio::time::timeout;
 
 use crate::{Frame, LinkError, Meter, PerKey, sleep_until};
 
-/// The most that waits for one peer.
+/// The most bytes that may wait for one connection.
 const LIMIT_BYTES: usize = 64 * 1024 * 1024;
 
-/// Below this, a sender that can wait is told to go on.
+/// [`Outbox::room`] waits until the backlog is below this.
 const ROOMY_BYTES: usize = 8 * 1024 * 1024;
 
-/// What a connection may queue even when its pool is spent, so that hoarders cannot silence the rest.
+/// What a connection may queue even when its pool is exhausted, so that connections which never read cannot silence
+/// the rest.
 const ALLOWANCE_BYTES: usize = 128 * 1024;
 
-/// The most that a group may have waiting, beyond its allowances, unless the operator says otherwise.
+/// The default size of a pool. Allowances come on top.
 const POOL_BYTES: usize = 256 * 1024 * 1024;
 
-/// A whole chunk, with its proof.
+/// The size of a whole chunk with its proof.
 const ONE_ANSWER_BYTES: usize = 1280 * 1024;
 
-/// What a slice of a chunk may take beyond its content.
+/// The most that a chunk's slice adds to its content.
 const PROOF_BYTES: usize = 48 * 1024;
 
-/// How often a reservation looks whether other connections have made room.
+/// How often a waiting reservation checks whether other connections have made room.
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
 
-/// The frames of one write, at most.
+/// The most frames in one write.
 const RUN_FRAMES: usize = 256;
 
-/// Writing this much counts as one of the 128 operations that tokio allows a task's turn. A turn then writes 256 KiB
-/// and not megabytes, and a vote does not wait long for the thread.
+/// Writing this much counts as one of the 128 operations that tokio allows a task before it must yield. A task then
+/// writes 256 KiB at a time and not megabytes, so a vote does not wait long for the thread.
 const BYTES_PER_OPERATION: usize = 2 * 1024;
 
-/// A group of accounts that holds less than one part in this many of a spent pool may still queue a whole answer.
+/// A group of accounts is *light* if it holds less than one part in this many of the pool. It may queue a whole
+/// answer even when the pool is exhausted.
 const LIGHT_GROUP_ONE_IN: usize = 32;
 
-/// A peer that takes no byte for this long is dropped.
+/// A peer that accepts no byte for this long is disconnected.
 const STALL: Duration = Duration::from_secs(10);
 
-/// The bytes that wait in a group of outboxes. Three quarters go to whoever comes first. The rest goes
-/// in small shares, so that connections which never read leave room for the large answers of the others.
+/// The memory that a set of outboxes share. Three quarters are first come, first served. The rest is given in small
+/// shares, so that connections which never read leave room for other connections' large answers.
 pub(crate) struct Pool {
     bytes: AtomicUsize,
     most: AtomicUsize,
-    /// The bytes of each group of accounts. A group can open enough connections to take all the small shares.
+    /// The bytes that each group of accounts holds. They are tracked since one group can open enough connections to
+    /// take all the small shares.
     groups: PerKey<Account, AtomicUsize>,
 }
 
@@ -70,17 +73,18 @@ pub(crate) struct Pool {
 #[derive(Default)]
 struct Charge {
     bytes: usize,
-    /// The group that it is counted against, with that group's bytes.
+    /// The group that the outbox is counted against, with that group's counter.
     group: Option<(Account, Arc<AtomicUsize>)>,
 }
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    /// Each with the moment from which it may be written.
+    /// The queued frames, each with the time from which it may be written.
     frames: Mutex<VecDeque<(Instant, Frame)>>,
-    /// Includes the run that is being written.
+    /// The queued bytes, including the frames that are being written.
     bytes: AtomicUsize,
-    /// Charged to the pool until the reply comes, each with when it was made.
+    /// The room reserved for replies, by tag: its size, and when it was reserved. It is charged to the pool until
+    /// the reply is queued.
     reservations: Mutex<BTreeMap<Tag, (usize, Instant)>>,
     pool: Arc<Pool>,
     charge: Mutex<Charge>,
@@ -88,7 +92,7 @@ pub(crate) struct Outbox {
     drained: Notify,
 }
 
-/// Frames that have left the queue, and are still charged to it.
+/// The frames of one write. They have left the queue, but are still charged to it.
 struct Run<'a> {
     outbox: &'a Outbox,
     frames: Vec<Frame>,
@@ -117,7 +121,8 @@ impl Pool {
         }
     }
 
-    /// Beyond three quarters, only for a connection that has nothing else. The last eighth is never reserved.
+    /// Whether there is room for a reservation. Once the pool is three quarters full, only a connection with
+    /// nothing queued or reserved gets one. The last eighth is never reserved.
     fn may_reserve(&self, is_first: bool) -> bool {
         self.bytes.load(SeqCst) < self.most.load(SeqCst) / 8 * if is_first { 7 } else { 6 }
     }
@@ -161,7 +166,7 @@ impl Outbox {
         self.charge.lock().group.as_ref().is_some_and(|(_, bytes)| bytes.load(SeqCst) < light)
     }
 
-    /// False if the frame was dropped for lack of room.
+    /// Queues a frame. False if it was dropped for lack of room.
     pub fn push(&self, frame: Frame, due: Instant) -> bool {
         let size = frame.size();
         let reserved = frame.tag.map_or(0, |tag| self.release(tag));
@@ -182,7 +187,8 @@ impl Outbox {
         true
     }
 
-    /// Waits for room for a reply with this much content, which will then not be dropped.
+    /// Waits until there is room for a reply with this much content, and reserves it. That reply will then not be
+    /// dropped.
     pub async fn reserve(&self, tag: Tag, content_bytes: usize) {
         self.release(tag);
         loop {
@@ -208,7 +214,7 @@ impl Outbox {
         granted
     }
 
-    /// Returns how much was reserved.
+    /// Ends a reservation, and returns its size.
     fn release(&self, tag: Tag) -> usize {
         let Some((size, _)) = self.reservations.lock().remove(&tag) else { return 0 };
         self.return_to_pool(size);

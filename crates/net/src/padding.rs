@@ -1,7 +1,9 @@
-//! Padding takes a new connection between primaries through TCP's slow start, before any proposal needs it.
+//! Padding takes a new connection between primaries through TCP's slow start, before any proposal needs the
+//! connection.
 //!
-//! A window starts at ten packets and doubles once a round trip. Over an ocean, a new leader or a sudden load would
-//! wait more than a second for that. BBR keeps its window while a connection is idle, so one opening is enough.
+//! The congestion window starts at ten packets, and doubles each round trip. Across an ocean, a new leader or a
+//! sudden load would wait more than a second for that. BBR keeps its window while a connection is idle, so padding
+//! once is enough.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -19,7 +21,8 @@ const MARK: u8 = 0xff;
 /// Each frame fits the window that the frames before it have opened. The last leaves a window of about 1.5 MiB.
 const FRAMES_KIB: [usize; 7] = [12, 24, 48, 96, 192, 384, 768];
 
-/// Longer than a round trip. It also bounds what a peer can make us send by closing its connections.
+/// The pause between frames, which is longer than a round trip. It also bounds what a peer can make us send by
+/// closing its connections.
 const BETWEEN_FRAMES: Duration = Duration::from_millis(300);
 
 /// A primary's connections open together. A random wait of up to this long keeps their largest frames apart.
@@ -39,7 +42,8 @@ pub(crate) fn frame(bytes: usize) -> Frame {
     Frame::raw([&(bytes as u32).to_le_bytes()[..], &vec![MARK; bytes]].concat())
 }
 
-/// The padding that an accepted connection may still send. Admission never sees padding, so this bounds it.
+/// How much padding an accepted connection may still send. Admission control never sees padding, so it is limited
+/// here.
 pub(crate) struct Allowance {
     frames: usize,
 }
@@ -47,11 +51,12 @@ pub(crate) struct Allowance {
 impl Allowance {
     pub fn new(from: Peer, lane: Lane) -> Self {
         let may_pad = matches!(from, Peer::Server(_)) && lane == Lane::Batches;
-        // Twice over, since a connection also sends what the one before it left in the outbox.
+        // Twice the usual number, since a connection also sends what its predecessor left in the outbox.
         Self { frames: if may_pad { 2 * FRAMES_KIB.len() } else { 0 } }
     }
 
-    /// Whether to discard this frame. Padding beyond the allowance fails to decode, like any garbage.
+    /// Whether this frame is padding within the allowance, to be discarded. Further padding fails to decode, like
+    /// any garbage.
     pub fn covers(&mut self, body: &[u8]) -> bool {
         let is_covered = self.frames > 0 && body.first() == Some(&MARK);
         self.frames -= usize::from(is_covered);

@@ -20,7 +20,7 @@ impl<Key: Eq + Hash, Value> PerKey<Key, Value> {
         let mut values = self.0.lock();
         if values.len() == values.capacity() {
             values.retain(|_, value| Arc::strong_count(value) > 1);
-            // Room for as many again, so that the sweeps stay rare.
+            // Make room for as many values again, so that sweeps stay rare.
             let held = values.len();
             values.reserve(held);
         }

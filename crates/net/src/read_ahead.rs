@@ -1,7 +1,7 @@
-//! A socket that reads more than it was asked for, since rustls asks for 4 KiB at a time.
+//! A socket that reads more than it was asked for, since rustls asks for only 4 KiB at a time.
 //!
-//! The buffer is let go of whenever the socket has nothing to read. A server's thousands of clients are nearly all
-//! silent at any moment, and a buffer for each would be most of what they cost it.
+//! The buffer is freed whenever the socket has nothing to read. Nearly all of a server's thousands of clients are
+//! silent at any moment, and their buffers would otherwise be most of their memory.
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
@@ -22,7 +22,7 @@ pub(crate) struct ReadAhead {
     /// Set on a connection that carries proposals.
     pub tcp_feedback: Option<TcpSampler>,
     buffer: Vec<u8>,
-    /// How much of the buffer has been handed on.
+    /// How much of the buffer has been returned to the caller.
     taken: usize,
 }
 

@@ -10,21 +10,23 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::read_ahead::ReadAhead;
 
-/// A connection starts with a window of this size rather than growing one over many round trips.
+/// The size of a socket's buffers. Setting it spares a connection the many round trips that the kernel takes to
+/// grow them.
 const BUFFER_BYTES: usize = 4 * 1024 * 1024;
 
-/// The kernel doubles it. Eight stripes then carry a gigabyte a second over a round trip of a millisecond.
+/// The send buffer for bulk content within a site. The kernel doubles it. Eight stripes then carry a gigabyte a
+/// second over a round trip of a millisecond.
 const NEARBY_BUFFER_BYTES: usize = 64 * 1024;
 
-/// A peer that takes in nothing for this long is dialled afresh. Left alone, TCP would back off for
-/// minutes, and stay silent long after a partition has healed.
+/// A peer that acknowledges nothing for this long is dialled again. Left alone, TCP would back off for minutes, and
+/// stay silent long after a partition has healed.
 const UNANSWERED: Duration = Duration::from_secs(4);
 
-/// When a quiet connection is first probed.
+/// The idle time before the first keepalive probe.
 const QUIET: Duration = Duration::from_secs(10);
 
-/// Asking for a buffer size turns the kernel's own tuning off. That is a loss where the kernel caps
-/// the size far below what we ask for, so there we do not ask.
+/// Whether the kernel grants [`BUFFER_BYTES`]. Asking for a size turns the kernel's own tuning off, which does harm
+/// if the kernel then caps the size far below our request. So we ask only if it is granted.
 static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
     let granted = || -> io::Result<usize> {
         let probe = Socket::new(Domain::IPV4, Type::STREAM, None)?;
@@ -84,14 +86,15 @@ pub(crate) fn prepare(stream: TcpStream) -> io::Result<Stream> {
     Ok(ReadAhead::new(stream))
 }
 
-/// For content on its way to another machine of the same site. Left alone, a link's stripes put megabytes into
-/// the queue in front of that machine, and its votes wait behind them. A path this short needs no such window.
+/// Shrinks the send buffer, for bulk content to another machine at the same site. Otherwise a link's stripes would
+/// put megabytes into the queue in front of that machine, and its votes would wait behind them. Such a short path
+/// needs no large window.
 pub(crate) fn keep_queue_short(stream: &Stream) -> io::Result<()> {
     SockRef::from(&stream.socket).set_send_buffer_size(NEARBY_BUFFER_BYTES)
 }
 
-/// Buffers are sized before the TCP handshake, which fixes the window's scale. An accepted connection inherits
-/// these options from its listener.
+/// Opens a socket. Buffers are sized before the TCP handshake, which fixes the window's scale. An accepted
+/// connection inherits these options from its listener.
 fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     if *LARGE_BUFFERS_ALLOWED {

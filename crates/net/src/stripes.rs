@@ -1,8 +1,8 @@
-//! A link to one server: one connection, or for [`Lane::Bulk`] several while large frames flow.
+//! A link to one server. It is one connection, or for [`Lane::Bulk`] several *stripes* while large frames flow.
 //!
-//! With stock TCP settings one connection carries a few megabytes in a round trip, which is far from
-//! filling a long path. Frames take turns on the further stripes, and so do the replies to them. The first
-//! stripe is left for a server's small frames, such as those of a copy.
+//! With default TCP settings, one connection carries a few megabytes in a round trip, which is far from filling a
+//! long path. So large frames are spread over the extra stripes, and their replies return the same way. The first
+//! stripe is left for a server's small frames, such as those of a state transfer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,21 +18,23 @@ use crate::{Endpoint, Frame, LinkEvent};
 
 pub(crate) const STRIPES: u8 = 1 + 8;
 
-/// A link widens when this much has passed, either way and in large frames, within one period.
+/// A link starts to use its extra stripes when this many bytes of large frames, in either direction, pass within
+/// one `PERIOD`.
 const WIDEN_BYTES: usize = 4 * 1024 * 1024;
 const LARGE_BYTES: usize = 128 * 1024;
 const PERIOD: Duration = Duration::from_secs(1);
 const WIDE_FOR: Duration = Duration::from_secs(5);
 
-/// Dropping it closes it.
+/// A link that this process dials. Dropping it closes its connections.
 pub struct Dialled {
-    /// Only the first tells of going up and down.
+    /// Only the first stripe reports going up and down.
     stripes: Vec<Stripe>,
     traffic: Arc<Traffic>,
-    /// As for a client, whose small frames may have large replies.
+    /// Set on a client's link, where a small request may have a large reply.
     has_replies: bool,
 }
 
+/// A link's recent traffic in large frames, which decides whether the extra stripes are used.
 #[derive(Default)]
 pub(crate) struct Traffic(Mutex<Recent>);
 
@@ -79,7 +81,7 @@ impl Dialled {
         may_be_large.then(|| self.further()).flatten().unwrap_or(&self.stripes[0]).send(frame)
     }
 
-    /// Counts as a use: the link is dialled if need be, and stays open for a while.
+    /// Counts as a use: the link is dialled if necessary, and stays open for a while.
     pub fn warm(&self) {
         self.stripes[0].warm();
     }
@@ -99,7 +101,8 @@ impl Dialled {
         self.stripes[0].room().await;
     }
 
-    /// No frame waits for a further stripe to be dialled, nor behind a long queue on one.
+    /// The extra stripe for the next frame: the connected one with the shortest queue. `None` if the link is not
+    /// wide, or no extra stripe is connected yet.
     fn further(&self) -> Option<&Stripe> {
         let further = &self.stripes[1..];
         let turn = (!further.is_empty() && !self.is_down()).then(|| self.traffic.next_turn()).flatten()?;
@@ -124,13 +127,14 @@ impl Traffic {
         }
     }
 
-    /// Of all the link's stripes, since the further ones are dialled while the path is busy.
+    /// Notes how long a dial took, and returns the shortest dial of any stripe. The extra stripes are dialled while
+    /// the path is busy, so their own times would mislead.
     pub fn quickest_dial(&self, took: Duration) -> Duration {
         let quickest = &mut self.0.lock().quickest_dial;
         *quickest.insert(quickest.unwrap_or(took).min(took))
     }
 
-    /// `None` while one stripe will do.
+    /// A counter that rotates among the extra stripes. `None` while one stripe is enough.
     fn next_turn(&self) -> Option<usize> {
         let mut recent = self.0.lock();
         recent.turn = recent.turn.wrapping_add(1);

@@ -23,7 +23,7 @@ const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
 
-/// Our own key, as TLS wants it.
+/// Our own key, in the form that rustls needs.
 pub(crate) struct Credentials(Arc<CertifiedKey>);
 
 impl Credentials {
@@ -57,7 +57,7 @@ impl Credentials {
     }
 }
 
-/// rustls wants a name, which is neither sent nor checked.
+/// A placeholder for the server's name, which rustls requires. It is neither sent nor checked.
 pub(crate) fn any_name() -> ServerName<'static> {
     std::net::Ipv4Addr::UNSPECIFIED.into()
 }
@@ -71,7 +71,7 @@ fn parse(der: &CertificateDer<'_>) -> Option<PublicKey> {
     der.strip_prefix(PUBLIC_PREFIX)?.try_into().ok().map(PublicKey)
 }
 
-/// The part of the two verifiers that is the same: proof that the peer holds the key it showed.
+/// The methods that both verifiers share, which check that the peer holds the key that it presented.
 macro_rules! verifies_raw_ed25519 {
     () => {
         fn verify_tls12_signature(

@@ -1,6 +1,7 @@
-//! A wide area in user space, for the lab. A server in service has no [`Wan`], and none of this runs.
+//! A simulated wide-area network in user space, for the lab. A server in service has no [`Wan`], and none of this
+//! code runs.
 //!
-//! The accepting side delays both directions, so any dialer feels the delay without knowing of it.
+//! The accepting side delays both directions, so dialers need no change.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,12 +17,12 @@ const WINDOW_BYTES: usize = 2 * FRAME_BYTES;
 /// Charged for each frame besides its bytes, so that empty ones are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 
-/// A large frame joins a link's queue in pieces of this size, between which other connections get their turn.
+/// A large frame joins a link's queue in pieces of this size, so that other connections' frames can get in between.
 const PIECE_BYTES: usize = 64 * 1024;
 
 pub trait Wan: Send + Sync {
-    /// The one-way delay between this server and a dialer, or `None` while they are cut off.
-    /// It is asked for every frame.
+    /// The one-way delay between this server and a dialer, or `None` while they are cut off. It is called for every
+    /// frame.
     fn delay(&self, dialer: Dialer) -> Option<Duration>;
 
     /// Puts bytes into the queues of any limited links between this server and a dialer.
@@ -44,13 +45,13 @@ pub enum Direction {
 /// What bytes that were just queued have to wait for, besides the delay.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Queueing {
-    /// Until the links have sent them.
+    /// The time until the links have sent the bytes.
     pub sent_in: Duration,
-    /// Until the queues have room for more. A real link would drop what came sooner.
+    /// The time until the queues have room for more. A real link would drop bytes that came sooner.
     pub room_in: Duration,
 }
 
-/// The stretch of the wide area that one connection crosses.
+/// The part of the simulated network that one connection crosses.
 #[derive(Clone)]
 pub(crate) struct Path {
     pub wan: Arc<dyn Wan>,
@@ -58,17 +59,19 @@ pub(crate) struct Path {
 }
 
 impl Path {
-    /// When a frame that sets out now arrives, if it does.
+    /// When a frame that is sent now arrives. `None` if it is lost.
     pub fn arrival(&self) -> Option<Instant> {
         self.wan.delay(self.dialer).map(|delay| Instant::now() + delay)
     }
 
-    /// When a reply of this size arrives, if it does. Replies cannot wait, so they may overfill a queue.
+    /// When a reply of this size arrives, or `None` if it is lost. Replies cannot wait, so they may overfill a
+    /// queue.
     pub fn arrival_of_reply(&self, bytes: usize) -> Option<Instant> {
         Some(self.arrival()? + self.wan.queue(self.dialer, Direction::ToDialer, bytes).sent_in)
     }
 
-    /// Waits until the links have taken a frame from the dialer. Returns when it arrives, if it does.
+    /// Waits until the links have accepted a frame from the dialer. Returns when the frame arrives, or `None` if it
+    /// is lost.
     async fn carry(&self, bytes: usize) -> Option<Instant> {
         let mut arrival = self.arrival()?;
         for queued in (0..bytes).step_by(PIECE_BYTES) {
@@ -80,13 +83,13 @@ impl Path {
         Some(arrival)
     }
 
-    /// Takes the two round trips that the handshakes of TCP and TLS would have. `None` if cut off.
+    /// Waits for the two round trips that the TCP and TLS handshakes would have taken. `None` if cut off.
     pub async fn handshake(&self) -> Option<()> {
         sleep_until(Instant::now() + 4 * self.wan.delay(self.dialer)?).await;
         Some(())
     }
 
-    /// A queue from which frames leave, in order, as they arrive.
+    /// A delay line: frames that go in at one end come out of the other, in order, at their times of arrival.
     pub fn line<T>(&self) -> (Departures<T>, Arrivals<T>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let window = Arc::new(Semaphore::new(WINDOW_BYTES));

@@ -1,6 +1,7 @@
-//! Runs [`Balancer`] on a member of the catalog, once the administrators have signed a policy.
+//! Runs the [`Balancer`] on a member of the catalog, once the administrators have signed a policy.
 //!
-//! It has a thread of its own, since a survey checks every ring's certificates, and no vote may wait for that.
+//! The balancer has a thread of its own, since it verifies every ring's certificates, and no vote may wait for
+//! that.
 
 use std::sync::Arc;
 use std::thread;
@@ -12,7 +13,7 @@ use tokio::runtime;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// What the balancer needs of its server.
+/// What the balancer needs from its server.
 pub(crate) struct Balancing {
     identity: SecretKey,
     site: SiteId,

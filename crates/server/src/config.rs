@@ -14,22 +14,24 @@ const GIB: u64 = 1 << 30;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// `host:port` to listen on, where that is not the address at which others reach this server.
+    /// The `host:port` to listen on, if that differs from the address at which others reach this server.
     pub listen: Option<String>,
-    /// `host:port` for /metrics and /health. They need no login, so keep it inside the site.
+    /// The `host:port` for /metrics and /health. Those pages need no login, so keep the address inside the site.
     pub metrics: Option<String>,
-    /// Each signature takes this much longer, as it would in a hardware module.
+    /// A delay added to each signature, to imitate a hardware security module.
     pub sign_ms: u64,
-    /// Each disk sync takes this much longer.
+    /// A delay added to each disk sync, to imitate a slower disk.
     pub sync_ms: u64,
-    /// Disk for cached content.
+    /// The disk space for cached content.
     pub cache_bytes: u64,
-    /// A secondary's limit, from 100 MB up. On a primary it only sizes the queues and caches. 0 is 1 GiB.
+    /// A secondary's memory limit, which should be at least 100 MB. On a primary it only sizes the queues and
+    /// caches. 0 means 1 GiB.
     pub memory_bytes: u64,
-    /// Threads for the network and for checking signatures. 0 chooses by role and by the machine.
+    /// The threads for the network and for checking signatures. With 0, the number depends on the role and the
+    /// cores.
     pub threads: usize,
-    /// How long uploaded content is kept if it is not saved. An upload may take, or be resumed within,
-    /// this long. At least 10.
+    /// How long uploaded content is kept if no save names it. An upload must finish, or be resumed, within this
+    /// time. At least 10.
     pub upload_minutes: u64,
     /// How fast a primary reads back what it stores, to find damage.
     pub scrub_bytes_per_second: NonZero<u64>,
@@ -60,8 +62,8 @@ impl Config {
         Duration::from_millis(self.sync_ms)
     }
 
-    /// Few, since each idle thread that is woken to look for work costs as much as a small message. Two of them
-    /// and the rest of a busy primary fill four cores.
+    /// The default is few threads, since waking an idle thread costs as much as handling a small message. Two
+    /// network threads and the rest of a busy primary fill four cores.
     pub(crate) fn network_threads(&self, role: Role) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         match (self.threads, role) {

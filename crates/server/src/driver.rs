@@ -1,8 +1,9 @@
-//! Runs one part: take a run of inputs, hand them to the machine, poll it, and wait for either its
-//! deadline or more input.
+//! Runs one part of a server. The loop takes a run of inputs from the part's mailbox, hands them to its machine,
+//! polls the machine, and waits for the machine's deadline or for more input.
 //!
-//! A primary's parts have a thread each, so that no vote waits for a read of the disk. A secondary has one
-//! part, which nearly every frame is from or for. It takes turns with the network, and so wakes nobody.
+//! A primary's parts have a thread each, so that no vote waits for a disk read. A secondary has only the reads
+//! part, which nearly every frame is from or for. That part runs as a task on the network's thread, so no frame has
+//! to wake another thread.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -67,20 +68,20 @@ impl Driver {
                 Some(deadline) => drop(tokio::time::timeout_at(deadline.into(), mailbox.filled()).await),
                 None => mailbox.filled().await,
             }
-            // The other connections that are ready join this run, and the last run's replies go out.
+            // Yield, so that other ready connections add to this run, and the last run's replies are written.
             tokio::task::yield_now().await;
             self.handle_a_run();
         }
     }
 
-    /// Gives the machine's deadline.
+    /// Polls the machine, and returns its next deadline.
     fn poll(&mut self) -> Option<Instant> {
         self.machine.poll(self.world.clock.now(), &mut self.actions);
         self.perform();
         self.machine.deadline().and_then(|deadline| self.world.clock.origin.checked_add(deadline.0))
     }
 
-    /// Returns how many inputs there were.
+    /// Handles one run of inputs, and returns how many there were.
     fn handle_a_run(&mut self) -> usize {
         let world = Arc::clone(&self.world);
         let mailbox = world.mailboxes.get(self.part).expect("every part has a mailbox");
@@ -108,8 +109,8 @@ impl Driver {
     }
 }
 
-/// Waking a thread costs more than most inputs do. So while inputs come thick and fast, a part takes them
-/// only this often, and nobody has to wake it.
+/// The least time between two runs while inputs keep arriving. Waking a thread costs more than most inputs do, so a
+/// busy part sleeps for this long and then takes all that has arrived.
 fn least_cycle(part: Part) -> Duration {
     match part {
         Part::Consensus => Duration::from_micros(400),

@@ -38,7 +38,8 @@ impl Folder {
 
     /// Makes a new server's folder. A primary is given its first voting keys.
     ///
-    /// It is never done twice: an old voting key in a new log would forget its votes, and so lie.
+    /// It refuses a folder that has been created before. An old voting key with an empty log could contradict its
+    /// earlier votes.
     pub fn create(&self, identity: &SecretKey, voting: Option<&VotingKeys<SecretKey>>) -> Result<(), Error> {
         if self.0.join(IDENTITY).exists() {
             return Err(Error::AlreadyCreated(self.0.clone()));
@@ -50,13 +51,14 @@ impl Folder {
         self.write(IDENTITY, format!("{}\n", Hash(identity.seed())).as_bytes())
     }
 
-    /// Says which cluster the server belongs to, and how it is to run.
+    /// Writes which cluster the server belongs to, and its configuration.
     pub fn join(&self, founding: &Founding, config: &Config) -> Result<(), Error> {
         self.keep(&founding.clone().into())?;
         self.configure(config)
     }
 
-    /// Defaults are left out, so that the file shows what was chosen, and an upgrade can change the rest.
+    /// Writes `server.toml`. Defaults are left out, so that the file shows what was chosen, and an upgrade can
+    /// change the rest.
     pub fn configure(&self, config: &Config) -> Result<(), Error> {
         let table = |config| toml::Table::try_from(config).map_err(|why| self.malformed(CONFIG, why));
         let (mut chosen, defaults) = (table(config.clone())?, table(Config::default())?);
@@ -64,7 +66,8 @@ impl Folder {
         self.write(CONFIG, chosen.to_string().as_bytes())
     }
 
-    /// So that after a start, even on an empty disk, the server knows of those that were added since.
+    /// Stores the current directory, so that after a restart, even with its data lost, the server knows the servers
+    /// that were added since the founding.
     pub fn keep(&self, directory_file: &DirectoryFile) -> Result<(), Error> {
         self.write(FOUNDING, directory_file.to_text().as_bytes())
     }
@@ -94,7 +97,7 @@ impl Folder {
         })
     }
 
-    /// Whole or not at all, and readable by its owner alone.
+    /// Writes a file atomically and durably. Only its owner can read it.
     fn write(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         let path = self.0.join(name);
         let draft = path.with_extension("draft");

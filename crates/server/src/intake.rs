@@ -1,9 +1,9 @@
-//! From the network to the mailboxes: a message waits for its account's turn, is judged by admission, and has
+//! From the network to the mailboxes. Each message waits for its account's turn, passes admission control, and has
 //! its users' signatures checked.
 //!
-//! The checks leave their result in the verifier's memory, so that a part, which has only one thread, repeats
-//! them for the price of a lookup. The updates that a user's connection delivers without a pause are checked together.
-//! So no update waits for company, and the busier the server is, the less each check costs.
+//! The verifier caches the results. So a part, which has only one thread, repeats each check for the price of a
+//! lookup. Updates that arrive back to back on one connection are verified as a batch. No update waits for a batch
+//! to fill, and the busier the server is, the less each check costs.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -25,26 +25,27 @@ use tokio::time::{sleep, timeout};
 use crate::mailbox::{Letter, Payer};
 use crate::world::World;
 
-/// A check takes 12 to 50 µs. Charging it as this many of tokio's 128 steps a turn makes a busy
-/// connection give way to the others about every half millisecond.
+/// A signature check takes 12 to 50 µs. It counts as this many of the 128 operations that tokio allows a task
+/// before it must yield, so a busy connection yields about every half millisecond.
 const STEPS_PER_CHECK: usize = 4;
 
-/// Checking more signatures together than this saves little, and holds the thread longer.
+/// The largest batch of signatures. A larger one would save little, and hold the thread for longer.
 const TOGETHER: usize = 32;
 
-/// A bundle takes one turn on its part's thread, so it must not be long.
+/// The most messages in a bundle, which is a group of votes or attestations that take a single turn on their part's
+/// thread.
 const BUNDLE_MESSAGES: usize = 16;
 
-/// How soon a message that waits for its turn first looks whether its account has changed.
+/// The first wait before a queued message checks whether its sender's account has changed.
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
 
 pub(crate) struct Intake {
     verifier: Verifier,
     world: Arc<World>,
-    /// An account's connections pass one at a time, so a thousand of them get no more of the network's threads,
-    /// or of a mailbox, than a single connection does.
+    /// An account's connections pass through here one at a time. So a thousand connections get no more of the
+    /// network's threads, or of a mailbox, than a single connection does.
     turns: PerKey<(Account, Lane), Mutex<()>>,
-    /// The updates that wait for their connection's next flush, with their signatures unchecked.
+    /// The updates whose signatures will be checked as a batch at their connection's next flush.
     unchecked: parking_lot::Mutex<HashMap<Link, Vec<Letter>>>,
 }
 
@@ -60,7 +61,7 @@ impl Inbox for Intake {
         {
             return self.gather(link, mailbox.make_room(payer, message, bytes).await);
         }
-        // The part still gets the message: it tells a client why, and complains of a leader.
+        // The part still gets the message, so that it can tell a client what is wrong, or complain about a leader.
         if let Err(why) = self.check_signatures(payer, message.users_entries()).await {
             self.blame(part, from, why);
         }
@@ -85,7 +86,8 @@ impl Inbox for Intake {
 
     fn flush(&self, link: Link) {
         let Some(letters) = self.unchecked.lock().remove(&link) else { return };
-        // Only a bad signature fails the check, and all of these came on the same connection.
+        // Only a bad signature fails this check, and the whole batch came from one connection, so the blame is
+        // certain.
         if let Err(why) =
             self.verifier.preverify(letters.iter().flat_map(|letter| letter.message.users_entries()))
         {
@@ -111,7 +113,7 @@ impl Intake {
         Self { verifier, world, turns: PerKey::default(), unchecked: Default::default() }
     }
 
-    /// Each message is admitted by itself. They share a turn here, and a turn in the mailbox.
+    /// Admits each message separately. The bundle takes one turn here, and one in the mailbox.
     async fn deliver_bundle(&self, from: Peer, part: Part, bundle: Vec<(Message, usize)>) {
         let (account, _turn) = self.take_turn(from, &bundle[0].0, bundle[0].1).await;
         let (mut admitted, mut all_bytes, mut payer) = (Vec::with_capacity(bundle.len()), 0, None);
@@ -126,6 +128,7 @@ impl Intake {
         }
     }
 
+    /// Adds an update to its connection's batch of unchecked signatures.
     fn gather(&self, link: Link, letter: Letter) {
         let mut unchecked = self.unchecked.lock();
         let letters = unchecked.entry(link).or_default();
@@ -136,7 +139,8 @@ impl Intake {
         }
     }
 
-    /// A message leaves its place in the queue only if its sender is recognised, or caught, while it waits.
+    /// Waits for the turn of the sender's account. If the account changes meanwhile, because the sender is
+    /// recognised or caught misbehaving, the message moves to the new account's queue.
     async fn take_turn(&self, from: Peer, message: &Message, bytes: usize) -> (Account, OwnedMutexGuard<()>) {
         let payer = || self.world.admission.lock().payer(self.world.clock.instant(), from, message, bytes);
         loop {
@@ -152,7 +156,7 @@ impl Intake {
         }
     }
 
-    /// `None` if the message is refused.
+    /// Applies admission control. `None` if the message is refused.
     async fn admit(&self, from: Peer, account: Account, message: &Message, bytes: usize) -> Option<Payer> {
         match self.judge(from, account, message, bytes).await {
             Ok(payer) => return Some(payer),
@@ -162,7 +166,7 @@ impl Intake {
         None
     }
 
-    /// Waits until the account has paid its debts.
+    /// Waits until the account is back within its rate limit, and then asks admission control.
     async fn judge(
         &self,
         peer: Peer,
@@ -202,12 +206,12 @@ impl Intake {
     }
 }
 
-/// No part handles a reply, and admission refuses it.
+/// The part that handles a message. A reply has no part, and admission refuses it, so the default does not matter.
 fn part_of(message: &Message) -> Part {
     Part::of(message).unwrap_or(Part::Reads)
 }
 
-/// These are many, small, and quick to handle.
+/// Whether the message may be bundled. These messages are many, small, and quick to handle.
 fn is_vote_or_attestation(message: &Message) -> bool {
     matches!(
         message,

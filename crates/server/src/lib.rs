@@ -1,7 +1,8 @@
-//! Runs a primary or a secondary: gives each of its machines a thread or a task, a disk, links and a clock.
+//! Runs a primary or a secondary. It gives each of the server's machines a thread or a task, a disk, links and a
+//! clock.
 //!
-//! A message's path: a network thread admits it, checks its signatures (`intake`) and queues it (`mailbox`); the
-//! part's thread hands it to the machine (`driver`), and carries out what the machine asks (`world`).
+//! A message's path: a network thread admits it and checks its signatures (`intake`), and queues it (`mailbox`).
+//! The part's thread hands it to the machine (`driver`), and carries out the machine's actions (`world`).
 
 mod balancing;
 mod config;

@@ -1,11 +1,12 @@
-//! What waits for one part, and in which order it is handed over.
+//! The inputs that wait for one part, and the order in which the part gets them.
 //!
-//! - The server's own completions and events are never held back or dropped.
+//! - The server's own completions and events come first, and are never dropped.
 //! - Other servers come next, and clients last, each for a bounded time. So a vote never waits behind a flood.
-//! - Among servers and among clients, accounts share the part's thread by the time that their messages take. An
-//!   account that sends too much is not read until its own backlog has shrunk, and slows nobody else.
-//! - The accounts of one [group](Account::group) have one such share together, and a part of the mailbox's memory.
-//! - An account's [`Backlog`] says which of its messages is next, and drops the reads that have waited too long.
+//! - Among servers and among clients, accounts share the part's thread fairly, by the time that their messages
+//!   take. An account that sends too much is not read until its own backlog has shrunk, and slows nobody else.
+//! - The accounts of one [group](Account::group) together get one share of the thread, and a limited part of the
+//!   memory.
+//! - An account's [`Backlog`] picks its next message, and drops reads that have waited too long.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -21,19 +22,21 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::driver::Clock;
 
-/// The most that servers, and then clients, get of one run.
+/// The most that servers, and then clients, get in one run of inputs.
 const SERVER_RUN: Run = Run { messages: 512, time: Duration::from_millis(4) };
 const CLIENT_RUN: Run = Run { messages: 128, time: Duration::from_millis(2) };
 
-/// An account's lane is not read while it has this much waiting.
+/// An account's connections on one lane are not read while this much is queued for that lane.
 const BACKLOG_BYTES: usize = 2 * 1024 * 1024;
-/// A limited account is charged only when its messages are handled, so few of them may wait.
+/// The same for an account with a limit on processor time. That time is charged only when a message is handled, so
+/// only a few may be queued.
 const LIMITED_BACKLOG_BYTES: usize = 16 * MESSAGE_OVERHEAD_BYTES;
 
 /// Charged for each message besides its size on the wire.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 
-/// What a line's first turn is taken to cost. Were it free, a group could go first with a thousand new lines.
+/// The assumed cost of a new queue's first turn. If it were free, a group could get ahead by opening a thousand
+/// queues.
 const FIRST_TURN: Duration = Duration::from_micros(10);
 
 /// The mailboxes of the parts that a server has.
@@ -41,7 +44,7 @@ pub(crate) struct Mailboxes(Vec<(Part, Mailbox)>);
 
 pub(crate) struct Mailbox {
     queues: Mutex<Queues>,
-    /// For a part that is a thread, and for one that is a task.
+    /// `arrived` wakes a part that runs on a thread, and `arrived_for_task` a part that runs as a task.
     arrived: Condvar,
     arrived_for_task: Notify,
     server_memory: Memory,
@@ -49,7 +52,7 @@ pub(crate) struct Mailbox {
     clock: Clock,
 }
 
-/// Who sent a message, and who pays for it.
+/// The sender of a message, and the account that is charged for it.
 #[derive(Clone, Copy)]
 pub(crate) struct Payer {
     pub peer: Peer,
@@ -62,13 +65,14 @@ struct Run {
     time: Duration,
 }
 
-/// Content that waits for a slow disk must not stop the reading of a connection that also carries saves.
+/// The memory for queued messages. Bulk content has its own pool, so that content which waits for a slow disk
+/// cannot stop the reading of a connection that also carries saves.
 struct Memory {
     bulk: Pool,
     other: Pool,
 }
 
-/// In bytes.
+/// A budget of bytes, of which each group of accounts may take only a part.
 struct Pool {
     all: Arc<Semaphore>,
     groups: PerKey<Account, Semaphore>,
@@ -86,10 +90,12 @@ struct Queues {
 
 type LineKey = (Account, Lane);
 
+/// The queues of all servers, or of all clients: one for each account and lane.
 #[derive(Default)]
 struct Lines {
     lines: BTreeMap<LineKey, Line>,
-    /// Each line once, but for the one that is being handled. A turn costs what the line's last message took.
+    /// Holds each queue once, except the queue that is being handled. A turn costs what the queue's last message
+    /// took.
     turns: GroupFairQueue<LineKey, LineKey, ()>,
     messages: usize,
 }
@@ -98,7 +104,7 @@ struct Lines {
 struct Line {
     letters: Backlog<Letter>,
     bytes: usize,
-    /// Dropped to let the connection be read again.
+    /// One for each connection that is paused because this queue is full. Dropping a sender resumes its connection.
     brakes: Vec<oneshot::Sender<()>>,
 }
 
@@ -107,11 +113,12 @@ pub(crate) struct Letter {
     pub message: Message,
     /// The rest of a bundle, which is handled in the same turn.
     following: Vec<Message>,
-    /// From its group's part, and from the whole pool.
+    /// The message's memory, taken from its group's part and from the whole pool.
     memory: [Option<OwnedSemaphorePermit>; 2],
 }
 
-/// A connection's messages may wait in several lines, and its end must come after them all.
+/// How many of a connection's messages are still queued. They may be in several queues, and [`Input::Gone`] must
+/// come after them all.
 #[derive(Default)]
 struct Unhandled {
     messages: usize,
@@ -131,7 +138,7 @@ impl Mailboxes {
         self.0.iter()
     }
 
-    /// From this server itself. It is dropped only if there is no such part.
+    /// Queues an input from this server itself. It is dropped only if the server has no such part.
     pub fn tell(&self, part: Part, input: Input) {
         if let Some(mailbox) = self.get(part) {
             mailbox.queues.lock().own.push(input);
@@ -154,7 +161,7 @@ impl Mailbox {
         }
     }
 
-    /// Returns when the connection may be read again.
+    /// Queues a message. Returns when the connection may be read again.
     pub async fn post(&self, payer: Payer, message: Message, wire_bytes: usize) {
         let letter = self.make_room(payer, message, wire_bytes).await;
         self.post_all([letter]);
@@ -169,7 +176,7 @@ impl Mailbox {
         }
     }
 
-    /// Waits until the account's backlog has shrunk and the message fits in memory. The letter holds that memory.
+    /// Waits until the account's backlog has shrunk and the message fits in memory. The result holds that memory.
     pub async fn make_room(&self, payer: Payer, message: Message, wire_bytes: usize) -> Letter {
         let brake = self.queues.lock().lines_of(payer.peer).brake(payer, message.lane());
         if let Some(brake) = brake {
@@ -189,7 +196,7 @@ impl Mailbox {
         self.wake();
     }
 
-    /// Takes its place behind the link's last message.
+    /// Queues the end of a connection, behind its last message.
     pub fn post_gone(&self, link: Link) {
         let mut queues = self.queues.lock();
         match queues.unhandled.get_mut(&link) {
@@ -200,13 +207,14 @@ impl Mailbox {
         self.wake();
     }
 
-    /// Whether the server's own inputs wait, or so many of others that waiting for more would gain nothing.
+    /// Whether the part should run without resting: the server's own inputs are waiting, or enough messages are
+    /// waiting to fill half a run.
     pub fn is_pressing(&self) -> bool {
         let queues = self.queues.lock();
         !queues.own.is_empty() || queues.servers.messages + queues.clients.messages > CLIENT_RUN.messages / 2
     }
 
-    /// Ends when there are inputs.
+    /// Waits until there are inputs.
     pub async fn filled(&self) {
         while self.queues.lock().is_empty() {
             self.arrived_for_task.notified().await;
@@ -228,7 +236,8 @@ impl Mailbox {
         }
     }
 
-    /// Hands over the next run of inputs, and says how many those were. `handle` returns the time that it took.
+    /// Passes the next run of inputs to `handle`, which returns the time that it took. Returns the number of
+    /// inputs.
     pub fn run(&self, mut handle: impl FnMut(Input, Option<Payer>) -> Duration) -> usize {
         let own = std::mem::take(&mut self.queues.lock().own);
         let count = own.len();
@@ -319,7 +328,7 @@ impl Queues {
 }
 
 impl Lines {
-    /// `None` unless the payer's line is full. Otherwise it ends when the line has shrunk.
+    /// `None` unless the payer's queue is full. Otherwise the receiver completes once the queue has shrunk.
     fn brake(&mut self, payer: Payer, lane: Lane) -> Option<oneshot::Receiver<()>> {
         let line =
             self.lines.get_mut(&(payer.account, lane)).filter(|line| line.bytes >= payer.most_backlog())?;
@@ -344,8 +353,8 @@ impl Lines {
         self.turns.push_costing((account.group(), lane), (account, lane), (), took.as_nanos() as usize);
     }
 
-    /// A message must be waiting. The caller gives the line its next turn, so even an empty line pays for its
-    /// last message before it is forgotten.
+    /// Takes the next message, of which there must be one. The caller then gives the queue its next turn, so even
+    /// an empty queue pays for its last message before it is removed.
     fn pop(&mut self, now: keel_machine::Instant) -> (LineKey, Next<Letter>) {
         loop {
             let (key, ()) = self.turns.pop().expect("a line with a message has a turn");
@@ -408,7 +417,7 @@ mod tests {
         Payer { peer: Peer::Server(ServerId(id)), account: Account::Server(ServerId(id)), is_limited: false }
     }
 
-    /// Whether the connection may be read again at once.
+    /// Posts a message. Returns whether the connection may be read again at once.
     fn post(mailbox: &Mailbox, from: Payer) -> bool {
         let posting = pin!(mailbox.post(
             from,

@@ -1,46 +1,49 @@
-//! How a server shares out the memory that its operator gives it.
+//! How a server divides the memory that its operator gives it.
 //!
-//! A secondary's shares add up to less than that, so it keeps within it. A primary's only size its caches and
-//! queues: it must hold what it has yet to certify and store, and let in every user who saves.
+//! A secondary's shares add up to less than the total, so it stays within its limit. A primary's shares only size
+//! its caches and queues, since it must hold whatever it has yet to certify and store, and must accept every user
+//! who saves.
 
 use keel_net::Buffers;
 use keel_proof::Role;
 
 const MIB: u64 = 1 << 20;
 
-/// What a secondary takes before it caches anything: the program, its threads, its links to other servers,
-/// what it remembers of signatures, and the changes since its last checkpoint.
+/// What a secondary needs before it caches anything: the program, its threads, its links to other servers, its
+/// cache of verified signatures, and the changes since its last checkpoint.
 const BASE: u64 = 64 * MIB;
-/// What a secondary shares out, however little it is given.
+/// The least that a secondary divides into shares, however little memory it is given.
 const LEAST: u64 = 16 * MIB;
 
-/// About what the connection of a quiet client takes.
+/// The approximate memory of an idle client's connection.
 const CLIENT_BYTES: u64 = 32 * 1024;
 
-/// About what the new nodes of one small save take, until a checkpoint has stored them.
+/// The approximate memory of one small save's new nodes, until a checkpoint has stored them.
 const UPDATE_BYTES: u64 = 4 * 1024;
 
-/// Clients send a secondary nothing but reads.
+/// The largest frame that a secondary takes from a client. Clients send it nothing but reads.
 const READ_BYTES: usize = 16 * 1024;
 
-/// Huge pages spare a little CPU, and leave some 40 MB unused.
+/// The least memory at which huge pages are used. They save a little CPU, and waste about 40 MB.
 const HUGE_PAGES_FROM: u64 = 512 * MIB;
 
-/// In bytes, but for `clients` and `unstored_updates`.
+/// The shares, in bytes except for `clients` and `unstored_updates`.
 pub(crate) struct Shares {
     /// For the store's caches and buffers.
     pub store: u64,
     /// For the replies that clients have not yet read.
     pub replies: usize,
-    /// For the messages that wait for one part, from servers or from clients. Content has half as much again.
+    /// For the messages that wait for one part. Servers and clients get this much each, and half as much again for
+    /// bulk content.
     pub queue: usize,
-    /// For recent blocks, which take up to twice this.
+    /// For recent blocks. Their real memory may be up to twice this.
     pub blocks: usize,
-    /// How many small saves the followed rings may leave for their next checkpoints.
+    /// How many small saves the followed rings may hold in memory before a checkpoint.
     pub unstored_updates: usize,
-    /// How many may be connected.
+    /// How many clients may be connected.
     pub clients: usize,
-    /// These are for each peer, and are seldom full. On a secondary they come out of what the other shares leave spare.
+    /// The network's buffers, which are seldom full. On a secondary they come out of the memory that the other
+    /// shares leave spare.
     pub buffers: Buffers,
     pub huge_pages: bool,
 }

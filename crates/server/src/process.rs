@@ -1,4 +1,4 @@
-//! What a server arranges for its whole process.
+//! Settings of the server's whole process: logging, panics, limits and signals.
 
 use std::io::{self, IsTerminal};
 use std::sync::mpsc::Sender;
@@ -10,10 +10,11 @@ use tracing_subscriber::EnvFilter;
 
 use crate::Error;
 
-/// The threads of the network. A panic there ends one connection, and nothing else.
+/// The name of the network's threads. A panic there ends one connection, and nothing else.
 pub(crate) const NETWORK_THREAD: &str = "net";
 
-/// `KEEL_LOG` chooses what is logged, as in `KEEL_LOG=debug`. `KEEL_LOG_FORMAT=json` makes each line an object.
+/// Logs to standard error. `KEEL_LOG` chooses what is logged, as in `KEEL_LOG=debug`. `KEEL_LOG_FORMAT=json` makes
+/// each line a JSON object.
 pub fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("KEEL_LOG").unwrap_or_else(|_| EnvFilter::new("warn,keel=info"));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(io::stderr);
@@ -24,8 +25,8 @@ pub fn log_to_stderr() {
     };
 }
 
-/// Exits when standard input closes. A parent that holds the other end of that pipe then leaves no
-/// server behind, however it dies.
+/// Exits when standard input closes. If the parent process holds the other end of that pipe, no server outlives it,
+/// however it dies.
 pub fn exit_with_parent() {
     thread::spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -33,7 +34,8 @@ pub fn exit_with_parent() {
     });
 }
 
-/// A server that has lost a thread would look alive and do nothing, so it stops instead.
+/// Makes a panic fatal, except on the network's threads. A server that has lost a thread would look alive and do
+/// nothing.
 pub(crate) fn report_panics(fatal: Sender<Error>) {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
@@ -45,20 +47,21 @@ pub(crate) fn report_panics(fatal: Sender<Error>) {
     }));
 }
 
-/// A write past the limit on a file's size then fails as on a full disk, rather than killing the server
-/// without a word. Must be called within a tokio runtime.
+/// Catches SIGXFSZ, so that a write past the limit on file size fails as on a full disk, and does not silently kill
+/// the server. Must be called within a tokio runtime.
 pub(crate) fn survive_file_size_limit() {
     let _ = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
 }
 
-/// Takes all the open files that the process is allowed, and says how many that is.
+/// Raises the limit on open files as far as the process may, and returns the new limit.
 pub fn raise_file_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-/// The allocator asks for them, and each is then resident whole, however little of it is used.
+/// Turns transparent huge pages off. The allocator asks for them, and each is then wholly resident, however little
+/// of it is used.
 pub(crate) fn refuse_huge_pages() {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {

@@ -1,4 +1,4 @@
-//! Puts a server together from its folder.
+//! Assembles and starts a server from its folder.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -31,24 +31,26 @@ use crate::{Config, Error, Folder, Metrics};
 pub type Wrap = Box<dyn Fn(Part, &Context, &Recovered, Box<dyn Machine>) -> Box<dyn Machine>>;
 pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
 
-/// Where the lab reaches in. A server in service has none.
+/// Hooks for the lab's tests. A server in service has none.
 #[derive(Default)]
 pub struct Hooks {
     /// Delays and cuts off links.
     pub wan: Option<Arc<dyn Wan>>,
-    /// Puts an adversary around each machine.
+    /// Wraps each machine, for example in an adversary.
     pub wrap: Option<Wrap>,
-    /// Is called on the thread of the part that noticed.
+    /// Called for each notice, on the thread of the part that raised it.
     pub observe: Option<Observe>,
 }
 
-/// If a ring cannot change its leader in this long, it has no quorum, and waiting would not help it.
+/// How long a stopping primary tries to hand over its rings. A ring that cannot change its leader in this time has
+/// no quorum, and waiting would not help.
 const STEP_DOWN: Duration = Duration::from_secs(5);
 
-/// For a secondary's children to find other parents. A primary lingers for longer anyway.
+/// How long a stopping secondary waits for its children to find other parents. A primary waits longer anyway.
 const FAREWELL: Duration = Duration::from_millis(400);
 
-/// A running server. It has no orderly way to close its files: a crash has to be safe, so it is the only way.
+/// A running server. It never closes its files in an orderly way: a crash has to be safe anyway, so every stop is
+/// treated as one.
 pub struct Server {
     world: Arc<World>,
     fatal: mpsc::Receiver<Error>,
@@ -145,7 +147,8 @@ impl Server {
         Arc::clone(&self.world.metrics)
     }
 
-    /// From now on, SIGTERM makes the server hand over its rings and its children, and then end the process.
+    /// From now on, SIGTERM makes the server hand over the rings that it leads, warn its children, and end the
+    /// process.
     pub fn stop_on_sigterm(&self) {
         let (world, _entered) = (Arc::clone(&self.world), self.runtime.enter());
         let mut terminated = signal(SignalKind::terminate()).expect("SIGTERM can be caught");
@@ -173,7 +176,7 @@ impl Server {
     }
 }
 
-/// Returns how many clients there is room for.
+/// Sets the process's limits to suit these shares. Returns how many clients there is room for.
 fn fit_the_process(memory: &Shares) -> usize {
     if !memory.huge_pages {
         refuse_huge_pages();
@@ -234,7 +237,8 @@ fn start_thread(part: Part, driver: Driver) -> Result<(), Error> {
     thread.spawn(move || driver.run_on_this_thread()).map(drop).map_err(Error::Thread)
 }
 
-/// A panic on the network's threads is otherwise taken for that of one connection.
+/// Runs a part as a task, and makes its panic fatal. A panic on a network thread would otherwise count as that of
+/// one connection.
 fn start_task(runtime: &Runtime, part: Part, driver: Driver, stop: mpsc::Sender<Error>) {
     let task = runtime.spawn(driver.run_beside_the_network());
     runtime.spawn(async move {
@@ -255,9 +259,10 @@ fn completions(mailboxes: Arc<Mailboxes>, stop: mpsc::Sender<Error>) -> impl Fn(
 
 fn network_runtime(threads: usize, role: Role) -> Result<Runtime, Error> {
     let mut builder = runtime::Builder::new_multi_thread();
-    // Sockets are looked at after every few tasks, since one task's turn can take half a millisecond.
+    // Poll the sockets after every few tasks, since one task can run for half a millisecond.
     builder.worker_threads(threads).thread_name(NETWORK_THREAD).event_interval(7).global_queue_interval(3);
-    // A save crosses a primary's network some eight times, and a read crosses a secondary's twice.
+    // A primary rests for less time, since a save passes through its network threads about eight times, and a read
+    // passes through a secondary's only twice.
     let cycle = Duration::from_micros(if role == Role::Primary { 250 } else { 1000 });
     builder.on_thread_park(move || keel_net::rest(cycle));
     builder.enable_all().build().map_err(Error::Thread)

@@ -1,4 +1,4 @@
-//! A server's one signer. It makes one signature at a time, in the order asked.
+//! A server's only signer. It makes one signature at a time, in the order of the requests.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -11,7 +11,7 @@ use crate::Error;
 use crate::mailbox::Mailboxes;
 
 pub(crate) enum Signer {
-    /// A signature takes less time than waking another thread would.
+    /// Signs on the caller's thread, since a signature takes less time than waking another thread would.
     Inline(Verifier, Arc<Mailboxes>),
     Slow(mpsc::Sender<(Part, SecretKey, Hash)>),
 }

@@ -1,4 +1,5 @@
-//! The threads that run the machines' [jobs](Job). Each starts with its first job, so a quiet server has none.
+//! The threads that run the machines' [jobs](Job). Each thread starts with its first job, so a quiet server has
+//! none.
 
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock, mpsc};
@@ -8,11 +9,11 @@ use keel_machine::{Input, Job, Part};
 
 use crate::mailbox::Mailboxes;
 
-/// The ring part's own thread is full before it can feed more workers than this.
+/// The consensus part's own thread is saturated before it can keep more workers than this busy.
 const MOST_THREADS: usize = 8;
 
 pub(crate) struct Workers {
-    /// No queue grows long, since a ring has one job at a time.
+    /// One queue for each thread. No queue grows long, since a ring has one job at a time.
     queues: Vec<OnceLock<mpsc::Sender<(Part, Job)>>>,
     mailboxes: Arc<Mailboxes>,
 }

@@ -1,4 +1,4 @@
-//! Carries out what the machines ask, on the thread of the machine that asks.
+//! Carries out the machines' actions, on the thread of the machine that asks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use crate::signer::Signer;
 use crate::workers::Workers;
 use crate::{Folder, Metrics, Observe};
 
+/// Everything outside the machines: the network, the disk, the signer, the clock and the mailboxes.
 pub(crate) struct World {
     pub me: ServerId,
     pub folder: Folder,
@@ -40,7 +41,8 @@ pub(crate) struct World {
 
 impl World {
     pub fn perform(&self, part: Part, action: Action) {
-        // The network's threads take this lock for each message, and most actions are of no concern to it.
+        // Avoid this lock where possible: the network's threads take it for each message, and most actions do not
+        // concern admission.
         if Admission::is_concerned_by(&action) {
             self.admission.lock().observe(self.clock.instant(), &action);
         }
@@ -76,7 +78,7 @@ impl World {
         }
     }
 
-    /// For the processor time that a message took.
+    /// Charges the processor time that a message took, if its account has a limit.
     pub fn charge(&self, Payer { peer, account, is_limited }: Payer, cost: Duration) {
         if is_limited {
             self.admission.lock().charge(self.clock.instant(), (peer, account), cost);
@@ -97,7 +99,8 @@ impl World {
                 Some(_) => _ = self.metrics.event(RareEvent::DroppedMessage).inc(),
                 None => _ = self.metrics.oversized_messages.inc(),
             }
-            // A fellow member may need a batch from us at any moment, with no time for a handshake.
+            // Keep the other links to this member open. It may need a block from us at any moment, with no time for
+            // a handshake.
             if let (Peer::Server(member), Message::Consensus(ToConsensus::Heartbeat(..))) = (to, message) {
                 self.network.warm(member, Lane::Batches);
                 self.network.warm(member, Lane::Bulk);

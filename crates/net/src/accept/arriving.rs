@@ -1,8 +1,8 @@
-//! The memory of frames that are still arriving, or that the inbox has not yet taken.
+//! Limits the memory of frames that are still arriving, or that the inbox has not yet taken.
 //!
-//! A frame's buffer grows as its bytes come, so a header alone reserves nothing. Each account has a budget of its
-//! own, so a sender that never finishes its frames holds up only itself. The users of one sponsor have a
-//! budget together as well.
+//! A frame's buffer grows as its bytes arrive, so its length prefix alone reserves nothing. Each account has its
+//! own budget, so a sender that never finishes its frames holds up only itself. The users of one sponsor also share
+//! a budget.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,34 +15,38 @@ use tokio::time::timeout;
 
 use crate::{LinkError, PerKey, frame};
 
-/// What any connection may buffer without a reservation. It is part of what a connection costs.
+/// What any connection may buffer without a reservation. It counts as part of the connection's fixed cost.
 pub(super) const FREE_BYTES: usize = 8 * 1024;
 
-/// A buffer is at most this many times as large as what has arrived in it. Less would mean more copying.
+/// A buffer is at most this many times as large as the bytes that have arrived in it. A smaller factor would mean
+/// more copying.
 const GROWTH: usize = 8;
 
-/// How soon a frame that waits for memory first looks whether its sender has been recognised meanwhile.
+/// The first wait before a frame that lacks memory checks whether its sender has been recognised, and so has
+/// another budget.
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 pub(super) struct Arriving {
     bytes: usize,
-    /// Servers and the accounts of strangers are few. Users are many, so they draw on this as well as on their own.
+    /// The budget of all users together. Servers and the shared accounts need no such budget, since they are few.
     all_users: Arc<Budget>,
     groups: PerKey<Account, Budget>,
-    /// A server's content has a budget apart, so that a slow disk does not hold up its proposals.
+    /// Keyed by account, and by whether the frames are a server's bulk content. That has its own budget, so that a
+    /// slow disk does not hold up the server's proposals.
     budgets: PerKey<(Account, bool), Budget>,
 }
 
 struct Budget {
     bytes: Arc<Semaphore>,
-    /// One frame at a time may go beyond the budget. Otherwise half-read frames could all wait for each other.
+    /// One frame at a time may exceed the budget. Otherwise half-read frames could all wait for each other.
     overdraft: Arc<Mutex<()>>,
 }
 
-/// What one frame has taken from budgets. Dropping it gives that back.
+/// The memory that one frame has taken from budgets. Dropping it returns the memory.
 #[derive(Default)]
 pub(super) struct Reservation(Vec<Draft>);
 
+/// What a frame has drawn from one budget: bytes, or the overdraft.
 struct Draft {
     budget: Arc<Budget>,
     _bytes: Option<OwnedSemaphorePermit>,
@@ -97,8 +101,10 @@ impl Budget {
 }
 
 impl Reservation {
-    /// Draws on all of these budgets, narrowest first, or if it is cancelled on none. A frame that has a budget's
-    /// overdraft waits for no narrower budget, whose overdraft may belong to a frame that waits for the wider.
+    /// Draws on all of these budgets, narrowest first. If it is cancelled, it draws on none.
+    ///
+    /// A frame that holds a budget's overdraft skips the narrower budgets. Otherwise it could deadlock with a frame
+    /// that holds a narrower overdraft and waits for the wider one.
     async fn draw(&mut self, budgets: &[Arc<Budget>], bytes: usize) {
         let is_overdrawn = |budget| {
             self.0.iter().any(|draft| draft.overdraft.is_some() && Arc::ptr_eq(&draft.budget, budget))

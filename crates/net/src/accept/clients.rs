@@ -1,4 +1,4 @@
-//! The connections of clients, by which replies find their way back.
+//! The table of clients' connections, through which replies are sent.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -15,9 +15,10 @@ use crate::Frame;
 use crate::outbox::{Outbox, Pool};
 use crate::wan::Path;
 
-/// With this many connections, or a third of the most, an account that has a large part of them starts to lose them.
+/// Above this many connections, or a third of the limit, an account that holds a large part of them starts to lose
+/// them.
 const CROWD: usize = 2048;
-/// How many connections are looked at to find such an account.
+/// How many connections are sampled to find such an account.
 const SAMPLE: usize = 32;
 
 pub(crate) struct Clients {
@@ -40,16 +41,18 @@ impl Default for Clients {
 }
 
 impl Clients {
-    /// Makes room for a new connection in a crowd, at the cost of an account that holds a third of a sample.
-    /// Connections are free, so otherwise one stranger or user could take every place. A sponsor may well have a
-    /// crowd of users, so they count as one only when the places are nearly gone.
+    /// If there are many connections, and one account holds over a third of a sample, closes that account's oldest
+    /// in the sample.
+    ///
+    /// Connections cost nothing to open, so one stranger or user could otherwise take them all. A sponsor may well
+    /// have many users, so its users count as one account only when the table is nearly full.
     pub(super) fn displace_a_hoarder(&self, new: Link, account: impl Fn(Link) -> Account) {
         let (sample, is_nearly_full) = {
             let connected = self.connected.read();
             if connected.len() <= CROWD.min(self.most.load(Relaxed) / 3).max(SAMPLE) {
                 return;
             }
-            // The table's order is random, and the start moves on with each new connection.
+            // The table's order is random, and the sample starts further on for each new connection.
             let start = (new.number as usize).wrapping_mul(SAMPLE) % (connected.len() - SAMPLE);
             let sample =
                 Vec::from_iter(connected.values().skip(start).take(SAMPLE).map(|client| client.link));
@@ -69,7 +72,7 @@ impl Clients {
         }
     }
 
-    /// `None` if there is no room.
+    /// Adds a connection, and returns its outbox. `None` if the table is full.
     pub(super) fn admit(&self, link: Link, path: Option<Path>, lease: Lease) -> Option<Arc<Outbox>> {
         let mut connected = self.connected.write();
         if connected.len() >= self.most.load(Relaxed) {

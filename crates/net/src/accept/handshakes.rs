@@ -1,11 +1,11 @@
-//! The connections that have not yet said who they are, and which of them makes way for a new one.
+//! Limits the connections that are not yet authenticated, and chooses which to drop for a new one.
 //!
-//! No connection is left waiting in the kernel's queue for a place here. That queue is shared by all who dial, so
-//! whoever filled it would keep everyone out. Instead, the address that holds the most places gives up its oldest.
+//! No connection is left waiting in the kernel's accept queue. All dialers share that queue, so whoever filled it
+//! would keep everyone out. Instead, the address that holds the most places loses its oldest.
 //!
-//! After a restart thousands of clients dial at once. If each displaced a handshake before that could end, all would
-//! dial again for ever. So a young handshake makes way only for an address that holds fewer places, and otherwise the
-//! new connection is closed.
+//! After a restart, thousands of clients dial at once. If each displaced an unfinished handshake, none would
+//! finish, and all would redial for ever. So a young handshake is dropped only for an address that holds fewer
+//! places. Otherwise the new connection is closed.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -17,22 +17,22 @@ use tokio::sync::oneshot;
 
 use super::Lease;
 
-/// For each of the two stages.
+/// The most connections in each of the two stages.
 const PLACES: usize = 1024;
 
-/// This covers the longest round trip.
+/// How long a handshake counts as young. It covers the longest round trip.
 const PROTECTED_FOR: Duration = Duration::from_millis(400);
 
 /// One subscriber is commonly given all the IPv6 addresses that share this many leading bits.
 const IPV6_PREFIX_BITS: u32 = 48;
 
-/// Ends when the connection has had to make way.
+/// Completes when the connection is displaced.
 pub(super) type Displaced = oneshot::Receiver<Infallible>;
 
 /// The connections at one stage of the handshake.
 pub(super) struct Handshakes {
     protected_for: Duration,
-    /// Oldest first, and never empty.
+    /// Each address's connections, oldest first. No list is empty.
     by_source: HashMap<IpAddr, VecDeque<Place>>,
     taken: usize,
 }
@@ -44,17 +44,18 @@ struct Place {
 }
 
 impl Handshakes {
-    /// For connections that have sent nothing. An honest dialer speaks at once, so these need no protection.
+    /// The first stage: connections that have sent nothing. An honest dialer sends at once, so these need no
+    /// protection.
     pub fn silent() -> Self {
         Self { protected_for: Duration::ZERO, by_source: HashMap::new(), taken: 0 }
     }
 
-    /// For connections that have sent their first byte.
+    /// The second stage: connections that have sent their first byte.
     pub fn begun() -> Self {
         Self { protected_for: PROTECTED_FOR, ..Self::silent() }
     }
 
-    /// `None` if there is no place for the connection.
+    /// Gives a connection a place, displacing another if need be. `None` if there is no place for it.
     pub fn enter(&mut self, now: Instant, from: IpAddr, connection: u64) -> Option<Displaced> {
         let source = source_of(from);
         if self.taken >= PLACES {

@@ -1,8 +1,8 @@
 //! The accepting side of links: who may connect, and how many.
 //!
-//! Strangers cannot crowd members out. Addresses share the places for handshakes, each
-//! server has a place of its own for each lane, and only clients are counted against a limit. Handshakes have a
-//! thread of their own, so a flood of them delays no established link.
+//! Strangers cannot crowd servers out. Addresses share the places for handshakes fairly, each server has a place of
+//! its own for each lane, and only clients count against a limit. Handshakes have their own thread, so a flood of
+//! them delays no established link.
 
 mod arriving;
 mod clients;
@@ -44,17 +44,18 @@ use crate::{
     Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, bulk_runtime, frame, padding, socket, tls,
 };
 
-/// After this many new connections, the handshakes' thread first does the work that it has.
+/// After this many new connections, accepting waits until the handshake thread has done the work that it has.
 pub(crate) const ACCEPTS_IN_A_ROW: u64 = 32;
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
 /// Where a server's incoming messages go.
 pub trait Inbox: Send + Sync + 'static {
-    /// Nothing more is read from that connection until this returns. `bytes` is the size on the wire.
+    /// Delivers one message. Nothing more is read from the connection until this returns. `bytes` is the size on
+    /// the wire.
     fn deliver(&self, from: Peer, message: Message, bytes: usize) -> impl Future<Output = ()> + Send;
 
-    /// As [`Self::deliver`] for each of these, which a server sent in one write.
+    /// As [`Self::deliver`] for each of these messages, which a server sent in one write.
     fn deliver_together(
         &self,
         from: Peer,
@@ -67,11 +68,10 @@ pub trait Inbox: Send + Sync + 'static {
         }
     }
 
-    /// A client's connection has stopped delivering for now, whatever it waits for. An inbox that gathers messages,
-    /// to treat them together, must pass them on.
+    /// A client's connection has paused, for whatever reason. An inbox that batches messages must now pass them on.
     fn flush(&self, _: Link) {}
 
-    /// Who pays for this peer's connection and frames.
+    /// The account that is charged for this peer's connection and frames.
     fn account(&self, peer: Peer) -> Account {
         match peer {
             Peer::Server(server) => Account::Server(server),
@@ -85,7 +85,7 @@ pub trait Inbox: Send + Sync + 'static {
 
 type Connection = TlsStream<socket::Stream>;
 
-/// Dropping it ends the connection that it was made for.
+/// A handle on a connection. Dropping it closes the connection.
 type Lease = oneshot::Sender<Infallible>;
 
 /// The connections that other servers have dialled, by lane and stripe.
@@ -97,7 +97,7 @@ pub(crate) struct Acceptor<I> {
     directory: Arc<RwLock<Arc<Directory>>>,
     wan: Option<Arc<dyn Wan>>,
     inbox: Arc<I>,
-    /// The connections that have sent nothing yet, and those that are in their handshakes.
+    /// The connections that have sent nothing yet, and the connections that are in their handshakes.
     silent: Mutex<Handshakes>,
     handshakes: Mutex<Handshakes>,
     servers: Arc<Servers>,
@@ -158,7 +158,7 @@ impl<I: Inbox> Acceptor<I> {
         }
     }
 
-    /// Anyone can connect, so nobody may be able to fill the log by it.
+    /// Logs why a connection ended. Warnings are rate-limited, since anyone can connect.
     fn log(&self, address: SocketAddr, error: &LinkError) {
         let mut warned = self.warned.lock();
         let everyday = matches!(error, LinkError::Closed | LinkError::Idle | LinkError::TimedOut);
@@ -172,6 +172,7 @@ impl<I: Inbox> Acceptor<I> {
         }
     }
 
+    /// Serves one accepted connection, from its handshake to its end.
     async fn attend(
         self: &Arc<Self>,
         number: u64,
@@ -201,7 +202,7 @@ impl<I: Inbox> Acceptor<I> {
         .await
     }
 
-    /// Gives the connection its place, as a server's or a client's, for as long as it lasts.
+    /// Registers the connection as a server's or a client's, and serves it until it ends.
     async fn admit(&self, connection: Connection, link: Link, hello: Hello) -> Result<Infallible, LinkError> {
         let path = self
             .wan
@@ -215,7 +216,7 @@ impl<I: Inbox> Acceptor<I> {
             Some(server) => {
                 let (lease, replaced) = oneshot::channel();
                 self.servers.lock().insert((server, hello.lane, hello.stripe % STRIPES), lease);
-                // It may have been removed since its greeting was checked.
+                // The server may have been removed since its greeting was checked.
                 if !self.directory.read().servers.contains_key(&server) {
                     return Err(refuse(connection, Refusal::Stranger(server)).await);
                 }
@@ -255,7 +256,8 @@ impl<I: Inbox> Acceptor<I> {
         }
     }
 
-    /// Gives the dialer's key and its first frame.
+    /// Runs the TLS handshake on the handshake thread. Returns the connection, the dialer's key and its first
+    /// frame.
     async fn handshake(&self, stream: TcpStream) -> Result<(Connection, PublicKey, Vec<u8>), LinkError> {
         let (tls, stream) = (self.tls.clone(), stream.into_std()?);
         bulk_runtime::run(&bulk_runtime::GREETER, async move {
@@ -293,7 +295,7 @@ impl<I: Inbox> Acceptor<I> {
             meter,
             used: &used,
         };
-        // A server decides for itself when to close: it may be keeping a silent link warm.
+        // Only clients' idle connections are closed. A server may be keeping a silent link warm.
         let idle = async {
             match from {
                 Peer::Client(_) => unused_for(5 * IDLE, &used).await,
@@ -308,7 +310,7 @@ impl<I: Inbox> Acceptor<I> {
     }
 }
 
-/// Runs one stage of a new connection, unless it finds no place there, has to make way, or takes too long.
+/// Runs one stage of a new connection. It fails if the connection finds no place, is displaced, or takes too long.
 async fn in_stage<T>(
     stage: &Mutex<Handshakes>,
     from: IpAddr,
@@ -337,7 +339,7 @@ fn welcoming(outbox: Outbox, path: Option<&Path>) -> Outbox {
 async fn refuse(mut connection: Connection, refusal: Refusal) -> LinkError {
     let tell = async {
         answer(Err(refusal.clone())).write_to(&mut connection).await?;
-        // Closing with bytes unread would reset the connection, and could lose the reason.
+        // Closing with unread bytes would reset the connection, and the dialer might never see the refusal.
         tokio::io::copy(&mut connection, &mut tokio::io::sink()).await
     };
     let _ = timeout(Duration::from_secs(1), tell).await;

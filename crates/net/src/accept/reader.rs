@@ -1,6 +1,7 @@
-//! Reads one accepted connection into the inbox, no faster than the inbox and the peer take things.
+//! Reads one accepted connection into the inbox. Reading pauses while the inbox is busy, or while the peer is not
+//! reading our replies.
 //!
-//! After each sync, a server sends the votes of all its rings in one write. Those are delivered together.
+//! After each sync, a server sends the votes of all its rings in one write. Those votes are delivered together.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,7 +20,7 @@ use crate::{Inbox, LinkError, Meter, frame, padding};
 /// How long a client's large frame may take to arrive.
 const LARGE_FRAME: Duration = Duration::from_secs(60);
 
-/// Holds the votes of about a dozen rings.
+/// Large enough for the votes of about a dozen rings.
 const VOTES_BUFFER_BYTES: usize = 8 * 1024;
 
 pub(super) struct Reader<'a, S, I> {
@@ -30,7 +31,7 @@ pub(super) struct Reader<'a, S, I> {
     pub most_frame_bytes: usize,
     pub padding: padding::Allowance,
     pub inbox: &'a I,
-    /// A peer that does not read our replies is not read either.
+    /// The connection's replies. While too many of them are queued, the peer is not read.
     pub outbox: &'a Outbox,
     pub arriving: &'a Arriving,
     pub meter: &'a Meter,
@@ -40,12 +41,12 @@ pub(super) struct Reader<'a, S, I> {
 /// A frame, which keeps its memory reserved until the inbox has taken it.
 struct Received {
     body: Vec<u8>,
-    /// The whole frames that were buffered behind it, with their headers.
+    /// The whole frames that were buffered behind this one, with their length prefixes.
     following: Vec<u8>,
     reservation: Reservation,
 }
 
-/// Only a server's connection for votes gets a buffer. Every read bypasses a buffer of one byte.
+/// Gives a buffer only to a server's connection for votes. The others get one byte, which every read bypasses.
 pub(super) fn buffered<S: AsyncRead>(stream: S, from: Peer, lane: Lane) -> BufReader<S> {
     let carries_votes = matches!(from, Peer::Server(_)) && lane == Lane::Votes;
     BufReader::with_capacity(if carries_votes { VOTES_BUFFER_BYTES } else { 1 }, stream)
@@ -64,13 +65,13 @@ impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
         let depart = async move {
             loop {
                 match self.next().await {
-                    // What is on the lab's wide area counts as being on the wire, and not in our memory.
+                    // A frame in the lab's simulated wide area counts as being on the wire, and not in our memory.
                     Ok(mut received) => {
                         received.reservation = Reservation::default();
                         let bytes = received.body.len() + received.following.len();
                         departures.send(received, bytes).await;
                     }
-                    // What is in flight still arrives.
+                    // Frames that are in flight still arrive.
                     Err(ended) => return Ok(ended),
                 }
             }
@@ -138,7 +139,7 @@ async fn deliver(
         let messages = std::iter::once(Ok((message, bytes))).chain(following);
         inbox.deliver_together(from, messages.collect::<Result<_, LinkError>>()?).await;
     }
-    // Frames that are already decrypted never wait, so a flood of them would keep other links waiting.
+    // Reading frames that are already decrypted never yields, so a flood of them would keep other links waiting.
     tokio::task::coop::consume_budget().await;
     Ok(())
 }

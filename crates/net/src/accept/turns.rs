@@ -1,8 +1,9 @@
 //! Shares the network's threads among accounts, and not among connections.
 //!
-//! The runtime gives each connection that has work a turn, so an account with a hundred downloads would take a
-//! hundred turns for each one that a vote gets. A crowd of accounts would do the same, so all clients together have
-//! only a few turns too: a vote waits for about 4 ms of their work, however many they are.
+//! The runtime polls each ready connection in turn. So an account with a hundred downloads would get a hundred
+//! polls for each poll of a vote's connection. Here a connection needs a *turn*, a semaphore permit, for each poll,
+//! which is called a *step*. Each account has few turns, and so do all clients together. A vote then waits for
+//! about 4 ms of clients' work, however many clients there are.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -17,10 +18,10 @@ use tokio::task::yield_now;
 
 use crate::{PerKey, bulk_runtime};
 
-/// After a step this long, every other task that is ready goes before the account's next step.
+/// After a step this long, every other ready task runs before the account's next step.
 const LONG_STEP: Duration = Duration::from_micros(100);
 
-/// The same for one of a group's turns, each time that the group's steps have added up to this.
+/// Each time that a group's steps add up to this, one of its turns yields in the same way.
 const GROUP_QUANTUM: Duration = Duration::from_micros(500);
 
 /// A group has as many turns as this many accounts, so that its users can keep a server's threads busy.
@@ -29,7 +30,8 @@ const GROUP_TURNS: usize = 4;
 /// All clients together have as many turns as this many accounts.
 const CLIENT_TURNS: usize = 2 * GROUP_TURNS;
 
-/// By account, by group and for all clients, and apart for the threads that carry the further stripes.
+/// The turns of each account, of each group, and of all clients. The `bool` selects a separate set for the bulk
+/// threads.
 #[derive(Default)]
 pub(super) struct Turns {
     accounts: PerKey<(Account, bool), Semaphore>,
@@ -58,7 +60,7 @@ impl Turns {
 }
 
 impl Group {
-    /// Returns whether the step has completed a quantum.
+    /// Adds a step's time. Returns whether that completes a quantum.
     fn charge(&self, step: Duration) -> bool {
         let mut used = self.used.lock();
         let is_spent = *used + step >= GROUP_QUANTUM;
@@ -67,8 +69,8 @@ impl Group {
     }
 }
 
-/// Runs a connection, each step of it under a turn of each of its shares. A connection that waits for anything
-/// else holds none.
+/// Runs a connection so that each step holds a turn of its account, of its group and of all clients. A connection
+/// that waits for anything else holds no turn.
 pub(super) async fn in_turn<T>(connection: impl Future<Output = T>, turns: impl Fn() -> Shares) -> T {
     let mut connection = pin!(connection);
     loop {
@@ -88,7 +90,7 @@ pub(super) async fn in_turn<T>(connection: impl Future<Output = T>, turns: impl 
     }
 }
 
-/// Relies on a waker that the task has left somewhere else.
+/// Waits for the next wake-up. It registers no waker, and relies on the connection having registered one.
 async fn until_woken() {
     let mut has_waited = false;
     poll_fn(|_| if std::mem::replace(&mut has_waited, true) { Poll::Ready(()) } else { Poll::Pending }).await;
@@ -112,8 +114,8 @@ mod tests {
         steps_beside(None, users, step).await
     }
 
-    /// How many steps of this length the connections of these users, each with a sponsor, take while one other
-    /// connection takes 20. That connection is a server's, unless it has an account.
+    /// How many steps of this length these users' connections take while one other connection takes 20. Each user
+    /// comes with a sponsor. The other connection is a server's, unless `other` gives it an account.
     async fn steps_beside(
         other: Option<Account>,
         users: impl Iterator<Item = (u32, u32)>,

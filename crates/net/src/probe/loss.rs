@@ -1,6 +1,7 @@
-//! The loss of paced UDP datagrams, each way. TCP would hide it, and would add the losses of its own queue.
+//! Measures packet loss in each direction, with paced UDP datagrams. TCP would hide the loss, and add losses from
+//! its own queue.
 //!
-//! The responder returns each datagram with the number that it has had from that sender.
+//! The responder returns each datagram, with a count of the datagrams that it has received from that sender.
 
 use std::collections::HashMap;
 use std::io;
@@ -10,13 +11,14 @@ use std::time::{Duration, Instant};
 
 use socket2::{Domain, SockRef, Socket, Type};
 
-/// It fits any path without fragments. The reply is no larger, so the responder amplifies no forged sender.
+/// Small enough for any path without fragmentation. The reply is no larger, so the responder cannot amplify traffic
+/// to a forged address.
 pub const DATAGRAM_BYTES: usize = 1200;
 
-/// A reply that has not come this long after the last datagram is lost.
+/// A reply that has not arrived this long after the last datagram counts as lost.
 const LAST_REPLY: Duration = Duration::from_secs(1);
 
-/// So that a thread which is late to read loses nothing. The kernel may grant less.
+/// The receive buffer is large, so that a thread which is late to read loses nothing. The kernel may grant less.
 const BUFFER_BYTES: usize = 4 * 1024 * 1024;
 
 /// The responder forgets its counts when it has more senders than this.
@@ -25,7 +27,8 @@ const MOST_SENDERS: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Loss {
     pub sent: u64,
-    /// As the last reply said. If the very last replies are lost, they count as lost on the way out.
+    /// The responder's count, from its last reply. If the very last replies are lost, they count as lost on the way
+    /// out.
     pub arrived: u64,
     pub returned: u64,
 }
@@ -74,7 +77,8 @@ pub(super) fn respond(socket: &UdpSocket) {
     SockRef::from(socket).set_recv_buffer_size(BUFFER_BYTES).ok();
     let (mut counts, mut datagram) = (HashMap::<SocketAddr, u64>::new(), [0; DATAGRAM_BYTES]);
     loop {
-        // A reply never begins with a count of 0, so two responders cannot be set to answer each other.
+        // Ignore replies, which never begin with a count of 0. Otherwise two responders could be made to answer
+        // each other for ever.
         let Ok((DATAGRAM_BYTES, sender)) = socket.recv_from(&mut datagram) else { continue };
         if datagram[..8] != [0; 8] {
             continue;

@@ -1,6 +1,7 @@
-//! What a path carries and loses when Keel is not in the way, measured against a [`Responder`] at its far end.
+//! Measures a network path's own throughput and loss, without Keel's protocols, against a [`Responder`] at its far
+//! end.
 //!
-//! A server never answers probes: it would have to let any stranger fill its link. The functions here block.
+//! A server never answers probes, since any stranger could then fill its link. The functions here block.
 
 mod loss;
 mod rate;
@@ -11,7 +12,7 @@ use std::{io, thread};
 pub use loss::{DATAGRAM_BYTES, Loss, loss};
 pub use rate::{Flow, congestion_control, rate};
 
-/// One port, in both TCP and UDP.
+/// The far end of a probe. It listens on one port, in both TCP and UDP.
 pub struct Responder {
     streams: TcpListener,
     datagrams: UdpSocket,

@@ -14,7 +14,7 @@ const BLOCK_BYTES: usize = 1 << 20;
 /// A stream on which nothing moves for this long has failed.
 const SILENCE: Duration = Duration::from_secs(60);
 
-/// Which way the bytes go. It is the dialer's first byte.
+/// The direction of the bytes, as seen from the dialer, which sends this as its first byte.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Flow {
     Up,
@@ -27,7 +27,7 @@ pub fn congestion_control() -> &'static str {
     if socket.and_then(|socket| use_congestion_control(&socket, "bbr")).is_ok() { "BBR" } else { "non-BBR" }
 }
 
-/// Bytes a second, over this many streams together, their slow start included.
+/// The total bytes a second over this many streams, including their slow start.
 pub fn rate(address: &str, streams: usize, flow: Flow, lasting: Duration) -> io::Result<f64> {
     let began = Instant::now();
     let goes_on = || began.elapsed() < lasting;

@@ -1,4 +1,4 @@
-//! What a server counts while it runs, and which of those things reach its log.
+//! What a server counts while it runs, and which of those events it logs.
 
 mod waits;
 

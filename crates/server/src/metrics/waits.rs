@@ -31,12 +31,12 @@ pub(super) struct Waits {
     requests: Family<[(&'static str, &'static str); 1], Histogram>,
     open: Mutex<OpenRequests>,
     log_syncs: Histogram,
-    /// The syncs that the ring's machine has asked for and not yet heard of, oldest first.
+    /// The syncs that the consensus part has asked for and that are not yet done, oldest first.
     syncing: Mutex<VecDeque<(Ticket, Instant)>>,
 }
 
 struct OpenRequests {
-    /// By the number of the connection, and the client's tag.
+    /// Keyed by the connection's number and the client's tag.
     arrivals: HashMap<(u64, Tag), (&'static str, Instant)>,
     swept: Instant,
 }

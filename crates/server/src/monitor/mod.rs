@@ -1,7 +1,7 @@
 //! `/metrics` and `/health`, over plain HTTP.
 //!
-//! Each request asks the machines what an operator would, through their mailboxes. So a part that is stuck
-//! shows as one that does not answer.
+//! Each HTTP request sends the parts a status request through their mailboxes, as `keel status` would. So a stuck
+//! part shows up as a part that does not answer.
 
 mod pages;
 
@@ -28,7 +28,8 @@ use self::pages::Findings;
 use crate::Metrics;
 use crate::mailbox::Mailboxes;
 
-/// How the machines know the monitor. The network numbers its links from zero.
+/// The client that the monitor appears as to the machines. Real links are numbered from zero, so none has this
+/// number.
 pub(crate) const MONITOR: Peer = Peer::Client(Link { number: u64::MAX, key: PublicKey([0; 32]) });
 
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -38,7 +39,7 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(10);
 pub(crate) struct Monitor {
     mailboxes: Arc<Mailboxes>,
     metrics: Arc<Metrics>,
-    /// With the last tag used. One request asks at a time.
+    /// The last tag used, and the machines' replies. The lock lets one request ask at a time.
     replies: Mutex<(Tag, mpsc::UnboundedReceiver<Message>)>,
 }
 

@@ -12,17 +12,17 @@ use prometheus_client::registry::Registry;
 
 use crate::metrics::{AlwaysListed, Labelled, Metrics};
 
-/// A ring certifies a header every second.
+/// A served header of this age is unhealthy, since a ring certifies a header every second.
 const STALE: Duration = Duration::from_secs(10);
 
-/// Each is `None` if its part did not answer.
+/// The status of the consensus part and of the reads part. Each is `None` if that part did not answer.
 pub(super) struct Findings {
     pub seats: Option<Vec<SeatReport>>,
     pub holdings: Option<Holdings>,
 }
 
 impl Findings {
-    /// Empty if the server does all that it should, so that the next one may be restarted.
+    /// What is wrong with the server. If nothing is, a rolling restart may go on to the next server.
     pub fn troubles(&self) -> Vec<String> {
         let (Some(_), Some(holdings)) = (&self.seats, &self.holdings) else {
             return vec!["a part of the server does not answer".into()];
@@ -32,7 +32,7 @@ impl Findings {
         let stale = holdings.rings.iter().filter_map(|held| match self.age(held) {
             None => Some(format!("ring {}: not serving yet", held.ring)),
             Some(age) => {
-                (age > STALE).then(|| format!("ring {}: its head is {} s old", held.ring, age.as_secs()))
+                (age > STALE).then(|| format!("ring {}: its header is {} s old", held.ring, age.as_secs()))
             }
         });
         idle.chain(stale).collect()
@@ -68,7 +68,7 @@ impl Findings {
             Some(seat.epoch_changes.len() as u64)
         });
         gauge("ring_view", "Rises with each change of leader", |seat| Some(seat.view.0));
-        gauge("ring_liars", "Members proven to have signed two heads", |seat| {
+        gauge("ring_liars", "Members proven to have signed two headers", |seat| {
             Some(seat.evidence.len() as u64)
         });
         gauge("ring_bytes", "The sizes of the ring's versions together", |seat| Some(seat.inventory?.bytes));
@@ -80,14 +80,30 @@ impl Findings {
     fn of_holdings(&self, page: &mut Registry) {
         let held = || self.holdings.iter().flat_map(|holdings| &holdings.rings);
         let heights = held().map(|held| (held.ring, held.served.map(|(height, _)| height.0)));
-        page.register("ring_height", "Of the head that this server serves", by_ring(heights));
+        page.register("ring_height", "The height of the header that this server serves", by_ring(heights));
         let ages = held().map(|held| (held.ring, self.age(held).map(|age| age.as_secs_f64())));
-        page.register("ring_head_age_seconds", "Of the head that this server serves", by_ring(ages));
+        page.register(
+            "ring_head_age_seconds",
+            "The age of the header that this server serves",
+            by_ring(ages),
+        );
         let copies = held().map(|held| (held.ring, held.copy.map(|copy| copy.bytes)));
-        page.register("ring_copied_bytes", "Of a copy that is under way", by_ring(copies));
+        page.register(
+            "ring_copied_bytes",
+            "Bytes copied by a state transfer that is under way",
+            by_ring(copies),
+        );
         if let Some(space) = self.holdings.as_ref().and_then(|holdings| holdings.space) {
-            page.register("disk_free_bytes", "On the data's file system", ConstGauge::new(space.free));
-            page.register("disk_size_bytes", "Of the data's file system", ConstGauge::new(space.total));
+            page.register(
+                "disk_free_bytes",
+                "Free space on the data's file system",
+                ConstGauge::new(space.free),
+            );
+            page.register(
+                "disk_size_bytes",
+                "The size of the data's file system",
+                ConstGauge::new(space.total),
+            );
         }
     }
 
