@@ -26,11 +26,11 @@ pub const BULK_THREAD: &str = "net-bulk";
 /// The name of the handshake thread. A panic there also ends only one connection.
 pub const HANDSHAKE_THREAD: &str = "net-handshake";
 
-pub(crate) static GREETER: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+pub(crate) static HANDSHAKE_RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(1).thread_name(HANDSHAKE_THREAD).enable_all().build()
 });
 
-pub(crate) static HAULERS: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+pub(crate) static BULK_RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let threads = cores.div_ceil(2).min(MOST_THREADS);
     Builder::new_multi_thread().worker_threads(threads).thread_name(BULK_THREAD).enable_all().build()

@@ -17,8 +17,8 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::{Outbox, Pool};
 use crate::probe_rtt::BbrRestarts;
-use crate::stripes::Traffic;
 use crate::tcp_info::TcpSampler;
+use crate::traffic::Traffic;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, bulk_runtime, entropy, frame, padding, socket, tls};
 
 /// The timeout for connecting. It covers the kernel's first retransmission of a SYN. Later ones are slower than
@@ -78,7 +78,7 @@ struct Task {
     connector: TlsConnector,
     hello: Frame,
     lane: Lane,
-    is_further: bool,
+    is_extra_stripe: bool,
     is_bulk_within_site: bool,
     /// Whether to send [`padding`], because the connection may have to carry proposals to another site at any
     /// moment.
@@ -109,7 +109,7 @@ impl Stripe {
             is_padded: carries_proposals && hello.dialer.site != to.site,
             tcp_feedback: carries_proposals.then(|| (to.id, from.tcp_feedback.clone())),
             lane: hello.lane,
-            is_further: hello.stripe > 0,
+            is_extra_stripe: hello.stripe > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
             traffic,
@@ -189,11 +189,11 @@ impl Task {
         let _counted = self.meter.count_connection();
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
         self.hello.write_to(&mut stream).await?;
-        if !self.is_further {
+        if !self.is_extra_stripe {
             return self.converse(stream).await;
         }
         let task = Arc::clone(self);
-        bulk_runtime::run(&bulk_runtime::HAULERS, async move {
+        bulk_runtime::run(&bulk_runtime::BULK_RUNTIME, async move {
             bulk_runtime::adopt(stream.get_mut().0)?;
             task.converse(stream).await
         })

@@ -9,6 +9,7 @@
 //! An [`Endpoint`] dials; that is all a client needs. A server's [`Network`] also accepts.
 
 mod accept;
+mod buffers;
 mod bulk_runtime;
 mod clock;
 mod dial;
@@ -16,6 +17,7 @@ mod endpoint;
 mod error;
 mod frame;
 mod hello;
+mod inbox;
 mod network;
 mod outbox;
 mod padding;
@@ -29,9 +31,10 @@ mod tcp_info;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod traffic;
 mod wan;
 
-pub use accept::Inbox;
+pub use buffers::Buffers;
 pub use bulk_runtime::{BULK_THREAD, HANDSHAKE_THREAD};
 pub use clock::{now, rest, sleep_until};
 pub use dial::LinkEvent;
@@ -39,7 +42,8 @@ pub use endpoint::{Endpoint, Meter, entropy, random_key};
 pub use error::LinkError;
 pub use frame::Frame;
 pub use hello::{Dialer, Refusal};
-pub use network::{Buffers, Network};
+pub use inbox::Inbox;
+pub use network::Network;
 pub use per_key::PerKey;
 pub use socket::{congestion_control, listen};
 pub use stripes::Dialled;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use keel_machine::{Peer, TcpFeedback};
 use keel_proof::{Directory, Server, ServerId};
-use keel_wire::{FRAME_BYTES, Lane, Message};
+use keel_wire::{Lane, Message};
 use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
 use crate::accept::{Acceptor, Clients, Servers};
-use crate::{Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Wan};
+use crate::{Buffers, Dialled, Endpoint, Frame, Inbox, LinkError, LinkEvent, Meter, Wan};
 
 pub struct Network {
     endpoint: Endpoint,
@@ -22,23 +22,6 @@ pub struct Network {
     clients: Arc<Clients>,
     buffers: Buffers,
     wan: Option<Arc<dyn Wan>>,
-}
-
-/// Limits on the memory of frames, in bytes.
-#[derive(Clone, Copy)]
-pub struct Buffers {
-    /// For the frames that users are sending us. One user, or one server, may have a quarter of this.
-    pub arriving: usize,
-    /// The largest frame that a client may send.
-    pub client_frame: usize,
-    /// For the frames that wait to be written to one lane of one server.
-    pub unsent: usize,
-}
-
-impl Default for Buffers {
-    fn default() -> Self {
-        Self { arriving: 128 << 20, client_frame: FRAME_BYTES, unsent: 128 << 20 }
-    }
 }
 
 impl Network {

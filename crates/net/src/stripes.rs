@@ -5,7 +5,6 @@
 //! stripe is left for a server's small frames, such as those of a state transfer.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use keel_proof::Server;
 use keel_wire::{Lane, Message};
@@ -14,16 +13,10 @@ use parking_lot::Mutex;
 use crate::dial::Stripe;
 use crate::hello::Hello;
 use crate::outbox::Pool;
+use crate::traffic::{LARGE_BYTES, Traffic};
 use crate::{Endpoint, Frame, LinkEvent};
 
 pub(crate) const STRIPES: u8 = 1 + 8;
-
-/// A link starts to use its extra stripes when this many bytes of large frames, in either direction, pass within
-/// one `PERIOD`.
-const WIDEN_BYTES: usize = 4 * 1024 * 1024;
-const LARGE_BYTES: usize = 128 * 1024;
-const PERIOD: Duration = Duration::from_secs(1);
-const WIDE_FOR: Duration = Duration::from_secs(5);
 
 /// A link that this process dials. Dropping it closes its connections.
 pub struct Dialled {
@@ -32,19 +25,6 @@ pub struct Dialled {
     traffic: Arc<Traffic>,
     /// Set on a client's link, where a small request may have a large reply.
     has_replies: bool,
-}
-
-/// A link's recent traffic in large frames, which decides whether the extra stripes are used.
-#[derive(Default)]
-pub(crate) struct Traffic(Mutex<Recent>);
-
-#[derive(Default)]
-struct Recent {
-    since: Option<Instant>,
-    bytes: usize,
-    wide_until: Option<Instant>,
-    turn: usize,
-    quickest_dial: Option<Duration>,
 }
 
 impl Dialled {
@@ -78,7 +58,7 @@ impl Dialled {
     pub fn send_frame(&self, frame: Frame) -> bool {
         self.traffic.count(frame.size());
         let may_be_large = self.has_replies || frame.size() >= LARGE_BYTES;
-        may_be_large.then(|| self.further()).flatten().unwrap_or(&self.stripes[0]).send(frame)
+        may_be_large.then(|| self.extra()).flatten().unwrap_or(&self.stripes[0]).send(frame)
     }
 
     /// Counts as a use: the link is dialled if necessary, and stays open for a while.
@@ -103,41 +83,11 @@ impl Dialled {
 
     /// The extra stripe for the next frame: the connected one with the shortest queue. `None` if the link is not
     /// wide, or no extra stripe is connected yet.
-    fn further(&self) -> Option<&Stripe> {
-        let further = &self.stripes[1..];
-        let turn = (!further.is_empty() && !self.is_down()).then(|| self.traffic.next_turn()).flatten()?;
+    fn extra(&self) -> Option<&Stripe> {
+        let extra = &self.stripes[1..];
+        let turn = (!extra.is_empty() && !self.is_down()).then(|| self.traffic.next_turn()).flatten()?;
         self.stripes.iter().for_each(Stripe::warm);
-        let in_turn = further.iter().cycle().skip(turn % further.len()).take(further.len());
+        let in_turn = extra.iter().cycle().skip(turn % extra.len()).take(extra.len());
         in_turn.filter(|stripe| stripe.is_up()).min_by_key(|stripe| stripe.backlog())
-    }
-}
-
-impl Traffic {
-    pub fn count(&self, bytes: usize) {
-        if bytes < LARGE_BYTES {
-            return;
-        }
-        let (mut recent, now) = (self.0.lock(), Instant::now());
-        if recent.since.is_none_or(|since| now > since + PERIOD) {
-            (recent.since, recent.bytes) = (Some(now), 0);
-        }
-        recent.bytes += bytes;
-        if recent.bytes >= WIDEN_BYTES {
-            recent.wide_until = Some(now + WIDE_FOR);
-        }
-    }
-
-    /// Notes how long a dial took, and returns the shortest dial of any stripe. The extra stripes are dialled while
-    /// the path is busy, so their own times would mislead.
-    pub fn quickest_dial(&self, took: Duration) -> Duration {
-        let quickest = &mut self.0.lock().quickest_dial;
-        *quickest.insert(quickest.unwrap_or(took).min(took))
-    }
-
-    /// A counter that rotates among the extra stripes. `None` while one stripe is enough.
-    fn next_turn(&self) -> Option<usize> {
-        let mut recent = self.0.lock();
-        recent.turn = recent.turn.wrapping_add(1);
-        recent.wide_until.is_some_and(|until| Instant::now() < until).then_some(recent.turn)
     }
 }

@@ -213,7 +213,10 @@ async fn a_crowd_is_accepted_no_faster_than_handshakes_are_made() {
     let (cluster, listener) = Cluster::new();
     let (release, held) = std::sync::mpsc::channel::<()>();
     let (began, is_busy) = tokio::sync::oneshot::channel();
-    crate::bulk_runtime::GREETER.as_ref().unwrap().spawn(async move { (began.send(()), held.recv()) });
+    crate::bulk_runtime::HANDSHAKE_RUNTIME
+        .as_ref()
+        .unwrap()
+        .spawn(async move { (began.send(()), held.recv()) });
     is_busy.await.unwrap();
     let ((server, _), mut crowd) = (cluster.serve(listener, None), Vec::new());
     for _ in 0..3 * crate::accept::ACCEPTS_IN_A_ROW {

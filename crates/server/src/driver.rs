@@ -9,35 +9,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Action, Machine, Now, Part, RareEvent};
+use keel_machine::{Action, Machine, Part, RareEvent};
 
 use crate::mailbox::Mailbox;
 use crate::world::World;
-
-#[derive(Clone, Copy)]
-pub(crate) struct Clock {
-    origin: Instant,
-}
 
 pub(crate) struct Driver {
     part: Part,
     machine: Box<dyn Machine>,
     world: Arc<World>,
     actions: Vec<Action>,
-}
-
-impl Clock {
-    pub fn start() -> Self {
-        Self { origin: Instant::now() }
-    }
-
-    pub fn now(self) -> Now {
-        Now { instant: self.instant(), time: keel_net::now() }
-    }
-
-    pub fn instant(self) -> keel_machine::Instant {
-        keel_machine::Instant(self.origin.elapsed())
-    }
 }
 
 impl Driver {

@@ -22,7 +22,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::coop::consume_budget;
 use tokio::time::{sleep, timeout};
 
-use crate::mailbox::{Letter, Payer};
+use crate::mailbox::{Payer, QueuedMessage};
 use crate::world::World;
 
 /// A signature check takes 12 to 50 µs. It counts as this many of the 128 operations that tokio allows a task
@@ -30,7 +30,7 @@ use crate::world::World;
 const STEPS_PER_CHECK: usize = 4;
 
 /// The largest batch of signatures. A larger one would save little, and hold the thread for longer.
-const TOGETHER: usize = 32;
+const SIGNATURES_A_BATCH: usize = 32;
 
 /// The most messages in a bundle, which is a group of votes or attestations that take a single turn on their part's
 /// thread.
@@ -46,7 +46,7 @@ pub(crate) struct Intake {
     /// network's threads, or of a mailbox, than a single connection does.
     turns: PerKey<(Account, Lane), Mutex<()>>,
     /// The updates whose signatures will be checked as a batch at their connection's next flush.
-    unchecked: parking_lot::Mutex<HashMap<Link, Vec<Letter>>>,
+    unchecked: parking_lot::Mutex<HashMap<Link, Vec<QueuedMessage>>>,
 }
 
 impl Inbox for Intake {
@@ -85,16 +85,16 @@ impl Inbox for Intake {
     }
 
     fn flush(&self, link: Link) {
-        let Some(letters) = self.unchecked.lock().remove(&link) else { return };
+        let Some(batch) = self.unchecked.lock().remove(&link) else { return };
         // Only a bad signature fails this check, and the whole batch came from one connection, so the blame is
         // certain.
         if let Err(why) =
-            self.verifier.preverify(letters.iter().flat_map(|letter| letter.message.users_entries()))
+            self.verifier.preverify(batch.iter().flat_map(|queued| queued.message.users_entries()))
         {
             self.blame(Part::Consensus, Peer::Client(link), why);
         }
         if let Some(mailbox) = self.world.mailboxes.get(Part::Consensus) {
-            mailbox.post_all(letters);
+            mailbox.post_all(batch);
         }
     }
 
@@ -129,11 +129,11 @@ impl Intake {
     }
 
     /// Adds an update to its connection's batch of unchecked signatures.
-    fn gather(&self, link: Link, letter: Letter) {
+    fn gather(&self, link: Link, queued: QueuedMessage) {
         let mut unchecked = self.unchecked.lock();
-        let letters = unchecked.entry(link).or_default();
-        letters.push(letter);
-        if letters.len() >= TOGETHER {
+        let batch = unchecked.entry(link).or_default();
+        batch.push(queued);
+        if batch.len() >= SIGNATURES_A_BATCH {
             drop(unchecked);
             self.flush(link);
         }
@@ -189,7 +189,7 @@ impl Intake {
     }
 
     async fn check_signatures(&self, payer: Payer, entries: &[Entry]) -> Result<(), Invalid> {
-        for entries in entries.chunks(TOGETHER).take(BATCH_ENTRIES / TOGETHER) {
+        for entries in entries.chunks(SIGNATURES_A_BATCH).take(BATCH_ENTRIES / SIGNATURES_A_BATCH) {
             let began = Instant::now();
             let checked = self.verifier.preverify(entries);
             self.world.charge(payer, began.elapsed());

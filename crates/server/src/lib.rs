@@ -5,6 +5,7 @@
 //! The part's thread hands it to the machine (`driver`), and carries out the machine's actions (`world`).
 
 mod balancing;
+mod clock;
 mod config;
 mod driver;
 mod error;
@@ -26,4 +27,5 @@ pub use folder::Folder;
 pub use keel_store::space_under;
 pub use metrics::Metrics;
 pub use process::{exit_with_parent, log_to_stderr, raise_file_limit};
-pub use server::{Hooks, Observe, Server, Wrap};
+pub use server::{Hooks, Server, Wrap};
+pub use world::Observe;

@@ -20,7 +20,7 @@ use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::driver::Clock;
+use crate::clock::Clock;
 
 /// The most that servers, and then clients, get in one run of inputs.
 const SERVER_RUN: Run = Run { messages: 512, time: Duration::from_millis(4) };
@@ -82,33 +82,33 @@ struct Pool {
 #[derive(Default)]
 struct Queues {
     own: Vec<Input>,
-    servers: Lines,
-    clients: Lines,
+    servers: AccountQueues,
+    clients: AccountQueues,
     unhandled: BTreeMap<Link, Unhandled>,
     dropped_reads: u64,
 }
 
-type LineKey = (Account, Lane);
+type QueueKey = (Account, Lane);
 
 /// The queues of all servers, or of all clients: one for each account and lane.
 #[derive(Default)]
-struct Lines {
-    lines: BTreeMap<LineKey, Line>,
+struct AccountQueues {
+    by_account: BTreeMap<QueueKey, AccountQueue>,
     /// Holds each queue once, except the queue that is being handled. A turn costs what the queue's last message
     /// took.
-    turns: GroupFairQueue<LineKey, LineKey, ()>,
+    turns: GroupFairQueue<QueueKey, QueueKey, ()>,
     messages: usize,
 }
 
 #[derive(Default)]
-struct Line {
-    letters: Backlog<Letter>,
+struct AccountQueue {
+    backlog: Backlog<QueuedMessage>,
     bytes: usize,
     /// One for each connection that is paused because this queue is full. Dropping a sender resumes its connection.
     brakes: Vec<oneshot::Sender<()>>,
 }
 
-pub(crate) struct Letter {
+pub(crate) struct QueuedMessage {
     payer: Payer,
     pub message: Message,
     /// The rest of a bundle, which is handled in the same turn.
@@ -163,8 +163,8 @@ impl Mailbox {
 
     /// Queues a message. Returns when the connection may be read again.
     pub async fn post(&self, payer: Payer, message: Message, wire_bytes: usize) {
-        let letter = self.make_room(payer, message, wire_bytes).await;
-        self.post_all([letter]);
+        let queued = self.make_room(payer, message, wire_bytes).await;
+        self.post_all([queued]);
     }
 
     /// As [`Self::post`], for messages of one lane that take a single turn.
@@ -172,13 +172,16 @@ impl Mailbox {
         if !messages.is_empty() {
             let first = messages.remove(0);
             let bytes = wire_bytes + messages.len() * MESSAGE_OVERHEAD_BYTES;
-            self.post_all([Letter { following: messages, ..self.make_room(payer, first, bytes).await }]);
+            self.post_all([QueuedMessage {
+                following: messages,
+                ..self.make_room(payer, first, bytes).await
+            }]);
         }
     }
 
     /// Waits until the account's backlog has shrunk and the message fits in memory. The result holds that memory.
-    pub async fn make_room(&self, payer: Payer, message: Message, wire_bytes: usize) -> Letter {
-        let brake = self.queues.lock().lines_of(payer.peer).brake(payer, message.lane());
+    pub async fn make_room(&self, payer: Payer, message: Message, wire_bytes: usize) -> QueuedMessage {
+        let brake = self.queues.lock().queues_of(payer.peer).brake(payer, message.lane());
         if let Some(brake) = brake {
             let _ = brake.await;
         }
@@ -186,12 +189,12 @@ impl Mailbox {
             if matches!(payer.peer, Peer::Server(_)) { &self.server_memory } else { &self.client_memory };
         let pool = if message.lane() == Lane::Bulk { &pools.bulk } else { &pools.other };
         let memory = pool.take(payer.account, wire_bytes + MESSAGE_OVERHEAD_BYTES).await;
-        Letter { payer, message, following: Vec::new(), memory }
+        QueuedMessage { payer, message, following: Vec::new(), memory }
     }
 
-    pub fn post_all(&self, letters: impl IntoIterator<Item = Letter>) {
+    pub fn post_all(&self, messages: impl IntoIterator<Item = QueuedMessage>) {
         let (now, mut queues) = (self.clock.instant(), self.queues.lock());
-        letters.into_iter().for_each(|letter| queues.push(now, letter));
+        messages.into_iter().for_each(|queued| queues.push(now, queued));
         drop(queues);
         self.wake();
     }
@@ -245,8 +248,8 @@ impl Mailbox {
             handle(input, None);
         }
         count
-            + self.run_lines(|queues| &mut queues.servers, &SERVER_RUN, &mut handle)
-            + self.run_lines(|queues| &mut queues.clients, &CLIENT_RUN, &mut handle)
+            + self.run_queues(|queues| &mut queues.servers, &SERVER_RUN, &mut handle)
+            + self.run_queues(|queues| &mut queues.clients, &CLIENT_RUN, &mut handle)
     }
 
     /// How many reads were dropped as stale since the last call.
@@ -254,30 +257,30 @@ impl Mailbox {
         std::mem::take(&mut self.queues.lock().dropped_reads)
     }
 
-    fn run_lines(
+    fn run_queues(
         &self,
-        lines: fn(&mut Queues) -> &mut Lines,
+        by_account: fn(&mut Queues) -> &mut AccountQueues,
         most: &Run,
         handle: &mut impl FnMut(Input, Option<Payer>) -> Duration,
     ) -> usize {
         let (mut queues, mut count, mut time) = (self.queues.lock(), 0, Duration::ZERO);
-        let waiting = lines(&mut queues).messages.min(most.messages);
+        let waiting = by_account(&mut queues).messages.min(most.messages);
         while count < waiting && time < most.time {
-            let (key, next) = lines(&mut queues).pop(self.clock.instant());
+            let (key, next) = by_account(&mut queues).pop(self.clock.instant());
             let (payer, took) = match next {
-                Next::Handle(Letter { payer, message, following, memory }) => {
+                Next::Handle(QueuedMessage { payer, message, following, memory }) => {
                     MutexGuard::unlocked(&mut queues, || {
                         drop(memory);
                         let handle = |message| handle(Input::Message(payer.peer, message), Some(payer));
                         (payer, std::iter::once(message).chain(following).map(handle).sum())
                     })
                 }
-                Next::Drop(letter) => {
+                Next::Drop(queued) => {
                     queues.dropped_reads += 1;
-                    (letter.payer, Duration::ZERO)
+                    (queued.payer, Duration::ZERO)
                 }
             };
-            lines(&mut queues).give_turn(key, took);
+            by_account(&mut queues).give_turn(key, took);
             queues.handled(payer.peer);
             (count, time) = (count + 1, time + took);
         }
@@ -304,15 +307,15 @@ impl Queues {
         self.own.is_empty() && self.servers.messages == 0 && self.clients.messages == 0
     }
 
-    fn lines_of(&mut self, peer: Peer) -> &mut Lines {
+    fn queues_of(&mut self, peer: Peer) -> &mut AccountQueues {
         if matches!(peer, Peer::Server(_)) { &mut self.servers } else { &mut self.clients }
     }
 
-    fn push(&mut self, now: keel_machine::Instant, letter: Letter) {
-        if let Peer::Client(link) = letter.payer.peer {
+    fn push(&mut self, now: keel_machine::Instant, queued: QueuedMessage) {
+        if let Peer::Client(link) = queued.payer.peer {
             self.unhandled.entry(link).or_default().messages += 1;
         }
-        self.lines_of(letter.payer.peer).push(now, letter);
+        self.queues_of(queued.payer.peer).push(now, queued);
     }
 
     fn handled(&mut self, from: Peer) {
@@ -327,54 +330,56 @@ impl Queues {
     }
 }
 
-impl Lines {
+impl AccountQueues {
     /// `None` unless the payer's queue is full. Otherwise the receiver completes once the queue has shrunk.
     fn brake(&mut self, payer: Payer, lane: Lane) -> Option<oneshot::Receiver<()>> {
-        let line =
-            self.lines.get_mut(&(payer.account, lane)).filter(|line| line.bytes >= payer.most_backlog())?;
+        let queue = self
+            .by_account
+            .get_mut(&(payer.account, lane))
+            .filter(|queue| queue.bytes >= payer.most_backlog())?;
         let (brake, released) = oneshot::channel();
-        line.brakes.push(brake);
+        queue.brakes.push(brake);
         Some(released)
     }
 
-    fn push(&mut self, now: keel_machine::Instant, letter: Letter) {
-        let key = (letter.payer.account, letter.message.lane());
-        if !self.lines.contains_key(&key) {
+    fn push(&mut self, now: keel_machine::Instant, queued: QueuedMessage) {
+        let key = (queued.payer.account, queued.message.lane());
+        if !self.by_account.contains_key(&key) {
             self.give_turn(key, FIRST_TURN);
         }
-        let line = self.lines.entry(key).or_default();
+        let queue = self.by_account.entry(key).or_default();
         self.messages += 1;
-        line.bytes += letter.bytes();
-        let patience = letter.message.patience();
-        line.letters.push(now, letter, patience);
+        queue.bytes += queued.bytes();
+        let patience = queued.message.patience();
+        queue.backlog.push(now, queued, patience);
     }
 
-    fn give_turn(&mut self, (account, lane): LineKey, took: Duration) {
+    fn give_turn(&mut self, (account, lane): QueueKey, took: Duration) {
         self.turns.push_costing((account.group(), lane), (account, lane), (), took.as_nanos() as usize);
     }
 
     /// Takes the next message, of which there must be one. The caller then gives the queue its next turn, so even
     /// an empty queue pays for its last message before it is removed.
-    fn pop(&mut self, now: keel_machine::Instant) -> (LineKey, Next<Letter>) {
+    fn pop(&mut self, now: keel_machine::Instant) -> (QueueKey, Next<QueuedMessage>) {
         loop {
             let (key, ()) = self.turns.pop().expect("a line with a message has a turn");
-            let line = self.lines.get_mut(&key).expect("only a line has a turn");
-            let Some(next) = line.letters.pop(now) else {
-                self.lines.remove(&key);
+            let queue = self.by_account.get_mut(&key).expect("only a line has a turn");
+            let Some(next) = queue.backlog.pop(now) else {
+                self.by_account.remove(&key);
                 continue;
             };
-            let (Next::Handle(letter) | Next::Drop(letter)) = &next;
+            let (Next::Handle(queued) | Next::Drop(queued)) = &next;
             self.messages -= 1;
-            line.bytes -= letter.bytes();
-            if line.bytes < letter.payer.most_backlog() / 2 {
-                line.brakes.clear();
+            queue.bytes -= queued.bytes();
+            if queue.bytes < queued.payer.most_backlog() / 2 {
+                queue.brakes.clear();
             }
             return (key, next);
         }
     }
 }
 
-impl Letter {
+impl QueuedMessage {
     fn bytes(&self) -> usize {
         self.memory[0].as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
     }

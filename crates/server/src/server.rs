@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use keel_machine::admission::Admission;
-use keel_machine::{Context, Event, Input, Machine, Notice, Now, Part, Recovered};
+use keel_machine::{Context, Event, Input, Machine, Now, Part, Recovered};
 use keel_net::{Endpoint, Network, Wan};
 use keel_proof::{Role, Verifier};
 use keel_store::{Completion, Store};
@@ -15,7 +15,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
 use crate::balancing::Balancing;
-use crate::driver::{Clock, Driver};
+use crate::clock::Clock;
+use crate::driver::Driver;
 use crate::intake::Intake;
 use crate::mailbox::Mailboxes;
 use crate::memory::Shares;
@@ -25,11 +26,10 @@ use crate::process::{
 };
 use crate::signer::Signer;
 use crate::workers::Workers;
-use crate::world::World;
+use crate::world::{Observe, World};
 use crate::{Config, Error, Folder, Metrics};
 
 pub type Wrap = Box<dyn Fn(Part, &Context, &Recovered, Box<dyn Machine>) -> Box<dyn Machine>>;
-pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
 
 /// Hooks for the lab's tests. A server in service has none.
 #[derive(Default)]
@@ -207,8 +207,8 @@ fn machine(
         Part::Consensus => Box::new(keel_consensus::Consensus::new(context, recovered, now)),
         Part::Reads => {
             let memory = config.memory(context.directory.servers[&context.me].role);
-            let holder = keel_reads::ReadServer::new(context, recovered, now);
-            Box::new(holder.keeping(memory.blocks).storing_after(memory.unstored_updates))
+            let read_server = keel_reads::ReadServer::new(context, recovered, now);
+            Box::new(read_server.keeping(memory.blocks).storing_after(memory.unstored_updates))
         }
         Part::Chunks => Box::new(keel_chunks::ChunkServer::new(context, now, config.periods())),
     }

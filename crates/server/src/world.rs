@@ -14,12 +14,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use crate::balancing::Balancing;
-use crate::driver::Clock;
+use crate::clock::Clock;
 use crate::mailbox::{Mailboxes, Payer};
 use crate::monitor::MONITOR;
 use crate::signer::Signer;
 use crate::workers::Workers;
-use crate::{Folder, Metrics, Observe};
+use crate::{Folder, Metrics};
+
+pub type Observe = Arc<dyn Fn(&Notice) + Send + Sync>;
 
 /// Everything outside the machines: the network, the disk, the signer, the clock and the mailboxes.
 pub(crate) struct World {

@@ -10,7 +10,7 @@ use keel_machine::admission::Account;
 use keel_proof::PublicKey;
 use parking_lot::RwLock;
 
-use super::{Lease, welcoming};
+use super::connection::{Lease, welcoming};
 use crate::Frame;
 use crate::outbox::{Outbox, Pool};
 use crate::wan::Path;

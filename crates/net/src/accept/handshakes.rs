@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 
-use super::Lease;
+use super::connection::Lease;
 
 /// The most connections in each of the two stages.
 const PLACES: usize = 1024;

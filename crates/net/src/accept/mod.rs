@@ -6,6 +6,7 @@
 
 mod arriving;
 mod clients;
+mod connection;
 mod handshakes;
 mod reader;
 mod turns;
@@ -19,10 +20,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use keel_machine::admission::Account;
 use keel_machine::{Link, Peer};
 use keel_proof::{Directory, PublicKey, ServerId};
-use keel_wire::{FRAME_BYTES, Lane, Message};
+use keel_wire::{FRAME_BYTES, Lane};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -31,17 +31,18 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use self::arriving::Arriving;
 pub(crate) use self::clients::Clients;
+use self::connection::{Lease, answer, welcoming};
 use self::handshakes::Handshakes;
 use self::reader::Reader;
 use self::turns::{Turns, in_turn};
 use crate::dial::{HANDSHAKE, IDLE, unused_for};
-use crate::hello::{GREETING_BYTES, Hello, Welcome};
+use crate::hello::{GREETING_BYTES, Hello};
 use crate::outbox::Outbox;
 use crate::probe_rtt::BbrRestarts;
 use crate::stripes::STRIPES;
 use crate::wan::Path;
 use crate::{
-    Buffers, Endpoint, Frame, LinkError, Meter, Refusal, Wan, bulk_runtime, frame, padding, socket, tls,
+    Buffers, Endpoint, Inbox, LinkError, Meter, Refusal, Wan, bulk_runtime, frame, padding, socket, tls,
 };
 
 /// After this many new connections, accepting waits until the handshake thread has done the work that it has.
@@ -49,44 +50,7 @@ pub(crate) const ACCEPTS_IN_A_ROW: u64 = 32;
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
-/// Where a server's incoming messages go.
-pub trait Inbox: Send + Sync + 'static {
-    /// Delivers one message. Nothing more is read from the connection until this returns. `bytes` is the size on
-    /// the wire.
-    fn deliver(&self, from: Peer, message: Message, bytes: usize) -> impl Future<Output = ()> + Send;
-
-    /// As [`Self::deliver`] for each of these messages, which a server sent in one write.
-    fn deliver_together(
-        &self,
-        from: Peer,
-        messages: Vec<(Message, usize)>,
-    ) -> impl Future<Output = ()> + Send {
-        async move {
-            for (message, bytes) in messages {
-                self.deliver(from, message, bytes).await;
-            }
-        }
-    }
-
-    /// A client's connection has paused, for whatever reason. An inbox that batches messages must now pass them on.
-    fn flush(&self, _: Link) {}
-
-    /// The account that is charged for this peer's connection and frames.
-    fn account(&self, peer: Peer) -> Account {
-        match peer {
-            Peer::Server(server) => Account::Server(server),
-            Peer::Client(_) => Account::Strangers,
-        }
-    }
-
-    /// A client's connection closed, after its last message was delivered.
-    fn gone(&self, link: Link);
-}
-
 type Connection = TlsStream<socket::Stream>;
-
-/// A handle on a connection. Dropping it closes the connection.
-type Lease = oneshot::Sender<Infallible>;
 
 /// The connections that other servers have dialled, by lane and stripe.
 pub(crate) type Servers = Mutex<HashMap<(ServerId, Lane, u8), Lease>>;
@@ -140,7 +104,7 @@ impl<I: Inbox> Acceptor<I> {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         for number in 0_u64.. {
             if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
-                _ = bulk_runtime::run(&bulk_runtime::GREETER, async { Ok(()) }).await;
+                _ = bulk_runtime::run(&bulk_runtime::HANDSHAKE_RUNTIME, async { Ok(()) }).await;
             }
             match listener.accept().await {
                 Ok((stream, address)) => {
@@ -195,7 +159,7 @@ impl<I: Inbox> Acceptor<I> {
             return self.admit(connection, link, hello).await;
         }
         let acceptor = Arc::clone(self);
-        bulk_runtime::run(&bulk_runtime::HAULERS, async move {
+        bulk_runtime::run(&bulk_runtime::BULK_RUNTIME, async move {
             bulk_runtime::adopt(connection.get_mut().0)?;
             acceptor.admit(connection, link, hello).await
         })
@@ -232,11 +196,11 @@ impl<I: Inbox> Acceptor<I> {
                 let Some(outbox) = self.clients.admit(link, path.clone(), lease) else {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
-                let (from, is_further) = (Peer::Client(link), hello.stripe > 0);
+                let (from, is_extra_stripe) = (Peer::Client(link), hello.stripe > 0);
                 let turns = || {
                     let account = self.inbox.account(from);
                     outbox.charge_to(account);
-                    self.turns.of(account, is_further)
+                    self.turns.of(account, is_extra_stripe)
                 };
                 let mut conversation =
                     pin!(self.converse(connection, from, hello.lane, &outbox, path.as_ref()));
@@ -260,7 +224,7 @@ impl<I: Inbox> Acceptor<I> {
     /// frame.
     async fn handshake(&self, stream: TcpStream) -> Result<(Connection, PublicKey, Vec<u8>), LinkError> {
         let (tls, stream) = (self.tls.clone(), stream.into_std()?);
-        bulk_runtime::run(&bulk_runtime::GREETER, async move {
+        bulk_runtime::run(&bulk_runtime::HANDSHAKE_RUNTIME, async move {
             let mut connection = tls.accept(socket::prepare(TcpStream::from_std(stream)?)?).await?;
             let key = tls::peer_key(connection.get_ref().1).ok_or(LinkError::Garbage)?;
             let greeting = frame::read(&mut connection, GREETING_BYTES).await?;
@@ -324,16 +288,6 @@ async fn in_stage<T>(
     };
     stage.lock().leave(from, connection);
     result
-}
-
-fn answer(welcome: Welcome) -> Frame {
-    Frame::of(&welcome).expect("a greeting is small")
-}
-
-/// Puts the welcome first in a new connection's outbox.
-fn welcoming(outbox: Outbox, path: Option<&Path>) -> Outbox {
-    outbox.push(answer(Ok(())), path.and_then(Path::arrival).unwrap_or_else(Instant::now));
-    outbox
 }
 
 async fn refuse(mut connection: Connection, refusal: Refusal) -> LinkError {

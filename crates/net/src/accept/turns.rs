@@ -48,13 +48,13 @@ pub(super) struct Group {
 type Shares = (Arc<Semaphore>, Arc<Group>, Arc<Group>);
 
 impl Turns {
-    pub fn of(&self, account: Account, is_further: bool) -> Shares {
-        let threads = if is_further { bulk_runtime::MOST_THREADS } else { 1 };
+    pub fn of(&self, account: Account, is_extra_stripe: bool) -> Shares {
+        let threads = if is_extra_stripe { bulk_runtime::MOST_THREADS } else { 1 };
         let group = |of, turns: usize| {
             let new = || Group { turns: Semaphore::new(turns * threads), used: Mutex::default() };
-            self.groups.get((of, is_further), new)
+            self.groups.get((of, is_extra_stripe), new)
         };
-        let own = self.accounts.get((account, is_further), || Semaphore::new(threads));
+        let own = self.accounts.get((account, is_extra_stripe), || Semaphore::new(threads));
         (own, group(Some(account.group()), GROUP_TURNS), group(None, CLIENT_TURNS))
     }
 }
