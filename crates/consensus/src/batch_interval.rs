@@ -1,8 +1,9 @@
 //! How far apart a server spaces its blocks and its syncs.
 //!
-//! Each block, and each signature that follows a sync, is work for every member, secondary and client,
-//! however little it holds. Spacing them out costs a save half the spacing. So a server with one busy
-//! ring hardly waits, and one with many keeps its total about constant.
+//! Each block, and each signature that follows a sync, is work for every member, secondary and client, however
+//! little it holds. Spacing them out saves that work, and delays a save by half the spacing on average. The spacing
+//! grows with the number of busy rings. So a server with one busy ring hardly waits, and a server with many keeps
+//! its total rate about constant.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,12 +13,13 @@ use keel_proof::RingId;
 
 const PERIOD: Duration = Duration::from_millis(500);
 
-/// A ring with this many updates in a period would fill nearly every block. One with fewer counts in part.
+/// A ring with this many updates in a period would fill nearly every block, and counts as one busy ring. A ring
+/// with fewer counts as a fraction.
 const BUSY: u32 = 100;
 
 pub(crate) const LEAST_BLOCK_SPACING: Duration = Duration::from_millis(3);
 
-/// For each busy ring, and the least and the most in all.
+/// The spacing for each busy ring, followed by the least and the most spacing.
 const BLOCK_SPACING: [Duration; 3] =
     [Duration::from_micros(1400), LEAST_BLOCK_SPACING, Duration::from_millis(20)];
 const SYNC_SPACING: [Duration; 3] =
@@ -27,7 +29,7 @@ const SYNC_SPACING: [Duration; 3] =
 pub(crate) struct BatchInterval {
     period_start: Instant,
     updates: BTreeMap<RingId, u32>,
-    /// In the last period, in units of one [`BUSY`]th of a ring.
+    /// The number of busy rings in the last period, multiplied by [`BUSY`].
     busy_rings: u32,
 }
 

@@ -1,4 +1,5 @@
-//! What a replica has at hand while it handles one input: the time, the server, and the way out.
+//! The context in which a replica handles one input: the time, the state that all rings share, and the list of
+//! actions.
 
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use crate::wal::record::{Record, ReplicaRecord};
 /// The delay to a server that our directory does not list yet.
 const UNKNOWN_DELAY: Duration = Duration::from_millis(60);
 
+/// A borrowed view of [`Shared`], with the time and the actions.
 pub(crate) struct Ctx<'a> {
     pub now: Now,
     pub context: &'a Context,
@@ -43,6 +45,7 @@ pub(crate) struct Shared {
     fences: Fences,
     pub delay: MeasuredDelay,
     throughput: Throughput,
+    /// The servers that were lately caught lying, in any ring.
     liars: BanList,
     pub batch_interval: BatchInterval,
     pub prefetcher: Prefetcher<Prefetching>,
@@ -83,13 +86,15 @@ impl Shared {
         }
     }
 
+    /// Measures the round trip to a server from its heartbeat.
     pub fn time_echo(&mut self, now: Instant, from: ServerId, echo: Echo) {
         if let Some(delay) = delay_to(&self.context, from) {
             self.delay.hear(now, from, echo, delay * 2);
         }
     }
 
-    /// Notes how late a vote is that was pledged then, and should be sealed by now.
+    /// Measures our own lag from a signature that has just arrived, and that was asked for at `requested`. Two
+    /// syncs and two signatures are expected, since each may wait for one that is under way.
     pub fn time_seal(&mut self, now: Instant, pledged: Instant) {
         self.delay.lag(now, now.since(pledged + (self.context.sign_time + self.context.sync_time) * 2));
     }
@@ -120,13 +125,13 @@ impl Ctx<'_> {
         }
     }
 
-    /// Logs the keys that we have now, and has all earlier ones removed from the disk by the next checkpoints.
+    /// Logs the keys that we have now, and has every earlier key erased from the disk by the next checkpoints.
     pub fn erase_old_keys(&mut self) {
         self.out.push(Action::Write(Write::Shred));
         self.log_key();
     }
 
-    /// Changes the keyring. No new key is offered to a ring until this record is synced.
+    /// Changes the keyring, and logs the change. No new key is offered to a ring until that record is synced.
     pub fn change_keys(&mut self, change: impl FnOnce(&mut Keyring, Hash)) {
         change(&mut self.batch_signer.keys, self.context.entropy);
         self.batch_signer.keys.drop_unused();
@@ -135,7 +140,7 @@ impl Ctx<'_> {
         self.batch_signer.sync_key();
     }
 
-    /// The key that we would bring to a later epoch of this ring.
+    /// The key that we would bring to a later epoch of this ring, with proof that we hold it.
     pub fn offer(&self, ring: RingId) -> OfferedKey {
         OfferedKey::new(self.batch_signer.keys.offer(ring), self.context.identity.public())
     }
@@ -148,6 +153,7 @@ impl Ctx<'_> {
         self.out.push(Action::Notice(Notice::Rare(ring, what)));
     }
 
+    /// Reports a peer that sent something invalid. A server is also remembered as a liar for a while.
     pub fn blame(&mut self, peer: Peer, why: Invalid) {
         if let Peer::Server(server) = peer {
             self.liars.ban(self.now.instant, server, LIAR_BAN);

@@ -1,4 +1,4 @@
-//! Rule F2: a fence also stops a server in the epoch that a handover of the fenced epoch begins.
+//! Rule F2: a fence also stops a server from voting in the epoch that a handover of the fenced epoch begins.
 //!
 //! A liar may hold the certificate of a handover that the fenced members have only prepared. The recovery goes on from
 //! that handover and skips the epoch after it, so nothing may be saved in that epoch either.

@@ -1,4 +1,4 @@
-//! Heartbeats: one message tells a fellow member how we stand in every ring that we share with it.
+//! Heartbeats. One message tells another primary of our progress in every ring that we share with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,7 +27,8 @@ pub(crate) fn send(ctx: &mut Ctx, replicas: &Replicas) {
     }
 }
 
-/// A heartbeat for a ring that we do not know of is how a wiped server finds its later replicas.
+/// Passes a heartbeat to each of its rings. A heartbeat for a ring that we do not know opens a replica, which is
+/// how a server that lost its disk finds the rings that it joined after the founding.
 pub(crate) fn hear(ctx: &mut Ctx, replicas: &mut Replicas, from: ServerId, rings: Vec<Progress>) {
     let mut unknown = None;
     for progress in rings {
@@ -36,7 +37,7 @@ pub(crate) fn hear(ctx: &mut Ctx, replicas: &mut Replicas, from: ServerId, rings
             None => unknown = Some(progress.ring),
         }
     }
-    // The directory does not say how a child ring came to be, but its members do.
+    // The directory cannot prove that a child ring exists, so ask the sender for the ring's epoch chain.
     if let Some(ring) = unknown.filter(|ring| *ring != ring.founded()) {
         let message = ToMember::GetSyncInfo { nonce: Hash::default() };
         let inquiry = ToConsensus::Member { ring, epoch: Epoch(0), message };

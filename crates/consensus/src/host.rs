@@ -1,4 +1,5 @@
-//! The machine: it hands each input to the right replica, and keeps the time for all of them.
+//! The [`Machine`] of the consensus part. It routes each input to one ring's replica, and runs what the rings
+//! share: timers, heartbeats, checkpoints and the signer.
 
 use std::time::Duration;
 
@@ -21,13 +22,15 @@ use crate::signer::keyring::{Keyring, Seeds};
 use crate::wal::checkpoint::Checkpoints;
 use crate::wal::record::Log;
 
-/// How often the timers are looked at.
+/// How often timers are checked.
 const TICK: Duration = Duration::from_millis(50);
 
-/// A tick or a sync this late starts the leaders' clocks afresh. Less only adds to the measured delay.
+/// If a tick or a sync is this late, this server has stalled, and restarts its timers for the leaders (rule L7). A
+/// shorter lag only adds to the measured delay.
 const OWN_STALL: Duration = Duration::from_millis(200);
 
-/// After stepping down, for the requests that came to us to be forwarded and answered.
+/// How long a stopping server stays up after it has stepped down, so that the requests which reached it can be
+/// forwarded and answered.
 const LINGER: Duration = Duration::from_millis(700);
 
 const NOT_HERE: Reply = Reply::Declined(Declined::NotHere(Vec::new()));
@@ -40,15 +43,16 @@ pub struct Consensus {
     next_heartbeat: Instant,
     /// How many of our rings had a backlog at the last poll.
     busy_rings: usize,
-    /// A key was made at this start, and is not yet in the log.
+    /// Whether the voting key was made at this start, because the vote log had none.
     key_is_new: bool,
-    /// Once the server is to stop: when it may, unless it is found to be needed before then.
+    /// Set once the server has been asked to stop: when it may do so. The time is put off while some ring still
+    /// needs the server.
     stop_at: Option<Instant>,
-    /// Whether the log has been brought level with what was recovered.
+    /// Whether [`Self::start`] has run.
     started: bool,
-    /// What recovery pinned, until the first step passes it on.
+    /// The pins that recovery made. They are sent with the first actions.
     pins: Vec<Action>,
-    /// The depot's, for our reports.
+    /// The members that fail storage challenges, as the chunks part last reported. They go into status reports.
     doubts: Vec<Doubt>,
 }
 
@@ -60,7 +64,8 @@ impl Consensus {
             BatchSigner::new(Keyring::new(keys.unwrap_or_else(|| Seeds::fresh(context.entropy))));
         let mut checkpoints = Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]);
         let mut shared = Shared::new(context, batch_signer, fences);
-        // Recovery only repeats what was done before, so its actions are dropped. Pins do not last, though.
+        // Recovery only repeats what was done before the restart, so its actions are dropped. The exception is
+        // pins, which a restart loses.
         let mut pins = Vec::new();
         let replicas = Replicas::recover(
             &mut shared.ctx(now, &mut pins),
@@ -90,7 +95,7 @@ impl Consensus {
         self
     }
 
-    /// Handles a message, once what it needs is in memory.
+    /// Handles a message, after prefetching the map nodes that it needs if the disk is cold.
     fn prefetch_message(&mut self, now: Now, from: Peer, message: ToConsensus, out: &mut Vec<Action>) {
         let ctx = &mut self.shared.ctx(now, out);
         let lookups = match &message {
@@ -110,6 +115,7 @@ impl Consensus {
         self.resume(now, refused, out);
     }
 
+    /// Goes on with work that was set aside for a prefetch.
     fn resume(&mut self, now: Now, work: Option<Prefetching>, out: &mut Vec<Action>) {
         match work {
             Some(Prefetching::Message(from, message)) => self.on_message(now, from, *message, out),
@@ -192,6 +198,8 @@ impl Consensus {
         }
     }
 
+    /// Delivers a statement that has been signed: a vote or VIEW-CHANGE to its replica, and a receipt or
+    /// attestation to the peer that asked.
     fn on_sealed(
         &mut self,
         now: Now,
@@ -221,6 +229,7 @@ impl Consensus {
         }
     }
 
+    /// Casts the commit votes that are now synced and were signed ahead of time (rule D2).
     fn cast_signed_ahead(&mut self, now: Now, out: &mut Vec<Action>) {
         for (pending_signature, batch_signature) in self.shared.batch_signer.release() {
             self.on_sealed(now, pending_signature, batch_signature, out);
@@ -241,7 +250,7 @@ impl Consensus {
         self.checkpoints.tick(ctx, &self.replicas);
         self.replicas.trim_recent_blocks();
         if self.replicas.have_retired(ctx) {
-            // The key could be stolen later, to make an old epoch pass as current.
+            // Erase the keys. If they were stolen later, they could make an old epoch pass for the current one.
             ctx.rare(RingId::CATALOG, RareEvent::ErasedKeyOnRetiring);
             ctx.change_keys(Keyring::replace_all);
         }
@@ -255,7 +264,8 @@ impl Consensus {
         }
     }
 
-    /// A new backlog is announced at once, before the witnesses of the waiting requests forward them all.
+    /// Sends heartbeats if they are due, or if another ring has become busy. A new backlog is announced at once,
+    /// before the witnesses of the waiting requests forward them all.
     fn send_heartbeats(&mut self, now: Now, out: &mut Vec<Action>) {
         let busy_rings = self.replicas.iter().filter(|replica| replica.is_busy(now.instant)).count();
         if std::mem::replace(&mut self.busy_rings, busy_rings) < busy_rings
@@ -272,13 +282,14 @@ impl Consensus {
         self.checkpoints.store_newborn(ctx);
     }
 
+    /// Takes the first actions after a start. Later calls do nothing.
     fn start(&mut self, now: Now, out: &mut Vec<Action>) {
         out.append(&mut self.pins);
         if std::mem::replace(&mut self.started, true) {
             return;
         }
         let ctx = &mut self.shared.ctx(now, out);
-        // The last run may have ended before it had erased one.
+        // The last run may have ended before it had finished erasing a key.
         ctx.erase_old_keys();
         if self.key_is_new {
             ctx.batch_signer.sync_key();

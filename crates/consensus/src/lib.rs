@@ -1,7 +1,8 @@
-//! A primary's part in its rings: chained, pipelined PBFT, with no IO and no clock.
+//! The consensus part of a primary: chained, pipelined PBFT, with no IO and no clock. `docs/protocol.md` states the
+//! numbered rules that the code cites.
 //!
-//! [`Consensus`] is the machine. It holds one `replica` for each ring, and what the rings share: the vote
-//! log (`record`, `checkpoint`), the signer (`batch_signer`, `veil`), and the `heartbeat`s that say who is alive.
+//! [`Consensus`], in `host`, is the machine. It holds one `replica` for each ring, and what the rings share: the
+//! vote log (`wal`), the `signer`, and the `heartbeat`s that show who is alive.
 //!
 //! A replica connects four parts. Each owns its state, returns what should happen, and never calls the replica.
 //!
@@ -12,12 +13,14 @@
 //! | `blocks` | the executed blocks, and those that wait for their parents |
 //! | `pool` | the waiting requests, and the clients that wait for them |
 //!
-//! A save reads forward through these files:
+//! To follow one save, read these files in order:
 //!
-//! `seat/intake` → `seat/propose` → `seat/execute` → `pbft/vote` → `seat/certify`
+//! `replica/intake` → `replica/propose` → `replica/execute` → `pbft/vote` → `signer/batch_signer` →
+//! `replica/certify`
 //!
-//! In `seat/`, `catch_up` fetches what a member missed, and `restart` brings a member back after a restart or a lost
-//! disk. `membership`, `split` and `apply_order` change the ring itself. `offload` has heavy blocks executed on worker threads.
+//! In `replica/`, `catch_up` fetches the blocks that a member missed, and `restart` brings a member back after a
+//! restart or a lost disk. `membership`, `split` and `orders` change the ring itself. `offload` executes heavy
+//! blocks on worker threads.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 

@@ -1,4 +1,4 @@
-//! An exponentially weighted average of some amount a second.
+//! An exponentially weighted moving average of some amount a second.
 
 use std::time::Duration;
 

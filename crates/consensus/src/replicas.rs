@@ -1,6 +1,7 @@
-//! A server's replicas, and how each comes to be opened: from the disk, from the directory, or by a split.
+//! A server's replicas, one for each ring, and how each is opened: from the disk, from the directory, or by a
+//! split.
 //!
-//! A replica is never closed. One whose ring has gone on without us keeps little but its epoch chain.
+//! A replica is never closed. If its ring has gone on without this server, it keeps little but the epoch chain.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -16,7 +17,8 @@ use crate::wal::record::ReplicaRecord;
 pub(crate) struct Replicas(BTreeMap<RingId, Replica>);
 
 impl Replicas {
-    /// Replays each ring's log on top of its checkpoint. `newborn` is as in [`Self::hand_down`].
+    /// Replays each ring's log on top of its checkpoint. The first states of any new child rings are added to
+    /// `newborn`.
     pub fn recover(
         ctx: &mut Ctx,
         snapshots: &[Snapshot],
@@ -26,7 +28,8 @@ impl Replicas {
         let checkpointed = |it: &Snapshot| (it.ring(), Replica::new(ctx, it.epoch_chain.clone(), Some(it)));
         let mut replicas = Self(snapshots.iter().map(checkpointed).collect());
         replicas.open_founded(ctx);
-        // A child ring's log may build on a state that its parent's log leads to.
+        // Replay parents before their children, since a child ring's log may build on a state that its parent's log
+        // leads to.
         let mut logs: Vec<_> =
             logs.into_iter().map(|(ring, log)| (logged_epoch_chain(ctx, ring, &log), ring, log)).collect();
         logs.sort_by_key(|(epoch_chain, ..)| {
@@ -56,12 +59,12 @@ impl Replicas {
         self.0.get_mut(&ring)
     }
 
-    /// Does nothing if we have no replica in this ring.
+    /// Calls `visit` with our replica of this ring, if we have one.
     pub fn visit(&mut self, ring: RingId, visit: impl FnOnce(&mut Replica)) {
         self.0.entry(ring).and_modify(visit);
     }
 
-    /// Our replica in this ring, which is opened now if the directory knows the ring.
+    /// Our replica of this ring. If we have none and the directory knows the ring, one is opened now.
     pub fn open(&mut self, ctx: &mut Ctx, ring: RingId) -> Option<&mut Replica> {
         Some(match self.0.entry(ring) {
             Entry::Occupied(replica) => replica.into_mut(),
@@ -71,6 +74,7 @@ impl Replicas {
         })
     }
 
+    /// Opens a replica of each ring whose founding committee includes this server.
     pub fn open_founded(&mut self, ctx: &mut Ctx) {
         let context = ctx.context;
         for committee in context.directory.rings.values().filter(|it| it.member(context.me).is_ok()) {
@@ -78,7 +82,7 @@ impl Replicas {
         }
     }
 
-    /// Opens a replica in a child ring that we have not heard of, if these epoch changes lead to it.
+    /// Opens a replica of a child ring that we have not heard of, if these epoch changes prove that it exists.
     pub fn open_child_ring(&mut self, ctx: &mut Ctx, ring: RingId, epoch_changes: &[EpochChange]) {
         if let Entry::Vacant(vacant) = self.0.entry(ring)
             && ring != ring.founded()
@@ -88,7 +92,8 @@ impl Replicas {
         }
     }
 
-    /// Gives child rings what their parents' replicas have left for them, and adds their first states to `newborn`.
+    /// Rules S1 and S2: opens the child rings that replicas have learnt of, and gives them their first states.
+    /// Those states are also added to `newborn`, to be checkpointed.
     pub fn hand_down(&mut self, ctx: &mut Ctx, newborn: &mut Vec<Snapshot>) {
         let left = |(ring, replica): (&RingId, &mut Replica)| {
             Some((*ring, replica.take_child_starts())).filter(|(_, it)| !it.is_empty())
@@ -122,7 +127,8 @@ impl Replicas {
         trim_recent(self.iter_mut().map(Replica::chain_mut).collect());
     }
 
-    /// Whether we want no replica, and every ring that knew our present key has gone on without us.
+    /// Whether this server has left for good: it wants a seat in no ring, and every ring that knew its present key
+    /// has gone on without it.
     pub fn have_retired(&self, ctx: &Ctx) -> bool {
         let sat_in = || self.iter().filter(|replica| replica.sat_under_this_key(ctx));
         !self.iter().any(Replica::wants_a_replica)
@@ -131,7 +137,8 @@ impl Replicas {
     }
 }
 
-/// For a child ring, the epoch chain up to its first epoch. Its log replays the rest.
+/// A ring's epoch chain up to its own first epoch. For a child ring, that part comes from its ancestors' epoch
+/// changes in the log. Replaying the log adds the rest.
 fn logged_epoch_chain(ctx: &Ctx, ring: RingId, log: &[ReplicaRecord]) -> Option<EpochChain> {
     let inherited = log.iter().filter_map(|record| match record {
         ReplicaRecord::EpochChange(epoch_change) if epoch_change.ring() != Ok(ring) => {

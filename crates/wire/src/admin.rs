@@ -49,7 +49,8 @@ pub struct SeatReport {
     pub epoch_changes: Vec<EpochChange>,
     /// The certificate of the server's final header.
     pub certificate: Option<Certificate>,
-    /// The highest prepared header of this epoch whose whole chain the server holds. A recovery chooses among these.
+    /// The server's held lock: the highest prepared header of this epoch that it also holds. A recovery chooses
+    /// among these (rule F3).
     pub kept: Option<Arc<QuorumCert>>,
     pub evidence: Vec<Evidence>,
     pub view: View,
@@ -111,7 +112,7 @@ pub struct Copying {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Activity {
     Voting,
-    /// Waiting for the others to say where the ring stands, or fetching the blocks that it missed.
+    /// Waiting for the answers to its SYNC after a start (rule R1), or fetching the blocks that it missed.
     Rejoining,
     /// Copying the ring's state and content.
     Copying,

@@ -1,4 +1,4 @@
-//! Messages to the part of a primary that takes in large content and gives receipts for it.
+//! Messages to the chunks part of a primary, which takes in large content and has receipts signed for it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::{ChunkId, Content, Slice};
@@ -67,7 +67,7 @@ pub enum Transfer {
     Here(Blob),
     Lack,
     /// Says that the chunk will follow. This is sent at once on the lane for small messages, so its delay shows the
-    /// asker how long small messages queue.
+    /// requester how long small messages queue.
     Coming,
     /// From a server that has left the ring: asks the receiver to fetch this chunk of an unfinished upload, before the
     /// sender deletes the chunk.

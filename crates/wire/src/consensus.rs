@@ -1,4 +1,4 @@
-//! Messages to a primary's part in its rings.
+//! Messages to the consensus part of a primary. `docs/protocol.md` describes those between members.
 
 use std::sync::Arc;
 
@@ -18,18 +18,19 @@ pub enum ToConsensus {
     /// From a client: answer once this request has a certified outcome. With `early`, also send the
     /// commit vote as it is cast, so that a client with no member nearby can assemble the certificate.
     Await { reply_to: ReplyTo, request: RequestKey, early: bool },
-    /// From a server with fresh reads waiting: attest your position under this nonce.
+    /// From a server with fresh reads waiting: sign the position of your lock together with this nonce (rule Q3).
     Attest { ring: RingId, nonce: Hash },
     /// From another member.
     Member { ring: RingId, epoch: Epoch, message: ToMember },
-    /// From another primary, many times a second: it is alive, and stands here in the rings they share.
+    /// From another primary, ten times a second: the sender is alive, and this is its progress in the rings that we
+    /// share.
     Heartbeat(Vec<Progress>, Echo),
     /// From an operator: report on your seats.
     GetStatus(Tag),
     /// From an operator: carry out this proven order, and report on that seat.
     AdminOrder(Tag, Box<Instruction>),
-    /// From a client: answer as for `Await`, and if you lack this author's request, say whether you have room for it.
-    /// A retry takes this form, so that content is never sent again unasked.
+    /// From a client: answer as for `Await`, and if you lack this author's request, say whether you have room for
+    /// it. A retry takes this form, so that content is sent again only when a member asks for it.
     Offer { reply_to: ReplyTo, request: RequestKey, author: PublicKey },
 }
 
@@ -41,6 +42,7 @@ pub enum Intent {
     Witness(SiteId),
 }
 
+/// Where to send the answer to a client's request, and which ring the request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplyTo {
     pub tag: Tag,
@@ -58,52 +60,58 @@ pub struct Update {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToMember {
-    /// Unsigned: the link vouches for it.
+    /// PROPOSE, which is PBFT's PRE-PREPARE. It is unsigned, since the link authenticates the leader.
     Propose {
         view: View,
         full_block: FullBlock,
     },
+    /// PREPARE or COMMIT.
     Vote(Vote),
-    /// `guaranteed`: the sender times the leader on it whatever the load.
+    /// A client's request, passed on to the leader or relayed to another member. With `guaranteed`, the sender
+    /// times the leader on it whatever the load (rule L2).
     Forward {
         update: Update,
         guaranteed: bool,
     },
-    /// "I would rather be in this view." The sender keeps voting.
+    /// COMPLAIN: the sender would rather be in this view. It goes on voting in the present one.
     Complain(View),
+    /// VIEW-CHANGE, with the proof of the lock that it names.
     ViewChange {
         signed: ViewChange,
         lock: Option<Arc<QuorumCert>>,
     },
+    /// NEW-VIEW, from the view's leader.
     NewView(NewView),
     /// Asks for the block with this header, and its ancestors higher than `above`.
     Fetch {
         header: Hash,
         above: Height,
     },
-    /// Newest first. Empty if the sender does not hold the block.
+    /// The answer to `Fetch`, newest block first. Empty if the sender does not hold the block.
     Fetched {
         header: Hash,
         full_blocks: Vec<FullBlock>,
     },
-    /// Asks for a `SyncInfo`.
+    /// SYNC: asks for a `SyncInfo`.
     GetSyncInfo {
         nonce: Hash,
     },
     SyncInfo(Box<SyncInfo>),
-    /// The votes that the sender has for one position, which are not all for one header.
+    /// Other members' votes, to be checked for lies (rule A1): the disputed votes at one position, or the commit
+    /// votes of the sender's last certificate.
     RelayedVotes(Vec<(ServerId, Vote)>),
     Evidence(Box<Evidence>),
     /// To the leader: the sender holds these requests, and has not seen them proposed.
     Have(Vec<RequestKey>),
-    /// From the leader: forward these requests, which it lacks and has room for.
+    /// From the leader: forward these requests, which the leader lacks and has room for.
     Wanted(Vec<RequestKey>),
     /// Asks for the final blocks higher than `above`, to about the height `up_to`.
     FetchRange {
         above: Height,
         up_to: Height,
     },
-    /// Oldest first, with the certificate of the last. Empty if the sender does not have the first.
+    /// The answer to `FetchRange`, oldest block first, with the certificate of the last. Empty if the sender does
+    /// not have the first block.
     Range {
         above: Height,
         full_blocks: Vec<FullBlock>,
@@ -111,7 +119,8 @@ pub enum ToMember {
     },
 }
 
-/// A block, with one blob for each entry: its inline content, or empty if it has none or was not saved.
+/// A block with its inline content. There is one blob for each entry, which is empty if the entry has no inline
+/// content or was not saved.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FullBlock {
     pub block: Arc<Block>,
@@ -141,43 +150,47 @@ pub struct NewView {
     pub base: Option<Arc<QuorumCert>>,
 }
 
-/// All that a member can prove about where its ring stands.
+/// The answer to a SYNC: everything that a member can prove about its ring's progress.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SyncInfo {
     pub nonce: Hash,
-    /// From the asker's epoch on.
+    /// The epoch changes from the requester's epoch on.
     pub epoch_changes: Vec<EpochChange>,
     pub certificate: Option<Certificate>,
     pub lock: Option<Arc<QuorumCert>>,
-    /// The asker's own latest votes and view change, which show it a disk that was rolled back.
+    /// The requester's own latest votes and VIEW-CHANGE, from which it can tell that its disk was rolled back (rule
+    /// R2).
     pub your_votes: Vec<Vote>,
     pub your_view_change: Option<ViewChange>,
 }
 
-/// A member's own word, used only to decide whom to ask for proof.
+/// A member's progress in one ring, as its heartbeat states it. Nothing here is proven, so it affects only
+/// liveness, and when a leaver deletes its copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
     pub ring: RingId,
     pub epoch: Epoch,
     pub view: View,
     pub certified: Height,
-    /// Whether it is caught up and voting, and so fit to lead.
+    /// Whether the member is caught up and voting, and so fit to lead.
     pub fit: bool,
-    /// It leads, and has more requests than it can propose.
+    /// Whether the member leads, and has more requests than it can propose.
     pub busy: bool,
-    /// Its link has lately been too narrow for what it had to propose, in this ring or another.
+    /// Whether the member's link has lately been too narrow for its proposals, in this ring or another.
     pub link_is_full: bool,
-    /// The delay that it measures, and so allows the leader on each save.
+    /// The delay that the member measures, and so allows the leader on each save (rule L4).
     pub delay_ms: u16,
-    /// It has synced the content of every version that was saved before this epoch.
+    /// The member has synced the content of every version that was saved before this epoch (rule M3).
     pub stocked: Option<Epoch>,
 }
 
-/// Lets two servers time their round trip by their heartbeats. Each clock counts microseconds from any moment.
+/// Clock readings with which two servers time their round trip by their heartbeats. Each clock counts microseconds
+/// from an arbitrary moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Echo {
+    /// The sender's clock.
     pub mine: u64,
-    /// The receiver's last reading, plus the time since it came.
+    /// The last reading that the sender got from the receiver, plus the time since it arrived.
     pub yours: Option<u64>,
 }
 

@@ -28,7 +28,7 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 pub const FRAME_BYTES: usize = 8 * 1024 * 1024;
 
-/// Sorted by who handles it.
+/// Any message, sorted by the part of a server that handles it. Replies go to clients.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Consensus(ToConsensus),
@@ -37,7 +37,7 @@ pub enum Message {
     Reply(Tag, Reply),
 }
 
-/// Chosen by a client to match replies to what it asked.
+/// A number that the sender of a request chooses, to match the reply to the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Tag(pub u64);
 
@@ -73,7 +73,7 @@ impl Message {
         }
     }
 
-    /// The chunk in which its encoding ends, if it is of a kind that passes large files on.
+    /// The chunk at the very end of the message's encoding, if the message is of a kind that carries large files.
     pub fn trailing_chunk(&self) -> Option<&Blob> {
         match self {
             Self::Reply(_, Reply::Slice(Slice(bytes)))
@@ -100,7 +100,7 @@ impl Message {
         }
     }
 
-    /// How long the message may wait for its turn, if its sender loses interest after a while.
+    /// How long the message may wait to be handled, if its sender stops waiting after a while.
     pub fn patience(&self) -> Option<Duration> {
         let Self::Reads(ToReads::Read(read)) = self else { return None };
         Some(Duration::from_millis(read.patience_ms.into()))

@@ -14,11 +14,11 @@ const MOST_NODES: usize = u8::MAX as usize;
 const MOST_NODES_IN_A_PROOF: usize = 32;
 const MOST_NODE_BYTES: usize = 8 * 1024;
 
-/// For askers that know the certificate's epoch.
+/// Several answers under one certificate, for a client that already knows the certificate's epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Outcomes {
     pub certificate: Certificate,
-    /// Each node once.
+    /// The nodes of all the proofs, each only once.
     pub nodes: Proof,
     /// For each answer, the place in `nodes` of each node of its proof.
     pub proofs: Vec<(Tag, Vec<u8>)>,
@@ -52,7 +52,8 @@ impl Outcomes {
 
     /// A node that is not there, or is beyond a limit, is left out. That proof then fails.
     pub fn answers(&self) -> impl Iterator<Item = (Tag, Answer)> {
-        // The nodes of a decoded reply share one buffer, which a liar could pad. A program may keep an answer for long.
+        // Copy each node. The nodes of a decoded reply share one buffer, which a liar could pad, and a program may
+        // keep an answer for a long time.
         let copy = |node: &Blob| (node.len() <= MOST_NODE_BYTES).then(|| Blob::from(node.to_vec()));
         let nodes = Vec::from_iter(self.nodes.0.iter().take(MOST_NODES).map(copy));
         self.proofs.iter().take(MOST_ANSWERS).map(move |(tag, places)| {

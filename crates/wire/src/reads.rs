@@ -1,4 +1,4 @@
-//! Messages to the part of a server, primary or secondary, that holds certified state and serves it.
+//! Messages to the reads part of a server, primary or secondary, which holds certified state and serves it.
 
 use std::sync::Arc;
 
@@ -80,7 +80,7 @@ pub struct Span {
     pub end: u64,
 }
 
-/// Between two servers that hold one ring's state. Neither believes the other.
+/// A message between two servers that hold one ring's state. Neither trusts the other.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToMirror {
     /// Asks the receiver to push its new blocks to the sender for a while longer. `held` is the sender's height. With

@@ -35,6 +35,7 @@ pub enum Reply {
         held: Vec<Hash>,
         lacking: Vec<Hash>,
     },
+    /// The receipt that an upload asked for.
     Receipt(Receipt),
     Declined(Declined),
     /// To an operator.
@@ -42,7 +43,7 @@ pub enum Reply {
     Holdings(crate::admin::Holdings),
     /// To a plain read of one version: an answer without the parts that the read named as held.
     Abridged {
-        /// `None` for the held one.
+        /// `None` if the answer is under the certificate that the client holds.
         certificate: Option<Certificate>,
         proof: Proof,
         slice: Option<Slice>,
@@ -53,12 +54,12 @@ pub enum Reply {
     Outcomes(Outcomes),
 }
 
-/// One server's word for why it gives no answer. It is never an outcome.
+/// A server's reason for giving no answer. It is not proven, and is never a request's outcome.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Declined {
     #[error("is busy")]
     Busy,
-    /// With the time of the newest header that it holds.
+    /// With the time of the newest header that the server holds.
     #[error("is behind the ring")]
     Behind(Option<Time>),
     #[error("cannot reach a quorum of the ring")]
@@ -71,13 +72,13 @@ pub enum Declined {
     Full,
     #[error("says that you may not write to this project")]
     NotWriter,
-    /// With the epoch that it judged in.
+    /// With the epoch in which the server checked the request.
     #[error("says that the request is invalid: {1}")]
     Invalid(Epoch, String),
-    /// To an offer: the sender has room for the update.
+    /// In answer to an `Offer`: the sender does not have the update, and has room for it.
     #[error("has not been sent the update")]
     Lacking,
-    /// From the leader or a witness, which has kept the update: the leader has a backlog, by its own word.
+    /// From the leader or a witness, which has kept the update: the leader says that it has a backlog.
     #[error("says that the leader is busy")]
     LeaderIsBusy,
 }

@@ -1,8 +1,9 @@
-//! The valid requests that a member holds and has not yet seen certified.
+//! The pool: the valid requests that a member holds and has not yet seen certified.
 //!
-//! The leader takes them from a fair queue, so a flood delays only its own user. The pool is bounded, and when it is
-//! under pressure the users who hold most of it are turned away first. An owner can make any number of users, so the
-//! queue and its room are shared among [sponsors](KnownUser::sponsor) first.
+//! The leader takes requests from a fair queue, so a flood delays only the user who sends it. The pool is bounded,
+//! and when it fills up, the users who hold most of it are turned away first. An owner can make any number of
+//! users, so the queue and its room are divided among [sponsors](KnownUser::sponsor) first, and then among each
+//! sponsor's users.
 
 pub(crate) mod pacer;
 pub(crate) mod waiters;
@@ -19,41 +20,44 @@ use keel_wire::consensus::Update;
 
 const POOL_BYTES: usize = 96 * 1024 * 1024;
 
-/// What a request costs in memory beside its encoding.
+/// The memory that a request takes beyond its encoding.
 const OVERHEAD_BYTES: usize = 2048;
 
-/// Requests waiting for the leader, beyond which it says "busy" to users above their share. A request that is turned
-/// away has cost its bytes and its signature for nothing, so the queue has room for the backlog of a short outage.
+/// The length of the leader's queue beyond which it turns away users who are over their share. A request that is
+/// turned away has cost its bytes and its signature check for nothing, so the queue is long enough for the backlog
+/// of a short outage.
 const QUEUE: usize = 4096;
 
-/// A leader that gives up the lead sends its queue ahead only if the queue is shorter than this.
+/// A leader that gives up the lead sends its queue to the next leader only if the queue is shorter than this.
 const LONG_QUEUE: usize = 256;
 
 /// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
 const HEAVY: usize = 256 * ENTRY_WEIGHT;
 
-/// A member guarantees at most this many requests of one account at a time.
+/// A member guarantees at most this many requests of one account at a time (rule L2).
 const GUARANTEED_EACH: usize = 2;
 
-/// The weight of requests that can only be refused, beyond those that are guaranteed.
+/// The most weight of [`Account::Strangers`] in the pool, apart from guaranteed requests.
 const STRANGERS_WEIGHT: usize = 128 * ENTRY_WEIGHT;
 
 /// Whose share of the ring a request uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Account {
     User(KnownUser),
-    /// All who carry a decision of the administrators that has yet to take effect here.
+    /// Any request that carries a decision of the administrators which has not taken effect in this ring yet.
     Administrators,
-    /// All who have no rights here and whose requests change nothing. Keys are free, so they have one share together.
+    /// Any request that changes nothing, from an author who has no rights here. Anyone can make keys, so all such
+    /// authors share one account.
     Strangers,
 }
 
-/// How a member times the leader on a request that it forwards.
+/// What a member demands of the leader for a request that it forwards.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Class {
-    /// Whatever the load. There are few of these, and the leader proposes them first.
+    /// The leader must certify it in time whatever the load. There are few such requests, and the leader proposes
+    /// them first.
     Guaranteed,
-    /// Unless the leader is working hard.
+    /// The leader must certify it in time unless the leader is working hard (rule L5).
     BestEffort,
 }
 
@@ -63,13 +67,13 @@ pub(crate) struct Pending {
     pub weight: usize,
     /// The size of the request and its content when encoded.
     pub wire_bytes: usize,
-    /// Since when we have been timing the present leader on it.
+    /// When we began to time the present leader on this request.
     pub forwarded: Option<Instant>,
-    /// Whether we have sent the present leader its content.
+    /// Whether we have sent the request's content to the present leader.
     is_sent: bool,
     /// The member that has guaranteed this request: we ourselves, or if we lead, a member that forwarded it.
     guarantor: Option<ServerId>,
-    /// Whether it waits for us to propose it.
+    /// Whether we lead, and the request waits to be proposed.
     is_queued: bool,
 }
 
@@ -77,17 +81,20 @@ pub(crate) struct Pending {
 pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Pending>,
     bytes: usize,
-    /// By [group](Account::group).
+    /// The weight in the pool of each [group](Account::group).
     weights: BTreeMap<Account, usize>,
-    /// The weight that each member has guaranteed, and how many guaranteed requests each account has.
+    /// The weight that each member has guaranteed.
     guaranteed_by: BTreeMap<ServerId, usize>,
+    /// How many guaranteed requests each account has.
     guaranteed_to: BTreeMap<Account, usize>,
-    /// What waits to be proposed, if we lead. A guaranteed request is in both queues.
+    /// The requests that wait to be proposed, if we lead.
     queue: GroupFairQueue<Account, Account, RequestKey>,
+    /// The guaranteed requests among them, which go first. They stay in `queue` too.
     urgent: VecDeque<RequestKey>,
-    /// The requests that we hold as their witness, and when to forward each unless it is proposed.
+    /// The requests that we hold as their witness (rule L1), by the time at which to forward each if it has not
+    /// been proposed.
     held: BTreeSet<(Instant, RequestKey)>,
-    /// The requests that we are about to name to the leader, in one message.
+    /// The requests whose ids we are about to send to the leader, in one message.
     pub unannounced: Vec<RequestKey>,
 }
 
@@ -101,7 +108,7 @@ impl Account {
 }
 
 impl Pending {
-    /// Whether a leader is obliged to take this request, wherever its clock stands within the tolerance.
+    /// Whether an honest leader must accept this request: it is valid at any time that the leader's clock may show.
     pub fn is_owed(&self, rules: &Rules, time: Time) -> bool {
         let times = [time - CLOCK_TOLERANCE * 2, time + CLOCK_TOLERANCE];
         times.iter().all(|at| rules.admit(&self.update.entry, *at).is_ok())
@@ -125,8 +132,8 @@ impl Pool {
         self.requests.keys().copied().collect()
     }
 
-    /// A full queue still has room for a user who holds little of it, and beyond that for a group that holds little.
-    /// An eighth of the pool is kept for guaranteed requests.
+    /// Whether the pool can take a request. A full queue still has room for a user who holds little of it, and
+    /// beyond that for a group that holds little. An eighth of the pool is reserved for guaranteed requests.
     pub fn has_room(&self, account: &Account, class: Class) -> bool {
         if class == Class::Guaranteed {
             return self.bytes < POOL_BYTES;
@@ -142,7 +149,8 @@ impl Pool {
             || is_light_group && queued < 3 * QUEUE && self.bytes < POOL_BYTES * 7 / 8
     }
 
-    /// The account of a user of whom we know only the key. It has its sponsor only if the user has something queued.
+    /// The account of an author of whom we know only the key. The sponsor is known only if the author has something
+    /// queued.
     pub fn account_of_author(&self, author: PublicKey) -> Account {
         let under = |sponsor| Account::User(KnownUser { key: author, sponsor });
         let queued = self.queue.iter().find_map(|(group, users)| match group {
@@ -188,7 +196,7 @@ impl Pool {
         }
     }
 
-    /// Forgets the queues and the guarantees, for a new leader.
+    /// Forgets the queues, the guarantees and what was forwarded, because there is a new leader.
     pub fn reset(&mut self) {
         for pending in self.requests.values_mut() {
             pending.forwarded = None;
@@ -208,14 +216,15 @@ impl Pool {
         self.requests.entry(*request).and_modify(|pending| pending.forwarded = Some(now));
     }
 
-    /// The leader may have turned the request away, so its content may be sent again too.
+    /// Lets a best-effort request be forwarded again. The leader may have turned it away, so its content may be
+    /// sent again too.
     pub fn mark_not_forwarded(&mut self, request: &RequestKey) {
         if let Some(pending) = self.requests.get_mut(request).filter(|pending| !pending.is_guaranteed()) {
             (pending.forwarded, pending.is_sent) = (None, false);
         }
     }
 
-    /// `None` if the request is gone, or was sent before.
+    /// Records that the content is being sent to the leader. `None` if the request is gone, or was sent before.
     pub fn mark_sent(&mut self, request: &RequestKey) -> Option<&Pending> {
         let pending = self.requests.get_mut(request).filter(|pending| !pending.is_sent)?;
         pending.is_sent = true;
@@ -253,6 +262,8 @@ impl Pool {
         self.queue.push_costing(pending.account.group(), pending.account, request, pending.weight);
     }
 
+    /// The next request to propose: a guaranteed request first, and otherwise the next in the fair queue. Heavy
+    /// users are skipped unless `with_heavy` is set.
     pub fn dequeue(&mut self, with_heavy: bool) -> Option<RequestKey> {
         let is_eligible =
             |group: &Account| with_heavy || self.weights.get(group).is_none_or(|weight| *weight < HEAVY);
@@ -289,6 +300,7 @@ impl Pool {
         self.queue.len() >= LONG_QUEUE
     }
 
+    /// Holds a request as its witness, until it is time to forward it.
     pub fn hold(&mut self, request: RequestKey, until: Instant) {
         self.held.insert((until, request));
     }
@@ -297,13 +309,14 @@ impl Pool {
         self.held.first().map(|(until, _)| *until)
     }
 
+    /// Returns a held request whose time has come.
     pub fn release(&mut self, now: Instant) -> Option<RequestKey> {
         self.next_release().filter(|until| *until <= now)?;
         self.held.pop_first().map(|(_, request)| request)
     }
 }
 
-/// Leaves no zero behind, so that the map is no larger than the pool.
+/// Subtracts from a total, and removes the entry at zero so that the map stays no larger than the pool.
 fn subtract<Key: Ord>(totals: &mut BTreeMap<Key, usize>, key: Key, amount: usize) {
     let total = totals.remove(&key).unwrap_or(amount) - amount;
     if total > 0 {

@@ -1,4 +1,4 @@
-//! The rate at which a server sends proposals, over all the rings that it leads.
+//! The pacer: the rate at which a server sends proposals, over all the rings that it leads (rule L3).
 //!
 //! A link's buffer holds perhaps 50 ms of traffic. A leader that sends faster than its link loses packets on every
 //! connection, votes and other rings included, and each loss costs a round trip. So the pacer spaces the blocks, and
@@ -227,7 +227,7 @@ mod tests {
     }
 
     #[test]
-    fn other_traffic_that_keeps_a_queue_sync_info_does_not_starve_proposals() {
+    fn other_traffic_that_keeps_a_standing_queue_does_not_starve_proposals() {
         assert!(behind_a_link(60e6, Duration::from_millis(40)).0 > 0.45 * 60e6);
     }
 

@@ -1,4 +1,4 @@
-//! The clients that are waiting to hear of a request's outcome.
+//! The clients that are waiting for a request's outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,14 +6,14 @@ use keel_machine::Link;
 use keel_proof::{RequestKey, Time};
 use keel_wire::consensus::ReplyTo;
 
-/// When there are this many, the connection with the most loses its own. A client asks again anyway.
+/// At this many waiters, those of the connection with the most are dropped. That client will ask again.
 const WAITERS: usize = 50_000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Waiter {
     pub link: Link,
     pub reply_to: ReplyTo,
-    /// It wants our commit vote too.
+    /// Whether the client also wants our commit vote as soon as it is cast, to assemble the certificate itself.
     pub early: bool,
 }
 

@@ -1,9 +1,10 @@
-//! How much weight a leader may have in flight. The window follows the time that blocks take, as in FAST TCP.
+//! The window: how much weight a leader may have in flight. It follows the time that blocks take, as in FAST TCP.
 //!
-//! The [pacer](super::pacer) keeps the leader within its link, and the window keeps it within the members' processors
-//! and disks. More would only queue in the members, where every user and every vote waits alike, and the leader looks
-//! slow. So the leader aims for blocks to take a *target* time, which is inside its members' deadline. Overload then
-//! queues in the pool, where users have fair shares, and beyond that at the clients.
+//! The [pacer](super::pacer) keeps the leader within the capacity of its link, and the window keeps it within that
+//! of the members' processors and disks. Any more would only queue inside the members, where every user and every
+//! vote waits alike, and would make the leader look slow. So the leader aims for blocks to take a *target* time,
+//! which is within its members' deadline. An overload then queues in the pool, where users have fair shares, and
+//! beyond that at the clients.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,21 +16,22 @@ use keel_proof::Height;
 const LEAST: usize = 128 * 1024;
 const MOST: usize = 128 * 1024 * 1024;
 
-/// At the start of a view: room for a burst of 250 saves of 4 KiB.
+/// The size at the start of a view: room for a burst of 250 saves of 4 KiB.
 const FIRST: usize = 3 * 1024 * 1024;
 
 /// The queueing that the window aims for. It leaves most of the members' slack for mistakes.
 pub(crate) const QUEUEING: Duration = Duration::from_millis(30);
 
-/// How much the window grows in a round trip that meets no queue. When it finds the limit, it overshoots by as much.
+/// The factor by which the window grows in a round trip that meets no queue. When it reaches the limit, it
+/// overshoots by this factor too.
 const GROWTH: f64 = 2.0;
 
 pub(crate) struct Window {
     size: usize,
     blocks: VecDeque<InFlight>,
     weight: usize,
-    /// What a block takes when none of our own work is queued ahead of it. If that is more than the members allow,
-    /// a smaller window would not help.
+    /// How long a block takes when none of our own work is queued ahead of it. If that is more than the members
+    /// allow, a smaller window would not help.
     quickest: Option<Duration>,
 }
 
@@ -61,13 +63,15 @@ impl Window {
         });
     }
 
-    /// `expected` is what the members allow a block before any slack.
+    /// Adjusts the size for the blocks up to this height. `expected` is the time that the members allow a block,
+    /// before any slack.
     pub fn on_certified(&mut self, now: Instant, height: Height, expected: Duration) {
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
             self.weight -= block.weight;
             let took = now.since(block.proposed);
             self.learn_quickest(took, expected);
-            // Each block moves the size by its share, so a round trip's blocks move it all the way.
+            // Each block moves the size by its share of the load, so the blocks of one round trip move it all the
+            // way.
             let (size, wanted) = (self.size as f64, self.wanted_size(&block, took, expected) as f64);
             let share = block.weight as f64 / block.load.max(1) as f64;
             self.size = ((size + (wanted - size) * share) as usize).clamp(LEAST, MOST);
@@ -77,7 +81,7 @@ impl Window {
     fn wanted_size(&self, block: &InFlight, took: Duration, expected: Duration) -> usize {
         let scaled = |factor: f64| (block.load as f64 * factor) as usize;
         let target = self.target(expected);
-        // This much of the load would have taken the target time.
+        // This multiple of the load would have taken the target time.
         let headroom = target.div_duration_f64(took).clamp(0.5, GROWTH);
         if took <= target {
             let met_no_queue = self.quickest.is_some_and(|quickest| took <= quickest + QUEUEING / 2);
@@ -90,7 +94,8 @@ impl Window {
         }
     }
 
-    /// The figure rises only while the window is as small as it can be, and then by little, in case of a hiccup.
+    /// Updates `quickest`. It rises only while the window is at its smallest, and then only a little at a time, in
+    /// case the delay was a brief stall.
     fn learn_quickest(&mut self, took: Duration, expected: Duration) {
         let rise = if self.size == LEAST { QUEUEING } else { Duration::ZERO };
         self.quickest = Some(took.min(self.quickest.unwrap_or(expected) + rise));
@@ -105,7 +110,7 @@ impl Window {
         self.blocks.len()
     }
 
-    /// When the oldest block in flight becomes late, unless it is above this height.
+    /// When the oldest block in flight becomes late. `None` if there is no such block at or below `up_to`.
     pub fn late_from(&self, expected: Duration, up_to: Height) -> Option<Instant> {
         let oldest = self.blocks.front().filter(|oldest| oldest.height <= up_to)?;
         Some(oldest.proposed + self.target(expected))

@@ -107,7 +107,7 @@ impl EpochChain {
 
     /// The newest committee known.
     pub fn committee(&self) -> &Arc<Committee> {
-        self.committees.last().expect("a lineage starts with its founders")
+        self.committees.last().expect("an epoch chain starts with its founders")
     }
 
     pub fn ring(&self) -> RingId {
