@@ -1,4 +1,4 @@
-//! Many seeds, on all cores.
+//! Runs the storms of many seeds in parallel, and summarises the results.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,17 +11,18 @@ use keel_machine::RareEvent;
 
 use crate::{Detail, Faults, Report, Violation, storm};
 
+/// The combined results of a batch of storms.
 #[derive(Default)]
 pub struct Summary {
     pub failures: BTreeMap<u64, Violation>,
     /// In how many seeds each rare path was taken.
     pub rare: BTreeMap<RareEvent, u64>,
     pub updates: usize,
-    /// With their seeds.
+    /// How long each storm took to save again after its faults ended, with the storm's seed.
     recoveries: Vec<(Duration, u64)>,
 }
 
-/// Calls `failed` as soon as a seed fails.
+/// Runs one storm for each seed, on `threads` threads. Calls `failed` as soon as a seed fails.
 pub fn batch(
     seeds: Range<u64>,
     faults: Faults,

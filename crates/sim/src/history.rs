@@ -1,4 +1,4 @@
-//! What users asked and what they were told: all that most checkers look at.
+//! The record of what users asked and what they were told. Most checkers look at nothing else.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -7,17 +7,18 @@ use keel_client::core::{Recency, SignedUpdate};
 use keel_client::{Certified, Error};
 use keel_proof::{Blob, Condition, Found, Key, Op, Outcome, ProjectId, VersionNumber};
 
+/// An operation that a user invokes.
 #[derive(Clone, Debug)]
 pub enum Ask {
     Save(Key, Blob, Condition),
     Delete(Key, Condition),
-    /// Any update that is not of a file.
+    /// Any other update, such as a change of rights or an administrators' order.
     Administer(Key, Op),
     /// Submits an earlier call's signed request again.
     Retry(CallId),
-    /// Asks what became of an earlier call's request.
+    /// Queries the outcome of an earlier call's request, without submitting the request again.
     Recall(CallId),
-    /// The latest version, unless one is named.
+    /// Reads a range of bytes of the given version, or else of the latest.
     Read {
         key: Key,
         version: Option<VersionNumber>,
@@ -28,28 +29,31 @@ pub enum Ask {
     List(ProjectId, Recency),
 }
 
+/// The verified answer to a successful call.
 #[derive(Clone, Debug)]
 pub enum Told {
     Outcome(Certified<Outcome>),
-    /// With the bytes of the range, if a file was read.
+    /// The answer to a query, with the requested bytes if a file was read.
     Found(Certified<Found>, Blob),
 }
 
+/// An index into [`History::calls`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallId(pub usize);
 
-/// Ordered exactly, even within one instant.
+/// A point in simulated time. `order` breaks ties, so all moments are totally ordered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment {
     pub at: Duration,
     order: u64,
 }
 
+/// One operation of one user, from its start to its result.
 #[derive(Debug)]
 pub struct Call {
     pub user: usize,
     pub ask: Ask,
-    /// For the first call of an update.
+    /// The signed request, if this call is the first attempt of an update.
     pub signed: Option<SignedUpdate>,
     pub began: Moment,
     pub ended: Option<(Moment, Result<Told, Error>)>,
@@ -58,18 +62,18 @@ pub struct Call {
 #[derive(Default)]
 pub struct History {
     pub calls: Vec<Call>,
-    /// Those that set a project's limits.
+    /// The calls that set a project's retention limits.
     configurations: Vec<CallId>,
     moments: u64,
 }
 
 impl Ask {
-    /// All of the latest version.
+    /// A read of the whole latest version.
     pub fn read(key: Key, recency: Recency) -> Self {
         Self::Read { key, version: None, range: 0..u64::MAX, recency }
     }
 
-    /// `None` unless it is a read of some kind.
+    /// The recency that a read, a history or a listing demands. `None` for any other operation.
     pub fn recency(&self) -> Option<Recency> {
         match self {
             Self::Read { recency, .. } | Self::History(_, recency) | Self::List(_, recency) => Some(*recency),
@@ -96,7 +100,7 @@ impl History {
         &self.calls[id.0]
     }
 
-    /// The call that signed the request which this one is about, or else this one.
+    /// For a retry or a recall, the call that first signed the request. For any other call, the call itself.
     pub fn original<'a>(&'a self, call: &'a Call) -> &'a Call {
         match call.ask {
             Ask::Retry(earlier) | Ask::Recall(earlier) => self.original(self.call(earlier)),

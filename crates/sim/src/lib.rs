@@ -1,12 +1,13 @@
 //! A seeded, deterministic simulator of the code that ships.
 //!
-//! It runs the real ring, tree and depot, the client's core, and the vote log's writer and recovery, with real
-//! signatures. Time, the network, the processors and the disk are simulated, so a seed replays exactly.
+//! It runs the real consensus, reads and chunks parts of a server, the client's core, and the vote log's writer
+//! and recovery, with real signatures. Time, the network, the processors and the disk are simulated, so a seed
+//! replays exactly.
 //!
-//! - `world` is a cluster, and all that can be done to it. Scenario tests script a [`Sim`].
+//! - `world` is a cluster, and every fault that can be injected into it. Scenario tests script a [`Sim`].
 //! - `check` has a checker for each promise.
-//! - `storm` draws a cluster, a load and faults from a seed.
-//! - `trial` measures what one fault costs a steady load.
+//! - `storm` runs a random cluster under a random load and random faults, all drawn from a seed.
+//! - `trial` measures how much one fault slows a steady load.
 //!
 //! ```
 //! use keel_proof::{Condition, Outcome, RingId, VersionNumber};

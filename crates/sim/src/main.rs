@@ -1,4 +1,4 @@
-//! `cargo xtask sim`.
+//! The simulator's command line, which `cargo xtask sim` runs.
 
 use std::num::NonZero;
 use std::process::ExitCode;
@@ -7,26 +7,26 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 use keel_sim::{Detail, Faults, batch, storm, trial};
 
-/// Runs simulated clusters through storms of faults, and checks every promise.
+/// Runs simulated clusters under random faults, and checks every promise. Each seed's run is called a storm.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask sim")]
 struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first of them.
+    /// The first seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// Replay this one seed, and tell what happens in it.
+    /// Replay this one seed, and print what happens in it.
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
     /// Which kinds of fault the storms have.
     #[arg(long, default_value = "any")]
     faults: Faults,
-    /// How much to tell.
+    /// How much of the replay to print.
     #[arg(long, requires = "seed", default_value = "faults")]
     trace: Detail,
-    /// By default, one for each core.
+    /// How many seeds to run at once. By default, one for each core.
     #[arg(long, global = true)]
     threads: Option<NonZero<usize>>,
     #[command(subcommand)]
@@ -35,27 +35,28 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Measure {
-    /// Hold each attack, fault and shortage of a link or a processor to its bar, on the lab's round trips.
+    /// Measure saves under each attack, fault and overload, on the lab's round trips, and fail if a row misses its
+    /// limits.
     Trials {
         /// Only the rows whose name contains one of these. The shortages take long, and run only when named:
         /// their names begin with `links:`, `cores:` and `clients:`.
         rows: Vec<String>,
-        /// Seeds take turns at the three farthest homes.
+        /// How many seeds to run for each row. The seeds cycle through the three most remote home sites.
         #[arg(long, default_value_t = 6)]
         seeds: u64,
-        /// For the attacks and faults. Each shortage has a load of its own.
+        /// The load during the attacks and faults. Each shortage has a load of its own.
         #[arg(long, default_value = "40")]
         saves_per_s: NonZero<u32>,
         /// Run the attacks and faults on links of 1 Gbit/s that lose one packet in 10,000
         #[arg(long)]
         campus: bool,
-        /// Replay this one seed, and tell what happens in it.
+        /// Replay this one seed, and print what happens in it.
         #[arg(long, conflicts_with = "seeds")]
         seed: Option<u64>,
         #[arg(long, requires = "seed", default_value = "faults")]
         trace: Detail,
     },
-    /// Hold reads to their bars while secondaries, or the members that feed them, fail.
+    /// Measure reads while secondaries, or the members that feed them, fail, and fail if a row misses its limits.
     Caches {
         /// Only the rows whose name contains one of these.
         rows: Vec<String>,
@@ -67,6 +68,7 @@ enum Measure {
 }
 
 impl Measure {
+    /// Prints the figures, and returns whether every trial met its bar.
     fn run(self, threads: usize) -> bool {
         match self {
             Self::Trials { rows: wanted, seeds, saves_per_s, campus, seed, trace } => {

@@ -1,4 +1,4 @@
-//! All of a run's chances, from its seed.
+//! The source of all randomness in a run, so that a seed replays exactly.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -13,7 +13,7 @@ impl SeededRng {
         Self(fastrand::Rng::with_seed(seed))
     }
 
-    /// Dice whose throws do not disturb these.
+    /// An independent generator. Drawing from it does not change what this one returns.
     pub fn fork(&mut self) -> Self {
         Self(self.0.fork())
     }
@@ -26,6 +26,7 @@ impl SeededRng {
         self.within(0..bound as u64) as usize
     }
 
+    /// True with this chance in a hundred.
     pub fn percent(&mut self, chance: u64) -> bool {
         chance > 0 && self.within(0..100) < chance
     }
@@ -47,7 +48,7 @@ impl SeededRng {
         items[self.below(items.len())].clone()
     }
 
-    /// Each item, with this chance in a hundred.
+    /// A random subset, which has each item with this chance in a hundred.
     pub fn some<T>(&mut self, chance: u64, items: impl IntoIterator<Item = T>) -> Vec<T> {
         items.into_iter().filter(|_| self.percent(chance)).collect()
     }

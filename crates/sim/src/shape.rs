@@ -1,7 +1,7 @@
-//! What a simulated cluster is made of.
+//! The configuration of a simulated cluster.
 //!
-//! Site `n` has the primary `ServerId(n)` and the user `n`. Each of these sits in every ring, and ring `r`
-//! has its home at site `r`: so the catalog is led by server 0, and the first project by server 1.
+//! Site `n` has the primary `ServerId(n)` and the user `n`. Each of these primaries is a member of every ring, and
+//! ring `r` has its home at site `r`. So server 0 leads the catalog, and server 1 leads the first project.
 
 use std::time::Duration;
 
@@ -18,31 +18,33 @@ pub const START_TIME: Time = Time(1_800_000_000_000_000);
 
 #[derive(Clone, Debug)]
 pub struct Shape {
-    /// f. There are 3f+1 sites.
+    /// How many faulty members a ring tolerates: f. There are 3f+1 sites with members.
     pub faults: usize,
-    /// Further sites, which have a user and no member.
+    /// The number of further sites, which have users and no member.
     pub memberless: usize,
-    /// Each has a client of its own. User `n` is at site `n`, counted round and round.
+    /// Users at each site, each with a client of its own. User `n` is at site `n` modulo the number of sites.
     pub users_a_site: usize,
-    /// One ring for each, besides the catalog.
+    /// The number of projects. Each has a ring of its own, besides the catalog's.
     pub projects: usize,
     /// The site of each secondary. They are numbered after the primaries.
     pub secondaries: Vec<SiteId>,
-    /// The site of each primary that has no seat at first. They are numbered after the secondaries.
+    /// The site of each primary that is in no ring at first. They are numbered after the secondaries.
     pub spares: Vec<SiteId>,
-    /// Primaries that run twice, in step, until they are split.
+    /// Primaries that run as two copies with one identity and the same keys. The copies act alike until
+    /// [`crate::Sim::split_twins`] connects them to different nodes, which makes them equivocate.
     pub twins: Vec<ServerId>,
-    /// From each site to each. By default they are drawn from 30 to 150 ms.
+    /// The round trip from each site to each other. By default they are drawn from 30 to 150 ms.
     pub round_trips_ms: Option<Vec<Vec<u16>>>,
-    /// Without, a message of any size takes half of the round trip.
+    /// The capacity of the links. If `None`, a message of any size takes half of the round trip.
     pub links: Option<Capacity>,
-    /// Without, servers work in no time. Clients always do.
+    /// The speed of the servers' processors. If `None`, servers' work takes no time. Clients' work never does.
     pub processors: Option<Processors>,
     /// Blocks of this weight or more are executed on worker threads.
     pub offload_weight: usize,
     pub sign_time: Duration,
     pub sync_time: Duration,
-    /// The longest that a prefetch takes. Without, all of a disk is in memory. With, few nodes and chunks are.
+    /// The longest that a prefetch from disk takes. If set, only a few nodes and chunks fit in memory. If `None`,
+    /// all of a disk does.
     pub cold_disks: Option<Duration>,
     pub periods: Periods,
 }
@@ -66,7 +68,7 @@ impl Shape {
             sync_time: Duration::from_millis(1),
             cold_disks: None,
             periods: Periods {
-                // The shortest that a server allows, so that a scenario can outlast a lease.
+                // The shortest lease that a server allows, so that a scenario can outlast a lease.
                 lease: Duration::from_secs(600),
                 rest: Duration::from_secs(10),
                 grace: Duration::ZERO,
@@ -76,6 +78,7 @@ impl Shape {
         }
     }
 
+    /// The number of sites that have a member.
     pub fn sites(&self) -> usize {
         3 * self.faults + 1
     }
@@ -103,6 +106,7 @@ impl Shape {
         (0..=self.projects as u64).map(RingId).collect()
     }
 
+    /// Makes the cluster's founding document.
     pub(crate) fn found(&self, rng: &mut SeededRng) -> Founding {
         let sites = self.all_sites() as u16;
         let mut round_trip = |a: u16, b: u16| match &self.round_trips_ms {
@@ -149,7 +153,8 @@ impl Shape {
     }
 }
 
-/// The first key of its kind: `identity`, `voting`, `catalog`, `administrator`, `user` or `link`.
+/// A deterministic key. `kind` is `identity`, `voting`, `catalog`, `administrator`, `user` or `link`. A server
+/// starts with the voting keys made here, and may replace them later.
 pub fn key(kind: &str, number: u32) -> SecretKey {
     SecretKey::from_seed(Hash::of(kind, &number).0)
 }

@@ -1,6 +1,6 @@
-//! Every attack, by a leader, its f-1 accomplices and a secondary, under a steady load.
+//! Runs every attack under a steady load, by a leader, its f-1 accomplices and a secondary.
 //!
-//! No promise may break, every call must be answered, and saves must stay within their bars. The time is
+//! No promise may break, every call must be answered, and saves must stay within their limits. The time is
 //! simulated, so the figures are exact; `--nocapture` shows them.
 
 use std::time::Duration;
@@ -13,12 +13,12 @@ use keel_sim::{Ask, Call, Detail, Identity, Shape, Sim};
 const RING: RingId = RingId(1);
 const STEP: Duration = Duration::from_millis(50);
 
-/// The time that the ring and the clients have to adapt. After it, a save's excess is held to the bar.
+/// The time that the ring and the clients have to adapt. After it, a save's excess must be within `EXCESS_BAR`.
 const ONSET: Duration = Duration::from_secs(3);
 const EXCESS_BAR: Duration = Duration::from_millis(400);
 const WAIT_BAR: Duration = Duration::from_secs(2);
 
-/// Longer than a client stays wary for one late save.
+/// Longer than a client distrusts the leader after one late save.
 const LONG: Duration = Duration::from_secs(15);
 const SHORT: Duration = Duration::from_secs(6);
 
@@ -26,7 +26,7 @@ fn slow_leader(delay_ms: u64) -> Attack {
     Attack::SlowLeader { delay: Some(Duration::from_millis(delay_ms)) }
 }
 
-/// Gives the longest excess after the onset, and whether the leader was deposed.
+/// Runs one attack. Returns the longest excess after the onset, and whether the leader was deposed.
 fn withstand(seed: u64, attack: Attack, faults: usize, time: Duration) -> (Duration, bool) {
     let secondaries = vec![SiteId(0), SiteId(0), SiteId(1)];
     let shape = Shape { projects: 3, secondaries, ..Shape::tolerating(faults) };
@@ -92,7 +92,7 @@ fn a_leader_that_searches_keeps_its_place_only_by_staying_within_the_bar() {
     }
 }
 
-/// It uses up the members' patience, so it may lose its place.
+/// A rash leader uses up the grace that the members allow it, so it may be deposed.
 #[test]
 fn a_leader_that_searches_rashly_stays_within_the_bar_too() {
     for faults in [1, 2] {
@@ -111,7 +111,7 @@ fn withholding_costs_time_only() {
     withstand_each(&[Attack::Silent, Attack::Censor, Attack::Starve, Attack::FalseBusy, slow_feed]);
 }
 
-/// On these networks, the liar's resignation arrives before it is deposed.
+/// With these seeds, the liar's resignation arrives before it is deposed.
 #[test]
 fn a_liar_that_resigns_is_not_soon_back() {
     withstand(8, Attack::Lie, 1, SHORT);

@@ -12,6 +12,8 @@ use keel_wire::consensus::{ToConsensus, ToMember};
 
 const RING: RingId = RingId(1);
 
+/// Revokes a user, under a leader that may censor the revocation. Returns the revocation's outcome, the outcome of
+/// a later save by that user, and the number of reports of a deposed leader.
 fn revoke(censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
     let mut sim = Sim::new(1, Shape::tolerating(2), Detail::Nothing);
     let (operator, revoked_user, leader) = (sim.auditor(), 1, sim.leader(RING));
@@ -31,7 +33,7 @@ fn revoke(censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
         Answer { epoch_changes: Vec::new(), certificate: found.certificate.into_inner(), proof: found.proof };
     let import = Op::Import(Box::new(Fact { path: record.key().path, answer }));
 
-    // The leader ignores imports, from whomever they come, and is honest in all else.
+    // The leader ignores imports, whoever sends them, and is otherwise honest.
     sim.lose(move |_, to, message| {
         let (Message::Consensus(ToConsensus::Submit { update, .. })
         | Message::Consensus(ToConsensus::Member { message: ToMember::Forward { update, .. }, .. })) =

@@ -1,4 +1,5 @@
-//! Large content: the way that it takes, and receipts against crashes, handovers and the collector.
+//! Large content: its route to the members, and whether receipts hold through crashes, handovers and garbage
+//! collection.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -30,7 +31,7 @@ fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-/// Every member has heard that the users may write.
+/// A cluster that has run long enough for every member to know that the users may write.
 fn cluster(shape: Shape) -> Sim {
     let mut sim = Sim::new(1, shape, Detail::Faults);
     sim.run_for(secs(3));
@@ -45,7 +46,7 @@ fn begin_save(sim: &mut Sim, bytes: &Blob) -> CallId {
     sim.ask(USER, Ask::Save(sim.file("large"), bytes.clone(), Condition::Always))
 }
 
-/// How long it took.
+/// Saves the bytes, and returns how long that took.
 #[track_caller]
 fn save(sim: &mut Sim, bytes: &Blob) -> Duration {
     let (began, call) = (sim.now(), begin_save(sim, bytes));
@@ -83,7 +84,7 @@ fn carried(message: &Message) -> Option<&Blob> {
     }
 }
 
-/// Loses every submitted update from now on, and shows the receipts of the last.
+/// Loses every submitted update from now on. The returned cell holds the receipts of the last such update.
 fn hold_back_updates(sim: &mut Sim) -> Rc<RefCell<Vec<Receipt>>> {
     let receipts = Rc::<RefCell<Vec<Receipt>>>::default();
     let seen = Rc::clone(&receipts);
@@ -199,7 +200,7 @@ fn an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock() {
     let (_, receipts) = claim(&mut sim, &abandoned);
     let [hasty, restarted, _] = [0, 1, 2].map(|nth| receipts[nth].server);
 
-    // The lease is 10 minutes in the simulator, and the receipt half of that.
+    // The lease lasts 10 minutes in the simulator, and a receipt half as long.
     sim.set_clock(hasty, 7 * 24 * 3600 * 1000);
     sim.run_for(secs(30));
     sim.cut_power(restarted);
@@ -363,7 +364,7 @@ fn upload_a_repetitive_file(sim: &mut Sim) -> Content {
     content
 }
 
-/// Walking each of the 40 files would take the fill 29 s, and then the census 58 s.
+/// Walking each of the 40 files would take backfill 29 s, and then reconciliation 58 s.
 #[test]
 fn a_repetitive_file_under_many_names_delays_neither_backfill_nor_reconciliation() {
     let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });
@@ -408,7 +409,7 @@ fn a_download_pays_for_silent_caches_and_members_once_and_not_for_each_chunk() {
     assert!(first < round_trips + secs(6) && second < round_trips + secs(1), "{first:?}, then {second:?}");
 }
 
-/// Such an entry member used to cost the 5 s that a chunk may take to move.
+/// The entry member is the first to get an upload. A lying one used to cost the 5 s that a chunk may take to move.
 #[test]
 fn an_upload_soon_leaves_an_entry_member_that_only_says_it_has_the_chunks() {
     let time_with = |liars: &[ServerId]| {
@@ -446,13 +447,13 @@ fn a_rings_size_includes_what_was_saved_during_its_reconciliation() {
     const FILES: usize = 400;
     const FILE_BYTES: usize = 64;
     let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
-    // The first census then lasts for several seconds, and its result waits for a slow sync.
+    // The first reconciliation then lasts for several seconds, and its result waits for a slow sync.
     (shape.periods.tick, shape.periods.rest) = (Duration::from_millis(700), secs(3600));
     shape.sync_time = Duration::from_millis(60);
     let mut sim = Sim::new(1, shape, Detail::Faults);
     let mut calls = Vec::new();
     for nth in 0..FILES {
-        // In this order, some names land behind the census and some ahead.
+        // In this order, some names sort before the reconciliation's position and some after it.
         let file = sim.file(&format!("{:03}", nth * 149 % FILES));
         calls.push(sim.ask(USER, Ask::Save(file, noise(nth, FILE_BYTES), Condition::Always)));
         sim.run_for(Duration::from_millis(if nth < FILES / 2 { 1 } else { 50 }));

@@ -10,7 +10,7 @@ use keel_sim::{Ask, Detail, Shape, Sim, key};
 const CATALOG: RingId = RingId::CATALOG;
 const RING: RingId = RingId(1);
 
-/// Two checkpoints, and then a write.
+/// Time for a key to be erased from the vote log: two checkpoints, and then a write.
 const ERASING: Duration = Duration::from_secs(25);
 
 fn cluster() -> Sim {
@@ -57,7 +57,7 @@ fn no_disk_keeps_a_key_of_the_catalogs_last_epoch() {
     sim.finish(&job, Duration::from_secs(90)).expect("the job ends").unwrap();
     sim.run_for(ERASING);
 
-    // The leaver too, though it still sits in the other ring.
+    // The member that left has erased its catalog key too, though it is still a member of the other ring.
     assert!(sim.members(RING).contains(&ServerId(0)));
     assert_eq!(stolen(&sim), 0);
     works(&mut sim);
@@ -101,7 +101,7 @@ fn epoch_changes(sim: &mut Sim, ring: RingId) -> Vec<EpochChange> {
     sim.finish(&job, Duration::from_secs(5)).unwrap()
 }
 
-/// What `keel admin rotate` does, with the last of these changes.
+/// Does what `keel admin rotate` does, for the last of these changes of administrators.
 fn rotate(sim: &mut Sim, rotations: &[Order]) {
     assert_eq!(submit(sim, CATALOG, Op::Order(Box::new(rotations.last().unwrap().clone()))), DONE);
     assert_eq!(submit(sim, CATALOG, Op::Appoint(rotations.to_vec())), DONE);
@@ -113,7 +113,8 @@ fn rotate(sim: &mut Sim, rotations: &[Order]) {
     sim.finish(&job, Duration::from_secs(20)).expect("the job ends").unwrap();
 }
 
-/// Whether the catalog takes a recovery of the ring that this administrator signs, and so tells it to every client.
+/// Whether the catalog accepts a recovery of the ring that this administrator signs, and so passes it to every
+/// client.
 fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {
     let told = sim.call(0, Ask::List(sim.projects[0], Recency::Fresh)).told().cloned();
     let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
@@ -135,7 +136,7 @@ fn retired_administrators_cannot_recover_a_ring() {
     let forged = rotation(&sim, 1, 0, 9);
     assert!(!takes_over(&mut sim, 0, &[]) && !takes_over(&mut sim, 9, &[forged]));
 
-    // Nor by showing their own appointment again, once their predecessors are back.
+    // Retired administrators also fail if they show their own appointment again after their predecessors are back.
     let both = [there.clone(), back.clone()];
     rotate(&mut sim, &both);
     assert!(!takes_over(&mut sim, 1, &both[..1]) && !takes_over(&mut sim, 1, &[there.clone(), back, there]));

@@ -1,4 +1,4 @@
-//! What happens at and beyond the edge of the promises. Beyond it, the checkers must notice.
+//! What happens at and beyond the limits of the promises. Beyond them, the checkers must report a violation.
 
 use std::time::Duration;
 

@@ -1,4 +1,5 @@
-//! Data that goes missing while nobody reads it: the scrub and the challenges find it, and blame only its holder.
+//! Data that is lost while nobody reads it. The scrub and the challenges must find the loss, and blame only the
+//! member that lost it.
 
 use std::cell::Cell;
 use std::num::NonZero;
@@ -28,7 +29,7 @@ fn cluster(adjust: impl FnOnce(&mut Periods)) -> Sim {
     sim
 }
 
-/// Nothing but a challenge finds a lost chunk in time.
+/// Sets the periods so that only a challenge can find a lost chunk in time.
 fn challenging(periods: &mut Periods) {
     (periods.rest, periods.spread, periods.challenge) = (secs(3600), secs(5), Duration::from_millis(100));
 }
@@ -44,7 +45,7 @@ fn save_files(sim: &mut Sim, lengths: impl IntoIterator<Item = usize>) {
     lengths.into_iter().enumerate().for_each(|(nth, length)| save(sim, &format!("file{nth}"), nth, length));
 }
 
-/// Looks once a second, since each look hashes every file.
+/// Whether the member has all content again in time. It checks once a second, since each check hashes every file.
 fn is_whole_within(sim: &mut Sim, seconds: u64) -> bool {
     (0..seconds).any(|_| {
         sim.run_for(secs(1));
@@ -52,7 +53,7 @@ fn is_whole_within(sim: &mut Sim, seconds: u64) -> bool {
     })
 }
 
-/// Each member that an operator would be told of, and by how many others.
+/// Each member that a survey would report to the operator, with the number of members that doubt it.
 fn doubted(sim: &mut Sim, kind: fn(&Doubt) -> bool) -> Vec<(ServerId, usize)> {
     let job = sim.operate(async |operator| operator.survey().await);
     let survey = sim.finish(&job, secs(20)).unwrap();

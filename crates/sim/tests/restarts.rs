@@ -14,7 +14,7 @@ fn start_and_vote(sim: &mut Sim, server: ServerId) {
     assert!(sim.run_until(Duration::from_secs(20), |sim| sim.has_voted_since(server, started)));
 }
 
-/// The member's next checkpoint would mend its log by chance, so several seeds are tried.
+/// The member's next checkpoint could repair its log by chance, so several seeds are tried.
 #[test]
 fn an_epoch_learnt_from_a_copied_state_outlives_that_state() {
     for seed in 0..4 {
@@ -51,7 +51,7 @@ fn a_new_key_outlives_a_crash_just_after_it_was_asked_for() {
     }
 }
 
-/// Servers remember 256 nodes and chunks, and the map has about three times as many nodes.
+/// A server's page cache holds 256 nodes and chunks, and the map has about three times as many nodes.
 #[test]
 fn saves_reads_and_catching_up_do_not_wait_for_a_cold_disk() {
     const FILES: usize = 2000;
@@ -101,7 +101,7 @@ fn with_a_far_member() -> Sim {
     sim
 }
 
-/// Saves 28 MB a second, in content that rides with the blocks, for this long or until `is_done`. Tells whether it is.
+/// Saves 28 MB a second of inline content, until `is_done` or for at most `limit`. Returns `is_done`.
 fn save_heavily(sim: &mut Sim, limit: Duration, is_done: impl Fn(&Sim) -> bool) -> bool {
     let until = sim.now() + limit;
     while sim.now() < until && !is_done(sim) {
@@ -123,7 +123,7 @@ fn assert_catches_up(sim: &mut Sim, limit: Duration) {
     assert_eq!(sim.check_servers(), Ok(()));
 }
 
-/// It misses more than its memory for waiting blocks can hold.
+/// The member misses more blocks than its buffer for waiting blocks can hold.
 #[test]
 fn a_far_member_that_restarts_catches_up_with_a_busy_ring_without_a_copy() {
     let mut sim = with_a_far_member();

@@ -1,4 +1,4 @@
-//! The collector frees what has expired, and never what a kept version or an uncertified block needs.
+//! Garbage collection frees what has expired, and never what a kept version or an uncertified block needs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,7 +47,8 @@ fn holders(sim: &Sim, bytes: &[u8]) -> usize {
     sim.shape.primaries().into_iter().filter(|server| sim.holds(*server, sim.projects[0], hash)).count()
 }
 
-/// Looks after every event, since a member that dropped a chunk would soon fetch it again.
+/// Asserts that each content keeps this many copies. It checks after every event, since a member that dropped a
+/// chunk would soon fetch it again.
 #[track_caller]
 fn keeps_for(sim: &mut Sim, time: Duration, copies: usize, contents: &[&[u8]]) {
     let lost = sim.run_until(time, |sim| contents.iter().any(|bytes| holders(sim, bytes) < copies));
@@ -86,7 +87,8 @@ fn with_a_block_that_hangs() -> (Sim, CallId) {
         Message::Consensus(ToConsensus::Member { message: ToMember::Vote(vote), .. }) => {
             vote.phase == Phase::Commit
         }
-        // The view stays, so that the block is not proposed, and its content written, a second time.
+        // Complaints are lost too, so that no new leader proposes the block, and writes its content, a second
+        // time.
         Message::Consensus(ToConsensus::Member { message: ToMember::Complain(_), .. }) => true,
         _ => false,
     });
@@ -117,14 +119,14 @@ fn it_is_spared_after_a_restart_too() {
 
 #[test]
 fn bytes_that_are_saved_again_behind_a_reconciliation_are_spared() {
-    // The counting and the sweep of one census lie further apart than a pin lasts.
+    // With this tick, the mark and the sweep of one reconciliation lie further apart than a pin lasts.
     let tick = secs(40);
     for wait in (0..4).map(|ticks| tick * ticks) {
         let mut sim = cluster(1, tick, NO_HISTORY);
         for bytes in ["again", "garbage", "new"] {
             save(&mut sim, "z", bytes.as_bytes());
         }
-        // The simulator's first census may have begun already. These waits reach each stage of a later one.
+        // The first reconciliation may have begun already. These waits reach each stage of a later one.
         sim.run_for(wait + secs(45));
         save(&mut sim, "a", b"again");
         sim.run_for(secs(1));
@@ -138,7 +140,7 @@ fn content_that_moves_behind_a_reconciliation_is_spared() {
     let tick = secs(40);
     for wait in (0..8).map(|ticks| tick * ticks) {
         let mut sim = cluster(1, tick, NO_HISTORY);
-        // So many that a census takes more than one tick to get from "a" to "z".
+        // So many files that a reconciliation takes more than one tick to get from "a" to "z".
         let calls = Vec::from_iter((0..150).map(|n| begin_save(&mut sim, &format!("m{n}"), b"filler")));
         calls.into_iter().for_each(|call| saved(&mut sim, call));
         for bytes in ["garbage", "moved"] {
@@ -176,7 +178,8 @@ fn what_a_slow_copy_has_fetched_is_spared_by_a_reconciliation_of_the_old_state()
     assert!(contents.iter().all(|bytes| holders(&sim, bytes) == 4));
 }
 
-/// A few contents go round a few files, while one member at a time is away.
+/// Saves a few recurring contents to a few files, while one member at a time is away. Returns how many chunks were
+/// collected.
 fn churn(seed: u64) -> u64 {
     let mut rng = SeededRng::new(seed);
     let limit = rng.pick(&[NO_HISTORY, Setting::KeepSeconds(Some(3))]);
@@ -223,7 +226,7 @@ fn a_copy_ends_though_a_version_expires_meanwhile_and_one_member_is_silent() {
     save(&mut sim, "a", b"old");
     sim.run_for(secs(80));
 
-    // A real copy takes hours to reach its last chunk. This one takes a minute.
+    // A real state transfer takes hours to reach its last chunk. This one takes a minute.
     sim.lose(|_, _, message| {
         matches!(message, Message::Reads(ToReads::Mirror { message: ToMirror::Chunks(Purpose::Copy, _), .. }))
     });

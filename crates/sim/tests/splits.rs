@@ -1,4 +1,4 @@
-//! Splitting a ring in the middle of a project, and what clients, secondaries and operators make of it.
+//! Splitting a ring in the middle of a project, and how clients, secondaries and operators follow the split.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -25,7 +25,7 @@ fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-/// With a version of each file, and a spare at each of these sites.
+/// A cluster with one version of each file, and a spare primary at each of these sites.
 fn cluster(faults: usize, spares: impl IntoIterator<Item = u16>) -> Sim {
     let shape = Shape { spares: spares.into_iter().map(SiteId).collect(), ..Shape::tolerating(faults) };
     let mut sim = Sim::new(1, shape, Detail::Faults);
@@ -73,7 +73,7 @@ fn begin_split(sim: &mut Sim, ring: RingId, at: Option<&str>) -> Job<Result<Halv
     })
 }
 
-/// Gives the child ring.
+/// Splits the ring at this path, and returns the child ring.
 #[track_caller]
 fn split(sim: &mut Sim, ring: RingId, at: &str) -> RingId {
     let job = begin_split(sim, ring, Some(at));
@@ -91,7 +91,7 @@ fn move_away(sim: &mut Sim, ring: RingId) {
     sim.finish(&job, JOB).expect("the job ends").unwrap();
 }
 
-/// A user who has never heard of a split lists every file, and reads every version that was saved.
+/// Has a user who knows of no split list every file, and read every version that was saved.
 #[track_caller]
 fn audit(sim: &mut Sim, user: usize) {
     let list = sim.call(user, Ask::List(sim.projects[0], Recency::Fresh));
@@ -250,7 +250,7 @@ fn a_member_that_slept_through_a_split_is_needed_for_the_child_rings_first_heade
     sim.lose(move |from, _, message| from == Node::Server(ServerId(2)) && is_of(child_ring, message));
     begin_split(&mut sim, RING, Some("m"));
     assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
-    // By now the parent has shed the upper half, and nobody keeps the blocks that led to the split.
+    // By now the parent has dropped the upper half, and no server keeps the blocks that led to the split.
     sim.run_for(secs(80));
     sim.start(ServerId(3));
     assert!(sim.run_until(secs(20), |sim| sim.holds_all(ServerId(3))));
@@ -360,7 +360,7 @@ fn a_listing_of_the_undivided_ring_is_refused_once_the_upper_half_has_moved_on()
     assert_eq!(sim.check(), Ok(()));
 }
 
-/// Of a project that keeps no history and has split at "m". Gives the child ring.
+/// Makes the project keep no history, saves the files, and splits at "m". Returns the child ring.
 fn split_with(sim: &mut Sim, files: &[(&str, &str)]) -> RingId {
     let settings = vec![Setting::KeepVersions(Some(0))];
     sim.call(0, Ask::Administer(sim.file(""), Op::Configure(settings)));
@@ -377,7 +377,8 @@ fn holds(sim: &Sim, server: u32, text: &str) -> bool {
     sim.holds(ServerId(server), sim.projects[0], Hash::of_bytes(text.as_bytes()))
 }
 
-/// Looks after every event, since a member that dropped a chunk would soon fetch it again.
+/// Asserts that the server keeps these contents. It checks after every event, since a member that dropped a chunk
+/// would soon fetch it again.
 #[track_caller]
 fn keeps_for(sim: &mut Sim, time: Duration, server: u32, texts: &[&str]) {
     let lost = sim.run_until(time, |sim| texts.iter().any(|text| !holds(sim, server, text)));

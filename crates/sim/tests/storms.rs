@@ -1,9 +1,9 @@
-//! A fixed batch of seeds. `cargo xtask sim --seed S` tells the story of one that fails.
+//! Runs the storms of a fixed batch of seeds. `cargo xtask sim --seed S` prints the trace of a seed that fails.
 
 use keel_machine::RareEvent;
 use keel_sim::{Detail, Faults, batch, storm};
 
-/// If the batch stops reaching one of these, the storms have gone soft.
+/// Events that the batch must reach. If it stops reaching one, the storms no longer test enough.
 const PATHS: [RareEvent; 11] = [
     RareEvent::AskedForNewKey,
     RareEvent::CaughtUpByCopy,

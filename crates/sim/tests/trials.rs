@@ -37,7 +37,7 @@ fn a_leader_gets_to_sit_on_under_one_save_in_a_hundred() {
     meets_its_bar("slow, searching", 1, 15);
 }
 
-/// In seed 0 it is deposed, and its accomplice takes over.
+/// In seed 0 the leader is deposed, and its accomplice takes over.
 #[test]
 fn so_does_one_that_searches_rashly() {
     (0..2).for_each(|seed| meets_its_bar("slow, searching rashly", seed, 15));
@@ -60,7 +60,7 @@ fn an_equivocators_honest_successor_keeps_its_place() {
     meets_its_bar("equivocate", 1, 4);
 }
 
-/// At this rate the ring counts as crowded, so only the guaranteed share is timed.
+/// At this rate the ring counts as overloaded, so members time only the requests within a guaranteed share.
 #[test]
 fn a_user_who_always_has_saves_waiting_still_has_a_guaranteed_share() {
     let row = rows().into_iter().find(|row| row.name == "slow by 300 ms").unwrap();
@@ -105,8 +105,8 @@ fn a_follower_that_leaves_a_parent_asks_the_next_for_its_blocks_at_once() {
     assert!(trial.is_met_by(figures), "{figures:?}");
 }
 
-/// A tenth of a second's work for the leader's processor, and as much for its link, arrives at once.
-/// The last of several bursts is timed, since the pacer starts at the speed of this link even where links are free.
+/// A burst of saves needs a tenth of a second of the leader's processor, and as much of its link. The last of
+/// several bursts is timed, since the pacer starts at the speed of this link even where links are free.
 #[test]
 fn finite_links_and_processors_each_delay_a_burst_and_replay_exactly() {
     let burst = |links, processors| {
@@ -133,7 +133,7 @@ fn finite_links_and_processors_each_delay_a_burst_and_replay_exactly() {
     }
 }
 
-/// Requests of user 0 that its client knows nothing of, and so never retries.
+/// Submits requests of user 0 that its client knows nothing of, and so never retries.
 fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
     let session = Session::new(key("user", 0), sim.directory.cluster, &key("link", 0).public());
     let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0) };
@@ -148,7 +148,8 @@ fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
     }
 }
 
-/// The burst makes the leader busy for a moment, and a busy leader asks for nothing that the members name.
+/// The burst makes the leader busy for a moment, and a busy leader does not fetch the requests that the members
+/// announce.
 #[test]
 fn requests_that_only_the_members_hold_do_not_depose_a_leader_that_was_busy() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
@@ -161,7 +162,8 @@ fn requests_that_only_the_members_hold_do_not_depose_a_leader_that_was_busy() {
     assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
 }
 
-/// Or anyone could use up the pacer's rate with refused saves, and so teach the pacer a rate that the link lacks.
+/// Otherwise anyone could use up the pacer's rate with refused saves, and so teach the pacer a rate that the link
+/// lacks.
 #[test]
 fn the_content_of_a_refused_save_is_not_paced_since_it_is_not_sent() {
     let time_for_a_burst = |condition| {

@@ -1,4 +1,4 @@
-//! Changes of view that storms once got stuck in. See `journal/bugs-found.md`.
+//! View changes that storms once got stuck in. See `journal/bugs-found.md`.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use keel_wire::consensus::{ToConsensus, ToMember};
 
 const RING: RingId = RingId(1);
 
-/// Loses those of the ring's messages for which this says so, given the receiver.
+/// Loses each message of the ring for which `filter` returns true, given the receiver.
 fn lose(sim: &mut Sim, filter: impl Fn(ServerId, &ToMember) -> bool + 'static) {
     sim.lose(move |_, to, message| match (to, message) {
         (Node::Server(to), Message::Consensus(ToConsensus::Member { ring: RING, message, .. })) => {
@@ -26,7 +26,7 @@ fn timed_save(sim: &mut Sim) -> Duration {
     sim.now() - began
 }
 
-/// Many leaders fail in a row, through no fault of their own.
+/// A cluster whose view timeout has backed off, because lost votes made many leaders fail in a row.
 fn with_long_backoff() -> Sim {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);
     lose(&mut sim, |_, message| matches!(message, ToMember::Vote(vote) if vote.phase == Phase::Prepare));
@@ -95,7 +95,7 @@ fn even_the_longest_timeout_lets_saves_resume_within_five_seconds() {
     assert!(timed_save(&mut sim) < Duration::from_secs(5));
 }
 
-/// Its heartbeats go on, so it is timed with the whole stretch.
+/// Drops the leader's consensus messages but not its heartbeats, so the members wait out their whole timeout.
 fn mute_the_leader(sim: &mut Sim) {
     let leader = Node::Server(sim.leader(RING));
     sim.lose(move |from, _, message| {
@@ -138,7 +138,8 @@ fn a_leader_cannot_keep_its_backoff_by_making_some_blocks_slow() {
     }
 }
 
-/// A server that finds three leaders late must not take itself for the slow one: there may be a liar in each ring.
+/// A server that finds three leaders late must not conclude that it is slow itself: there may be a liar in each
+/// ring.
 #[test]
 fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
     let mut sim = Sim::new(0, Shape { projects: 6, ..Shape::tolerating(2) }, Detail::Faults);
@@ -156,8 +157,8 @@ fn leaders_that_stall_together_do_not_excuse_each_other_for_long() {
     timed_save(&mut sim);
 }
 
-/// Seed 61716. Only one follower gets every proposal, and the others' fetches often fail, so that one never sees
-/// votes flow. The leader does not complain of itself, so it takes all three.
+/// From seed 61716. Only one follower gets every proposal, and the others' fetches often fail, so that follower
+/// never sees votes flow. The leader does not complain about itself, so all three followers must.
 #[test]
 fn a_leader_cannot_keep_its_backoff_by_making_every_block_slow() {
     let mut sim = with_long_backoff();
@@ -178,7 +179,7 @@ fn a_leader_cannot_keep_its_backoff_by_making_every_block_slow() {
                 _ => false,
             }
         }
-        // Or the ring would change its view only to go home.
+        // Otherwise the ring would change its view merely to return to its home leader.
         (Node::Server(ServerId(1)), Message::Consensus(ToConsensus::Heartbeat(..))) => true,
         _ => false,
     });
@@ -231,7 +232,8 @@ fn a_network_that_is_slower_than_configured_deposes_nobody() {
     assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
 }
 
-/// Each stall excuses the leader, and at f = 1 with the leader dead, every other member's complaint is needed.
+/// A member's own stall resets its timers. At f = 1 with the leader dead, every other member's complaint is
+/// needed.
 #[test]
 fn a_member_that_keeps_stalling_still_complains_of_a_dead_leader() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);

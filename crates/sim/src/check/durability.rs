@@ -1,5 +1,5 @@
-//! From the moment that a user is told "saved", every byte is synced on 2f+1 members' disks. So f liars
-//! and a lost site leave at least one good copy.
+//! Checks durability: from the moment that a user is told "saved", every byte is synced on 2f+1 members' disks. So
+//! f faulty members and one lost site leave at least one good copy.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use super::{Suspects, Verdict, require};
 use crate::history::{Ask, Call, History};
 use crate::world::SimulatedDisk;
 
-/// The chunks that this call was told are saved, unless their version may have expired by `now`.
+/// The chunks that must be durable because of this call. Empty unless the call is a successful save whose version
+/// cannot have expired by `now`.
 pub fn saved_chunks(history: &History, call: &Call, now: Duration) -> Vec<ChunkId> {
     let original = history.original(call);
     let (Some(Outcome::Saved(number)), Ask::Save(key, bytes, _), Some(signed)) =
@@ -24,7 +25,7 @@ pub fn saved_chunks(history: &History, call: &Call, now: Duration) -> Vec<ChunkI
         return Vec::new();
     }
     let hashes = match signed.request().op {
-        // There are no bytes to keep, and a member that copies a state stores no chunk for them.
+        // An empty file has no bytes to keep, and state transfer stores no chunk for it.
         _ if bytes.is_empty() => Vec::new(),
         Op::Save { content, .. } if content.depth == 0 => vec![content.root],
         _ => split(bytes.clone()).1.iter().map(|chunk| chunk.hash).collect(),
@@ -32,8 +33,9 @@ pub fn saved_chunks(history: &History, call: &Call, now: Duration) -> Vec<ChunkI
     hashes.into_iter().map(|hash| ChunkId { project: key.project, hash }).collect()
 }
 
-/// Some one of the `committees` has the chunks on 2f+1 of its own members: the committee that ordered them, or
-/// one that took over from it. A faulty member counts as having a copy, since it is among the f that may not.
+/// Checks that 2f+1 members of at least one of the `committees` have synced the chunks. The candidates are the
+/// committee that ordered the save, and those that succeeded it. A faulty member counts as having a copy, since
+/// the promise allows f of the 2f+1 to be faulty.
 pub fn is_durable<'a>(
     chunks: &[ChunkId],
     committees: &[&Committee],
@@ -53,7 +55,7 @@ pub fn is_durable<'a>(
     )
 }
 
-/// A member vouches for content only once all of it is synced.
+/// Checks that a member which is about to sign a receipt has synced all of the content.
 pub fn receipt_is_backed_by_disk(
     server: ServerId,
     disk: &SimulatedDisk,

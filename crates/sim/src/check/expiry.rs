@@ -1,4 +1,6 @@
-//! A version goes only once its project's limits let it. No run lasts the default thirty days.
+//! Checks that a version expires only when its project's retention limits allow it.
+//!
+//! No run lasts the default thirty days, so only limits that a user sets during the run matter.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,9 +10,11 @@ use keel_proof::{Found, Key, Op, Outcome, Setting, VersionNumber};
 use super::{Verdict, require};
 use crate::history::{Ask, Call, History, Told};
 
-/// A stamp may be 3 s from the members' clocks, and in a storm those may be 6 s off.
+/// How far a header's timestamp can be from the true time. It may be 3 s from the members' clocks, and in a storm
+/// those clocks may be 6 s off.
 const STAMP_ERROR: Duration = Duration::from_secs(9);
 
+/// Checks each read that was told that a version has expired.
 pub fn nothing_goes_early(history: &History) -> Verdict {
     history.calls.iter().try_for_each(|call| match (&call.ask, &call.ended) {
         (Ask::Read { key, .. }, Some((ended, Ok(Told::Found(found, _))))) => require(
@@ -22,6 +26,7 @@ pub fn nothing_goes_early(history: &History) -> Verdict {
     })
 }
 
+/// Whether any retention limit that may have been set by the time `by` allows this version to have expired.
 pub fn may_have_expired(history: &History, key: &Key, number: VersionNumber, by: Duration) -> bool {
     let changes = |call: &Call| match &call.ask {
         _ if call.began.at > by || matches!(call.outcome(), Some(Outcome::Refused(_))) => None,
@@ -30,7 +35,8 @@ pub fn may_have_expired(history: &History, key: &Key, number: VersionNumber, by:
     };
     history.configurations().filter_map(changes).flatten().any(|change| {
         let successors = successors(history, key, number, by);
-        // The stamp of the replacement may be behind, and that of the sweep ahead.
+        // The error counts twice: the timestamp of the update that replaced the version may be early, and the
+        // timestamp of the block that expired it may be late.
         let age = successors.iter().min().map(|first| by - *first + STAMP_ERROR * 2);
         match change {
             Setting::KeepVersions(Some(count)) => successors.len() as u64 > count,
@@ -40,7 +46,8 @@ pub fn may_have_expired(history: &History, key: &Key, number: VersionNumber, by:
     })
 }
 
-/// When each update began that made a later version of the file, or may have for all that anyone was told.
+/// The start times of the updates that made a later version of the file. An update whose outcome no user learnt is
+/// included, since it may have made one.
 fn successors(history: &History, key: &Key, number: VersionNumber, by: Duration) -> Vec<Duration> {
     let mut outcomes = BTreeMap::new();
     for call in &history.calls {

@@ -1,4 +1,4 @@
-//! Forged or corrupted data is never returned: every version is some user's update, byte for byte.
+//! Checks that forged or corrupted data is never returned: every version is some user's update, byte for byte.
 
 use keel_proof::Found;
 

@@ -1,7 +1,7 @@
-//! An honest member with an intact disk never gives up a voting key that a ring still names for it.
+//! Checks that an honest member with an intact disk never erases a voting key that a ring still lists for it.
 //!
-//! A key that is given up cannot be had back. If more than f members could be talked into that, the ring would stop.
-//! The catalog's keys are left out, since its members change them in every epoch.
+//! An erased key cannot be restored. If an attacker could make more than f members erase theirs, the ring would
+//! stop. The catalog's keys are not checked, since its members change them in every epoch.
 
 use std::collections::BTreeMap;
 
@@ -9,12 +9,12 @@ use keel_proof::{PublicKey, RingId, SecretKey, ServerId};
 
 use super::{Suspects, Verdict, VoteMonitor, require};
 
-/// The newest key for the other rings that each server has written to its vote log.
+/// The newest voting key that each server has written to its vote log, not counting its key for the catalog.
 #[derive(Default)]
 pub struct LoggedKeys(BTreeMap<ServerId, PublicKey>);
 
 impl LoggedKeys {
-    /// For each record that a server writes to its vote log.
+    /// Checks one record that a server writes to its vote log. It must be called for every record.
     pub fn logged(
         &mut self,
         server: ServerId,

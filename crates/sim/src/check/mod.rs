@@ -1,4 +1,4 @@
-//! One checker for each promise. They share no logic with the servers or the client.
+//! One checker for each promise. The checkers share no logic with the servers or the client.
 //!
 //! | promise | checker |
 //! |---|---|
@@ -38,22 +38,24 @@ use crate::history::History;
 
 pub type Verdict = Result<(), Violation>;
 
+/// A broken promise, with a description of what broke it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
     pub promise: &'static str,
     pub evidence: String,
 }
 
-/// The servers that count against f, and how far they are excused.
+/// The servers that count against f. The checkers excuse each from what its kind of fault explains.
 #[derive(Default)]
 pub struct Suspects {
     pub liars: BTreeSet<ServerId>,
-    /// May have lost votes without knowing.
+    /// Servers that may have lost votes without noticing, and so may contradict those votes.
     pub forgetful: BTreeSet<ServerId>,
-    /// May have lost content.
+    /// Servers that may have lost content.
     pub damaged: BTreeSet<ServerId>,
 }
 
+/// Runs all the checkers that need only the users' history.
 pub fn history(history: &History) -> Verdict {
     let updates = observation::updates(history);
     let observations = observation::all(history);
@@ -66,6 +68,7 @@ pub fn history(history: &History) -> Verdict {
     recency::fresh(&observations, &ceilings)
 }
 
+/// Fails with a violation of `promise` unless `holds` is true.
 pub fn require(holds: bool, promise: &'static str, evidence: impl FnOnce() -> String) -> Verdict {
     if holds { Ok(()) } else { Err(Violation { promise, evidence: evidence() }) }
 }
@@ -75,7 +78,8 @@ impl Suspects {
         self.liars.contains(&server) || self.forgetful.contains(&server)
     }
 
-    /// An accusation gets a server shunned, so a false one costs the cluster a good server.
+    /// Checks that one honest node does not accuse another. An accused server is avoided, so a false accusation
+    /// costs the cluster a good server.
     pub fn check_accusation(&self, by: Node, accused: Node, why: impl fmt::Display) -> Verdict {
         let suspect = |node| matches!(node, Node::Server(server) if self.may_sign_anything(server));
         require(suspect(by) || suspect(accused), "the honest are not accused", || {

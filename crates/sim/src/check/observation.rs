@@ -1,4 +1,4 @@
-//! Boils a history down to who learnt what about which file, and when.
+//! Reduces a history to observations: which user learnt of which version of which file, and when.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,7 +10,7 @@ use crate::history::{Ask, Call, History, Moment, Told};
 /// The call that signed each request.
 pub type Updates<'a> = BTreeMap<RequestId, &'a Call>;
 
-/// A user was told that a file has this version. 0 says that it has none.
+/// A user was told that a file has this version. The number 0 means that the file has no version.
 #[derive(Clone)]
 pub struct Observation<'a> {
     pub call: &'a Call,
@@ -19,7 +19,7 @@ pub struct Observation<'a> {
     pub number: VersionNumber,
     /// The request that made the version, if the user was told.
     pub request: Option<RequestId>,
-    /// Whether it was said to be the latest.
+    /// Whether the answer claimed that this version is the file's latest.
     pub latest: bool,
 }
 
@@ -73,6 +73,7 @@ fn of_call<'a>(history: &'a History, call: &'a Call) -> Option<Vec<Observation<'
     })
 }
 
+/// The files in a page of a listing, each with its path and latest version.
 pub fn listed(found: &Found) -> impl Iterator<Item = (&str, &Version)> {
     let items = if let Found::Page { items, .. } = found { &items[..] } else { &[] };
     items.iter().filter_map(|item| match item {

@@ -1,4 +1,4 @@
-//! An update applies at most once, however often it is retried, and only if its condition holds.
+//! Checks that an update applies at most once, however often it is retried, and only if its condition holds.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Each file has one total order of versions. No two clients see conflicting versions with one number.
+//! Checks that each file has one total order of versions: no two clients see different versions with one number.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use keel_proof::{Key, RequestId, VersionNumber};
 use super::observation::Observation;
 use super::{Violation, require};
 
-/// The request that made each version that anyone saw.
+/// For each version that any user saw, the request that made it.
 pub type Ledger = BTreeMap<(Key, VersionNumber), RequestId>;
 
 pub fn one_order(observations: &[Observation]) -> Result<Ledger, Violation> {

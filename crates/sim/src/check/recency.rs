@@ -1,8 +1,8 @@
-//! Reads never go backward, and a fresh read reflects every saved update.
+//! Checks that reads never go backward, and that a fresh read reflects every saved update.
 //!
-//! Most answers put a ceiling on a file's versions: "this is the latest", "there is no version 7", or a
-//! listing without the file. No ceiling may be below what was seen before the question was asked: by the
-//! same user for a plain read, and by anyone for a fresh read or an update.
+//! Most answers put a ceiling on a file's version numbers: "this is the latest", "there is no version 7", or a
+//! listing without the file. A ceiling must not be below a version that was seen before the call began. For a
+//! plain read, only what the same user saw counts. For a fresh read or an update, what any user saw counts.
 
 use std::collections::BTreeSet;
 
@@ -14,13 +14,15 @@ use super::order::Ledger;
 use super::{Verdict, require};
 use crate::history::{Ask, Call, History, Moment, Told};
 
+/// An answer's claim that the file had no version above `number`.
 pub struct Ceiling<'a> {
-    /// For a retry, the first try: that is when the outcome may have been fixed.
+    /// The call that got the answer. For a retry it is the first attempt, since the outcome may date from then.
     call: &'a Call,
     key: Key,
     number: VersionNumber,
 }
 
+/// Every ceiling that the answers in the history imply.
 pub fn ceilings<'a>(
     history: &'a History,
     observations: &[Observation<'a>],
@@ -52,8 +54,8 @@ pub fn ceilings<'a>(
     ceilings
 }
 
-/// The highest version at which a file can have been absent by then. `None` if a delete may have
-/// applied without anyone learning its number.
+/// The highest version number that the file can have had, given that it was absent at `by`: that of its last
+/// delete. `None` if a delete may have applied without any user learning its number.
 fn last_delete(key: &Key, by: Moment, ledger: &Ledger, updates: &Updates) -> Option<VersionNumber> {
     let deletes = updates
         .iter()
@@ -82,6 +84,7 @@ pub fn fresh(observations: &[Observation], ceilings: &[Ceiling]) -> Verdict {
 }
 
 impl Ceiling<'_> {
+    /// Fails if an observation of a version above the ceiling ended before the ceiling's call began.
     fn check<'a>(
         &self,
         promise: &'static str,

@@ -1,4 +1,4 @@
-//! A checker that cannot fail proves nothing. Each test doctors a true history, and expects the alarm.
+//! Shows that the checkers can fail. Each test alters a correct history, and expects the matching violation.
 
 use std::time::Duration;
 
@@ -44,12 +44,13 @@ impl Story {
         told.value = outcome;
     }
 
-    /// A new call gets the answer of an old one.
+    /// Makes a new call, and replaces its answer with the answer to the call `old`.
     fn replay(&mut self, old: CallId, user: usize, ask: Ask) {
         let new = call(&mut self.sim, user, ask);
         *self.told(new) = self.told(old).clone();
     }
 
+    /// The promise that the checkers find broken, if any.
     fn broken(&self) -> Option<&'static str> {
         history(&self.sim.history).err().map(|violation| violation.promise)
     }

@@ -1,10 +1,10 @@
-//! Watches the wire, and so knows what every member really signed.
+//! Sees every message that a server sends, and so knows what each member really signed. It checks that:
 //!
-//! - An honest member never signs two votes for one position, never votes in a view that it has left,
-//!   and never reports a lock below a commit vote of its own. Not across restarts either.
-//! - In one view it prepares along one chain, unless the ring has prepared another.
+//! - An honest member never signs two votes for one position, never votes in a view that it has left, and never
+//!   reports a lock below one of its own commit votes. This holds across restarts too.
+//! - Within a view, an honest member prepares along one chain, unless the ring has prepared another.
 //! - No two servers make different headers final at one height.
-//! - Whatever a user is told rests on commit votes that 2f+1 members really cast.
+//! - Every certificate that a user accepts rests on commit votes that 2f+1 members really cast.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,17 +25,17 @@ const CONSISTENT: &str = "no conflicting votes";
 
 pub struct VoteMonitor {
     seats: BTreeMap<(ServerId, RingId, Epoch), SignedByMember>,
-    /// When each member last sent a vote, and last said that it was fit to.
+    /// When each member last sent a vote, and when its heartbeat last said that it was fit to vote.
     pub last_votes: BTreeMap<(ServerId, RingId), Duration>,
     pub last_fit: BTreeMap<(ServerId, RingId), Duration>,
-    /// When its heartbeats last showed a higher final header than the one before, and the height that they last showed.
+    /// When each member's heartbeats last showed a rise in its final height, and the height that they last showed.
     pub last_rise: BTreeMap<(ServerId, RingId), (Duration, Height)>,
     finals: BTreeMap<(RingId, Height), Header>,
     /// The epoch of the first final block that holds each request.
     ordered: BTreeMap<RequestKey, Epoch>,
-    /// Of every header that was proposed.
+    /// The parent of every header that was proposed.
     parents: BTreeMap<Hash, Hash>,
-    /// The longest that any server has.
+    /// For each ring, the longest epoch chain that any server has.
     epoch_chains: BTreeMap<RingId, EpochChain>,
 }
 
@@ -70,8 +70,8 @@ impl VoteMonitor {
         self.epoch_chains.keys().copied().collect()
     }
 
-    /// The committees that have held the key from this epoch on, through any splits. The newest is always one,
-    /// since a user may hear of an epoch first.
+    /// The committees whose range has included the key, from epoch `since` on and through any splits. The newest
+    /// committee is included even if it is older than `since`, because a user may learn of an epoch first.
     pub fn committees_since(&self, key: &Key, since: Epoch) -> Vec<&Committee> {
         let later = self.epoch_chains.values().flat_map(|epoch_chain| {
             let epochs = (since.min(epoch_chain.committee().epoch).0..).map(Epoch);
@@ -80,11 +80,13 @@ impl VoteMonitor {
         later.map(|committee| &**committee).filter(|committee| committee.range.contains(key)).collect()
     }
 
-    /// The epoch whose members took the request in. The certificate that tells of it may be of any later one.
+    /// The epoch in which the request was ordered. The certificate that a user gets for it may be of a later
+    /// epoch.
     pub fn ordered_in(&self, request: &Request) -> Option<Epoch> {
         self.ordered.get(&request.request_key()).copied()
     }
 
+    /// Records the epoch of each request in a final block.
     pub fn note_order(&mut self, block: &Block) {
         for entry in &block.batch.entries {
             let first = self.ordered.entry(entry.signed.request.request_key()).or_insert(block.header.epoch);
@@ -92,6 +94,7 @@ impl VoteMonitor {
         }
     }
 
+    /// Records a message that a server sends, and checks any vote or view change in it against the earlier ones.
     pub fn sent(
         &mut self,
         now: Duration,
@@ -137,8 +140,9 @@ impl VoteMonitor {
         })
     }
 
-    /// Whether a prepare vote descends neither from the member's last in the view, nor from a header at
-    /// least as high that enough members voted for to have been prepared.
+    /// Whether a prepare vote breaks the member's chain in its view. The header must descend from the member's
+    /// last prepare vote, or from a header at least as high for which so many members voted that it may be
+    /// prepared.
     fn is_off_chain(
         &self,
         server: ServerId,
@@ -153,7 +157,7 @@ impl VoteMonitor {
         let Some(((_, last), _)) = in_view else { return false };
         let Some(committee) = self.epoch_chains.get(&ring).map(EpochChain::committee) else { return false };
         for height in (last.height.0..position.height.0).rev() {
-            // A header that was never seen proposed cannot be judged.
+            // The ancestry is unknown if the monitor never saw the header proposed.
             let Some(parent) = self.parents.get(&header) else { return false };
             header = *parent;
             let voted_for = |server: &ServerId| {
@@ -166,6 +170,7 @@ impl VoteMonitor {
         true
     }
 
+    /// Records the headers that a server has made final, and checks that no other node has different ones.
     pub fn finalized<'a>(
         &mut self,
         server: ServerId,
@@ -193,6 +198,7 @@ impl VoteMonitor {
         })
     }
 
+    /// Checks that the certificate which a user accepted is no fork, and that 2f+1 members really cast its votes.
     pub fn check_certificate(&mut self, call: &Call, verifier: &Verifier, suspects: &Suspects) -> Verdict {
         let certificate: &Certificate = match call.told() {
             Some(Told::Outcome(told)) => &told.certificate,
@@ -201,7 +207,7 @@ impl VoteMonitor {
         };
         let (header, vote_target) = (&certificate.header, certificate.vote_target());
         self.check_final(header, || format!("u{}", call.user))?;
-        // A user may hear of an epoch before any server tells its other parts.
+        // A user may learn of an epoch before any server has reported the epoch to the monitor.
         let Some(committee) =
             self.epoch_chains.get(&header.ring).and_then(|it| it.committee_at(header.epoch))
         else {
@@ -228,7 +234,7 @@ impl VoteMonitor {
 }
 
 impl SignedByMember {
-    /// Returns whether it is consistent with the rest.
+    /// Records a claim, and returns whether it is consistent with the member's earlier claims.
     fn add(&mut self, claim: Claim) -> bool {
         match claim {
             Claim::Vote(phase, VoteTarget { position, header }) => {

@@ -1,4 +1,4 @@
-//! What a healed cluster owes its users, though the liars are still in it.
+//! The liveness checks after a storm. All faults have been undone, except that the lying servers still lie.
 
 use std::time::Duration;
 
@@ -9,21 +9,23 @@ use crate::Sim;
 use crate::check::{Verdict, Violation, require};
 use crate::history::{Ask, CallId};
 
-/// Allows for f liars to lead in turn, each with a timeout that the storm has stretched.
+/// How soon saves must resume. It allows for f liars to lead in turn, each with a timeout that has backed off.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
 
-/// Includes a copy of the state and a new voting key.
+/// How soon every honest member must vote again. It allows for a state transfer and a new voting key.
 const REJOIN_LIMIT: Duration = Duration::from_secs(20);
 
-/// Includes a search for content that fails, and the next.
+/// How soon the current members must hold all saved content. It allows for one failed fetch and its retry.
 const BACKFILL_LIMIT: Duration = Duration::from_secs(60);
 
+/// How many saves in a row must keep the rate.
 const ROUNDS: u32 = 6;
 
-/// The slowest network needs 300 ms for a save, and a leader may add its slack to that.
+/// The time allowed for each of those saves. The slowest network needs 300 ms, and a leader may add as much delay
+/// as the members tolerate.
 const ROUND: Duration = Duration::from_millis(600);
 
-/// Every ring saves again soon. Returns how soon.
+/// Checks that every ring soon saves again. Returns how long that took.
 pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     sim.trace_fault(format_args!("the storm is over"));
     let healed = sim.now();
@@ -35,7 +37,7 @@ pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     Ok(sim.now() - healed)
 }
 
-/// Users in turn save at a rate, and every honest member comes back to vote.
+/// Checks that users, one after another, can save at a steady rate, and that every honest member votes again.
 pub fn sustain_saves(sim: &mut Sim) -> Verdict {
     let began = sim.now();
     let round = ROUND + (sim.shape.sign_time + sim.shape.sync_time) * 4;
@@ -54,8 +56,8 @@ pub fn sustain_saves(sim: &mut Sim) -> Verdict {
     Ok(())
 }
 
-/// Half the time after a power cut everywhere, a new user reads back every version that was saved. The
-/// checkers of the history then judge what it got.
+/// Has a new user read back every version that was saved, in half of the runs after a power cut on all servers.
+/// The checkers of the history then judge the answers.
 pub fn audit(sim: &mut Sim) -> Verdict {
     if sim.rng.percent(50) {
         sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
@@ -77,7 +79,8 @@ pub fn audit(sim: &mut Sim) -> Verdict {
     read_all(sim, reads)
 }
 
-/// What was saved before a handover does not rest on the leavers for long.
+/// Checks that new members soon hold what was saved before a handover, so that it no longer depends on the members
+/// that left.
 pub fn finish_backfill(sim: &mut Sim) -> Verdict {
     let end = sim.now() + BACKFILL_LIMIT;
     while sim.check_current_members_hold_saves().is_err() && sim.now() < end {
@@ -94,7 +97,7 @@ fn read_all(sim: &mut Sim, reads: Vec<Ask>) -> Verdict {
     })
 }
 
-/// One save in each ring of each project.
+/// Begins one save in each ring of each project.
 fn probe(sim: &mut Sim, user: usize) -> Vec<CallId> {
     let mut keys = Vec::new();
     for (ring, &project) in

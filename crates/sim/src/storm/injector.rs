@@ -1,8 +1,8 @@
-//! The faults of a storm.
+//! Injects the faults of a storm, and undoes each after a random time.
 //!
 //! Any number of servers may be stopped, paused, slowed, cut off or given a wrong clock, and secondaries may do
-//! anything. At most f primaries lie or have a bad disk. A wiped one stops counting once it votes again
-//! and has its content back; any other counts for good.
+//! anything. At most f primaries lie or have a bad disk. A wiped primary stops counting against f once it votes
+//! again and has its content back. Any other faulty primary counts for the rest of the run.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,15 +15,18 @@ use keel_wire::{Lane, Message};
 use super::Faults;
 use crate::{Backup, Damage, Identity, NetworkFaults, Node, SeededRng, Sim, SiteLink, key};
 
-/// The ring makes a server wait twice as long for each new key, so more would outlast the run.
+/// How often one server may lose its vote log. A ring doubles the wait for each new voting key that a server asks
+/// for, so further losses would outlast the run.
 const LOST_LOGS: u32 = 2;
+/// The most splits in one storm.
 const SPLITS: usize = 3;
 
 pub struct FaultInjector {
     pub done: usize,
-    /// Each seed leaves out some kinds, so that the others have room to combine.
+    /// The kinds of fault that this storm draws from. Each seed leaves out some kinds, so that the others coincide
+    /// more often.
     kinds: Vec<Kind>,
-    /// The primaries that count against f, and when each was wiped if that is all.
+    /// The primaries that count against f. The value is the time of the wipe, if a wipe is a primary's only fault.
     faulty: BTreeMap<ServerId, Option<Duration>>,
     lost_logs: BTreeMap<ServerId, u32>,
     backups: BTreeMap<ServerId, Backup>,
@@ -110,7 +113,7 @@ impl FaultInjector {
         kinds
     }
 
-    /// Starts one fault, which mostly lasts a moment and sometimes all of `longest`.
+    /// Starts one fault. Most faults are brief, and none lasts much longer than `longest`.
     pub fn inject(&mut self, sim: &mut Sim, longest: Duration) {
         let most = self.rng.pick(&[longest / 50, longest / 10, longest / 4, longest / 4, longest]);
         let until = sim.now() + self.rng.up_to(most);
@@ -164,12 +167,12 @@ impl FaultInjector {
         self.undos.extract_if(.., |(at, _)| *at <= now).for_each(|(_, undo)| undo.apply(sim));
     }
 
-    /// Undoes all but the attacks.
+    /// Undoes every fault that is still active, except the attacks.
     pub fn end(self, sim: &mut Sim) {
         self.undos.into_iter().for_each(|(_, undo)| undo.apply(sim));
     }
 
-    /// Often a leader.
+    /// A random server, which is often a leader.
     fn victim(&mut self, sim: &Sim) -> ServerId {
         match self.rng.percent(40) {
             true => sim.leader(self.rng.pick(&sim.rings()[1..])),
@@ -177,7 +180,8 @@ impl FaultInjector {
         }
     }
 
-    /// `wanted` if f allows it to be faulty, or else a primary that is faulty already.
+    /// Picks the server to make faulty: `wanted` if that keeps the faulty primaries within f, or else a primary
+    /// that is faulty already.
     fn faulty_within_f(&mut self, sim: &mut Sim, wanted: ServerId) -> ServerId {
         let whole = |server: &ServerId, wiped: &mut Option<Duration>| {
             wiped.is_some_and(|at| sim.has_voted_since(*server, at) && sim.holds_all(*server))
@@ -209,7 +213,7 @@ impl FaultInjector {
         victims.into_iter().map(Undo::SlowDisk).collect()
     }
 
-    /// The operator moves the seats at the sites that have a spare. It may fail, or never end.
+    /// Has the operator replace the members at the sites that have a spare. The job may fail, or never end.
     fn move_seats(&mut self, sim: &mut Sim) -> Vec<Undo> {
         if !sim.is_operating() || self.rng.percent(10) {
             let mut leavers = sim.members(self.rng.pick(&sim.rings()));
@@ -223,8 +227,9 @@ impl FaultInjector {
         Vec::new()
     }
 
-    /// The operator splits a ring, at its middle or at one of the load's files. It may fail, or be interrupted.
-    /// Half the time a member crashes as it begins, and so may learn of the split only afterwards.
+    /// Has the operator split a ring, at its middle or at one of the load's files. The job may fail, or be
+    /// interrupted. Half the time a member crashes as the job begins, and so may learn of the split only
+    /// afterwards.
     fn split(&mut self, sim: &mut Sim) -> Vec<Undo> {
         if sim.rings().len() < sim.shape.rings().len() + SPLITS
             && (!sim.is_operating() || self.rng.percent(30))
@@ -280,7 +285,8 @@ impl FaultInjector {
         vec![Undo::Reconnect]
     }
 
-    /// Then keeps their audiences from comparing notes, or stalls agreement and has them swap audiences.
+    /// Connects each copy of the twins to a different part of the cluster. It may then partition the two parts, or
+    /// stall agreement and swap the parts.
     fn split_twins(&mut self, sim: &mut Sim) -> Vec<Undo> {
         let (audience, others) = sim.nodes().into_iter().partition::<Vec<_>, _>(|_| self.rng.percent(50));
         sim.split_twins(&audience);
@@ -294,6 +300,7 @@ impl FaultInjector {
         }
     }
 
+    /// Cuts the honest nodes in `audience` off from the other honest nodes.
     fn partition_along(sim: &mut Sim, audience: &[Node]) -> Vec<Undo> {
         let honest =
             sim.nodes().into_iter().filter(|node| !matches!(node, Node::Server(id) if sim.is_liar(*id)));
@@ -303,7 +310,8 @@ impl FaultInjector {
         vec![Undo::Reconnect]
     }
 
-    /// Stops agreement at one of its steps for some members, which chance alone rarely does.
+    /// Drops one class of message on the way to some servers. That stops agreement at one particular step, which
+    /// random loss rarely does.
     fn lose_one_kind(&mut self, sim: &mut Sim) -> Vec<Undo> {
         type Class = (&'static str, fn(&ToMember) -> bool);
         const CLASSES: [Class; 5] = [
@@ -378,7 +386,7 @@ impl FaultInjector {
         Vec::new()
     }
 
-    /// Servers that may lie from now on: `first` if f allows it, and some others.
+    /// Picks the servers that lie from now on: `first` if f allows it, and some others.
     fn pick_liars(&mut self, sim: &mut Sim, first: ServerId) -> Vec<ServerId> {
         let mut liars = Vec::new();
         for wanted in [first].into_iter().chain(self.rng.some(30, sim.shape.servers())) {

@@ -1,4 +1,4 @@
-//! What users do during a storm. There are few files, so that they get in each other's way.
+//! What users do during a storm. There are few files, so that updates often conflict.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ pub struct Load {
     files: Vec<Key>,
     /// The first call of each update.
     signed: Vec<CallId>,
-    /// How many more files may be too large to ride in a batch, and how many of those have many chunks.
+    /// How many more files may be too large to travel in a block, and how many of those may have many chunks.
     large: u64,
     huge: u64,
     rng: SeededRng,
@@ -29,7 +29,7 @@ impl Load {
         Self { updates: 0, files, signed: Vec::new(), large, huge, rng }
     }
 
-    /// A few calls at once by one user, and a read by another.
+    /// Begins a few updates and reads by one user, a read by any user, and a retry or recall of an earlier update.
     pub fn burst(&mut self, sim: &mut Sim) {
         let user = self.rng.below(sim.auditor());
         for _ in 0..self.rng.within(1..10) {
@@ -66,7 +66,7 @@ impl Load {
             let least = if std::mem::take(&mut self.huge) > 0 { CHUNK_BYTES } else { INLINE_BYTES };
             least + self.rng.within(1..20_000)
         } else {
-            // The shortest often repeat, so versions share chunks.
+            // The shortest contents often repeat, so versions share chunks.
             let most = self.rng.pick(&[2, 100, 100, 2000]);
             self.rng.within(0..most)
         };
@@ -93,7 +93,7 @@ impl Load {
         }
     }
 
-    /// Near the last that anyone was told of.
+    /// A version number at or just above the last that any user was told of for this file.
     fn likely_version(&mut self, sim: &Sim, key: &Key) -> VersionNumber {
         let known = sim.history.calls.iter().rev().find_map(|call| match (&call.ask, call.outcome()?) {
             (Ask::Save(of, ..), Outcome::Saved(number)) if of == key => Some(number.0),

@@ -1,5 +1,5 @@
-//! One seed's run: found a cluster, load it through a storm of faults, heal it with the liars left in,
-//! demand progress, cut all power, and read everything back.
+//! A storm is one seed's run of random faults. It founds a cluster, runs a load while it injects faults, undoes
+//! all faults but the liars, demands progress, may cut all power, and reads everything back.
 
 mod healed;
 mod injector;
@@ -22,14 +22,15 @@ use load::Load;
 /// Each storm has at least this many new updates.
 const UPDATES: usize = 200;
 
+/// The result of one storm.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     pub verdict: Verdict,
     pub digest: u64,
-    /// The rare paths that servers took, and how often.
+    /// The rare events that servers reported, and how often.
     pub rare: BTreeMap<RareEvent, u64>,
     pub updates: usize,
-    /// From the healing until every ring had saved again.
+    /// The time from the end of the faults until every ring had saved again.
     pub recovery: Duration,
 }
 
@@ -39,18 +40,19 @@ pub enum Faults {
     /// Each seed draws about half of all kinds.
     #[default]
     Any,
-    /// Forgeries from the start, while rings split and move, and servers miss that.
+    /// Forged messages from the start, while rings split and change members, and crashed servers miss the changes.
     Forgeries,
 }
 
-/// The same seed gives the same report. A panic anywhere is a violation.
+/// Runs one storm. The same seed gives the same report. A panic anywhere is a violation.
 pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
     let mut report =
         Report { verdict: Ok(()), digest: 0, rare: BTreeMap::new(), updates: 0, recovery: Duration::ZERO };
     report.verdict = without_panic(|| {
         let mut rng = SeededRng::new(seed);
         let cold_disks = seed.is_multiple_of(3).then(|| Duration::from_millis(1 + seed % 20));
-        // Few of a storm's blocks are heavy, so in a quarter of storms the workers get them all.
+        // Few of a storm's blocks are heavy enough for the worker threads, so a quarter of storms send them every
+        // block.
         let offload_weight = if seed % 4 == 1 { 0 } else { keel_consensus::OFFLOAD_WEIGHT };
         let mut sim = Sim::new(
             rng.within(0..u64::MAX),
@@ -62,7 +64,7 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
         let after_healing = sim.check().and_then(|()| healed::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
             healed::sustain_saves(&mut sim)
-                // Before the audit, whose reads would make members fetch what they lack.
+                // This comes before the audit, whose reads would make members fetch what they lack.
                 .and_then(|()| healed::finish_backfill(&mut sim))
                 .and_then(|()| healed::audit(&mut sim))
         });
@@ -80,7 +82,7 @@ fn shape(rng: &mut SeededRng) -> Shape {
     shape.sign_time = Duration::from_millis(rng.pick(&[0, 0, 0, 10, 80]));
     shape.sync_time = Duration::from_millis(rng.pick(&[1, 1, 10, 40]));
     if rng.percent(20) {
-        // The home of the first project leads it, and a leader's twin does the most harm.
+        // Server 1 leads the first project, and a leader's twin does the most harm.
         let others = rng.shuffled(shape.primaries());
         let twins = [shape.primaries()[1]].into_iter().filter(|_| rng.percent(60)).chain(others);
         shape.twins = twins.take(shape.faults).collect();
@@ -101,7 +103,7 @@ fn shape(rng: &mut SeededRng) -> Shape {
     shape
 }
 
-/// In some storms, old versions expire and their content is collected meanwhile.
+/// In a fifth of storms, sets retention limits, so that old versions expire and are collected during the run.
 fn maybe_limit_history(sim: &mut Sim, rng: &mut SeededRng) {
     if rng.percent(20) {
         let limits = [(None, Some(0)), (None, Some(3)), (Some(2), None), (Some(30), Some(20))];
@@ -111,7 +113,7 @@ fn maybe_limit_history(sim: &mut Sim, rng: &mut SeededRng) {
     }
 }
 
-/// Users' bursts and faults, each at random times.
+/// Starts bursts of load and faults at random times, until there have been enough of both.
 fn run_load_and_faults(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) {
     let length = rng.millis(3_000..8_000) * rng.pick(&[1, 1, 1, 3]);
     let (mut load, mut injector) = (Load::new(sim, rng.fork()), FaultInjector::new(sim, faults, rng.fork()));
@@ -134,9 +136,10 @@ fn run_load_and_faults(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) {
     injector.end(sim);
 }
 
+/// Turns a panic in `run` into a violation, without printing the panic.
 fn without_panic(run: impl FnOnce() -> Verdict) -> Verdict {
     thread_local! {
-        /// `Some` while a run is under way on this thread.
+        /// The panic's message. It is `Some` while a run is under way on this thread.
         static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
     }
     static HOOK: Once = Once::new();

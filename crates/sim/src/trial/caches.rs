@@ -1,7 +1,7 @@
-//! What a fault of the secondaries, or of the members that feed them, costs a steady load of plain reads.
+//! Measures how a fault of the secondaries, or of the members that feed them, slows a steady load of plain reads.
 //!
-//! Each of the lab's eight sites has four secondaries and one reader, and the last site has no member.
-//! A fault strikes the same places of the ranking at every site.
+//! Each of the lab's eight sites has four secondaries and one reader, and the last site has no member. A site
+//! ranks its secondaries for each ring, and a fault hits the same ranks at every site.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -27,14 +27,16 @@ const TICK: Duration = Duration::from_millis(20);
 const READS_A_TICK: u32 = 16;
 const PLAIN: Recency = Recency::Within(Duration::from_secs(5));
 
-/// The bar for a read's wait, and for the time that a save takes to spread.
+/// The limit on a read's wait, and on the time that a save takes to reach a secondary.
 const BAR: Duration = Duration::from_millis(200);
 
+/// The servers that the fault hits.
 #[derive(Clone, Copy, Debug)]
 pub enum Victims {
-    /// So many of each site's secondaries, from the one that is asked first. Two follow the ring.
+    /// This many of each site's secondaries, in the order in which clients ask them. The first two follow the
+    /// ring.
     First(usize),
-    /// Two that do not lead, of which one feeds the site that has none.
+    /// Two members that do not lead. One of them feeds the site that has no member.
     Members,
 }
 
@@ -54,15 +56,16 @@ pub struct CacheTrial {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CacheFigures {
-    /// These three are of the reads that began after the onset. A wait is the p99 of the worst site.
+    /// The p99 wait at the worst site that has a member. This figure and the next two cover the reads that began
+    /// after the onset.
     pub wait_with_member: Duration,
     pub wait_without_member: Duration,
     pub percent_from_members: usize,
-    /// When a follower that was not struck last trailed the ring by more than a save may take to spread.
+    /// How long after the fault a healthy follower last trailed the ring by more than [`BAR`].
     pub current_after: Duration,
 }
 
-/// How old the header that each server serves was, at its last survey.
+/// For each server, the age of the header that it served when it was last asked for its status.
 type Ages = Rc<RefCell<BTreeMap<ServerId, Duration>>>;
 
 impl CacheTrial {
@@ -79,7 +82,8 @@ impl CacheTrial {
         [healthy].into_iter().chain(rows).map(|(victims, harm)| Self { victims, harm }).collect()
     }
 
-    /// Where the nearest member is gone, content has to come from afar, and no bar holds for the wait.
+    /// Whether the figures meet the bar. If members fail, content has to come from another site, so the wait has
+    /// no limit.
     pub fn is_met_by(self, figures: CacheFigures) -> bool {
         let wait = figures.wait_with_member.max(figures.wait_without_member);
         (wait <= BAR || matches!(self.victims, Victims::Members)) && figures.current_after <= ONSET
@@ -134,6 +138,7 @@ fn tick(sim: &mut Sim) {
     }
 }
 
+/// Intercepts the servers' replies to status requests, and keeps the ages that they report up to date.
 fn listen_to_surveys(sim: &mut Sim) -> Ages {
     let ages = Ages::default();
     let heard = Rc::clone(&ages);
@@ -150,7 +155,7 @@ fn listen_to_surveys(sim: &mut Sim) -> Ages {
     ages
 }
 
-/// By how much the last of these servers trails the first of all.
+/// By how much the stalest of `servers` trails the most current server in the cluster.
 fn trailing(ages: &BTreeMap<ServerId, Duration>, servers: &[ServerId]) -> Duration {
     let oldest = servers.iter().filter_map(|server| ages.get(server)).max();
     oldest.zip(ages.values().min()).map_or(Duration::ZERO, |(oldest, newest)| *oldest - *newest)

@@ -1,4 +1,4 @@
-//! The figures by which an agreement engine is commonly compared: seven members, led from hamburg.
+//! Measures the figures by which agreement engines are commonly compared, on seven members led from Hamburg.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -13,12 +13,12 @@ use keel_wire::consensus::{ToConsensus, ToMember};
 use super::{HOME, RING, WARM_UP};
 use crate::{Ask, Detail, Node, Shape, Sim};
 
-/// One save, and so one block, this often.
+/// The time between saves, and so between blocks.
 const SPACING: Duration = Duration::from_millis(50);
 const LENGTH: Duration = Duration::from_secs(5);
 const SEEDS: u64 = 8;
 
-/// The third nearest to hamburg, which leads after neither fault.
+/// The member that is observed. It is the third nearest to Hamburg, so no fault here makes it the leader.
 const LISBON: ServerId = ServerId(3);
 
 /// When something first happened to each height of the ring.
@@ -29,11 +29,12 @@ struct Run {
     proposed: Times,
     final_at_home: Times,
     final_at_lisbon: Times,
-    /// From the fault until lisbon holds a final block of another leader.
+    /// The time from the fault until Lisbon holds a final block from another leader.
     replaced: Option<Duration>,
     syncs: u64,
 }
 
+/// Returns the figures as the rows of a Markdown table.
 pub fn comparison() -> String {
     let span = |figure: &dyn Fn(u64) -> Duration| {
         let figures: Vec<_> = (0..SEEDS).map(|seed| figure(seed).as_millis()).collect();
@@ -113,6 +114,7 @@ impl Run {
         format!("{:.1?}, {:.1?}", times[times.len() / 2], times[times.len() - 1])
     }
 
+    /// The longest time between two final blocks at Lisbon.
     fn gap(&self) -> Duration {
         let times = || self.final_at_lisbon.values();
         times().zip(times().skip(1)).map(|(earlier, later)| *later - *earlier).max().unwrap_or(LENGTH)

@@ -23,7 +23,7 @@ const TICK: Duration = Duration::from_millis(1);
 /// When a fault begins, after the start of the load.
 const FAULT_AT: Duration = Duration::from_secs(4);
 
-/// The span over which the worst copies, and the recovery, are judged.
+/// The length of the sliding window in which `worst_copies` and `recovery` are measured.
 const SPAN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +41,7 @@ pub struct Congestion {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Load {
-    /// Whatever the answers. Four saves in five come from the home site. Reads go to a secondary at each site.
+    /// An open-loop load. Four saves in five come from the home site. Reads go to a secondary at each site.
     Steady { saves_per_s: u32, reads_per_s: u32 },
     /// The clients of the home site keep this many saves open between them.
     BulkCopy { open: usize },
@@ -71,9 +71,10 @@ pub struct CongestionFigures {
     /// The second is of the saves that began in the worst 5 s.
     pub copies: f64,
     pub worst_copies: f64,
-    /// From the fault's end until the saves of 5 s have at most twice the p99 excess of those before the fault.
+    /// The time from the fault's end to the first 5 s window whose p99 excess is at most twice that before the
+    /// fault.
     pub recovery: Option<Duration>,
-    /// The part of the time that the home leader's `ring` thread was busy.
+    /// The share of the time that the home leader's consensus thread was busy.
     pub ring_thread: f64,
 }
 
@@ -81,7 +82,7 @@ pub struct CongestionFigures {
 struct Run {
     trial: Congestion,
     sim: Sim,
-    /// Of a bulk copy.
+    /// The saves of a bulk copy that have no answer yet.
     open: BTreeSet<CallId>,
     leader: ServerId,
     /// When the leader changed.
@@ -167,7 +168,7 @@ impl Run {
         }
     }
 
-    /// In one tick, at this mean rate a second.
+    /// A random number of arrivals for one tick, at this mean rate a second.
     fn arrivals(&mut self, per_s: f64) -> u32 {
         let mean = per_s * TICK.as_secs_f64();
         mean as u32 + u32::from(self.sim.rng.fractional_percent(100.0 * mean.fract()))

@@ -1,4 +1,4 @@
-//! What the saves of a trial cost, in the terms of `lab/README.md`.
+//! Computes a trial's figures from its history. `lab/README.md` defines the terms.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ pub(super) const ONSET: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Figures {
-    /// These two are the 99th percentile of the saves that began after the onset.
+    /// The 99th percentile of the wait beyond the network's own time, for the saves that began after the onset.
+    /// `wait` is the 99th percentile of their whole wait.
     pub excess: Duration,
     pub wait: Duration,
     pub longest_wait: Duration,
@@ -20,7 +21,8 @@ pub struct Figures {
     pub stall: Duration,
     /// How long the home leader kept its place, if it lost it.
     pub replaced: Option<Duration>,
-    /// Successors of the home leader that did nothing wrong, and gave way to some other.
+    /// How many honest leaders were replaced by any member but the home leader. The home leader itself is not
+    /// counted.
     pub honest_deposed: usize,
     /// Whether the home leader leads at the end.
     pub is_home: bool,
@@ -49,13 +51,13 @@ pub(super) fn wait(call: &Call) -> Duration {
     ended(call) - call.began.at
 }
 
-/// A call that is still open counts with its wait so far.
+/// A save's wait beyond the network's own time. A call that is still open counts with its wait so far.
 pub(super) fn excess(sim: &Sim, call: &Call) -> Duration {
     let ended = call.ended.as_ref().map_or(sim.now(), |(ended, _)| ended.at);
     (ended - call.began.at).saturating_sub(network_time(sim, call))
 }
 
-/// What the network alone costs under the home leader.
+/// The time that the save needs for its messages alone, under the home leader.
 fn network_time(sim: &Sim, call: &Call) -> Duration {
     let committee = &sim.directory.rings[&RING];
     let site = SiteId((call.user % sim.shape.sites()) as u16);

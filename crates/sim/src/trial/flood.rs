@@ -1,4 +1,5 @@
-//! A writer who wants the leader deposed. It sends waves of valid saves that the leader cannot take at once.
+//! An attack by a writer who wants the leader deposed. It sends waves of more valid saves than the leader can
+//! take.
 
 use std::time::Duration;
 
@@ -11,25 +12,26 @@ use keel_wire::{Message, Tag};
 use super::{HOME, RING};
 use crate::{Ask, START_TIME, Sim, key};
 
-/// Long enough for the leader's window to shrink again, and for the servers to stop counting as busy.
+/// The time between waves. It lets the leader's window shrink again, and the servers stop counting as busy.
 const WAVE_INTERVAL: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Flood {
-    /// How many keys it has had granted the right to write.
+    /// How many keys with the right to write the attacker has.
     pub keys: u32,
     pub saves: u32,
     pub bytes: usize,
 }
 
 impl Flood {
+    /// Grants each of the attacker's keys the right to write.
     pub(super) fn enrol(self, sim: &mut Sim) {
         let grants = (0..self.keys).map(|nth| (key("flooder", nth).public(), Some(Right::Write))).collect();
         sim.call(0, Ask::Administer(sim.file(""), Op::Share { grants }));
     }
 
-    /// Each save goes to one follower, so that all have clocks running and no two agree on what matters.
-    /// Returns the time until the next wave.
+    /// Sends one wave, and returns the time until the next. Each save goes to one follower only, so that every
+    /// follower's timer runs, and no two followers wait for the same request.
     pub(super) fn wave(self, sim: &mut Sim) -> Duration {
         let followers: Vec<ServerId> = sim.members(RING).into_iter().filter(|it| *it != HOME).collect();
         let session =
@@ -39,7 +41,7 @@ impl Flood {
         let content = Content::of_chunk(&bytes);
         let reply_to = ReplyTo { tag: Tag(u64::from(u32::MAX)), ring: RING, epoch: Default::default() };
         for nth in 0..self.saves as usize {
-            // Half of them conflict, and so cost the leader's window more than they leave in the ring.
+            // Half of the saves conflict, so they take room in the leader's window and store nothing.
             let condition = if nth % 2 == 0 { Condition::Always } else { Condition::Absent };
             let op = Op::Save { condition, content, metadata: Metadata::new() };
             let (session, file) = (sim.rng.pick(&sessions), sim.file("flood"));

@@ -1,4 +1,4 @@
-//! The lab's round trips, as a simulated cluster.
+//! Makes a simulated cluster with the sites and round trips of the lab's topology.
 
 use std::collections::BTreeMap;
 

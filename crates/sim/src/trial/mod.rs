@@ -1,7 +1,9 @@
-//! Trials: one fault, on the lab's round trips, under a steady load, held to a bar.
+//! A trial runs a steady load and one fault on the lab's round trips. Its figures must meet a bar, which is a set
+//! of limits.
 //!
-//! Where a storm asks whether the answers are right, a trial asks what the fault costs. In a [`Trial`] processors
-//! and by default bandwidth are free, so the figures are those of the protocol alone. In a [`Congestion`] they are the limit.
+//! A storm checks that the answers are right, and a trial measures what a fault costs. In a [`Trial`] processors
+//! and by default bandwidth are free, so the figures are those of the protocol alone. In a [`Congestion`] they are
+//! the limit.
 
 mod caches;
 mod comparison;
@@ -30,7 +32,7 @@ use crate::{Ask, Capacity, Detail, NetworkFaults, Shape, Sim};
 const RING: RingId = RingId(1);
 const HOME: ServerId = ServerId(1);
 
-/// Past the grace that leaders have after a start.
+/// Longer than the grace period that leaders have after a start.
 const WARM_UP: Duration = Duration::from_secs(3);
 
 const JITTER: Duration = Duration::from_millis(2);
@@ -38,16 +40,17 @@ const JITTER: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     None,
-    /// By the leader and the next in line.
+    /// An attack by the leader, and by the member that would lead next.
     Leaders(Attack),
-    /// By the two nearest to an honest leader.
+    /// An attack by the two members nearest to an honest leader.
     Followers(Attack),
-    /// Each of these two lasts for half of the trial.
+    /// The leader is down for the first half of the trial. So is a paused leader.
     LeaderKilled,
     LeaderPaused,
-    /// The leader's site is lost, and the next in line equivocates.
+    /// The leader's site is lost, and the member that leads next equivocates.
     SiteLostAndLiar,
-    /// One server is wiped and starts again, and another equivocates. They lead in order, from 1.
+    /// One server is wiped and starts again, and another equivocates. Server 1 leads first, then server 2, and so
+    /// on.
     WipedAndLiar {
         wiped: u32,
         liar: u32,
@@ -64,14 +67,14 @@ pub struct Trial {
     /// `None` for links that cost only their delay.
     pub links: Option<Capacity>,
     pub home: &'static str,
-    /// Four in five come from the home site.
+    /// The rate of saves. Four in five come from the home site.
     pub saves_per_s: u32,
     pub length: Duration,
     pub seed: u64,
 }
 
 impl Trial {
-    /// On these links, unless the trial has links of its own.
+    /// Gives the trial these links, unless it has links of its own.
     pub fn or_on(self, links: Option<Capacity>) -> Self {
         Self { links: self.links.or(links), ..self }
     }

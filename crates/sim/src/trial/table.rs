@@ -1,4 +1,4 @@
-//! Each fault with its bar, and the worst that it did at the farthest homes.
+//! The table of trials: each fault with its bar, and the printing of its worst figures over several seeds.
 
 use std::fmt::Write;
 use std::ops::Range;
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::{CacheFigures, CacheTrial, Fault, Figures, Flood, Trial};
 use crate::{Capacity, Detail};
 
+/// The sites that are farthest from the others. Each seed makes one of them the ring's home.
 pub(super) const HOMES: [&str; 3] = ["tokyo", "singapore", "miami"];
 
 const LENGTH: Duration = Duration::from_secs(15);
@@ -99,7 +100,7 @@ impl Row {
     }
 }
 
-/// A line for each row, as it is done. Returns whether every trial met its bar.
+/// Runs the trials, and prints a line as each row ends. Returns whether every trial met its bar.
 pub fn table(
     rows: &[Row],
     saves_per_s: u32,
@@ -121,7 +122,7 @@ pub fn table(
     met
 }
 
-/// The same for faults of the secondaries.
+/// As [`table`], for faults of the secondaries.
 pub fn cache_table(trials: &[CacheTrial], seeds: Range<u64>, threads: usize) -> bool {
     println!(
         "| worst of the seeds, in ms | p99 with a member | without | % from members | current after | |"
@@ -145,6 +146,7 @@ pub fn cache_table(trials: &[CacheTrial], seeds: Range<u64>, threads: usize) -> 
     met
 }
 
+/// Calls `run` for each seed, on `threads` threads, and returns the results in order of seed.
 pub(super) fn each_seed<T: Send>(
     seeds: Range<u64>,
     threads: usize,

@@ -1,6 +1,7 @@
-//! A disk that keeps exactly what [`Disk`] and [`Write`] promise, and no more.
+//! A simulated disk, which keeps exactly what [`Disk`] and [`Write`] promise, and no more.
 //!
-//! The vote log and the verification of checkpoints are the store's own code. Chunks and nodes are maps.
+//! The vote log and the verification of checkpoints are the store's own code. Chunks and Merkle nodes are kept in
+//! maps in memory.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -21,11 +22,12 @@ use crate::SeededRng;
 const SEGMENT_BYTES: u64 = 64 * 1024;
 const CACHED_CHUNKS: usize = 24;
 
+/// What a fault destroys on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
     /// One byte of the vote log.
     Log,
-    /// About a fifth of the chunks. They pass for kept until they are read.
+    /// About a fifth of the chunks. The disk lists them as kept until they are read.
     Chunks,
     /// About a fifth of the Merkle nodes.
     Nodes,
@@ -46,10 +48,10 @@ struct Contents {
     pins: Pins,
     cache: VecDeque<(ChunkId, Blob)>,
     nodes: BTreeMap<(RingId, Hash), Arc<Node>>,
-    /// A crash keeps some prefix of these.
+    /// The nodes written since the last sync, in order. A crash keeps a random prefix of them.
     unsynced_nodes: Vec<(RingId, Hash)>,
     checkpoints: BTreeMap<RingId, Checkpoint>,
-    /// Of the checkpoints that verified at the last start, or were made since.
+    /// The epoch and height of each ring's checkpoint, if it verified at the last start or was made since.
     heights: BTreeMap<RingId, (Epoch, Height)>,
     nearly_full: bool,
     scrubbed: Option<Blob>,
@@ -61,7 +63,8 @@ struct Contents {
 struct Chunk {
     bytes: Blob,
     synced: bool,
-    /// It is in a synced group of the vote log, and only the log's recovery brings it back after a crash.
+    /// The chunk is in a synced group of the vote log. If it is not also `synced`, only the log's recovery brings
+    /// it back after a crash.
     in_log: bool,
     rotten: bool,
     lease: Option<Leases>,
@@ -74,23 +77,24 @@ impl SimulatedDisk {
         Self { log: self.log.copy(), contents: Arc::new(Mutex::new(self.contents.lock().clone())) }
     }
 
-    /// For the start of a process.
+    /// Empties the page cache, as at the start of a process. Unless `is_cold`, the whole disk counts as cached.
     pub fn reset_page_cache(&self, is_cold: bool) {
         self.contents.lock().page_cache = is_cold.then(PageCache::default);
     }
 
-    /// Since the start of the process.
+    /// The cache misses since the start of the process.
     pub fn misses(&self) -> Misses {
         self.contents.lock().page_cache.as_ref().map(|page_cache| page_cache.misses).unwrap_or_default()
     }
 
-    /// Gives the reader as it was after its lookups.
+    /// Runs the lookups as this reader, and returns the reader's state afterwards.
     fn read_as(&self, reader: Reader, lookups: &[Lookup]) -> Reader {
         self.swap_reader(reader);
         lookups.iter().for_each(|lookup| lookup.run(self));
         self.swap_reader(Reader::Machine)
     }
 
+    /// Sets the reader that later cache misses are charged to, and returns the previous reader.
     pub fn swap_reader(&self, reader: Reader) -> Reader {
         let mut contents = self.contents.lock();
         contents
@@ -103,7 +107,8 @@ impl SimulatedDisk {
         self.log.contain(bytes)
     }
 
-    /// Also gives the chunks that the log carried, which must be flushed again, and its records.
+    /// Recovers the vote log. Also returns the chunks that the log carried, which must be flushed again, and its
+    /// records.
     pub fn open_log(&self) -> (Log<MemoryFiles>, Vec<Write>, Vec<Blob>) {
         let (log, contents) = Log::open(self.log.clone(), SEGMENT_BYTES).expect("memory does not fail");
         self.contents.lock().chunks.retain(|_, chunk| !std::mem::take(&mut chunk.in_log) || chunk.synced);
@@ -215,7 +220,8 @@ impl SimulatedDisk {
         }
     }
 
-    /// The store does this a little at a time.
+    /// Gives a child ring its own copy of the nodes that it inherited from its parent. The real store does this a
+    /// little at a time.
     fn copy_inherited_nodes(&self, snapshot: &Snapshot) {
         let (source, mut wanted) = (snapshot.state.map().pin(), vec![snapshot.state.root()]);
         while let Some(hash) = wanted.pop() {
@@ -226,7 +232,7 @@ impl SimulatedDisk {
         }
     }
 
-    /// Loses some or all of what is not synced. Without a power cut, what the log has written is safe.
+    /// Loses some or all of what is not synced. Without a power cut, all that the vote log has written survives.
     pub fn crash(&self, power_cut: bool, rng: &mut SeededRng) {
         let lost = rng.pick(&[100, 50, 10]);
         if power_cut {
@@ -271,7 +277,7 @@ impl SimulatedDisk {
         self.contents.lock().chunks.clear();
     }
 
-    /// Gives how many there were.
+    /// Drops the Merkle nodes that contain this text, and returns how many there were.
     pub fn drop_nodes_with(&self, text: &str) -> usize {
         let has_text = |node: &Node| node.bytes().windows(text.len()).any(|bytes| bytes == text.as_bytes());
         self.contents.lock().nodes.extract_if(.., |_, node| has_text(node)).count()

@@ -1,4 +1,5 @@
-//! Virtual time: it jumps to whatever is due next. Ties keep their order.
+//! The queue of future events, and the virtual clock. The clock jumps to the next event that is due. Events that
+//! are due at the same time keep the order in which they were scheduled.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -6,7 +7,7 @@ use std::time::Duration;
 
 pub struct EventQueue<T> {
     pub now: Duration,
-    /// When, in what order, and in which slot. Events are large, so they stay out of the heap.
+    /// Each event's time, sequence number and index in `slots`. Events are large, so they stay out of the heap.
     due: BinaryHeap<Reverse<(Duration, u64, usize)>>,
     slots: Vec<Option<T>>,
     free: Vec<usize>,
@@ -28,7 +29,7 @@ impl<T> EventQueue<T> {
         self.due.push(Reverse((self.now + delay, self.planned, slot)));
     }
 
-    /// Moves on to the next event, or to `limit` if that comes first.
+    /// Advances the clock to the next event and returns the event. If none is due by `limit`, advances to `limit`.
     pub fn next(&mut self, limit: Duration) -> Option<T> {
         let Some(&Reverse((at, _, slot))) = self.due.peek().filter(|next| next.0.0 <= limit) else {
             self.now = self.now.max(limit);

@@ -1,4 +1,4 @@
-//! All that can be done to a cluster. Keeping within f faults is up to the caller.
+//! Every fault that can be injected into a cluster. It is up to the caller to stay within f faulty members.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,9 +20,9 @@ const LINK_NOTICE_DELAY: Duration = Duration::from_millis(80);
 /// A server's disk as it once was.
 pub struct Backup(ServerId, SimulatedDisk);
 
-/// Processes.
+/// Faults of processes.
 impl Sim {
-    /// Does nothing to a server that is running.
+    /// Starts the server from what is on its disk. Does nothing if the server is running.
     pub fn start(&mut self, server: ServerId) {
         if self.is_running(server) {
             return;
@@ -50,14 +50,15 @@ impl Sim {
         self.tell_users(server, true);
     }
 
-    /// Its connections close. What the log has written survives, synced or not.
+    /// Kills the server's process, so its connections close. All that the vote log has written survives, synced or
+    /// not.
     pub fn kill(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server} is killed"));
         self.stop(server, false);
         self.tell_users(server, false);
     }
 
-    /// As SIGTERM does: it hands over its leaderships, and then exits.
+    /// Stops the server as SIGTERM does: it hands over the rings that it leads, and then exits.
     pub fn stop_gracefully(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server} is asked to stop"));
         for part in [Part::Reads, Part::Consensus] {
@@ -65,7 +66,7 @@ impl Sim {
         }
     }
 
-    /// Nobody is told, and any unsynced sector may be lost.
+    /// Stops the server without closing its connections. Any unsynced sector may be lost.
     pub fn cut_power(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server} loses power"));
         self.stop(server, true);
@@ -91,13 +92,14 @@ impl Sim {
         self.change(server, |host| host.skew_ms = ahead_ms);
     }
 
-    /// Until the server is next started.
+    /// Makes each of the server's syncs take up to `lag` longer, until the server is next started.
     pub fn slow_disk(&mut self, server: ServerId, lag: Duration) {
         self.trace_fault(format_args!("s{server}'s syncs are up to {lag:?} late"));
         self.change(server, |host| host.process.iter_mut().for_each(|process| process.storage.lag = lag));
     }
 
-    /// Until each server is next started, its syncs take all of the shape's time, and not half to all of it.
+    /// Makes every sync take exactly the shape's `sync_time`, until a server is next started. By default a sync
+    /// takes between half and all of that time.
     pub fn make_syncs_exact(&mut self) {
         self.hosts
             .iter_mut()
@@ -123,7 +125,7 @@ impl Sim {
     }
 }
 
-/// Disks. Each of these leaves the server stopped.
+/// Faults of disks. `wipe`, `damage` and `roll_back` leave the server stopped. The others leave it running.
 impl Sim {
     pub fn wipe(&mut self, server: ServerId) {
         self.kill(server);
@@ -136,7 +138,8 @@ impl Sim {
         self.kill(server);
         self.trace_fault(format_args!("s{server}'s disk is damaged: {damage:?}"));
         self.suspects.damaged.insert(server);
-        // After a power cut, damage to the very last group cannot be told from a torn write.
+        // Damage to the log's last group looks like a write that a power cut tore, so the server may not notice
+        // the loss.
         self.suspects.forgetful.extend((damage == Damage::Log).then_some(server));
         self.change(server, |host| host.disk.damage(damage, &mut host.rng));
     }
@@ -149,13 +152,13 @@ impl Sim {
         self.change(*server, |host| host.disk = disk.copy());
     }
 
-    /// The server runs on, and is told that its disk is nearly full.
+    /// Makes the server's disk report that it is nearly full.
     pub fn fill_disk(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server}'s disk is nearly full"));
         self.change(server, |host| host.disk.fill());
     }
 
-    /// The server runs on, and is told nothing.
+    /// Drops every chunk from the disk, without telling the running server.
     pub fn drop_chunks(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server}'s disk drops every chunk"));
         self.suspects.damaged.insert(server);
@@ -169,14 +172,15 @@ impl Sim {
         self.change(server, |host| host.disk.damage(Damage::Chunks, &mut host.rng));
     }
 
-    /// The server runs on, and is told nothing. Gives how many Merkle nodes had this text.
+    /// Drops the Merkle nodes that contain this text, without telling the running server. Returns how many there
+    /// were.
     pub fn drop_nodes_with(&mut self, server: ServerId, text: &str) -> usize {
         self.trace_fault(format_args!("s{server}'s disk drops the nodes with {text:?}"));
         self.suspects.damaged.insert(server);
         self.hosts[server.0 as usize].disk.drop_nodes_with(text)
     }
 
-    /// The server runs on.
+    /// Copies the disk of a running server, as a power cut at this moment would leave it.
     pub fn back_up(&mut self, server: ServerId) -> Backup {
         self.trace_fault(format_args!("s{server}'s disk is backed up"));
         let disk = self.hosts[server.0 as usize].disk.copy();
@@ -184,14 +188,14 @@ impl Sim {
         Backup(server, disk)
     }
 
-    /// From now on, the checkers expect this server's disk to be as good as any.
+    /// Stops excusing the server for lost content: from now on the checkers treat its disk as sound.
     pub fn trust_disk_again(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server} is whole again"));
         self.suspects.damaged.remove(&server);
     }
 }
 
-/// The network.
+/// Faults of the network.
 impl Sim {
     pub fn set_network_faults(&mut self, network_faults: NetworkFaults) {
         self.trace_fault(format_args!("{network_faults:?}"));
@@ -210,14 +214,15 @@ impl Sim {
         self.network.cuts.extend(from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))));
     }
 
-    /// Cuts these off from all the others, both ways.
+    /// Cuts these nodes off from all the others, in both directions.
     pub fn isolate(&mut self, side: &[Node]) {
         let others: Vec<_> = self.nodes().into_iter().filter(|node| !side.contains(node)).collect();
         self.cut(side, &others);
         self.cut(&others, side);
     }
 
-    /// Loses the messages for which this says so, given the sender and the receiver. It may also just look.
+    /// Loses each message for which `filter` returns true, given the sender and the receiver. A filter that always
+    /// returns false can be used to watch the traffic.
     pub fn lose(&mut self, filter: impl FnMut(Node, Node, &Message) -> bool + 'static) {
         self.network.filters.push(Box::new(filter));
     }
@@ -229,7 +234,7 @@ impl Sim {
         self.network.filters.clear();
     }
 
-    /// Sends a message as if that server had, which makes it a liar.
+    /// Sends a message in the name of the server `from`, which counts as a liar from then on.
     pub fn forge(&mut self, from: ServerId, to: Node, message: Message) {
         self.suspects.liars.insert(from);
         let to = match to {
@@ -239,7 +244,7 @@ impl Sim {
         self.send(Peer::Server(from), None, to, message);
     }
 
-    /// Sends a message on a user's connection, behind its client's back.
+    /// Sends a message on a user's connection, without the user's client knowing of it.
     pub fn inject_from_user(&mut self, user: usize, to: ServerId, message: Message) {
         self.send(Peer::Client(self.users[user].link), None, Peer::Server(to), message);
     }
@@ -263,9 +268,10 @@ impl Sim {
     }
 }
 
-/// Liars.
+/// Byzantine faults.
 impl Sim {
-    /// These servers collude in the attack from now on, and after every restart. Returns each one's tally.
+    /// Makes these servers collude in the attack from now on, also after restarts. Returns a counter of each one's
+    /// actions.
     pub fn attack(&mut self, servers: &[ServerId], attack: Attack) -> Vec<Tally> {
         let accomplices: BTreeSet<_> = servers.iter().copied().collect();
         let campaign = Campaign { attack, window: Time(0)..Time(u64::MAX), accomplices };
@@ -309,6 +315,7 @@ impl Sim {
         self.hosts.iter_mut().filter(|host| host.server == server).for_each(change);
     }
 
+    /// Prints a fault in the trace.
     pub(crate) fn trace_fault(&self, fault: std::fmt::Arguments) {
         self.say(Detail::Faults, format_args!("** {fault}"));
     }

@@ -18,27 +18,28 @@ pub struct Host {
     pub disk: SimulatedDisk,
     pub tcp_feedback: TcpFeedback,
     pub adversary: Adversary,
-    /// Twins throw the same dice, so they do the same for as long as they hear the same.
+    /// Twins start with equal generators, so they act alike for as long as they get the same messages.
     pub rng: SeededRng,
     pub skew_ms: i64,
     pub process: Option<Process>,
-    /// Counts the starts, so that what a dead process planned is not done.
+    /// Rises each time that the process stops, so that the tasks which a dead process scheduled are skipped.
     pub run: u32,
     pub started: Duration,
-    /// What came due while it was paused.
+    /// While the process is paused, the tasks that have come due. `None` if it is not paused.
     pub paused: Option<Vec<Task>>,
     pub reach: Reach,
 }
 
-/// Whom a host talks to.
+/// Which nodes a host exchanges messages with.
 pub enum Reach {
     All,
-    /// A twin that hears everything, and is not heard.
+    /// The second twin before a split. It receives everything, and what it sends is dropped.
     Shadow,
-    /// One of two twins that are split. It talks to these, and to the other servers' twins on its side.
+    /// A twin after a split. It talks to these nodes, and of other servers' twins only to those on its own side.
     Only(Side, BTreeSet<Node>),
 }
 
+/// Which of two twins a host is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Side {
     First,

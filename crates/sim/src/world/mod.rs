@@ -1,4 +1,4 @@
-//! The simulated world, and the loop that runs it: take the next event, and plan what follows from it.
+//! The simulated cluster, and the loop that runs it: take the next event, and schedule the events that it causes.
 
 mod copies;
 mod disk;
@@ -56,40 +56,40 @@ use trace::Trace;
 use traffic::{Envelope, InTransit};
 use user::{User, UserEffect};
 
-/// Within a site.
+/// The one-way delay within a site.
 const LOCAL_DELAY: Duration = Duration::from_micros(200);
 
-/// For one party alone, so that none profits from another's checks. It never forgets, since a seed would not replay
-/// what it forgot.
+/// A verifier for one node alone, so that no node profits from the signatures that another has checked. Its cache
+/// never evicts, since eviction would not replay from a seed.
 fn new_verifier() -> Verifier {
     Verifier::remembering(1 << 30)
 }
 
-/// A cluster with its users. Nothing happens in it but during the `run_*` calls and [`Sim::wait`].
+/// A cluster with its users. Time passes in it only during calls such as [`Sim::run_for`] and [`Sim::wait`].
 pub struct Sim {
     pub shape: Shape,
     pub directory: Arc<Directory>,
-    /// The project of ring 1 first.
+    /// The projects in order of their rings, from ring 1.
     pub projects: Vec<ProjectId>,
     pub history: History,
     pub rng: SeededRng,
-    /// How often each rare path was taken.
+    /// How often each rare event was reported.
     pub rare: BTreeMap<RareEvent, u64>,
-    /// The checkers' own. Each run of a server has another, and so has each user.
+    /// The checkers' verifier. Each run of a server has its own, and so has each user.
     verifier: Verifier,
     event_queue: EventQueue<SimEvent>,
     network: Network,
     links: Option<Links<InTransit>>,
-    /// Counted only where links are finite.
+    /// How often each save's content was sent. It is counted only if the shape has `links`.
     copies: Copies,
-    /// In order of server, and then the twins.
+    /// One host for each server, in order of id, and then one for each second twin.
     hosts: Vec<Host>,
     users: Vec<User>,
     operator: Option<RunningJob>,
     forger: Option<Forger>,
     /// The leader of the newest view that each server has begun in each ring.
     leaders: BTreeMap<(RingId, ServerId), ServerId>,
-    /// Of each server's newest certificate in each ring.
+    /// The position of each server's newest certificate in each ring.
     finals: BTreeMap<(RingId, ServerId), Position>,
     suspects: Suspects,
     vote_monitor: VoteMonitor,
@@ -108,7 +108,7 @@ enum SimEvent {
 }
 
 impl Sim {
-    /// Returns whether there was anything to do until then.
+    /// Runs the next event. Returns false if none is due by `limit`.
     fn step(&mut self, limit: Duration) -> bool {
         let Some(event) = self.event_queue.next(limit) else { return false };
         let now = self.clock();
@@ -267,6 +267,7 @@ impl Sim {
         }
     }
 
+    /// Lets `act` drive a user's client, and then carries out what the client asks for.
     fn run_user(&mut self, index: usize, act: impl FnOnce(&mut User)) {
         let (now, user) = (self.clock(), &mut self.users[index]);
         act(user);
@@ -303,7 +304,7 @@ impl Sim {
         self.trace.say(detail, self.event_queue.now, words);
     }
 
-    /// The server's host, and its twin's.
+    /// The index of the server's host, and of its twin's if it has one.
     fn hosts_of(&self, server: ServerId) -> (usize, Option<usize>) {
         let twin = self.shape.twins.iter().position(|twin| *twin == server);
         (server.0 as usize, twin.map(|nth| self.directory.servers.len() + nth))
@@ -316,7 +317,7 @@ impl Sim {
         }
     }
 
-    /// A user's links are numbered in steps of the number of users.
+    /// The user that owns a connection. A user's connection numbers are congruent modulo the number of users.
     fn user_of(&self, link: Link) -> usize {
         link.number as usize % self.users.len()
     }

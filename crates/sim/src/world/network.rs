@@ -1,4 +1,4 @@
-//! What happens to a message between two nodes.
+//! Faults of the network: whether a message between two nodes is lost, repeated or delayed.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -15,14 +15,14 @@ pub enum Node {
     User(usize),
 }
 
-/// Applies to every link. The default delivers everything, once, on time and in order.
+/// Random faults that apply to every link. The default delivers everything, once, on time and in order.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkFaults {
     pub loss_percent: u64,
     pub duplicate_percent: u64,
-    /// Each message is up to this much late, so that they pass each other.
+    /// Each message is up to this much late, so messages are reordered.
     pub jitter: Duration,
-    /// These are up to three seconds late.
+    /// The share of messages that are up to three seconds late.
     pub straggler_percent: u64,
 }
 
@@ -31,7 +31,7 @@ pub type Filter = Box<dyn FnMut(Node, Node, &Message) -> bool>;
 
 pub struct Network {
     pub faults: NetworkFaults,
-    /// From and to.
+    /// The pairs of sender and receiver between which every message is lost.
     pub cuts: BTreeSet<(Node, Node)>,
     pub filters: Vec<Filter>,
     rng: SeededRng,
@@ -42,7 +42,7 @@ impl Network {
         Self { faults: NetworkFaults::default(), cuts: BTreeSet::new(), filters: Vec::new(), rng }
     }
 
-    /// How late each copy of the message arrives.
+    /// The extra delay of the message, and of its duplicate. `None` means that the copy does not arrive.
     pub fn delays_of_copies(&mut self, from: Node, to: Node, message: &Message) -> [Option<Duration>; 2] {
         if self.cuts.contains(&(from, to))
             || self.filters.iter_mut().any(|loses| loses(from, to, message))
@@ -60,7 +60,7 @@ impl Network {
 }
 
 impl Node {
-    /// In the order of nodes.
+    /// The least node, for ranges of maps.
     pub(super) const FIRST: Self = Self::Server(ServerId(0));
 }
 

@@ -1,4 +1,4 @@
-//! The jobs of `keel admin`, run over the simulated network from the auditor's desk.
+//! Runs the jobs of `keel admin` over the simulated network, on the connections of the auditing user.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ use keel_wire::{Message, Tag};
 use super::{Sim, SimEvent};
 use crate::history::{Ask, CallId};
 
-/// The auditor's own tags stay below this.
+/// The operator's first tag. The tags of the auditor's own client stay below it.
 pub const FIRST_TAG: Tag = Tag(1 << 62);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -35,7 +35,8 @@ struct TransportState {
     asked: u64,
     outgoing: Vec<(ServerId, Message)>,
     replies: BTreeMap<(ServerId, Tag), (Reply, Time)>,
-    /// These three are by the number that each operation was given.
+    /// The operations that the job has asked for, those under way, and their outcomes, each under the operation's
+    /// number.
     to_submit: Vec<(u64, Key, Op)>,
     submitted: Vec<(u64, CallId)>,
     outcomes: BTreeMap<u64, Option<Outcome>>,
@@ -46,17 +47,17 @@ pub struct RunningJob {
     job: Pin<Box<dyn Future<Output = ()>>>,
 }
 
-/// Where a job's result will be.
+/// A handle to the result of an operator's job. See [`Sim::finish`].
 pub struct Job<T>(Rc<RefCell<Option<T>>>);
 
 impl Sim {
-    /// Begins a job, which goes on as time passes. One that is still running is interrupted.
+    /// Begins an operator's job, which advances as time passes. A job that is still running is abandoned.
     pub fn operate<T: 'static>(
         &mut self,
         job: impl AsyncFnOnce(Operator<SimTransport>) -> T + 'static,
     ) -> Job<T> {
         let (state, result) = (SimTransport::default(), Rc::new(RefCell::new(None)));
-        // So that a late reply to an earlier job is not taken for one to this.
+        // Tags start from the time, so that a late reply to an earlier job is not taken for a reply to this job.
         state.0.borrow_mut().asked = self.now().as_micros() as u64;
         let (operator, slot) =
             (Operator::new(Arc::clone(&self.directory), state.clone()), Rc::clone(&result));
@@ -71,7 +72,7 @@ impl Sim {
         self.operator.is_some()
     }
 
-    /// `None` if the job has not ended within `limit`.
+    /// Runs until the job ends, and returns its result. `None` if it has not ended within `limit`.
     pub fn finish<T>(&mut self, Job(result): &Job<T>, limit: Duration) -> Option<T> {
         self.run_until(limit, |_| result.borrow().is_some());
         result.take()

@@ -1,4 +1,4 @@
-//! What a cold disk has in memory, and how often a machine has had to wait for the rest.
+//! The page cache of a disk that does not fit in memory, and the count of its misses.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use keel_proof::Hash;
 /// How many nodes and chunks fit.
 const CAPACITY: usize = 256;
 
-/// The least recently used item is evicted.
+/// The nodes and chunks that are in memory. The least recently used is evicted first.
 #[derive(Clone, Default)]
 pub struct PageCache {
     last_use: BTreeMap<Hash, u64>,
@@ -16,14 +16,15 @@ pub struct PageCache {
     pub misses: Misses,
 }
 
+/// Who is reading, which decides how a miss is counted.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Reader {
     #[default]
     Machine,
     Prefetch,
-    /// Its thread serves no vote and no read, so its reads are left out.
+    /// The chunks part. Its thread serves no vote and no read, so its misses are not counted.
     ChunkServer,
-    /// A machine that will not wait.
+    /// A machine that only tests whether a lookup can be done from memory. A miss fails the read.
     Trial {
         was_refused: bool,
     },
@@ -32,13 +33,13 @@ pub enum Reader {
 /// Reads that had to wait for the device.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Misses {
-    /// On the thread of the ring part or the tree part.
+    /// Misses that blocked the thread of the consensus part or the reads part.
     pub stalls: u64,
     pub prefetched: u64,
 }
 
 impl PageCache {
-    /// False if the item is not in memory, and the reader will not wait for it.
+    /// Reads an item into the cache. Returns false if it is not there, and the reader will not wait for it.
     pub fn read(&mut self, item: Hash) -> bool {
         if !self.last_use.contains_key(&item) {
             match &mut self.reader {

@@ -1,6 +1,7 @@
-//! One run of a server, from a start to a crash: its machines, and the threads that the real one has.
+//! One run of a server, from a start to a crash: its machines, and a model of the real server's threads.
 //!
-//! As there, one signature is made at a time, and a machine may handle several inputs before it is polled.
+//! As in the real server, one signature is made at a time, and a machine may handle several inputs before it is
+//! polled.
 
 use std::time::Duration;
 
@@ -23,11 +24,11 @@ use crate::{SeededRng, Shape};
 /// What a poll costs, so that a machine that is always due still lets time pass.
 const POLL_TIME: Duration = Duration::from_micros(20);
 
-/// What a process does next.
+/// Something that a process has to do.
 pub enum Task {
     Input(Part, Input),
     Poll(Part),
-    /// These two are planned only where processors take time.
+    /// This task and the next are scheduled only if the shape has `processors`.
     FinishReading,
     FinishStep(Part),
     Storage(Finish),
@@ -35,7 +36,7 @@ pub enum Task {
 
 pub enum Effect {
     Later(Duration, Task),
-    /// For the network or for an observer.
+    /// An action for the network to carry out, or for the checkers to see.
     Outward(Action),
 }
 
@@ -48,7 +49,7 @@ pub struct Process {
     threads: Vec<Thread>,
     /// When the signer is next free.
     signer_free: Instant,
-    /// How long the parts take to hear each other.
+    /// How long an event takes from one part of the server to another.
     inter_part_delay: Duration,
     prefetch_time: Duration,
     rng: SeededRng,
@@ -138,7 +139,8 @@ impl Process {
         self.threads.iter().position(|thread| thread.part == part)
     }
 
-    /// As the server's intake does. A message whose account is in debt comes again when the debt is paid.
+    /// Admits a message as the real server's intake does. If the sender's account is in debt, the message is
+    /// scheduled again for when the debt is paid.
     fn admit(&mut self, now: Now, part: Part, from: Peer, message: Message, out: &mut Vec<Effect>) {
         let bytes = borsh::object_length(&message).expect("a message can be encoded");
         let account = self.admission.payer(now.instant, from, &message, bytes);
@@ -162,7 +164,7 @@ impl Process {
         }
     }
 
-    /// Hands over what the network's threads were reading, and has them read the next message.
+    /// Posts the message that the network threads have read to its part, and has them begin to read the next.
     fn finish_reading(&mut self, now: Now, out: &mut Vec<Effect>) {
         let Some(processors) = self.processors else { return };
         if let Some((part, admitted)) = self.network.finish_reading()

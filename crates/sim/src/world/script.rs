@@ -1,4 +1,5 @@
-//! Founding a cluster, asking things of it, letting time pass, and looking inside.
+//! The calls that a scenario is written with: to found a cluster, start operations, let time pass, and inspect
+//! servers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,12 +27,12 @@ use crate::history::{Ask, Call, CallId, History, Told};
 use crate::shape::key;
 use crate::{SeededRng, Shape};
 
-/// Well within the size of an entry.
+/// How many users one request grants a right to. This many fit well within an entry.
 const GRANTS_A_REQUEST: usize = 500;
 
 impl Sim {
-    /// A running cluster whose projects exist, are empty, and may be written by every user. There are
-    /// users at each site, and a last one, at site 0, who is kept for the audit.
+    /// Makes a running cluster whose projects exist, are empty, and may be written by every user. Besides the
+    /// users at each site there is one more at site 0, the auditor, which is kept for the final audit.
     pub fn new(seed: u64, shape: Shape, detail: Detail) -> Self {
         let mut rng = SeededRng::new(seed);
         let directory = Arc::new(Directory::new(shape.found(&mut rng)).expect("the founding is sound"));
@@ -74,6 +75,7 @@ impl Sim {
         sim
     }
 
+    /// Writes each primary's first voting keys to its vote log.
     fn found_primaries(&mut self) {
         for host in self.hosts.iter().filter(|host| self.shape.primaries().contains(&host.server)) {
             let (mut log, ..) = host.disk.open_log();
@@ -116,7 +118,7 @@ impl Sim {
         Key::new(self.projects[0], path)
     }
 
-    /// Begins a call, which goes on as time passes.
+    /// Begins a call, which advances as time passes.
     pub fn ask(&mut self, user: usize, ask: Ask) -> CallId {
         let (now, nonce) = (self.clock(), self.history.calls.len());
         self.say(Detail::Calls, format_args!("u{user} #{nonce} asks {ask:?}"));
@@ -127,7 +129,7 @@ impl Sim {
         id
     }
 
-    /// Runs until the call ends, which it does by its deadline.
+    /// Runs until the call ends. Every call ends by its deadline.
     pub fn wait(&mut self, id: CallId) -> &Call {
         while self.history.call(id).ended.is_none() {
             assert!(self.step(Duration::MAX), "a call has no deadline");
@@ -135,6 +137,7 @@ impl Sim {
         self.history.call(id)
     }
 
+    /// Begins a call, and runs until it ends.
     pub fn call(&mut self, user: usize, ask: Ask) -> &Call {
         let id = self.ask(user, ask);
         self.wait(id)
@@ -144,7 +147,8 @@ impl Sim {
         self.run_until(time, |_| false);
     }
 
-    /// Returns whether the condition came true within `limit`. It is tested after every event.
+    /// Runs until the condition is true, and returns false if `limit` passes first. It is tested after every
+    /// event.
     pub fn run_until(&mut self, limit: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
         let limit = self.event_queue.now + limit;
         while !condition(self) {
@@ -155,16 +159,17 @@ impl Sim {
         true
     }
 
-    /// Since the founding.
+    /// The simulated time since the cluster was founded.
     pub fn now(&self) -> Duration {
         self.event_queue.now
     }
 
-    /// Since the server's last start.
+    /// The misses of the server's page cache since its last start.
     pub fn disk_misses(&self, server: ServerId) -> super::Misses {
         self.hosts[server.0 as usize].disk.misses()
     }
 
+    /// The last user, who takes no part in the load. It runs the final audit and the operator's jobs.
     pub fn auditor(&self) -> usize {
         self.users.len() - 1
     }
@@ -179,7 +184,7 @@ impl Sim {
             .collect()
     }
 
-    /// Those that were founded, the catalog first, and then those that have split off.
+    /// The rings of the founding document, the catalog first, and then the child rings.
     pub fn rings(&self) -> Vec<RingId> {
         self.vote_monitor.rings()
     }
@@ -188,7 +193,7 @@ impl Sim {
         &self.vote_monitor.committee(ring).range
     }
 
-    /// In the newest epoch that any server has entered.
+    /// The ring's members, in the newest epoch that any server has entered.
     pub fn members(&self, ring: RingId) -> Vec<ServerId> {
         self.vote_monitor.committee(ring).servers().collect()
     }
@@ -200,7 +205,7 @@ impl Sim {
         self.run_until(Duration::from_secs(10), |sim| !sim.users[user].is_reading_layout());
     }
 
-    /// Who most of the members think leads the ring.
+    /// The server that most members take to be the ring's leader.
     pub fn leader(&self, ring: RingId) -> ServerId {
         let backers =
             |leader: &ServerId| self.leaders.iter().filter(|(at, by)| at.0 == ring && *by == leader).count();
@@ -216,7 +221,7 @@ impl Sim {
         self.hosts[server.0 as usize].process.as_ref().map_or(0, |process| process.storage.syncs)
     }
 
-    /// How long the server's `ring` thread has been busy since the server started.
+    /// How long the server's consensus thread has been busy since the server started.
     pub fn ring_thread_time(&self, server: ServerId) -> Duration {
         self.hosts[server.0 as usize]
             .process
@@ -229,8 +234,9 @@ impl Sim {
         call.signed.as_ref().map_or(0, |signed| self.copies.of(signed.request_key()))
     }
 
-    /// Whether the server has sent a vote in each of its rings since then. Under a lying leader, which may
-    /// keep its proposals from f members, it is enough to be fit to, and to have kept up with it.
+    /// Whether the server has sent a vote in each of its rings since `time`. A lying leader may keep its proposals
+    /// from f members. So under such a leader, it is enough that the server is fit to vote and its final height
+    /// has risen.
     pub fn has_voted_since(&self, server: ServerId, time: Duration) -> bool {
         self.rings().iter().filter(|ring| self.members(**ring).contains(&server)).all(|ring| {
             let lately = |last: &BTreeMap<_, Duration>| last.get(&(server, *ring)) >= Some(&time);
@@ -246,7 +252,7 @@ impl Sim {
         self.hosts[server.0 as usize].disk.holds(&ChunkId { project, hash })
     }
 
-    /// Whether the thief of this server's disk would find the key.
+    /// Whether someone who stole this server's disk would find the key.
     pub fn has_on_disk(&self, server: ServerId, key: &keel_proof::SecretKey) -> bool {
         self.hosts[server.0 as usize].disk.log_contains(&key.seed())
     }
@@ -270,12 +276,12 @@ impl Sim {
             .all(|id| disk.holds(&id))
     }
 
-    /// Differs between two runs if anything in them did.
+    /// A hash of the run's events, for telling whether two runs were the same.
     pub fn digest(&self) -> u64 {
         self.trace.digest()
     }
 
-    /// Judges everything so far against every promise.
+    /// Checks the run so far against every promise.
     pub fn check(&mut self) -> Verdict {
         self.check_servers()?;
         for (user, state) in self.users.iter_mut().enumerate() {
@@ -287,12 +293,12 @@ impl Sim {
         check::history(&self.history)
     }
 
-    /// The part of [`Self::check`] that is judged as the run goes, and so costs nothing for a long history.
+    /// The part of [`Self::check`] that is done as the run goes, and so costs nothing for a long history.
     pub fn check_servers(&self) -> Verdict {
         self.violations.first().cloned().map_or(Ok(()), Err)
     }
 
-    /// Whether each ring's present members have what was saved, with no help from those who have left.
+    /// Checks that each ring's current members have all saved content, without counting members that have left.
     pub fn check_current_members_hold_saves(&self) -> Verdict {
         self.history.calls.iter().try_for_each(|call| self.check_durable_since(call, Epoch(u64::MAX)))
     }
@@ -302,7 +308,7 @@ impl Sim {
         else {
             return Ok(());
         };
-        // A user may hear of a block before any server tells its other parts.
+        // A user may learn of a block before any server has reported the block to the monitor.
         let ordered = self.vote_monitor.ordered_in(signed.request()).unwrap_or(told.certificate.header.epoch);
         self.check_durable_since(call, ordered)
     }

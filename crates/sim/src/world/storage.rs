@@ -1,5 +1,5 @@
-//! The store's threads, for one run of a server: the writer of the vote log, a lane for each part, and the
-//! thread that stores checkpoints. The log's writer is the store's own code.
+//! Models the store's threads, for one run of a server: the WAL writer, a pack writer for each part, and the
+//! thread that stores checkpoints. The WAL writer is the store's own code.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -15,10 +15,11 @@ use super::disk::SimulatedDisk;
 use super::process::{Effect, Task};
 use crate::SeededRng;
 
-/// Small, so that in every run content is flushed between checkpoints too.
+/// How much content the vote log may carry before it is flushed. It is small, so that every run also flushes
+/// between checkpoints.
 const FLUSH_BYTES: usize = 64 * 1024;
 
-/// What the disk has been doing, and now finishes.
+/// A disk operation that is now complete.
 pub enum Finish {
     LogSync,
     LaneCommit(Part),
@@ -27,16 +28,16 @@ pub enum Finish {
 }
 
 pub struct Storage {
-    /// Each sync takes up to this much longer than the operator said.
+    /// Each sync takes up to this much longer than the configured time.
     pub lag: Duration,
     pub exact_syncs: bool,
-    /// Of the vote log.
+    /// How often the vote log has been synced.
     pub syncs: u64,
     sync_time: Duration,
     pub disk: SimulatedDisk,
     wal_writer: WalWriter<MemoryFiles>,
     wal_writer_waits_for: Option<Wait>,
-    /// The ring's jobs that the WAL writer has not taken yet.
+    /// The consensus part's jobs that the WAL writer has not taken yet.
     queued: Vec<Job>,
     /// The chunks of the log's next group.
     carried: Vec<ChunkId>,
@@ -51,7 +52,7 @@ enum Wait {
     Lane,
 }
 
-/// Whatever queues up during one commit goes into the next.
+/// The pack writer of one part. Whatever queues up during one commit goes into the next.
 #[derive(Default)]
 struct Lane {
     queued: Commit,
@@ -62,7 +63,7 @@ struct Lane {
 struct Commit {
     writes: Vec<Write>,
     ticket: Option<Ticket>,
-    /// How many of the WAL writer's requests to flush it answers.
+    /// How many of the WAL writer's requests to flush this commit answers.
     flushes: usize,
     checkpoints: Vec<(Ticket, Vec<Snapshot>)>,
 }
@@ -93,7 +94,7 @@ impl Storage {
         }
     }
 
-    /// A write can be read at once. Nothing else happens until [`Self::wake`].
+    /// Queues a job. A write can be read at once, and nothing else happens until [`Self::wake`].
     pub fn queue(&mut self, part: Part, job: Job) {
         if let Job::Write(write) = &job {
             self.disk.apply(write);

@@ -1,4 +1,4 @@
-//! What happened in a run: always as a digest, and in words if asked.
+//! The trace of a run. It is always hashed into a digest, and is also printed if that is asked for.
 
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -8,7 +8,7 @@ use std::time::Duration;
 pub enum Detail {
     #[default]
     Nothing,
-    /// Faults, views and rare paths.
+    /// Faults, views and rare events.
     Faults,
     /// Also what users ask and are told, and what is certified.
     Calls,
@@ -16,6 +16,7 @@ pub enum Detail {
     Messages,
 }
 
+/// A printed line is cut at this many characters.
 const LINE_LETTERS: usize = 400;
 
 pub struct Trace {
@@ -28,6 +29,7 @@ impl Trace {
         Self { detail, digest: DefaultHasher::new() }
     }
 
+    /// Adds a value to the digest.
     pub fn mix(&mut self, what: impl Hash) {
         what.hash(&mut self.digest);
     }
@@ -36,6 +38,7 @@ impl Trace {
         self.digest.finish()
     }
 
+    /// Prints a line, if the trace is at least this detailed.
     pub fn say(&self, detail: Detail, now: Duration, words: fmt::Arguments) {
         if detail <= self.detail {
             println!("{:9.4} {:.LINE_LETTERS$}", now.as_secs_f64(), words.to_string());

@@ -1,4 +1,4 @@
-//! A message's way from one node to another: first the faults of the network, and then its links.
+//! Sends a message from one node to another: first through the faults of the network, and then over its links.
 
 use std::time::Duration;
 
@@ -18,13 +18,13 @@ const FRAMING_BYTES: u64 = 26;
 #[derive(Clone)]
 pub struct Envelope {
     pub from: Peer,
-    /// From a twin that has been split off, which of the two it is.
+    /// Which twin sent the message, if the sender's twins have been split.
     pub side: Option<Side>,
     pub to: Peer,
     pub message: Message,
 }
 
-/// With how late the weather makes it, once it has crossed the links.
+/// A message on the links, with the delay that network faults add once it has crossed them.
 pub type InTransit = (Envelope, Duration);
 
 impl Sim {
@@ -89,7 +89,7 @@ impl Sim {
         }
     }
 
-    /// `None` for a server that a liar made up.
+    /// The node's end of a connection. `None` for a server id that a liar made up.
     fn end(&self, node: Node) -> Option<End> {
         let (site, is_primary): (SiteId, _) = match node {
             Node::Server(id) => {
@@ -101,12 +101,13 @@ impl Sim {
     }
 }
 
-/// On the wire.
+/// The message's size on the wire, in bytes.
 pub fn size_of(message: &Message) -> u64 {
     FRAMING_BYTES + borsh::object_length(message).expect("counting bytes does not fail") as u64
 }
 
-/// A reply goes back on the connection that asked, and a slice is asked for on the bulk lane.
+/// The lane that a message travels on. A reply uses the connection of its request, and slices are requested on the
+/// bulk lane.
 fn lane_of(message: &Message) -> Lane {
     if matches!(message, Message::Reply(_, Reply::Slice(_))) { Lane::Bulk } else { message.lane() }
 }

@@ -1,4 +1,5 @@
-//! A user: the client's core, and the few steps around it that a file of many chunks takes.
+//! A simulated user: the real client's core, and the steps around it that upload or download a file of many
+//! chunks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,7 +20,7 @@ use keel_wire::{Message, Tag};
 use crate::history::{Ask, CallId, History, Told};
 use crate::shape::key;
 
-/// The deadlines that the `keel` command has.
+/// This timeout and the next are those of the `keel` command.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -27,27 +28,29 @@ pub struct User {
     pub site: SiteId,
     pub link: Link,
     pub core: Core,
-    /// Where the core's outputs go, until [`User::take_effects`].
+    /// The core's outputs that [`User::take_effects`] has not yet handled.
     pub outputs: Vec<Output>,
     pub next_poll: Option<Instant>,
     session: Session,
-    /// Reads the layout, which is no call of the user's.
+    /// The session that reads the cluster's layout. Those reads are not part of the user's history.
     anonymous: Session,
     layout_read: Option<Tag>,
     under_way: BTreeMap<Tag, (CallId, Stage)>,
 }
 
+/// What a user asks the simulator to do.
 pub enum UserEffect {
     Send(ServerId, Message),
     End(CallId, Result<Told, Error>),
 }
 
+/// How far a call has come. A call may take several of the core's operations.
 enum Stage {
-    /// These chunks go ahead of the request.
+    /// The chunks that are still to be uploaded before the request is submitted.
     Uploading(SignedUpdate, Vec<Chunk>),
     Asking,
     Reading(Key, Range<u64>),
-    /// With the pages so far.
+    /// A listing, with the items of the pages so far.
     Listing(ProjectId, Recency, Vec<Listed>),
     Fetching(Box<Download>, Need),
 }
@@ -75,7 +78,7 @@ impl User {
         }
     }
 
-    /// `None` unless it is a new update.
+    /// Signs the request of a new update. `None` for any other operation.
     pub fn sign(&self, now: Now, nonce: u64, ask: &Ask) -> Option<SignedUpdate> {
         let (key, op, bytes) = match ask.clone() {
             Ask::Save(key, bytes, condition) => {
@@ -184,6 +187,7 @@ impl User {
         }
     }
 
+    /// Handles the end of one operation of a call. Returns the call's result, or starts its next operation.
     fn advance(&mut self, now: Now, id: CallId, stage: Stage, done: Done) -> Option<Told> {
         match (stage, done) {
             (_, Done::Updated(outcome)) => Some(Told::Outcome(outcome)),

@@ -1,4 +1,4 @@
-//! Members that stop, go missing or are caught lying, while their seats stay as they are.
+//! Members that stop, go missing or are caught lying, while the committee stays as it is.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ fn evidence_against_an_equivocator_outlives_a_restart_and_verifies() {
     let liar = sim.leader(RING);
     sim.attack(&[liar], Attack::Equivocate);
     keep_saving(&mut sim, &[100], |sim| sim.rare.get(&RareEvent::KeptEvidence) >= Some(&3));
-    // Past a checkpoint, which forgets the log's old records.
+    // Runs past a checkpoint, which drops the log's old records.
     sim.run_for(secs(25));
     sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
     sim.shape.servers().into_iter().filter(|server| *server != liar).for_each(|server| sim.start(server));

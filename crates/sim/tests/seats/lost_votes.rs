@@ -1,8 +1,8 @@
-//! A member gives up its voting keys only when a ring shows it a vote that the same ring's log has lost. It then gives
-//! them up in every ring.
+//! A member erases its voting keys only when a ring shows it a vote of its own that its log of that ring has lost.
+//! It then erases them for every ring.
 //!
-//! A child ring's early epochs are its parent's, and a seat that was just opened remembers no vote. Two attacks show
-//! such a seat a vote from the parent, which any certificate gives away.
+//! A child ring's early epochs are its parent's, and a new replica remembers no vote. Two attacks show such a
+//! replica a vote that it cast in the parent ring, which anyone can take from a certificate.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -38,7 +38,7 @@ fn vote_of(quorum: &QuorumCert, server: ServerId) -> Option<Vote> {
     })
 }
 
-/// "Here is a vote of yours", addressed to the child ring, in the parent's epoch.
+/// A message that shows a member its own vote from the parent's epoch, addressed to the child ring.
 fn show_parents_vote(child_ring: RingId, epoch_changes: Vec<EpochChange>, vote: Vote) -> Message {
     let sync_info = SyncInfo {
         nonce: Hash::default(),
@@ -52,7 +52,7 @@ fn show_parents_vote(child_ring: RingId, epoch_changes: Vec<EpochChange>, vote: 
     Message::Consensus(ToConsensus::Member { ring: child_ring, epoch: Epoch(0), message })
 }
 
-/// Two minutes on, no server has given up a key, and both rings save.
+/// Asserts that two minutes later no server has erased a key, and that both projects can be saved to.
 #[track_caller]
 fn assert_unharmed(sim: &mut Sim) {
     sim.run_for(secs(120));
@@ -76,7 +76,7 @@ fn one_liar_at_a_split(faults: usize, seed: u64) {
     let honest = Vec::from_iter(sim.members(RING).into_iter().filter(|it| *it != liar));
     let (seen, starved) = (Rc::new(RefCell::new(Seen::default())), honest[2 * faults..].to_vec());
 
-    // Only the liar's own messages are touched. It shows the handover to just 2f others and keeps its commit
+    // Only the liar's own messages are dropped. It shows the handover to just 2f others and withholds its commit
     // vote, so it is the first to have the certificate.
     let log = Rc::clone(&seen);
     sim.lose(move |from, to, message| {
@@ -111,7 +111,7 @@ fn one_liar_at_a_split(faults: usize, seed: u64) {
         let split = operator.plan_split(&operator.survey().await, RING, Some(place))?;
         operator.split(&vec![key("administrator", 0)], &[split]).await?.remove(0)
     });
-    // Until those commit votes have really reached the liar.
+    // Runs until those commit votes have reached the liar.
     let height = |seen: &Seen| seen.handover.as_ref().map(|(_, header)| header.height);
     assert!(sim.run_until(JOB, |sim| height(&seen.borrow()) == Some(sim.final_position(liar, RING).height)));
 
@@ -150,7 +150,7 @@ fn a_secondary_cannot_make_a_rings_past_members_erase_their_keys() {
     let shape = Shape { projects: 2, spares: (0..4).map(SiteId).collect(), ..Shape::tolerating(1) };
     let mut sim = Sim::new(1, shape, Detail::Nothing);
     let founders = sim.members(RING);
-    // Any reader has these.
+    // Any reader can take these votes from certificates.
     let mut votes = BTreeMap::new();
     for user in (0..4).cycle().take(12) {
         save_in(&mut sim, 0, "a");
@@ -171,13 +171,13 @@ fn a_secondary_cannot_make_a_rings_past_members_erase_their_keys() {
         }
         let split = operator.plan_split(&operator.survey().await, RING, Some(at)).unwrap();
         let child_ring = operator.split(&administrator, &[split]).await.unwrap().remove(0).unwrap().upper;
-        // Public too: any server gives an epoch chain to anyone.
+        // The epoch chain is public too: any server gives it to anyone.
         (child_ring, operator.survey().await.rings[&child_ring].epoch_chain.since(Epoch(0)).to_vec())
     });
     let (child_ring, epoch_changes) = sim.finish(&job, JOB * 5).unwrap();
     assert_unharmed(&mut sim);
 
-    // An order that nobody has signed, in the hope that it opens a seat in the child ring.
+    // The attacker sends an unsigned order, in the hope that the victims start replicas of the child ring.
     let cluster = sim.directory.cluster;
     let order = Order::new(cluster, Command::Fence { ring: child_ring, epoch: Epoch(0) });
     let founding_summary =
@@ -204,7 +204,8 @@ fn has_first_key(sim: &Sim, ring: RingId, server: ServerId) -> bool {
     sim.committee(ring).member(server).unwrap().voting == key("voting", server.0).public()
 }
 
-/// A member comes back from a backup, and has lost votes in two rings. One ring shows it that. In the other, nobody can.
+/// A member is restored from a backup, and has lost votes in two rings. One ring shows it a lost vote. In the
+/// other ring no member has received those votes.
 #[test]
 fn a_member_that_one_ring_shows_a_lost_vote_signs_nothing_more_under_its_old_key_in_any_ring() {
     let mut sim = Sim::new(1, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Faults);

@@ -1,4 +1,4 @@
-//! Changing a ring's members: handovers under load, recoveries, and what clients and secondaries make of them.
+//! Changing a ring's members: handovers under load, recoveries, and how clients and secondaries follow them.
 
 mod absences;
 mod lost_votes;
@@ -28,7 +28,7 @@ fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
-/// With a spare at each of these sites.
+/// A cluster with a spare primary at each of these sites.
 fn cluster(faults: usize, spares: impl IntoIterator<Item = u16>) -> Sim {
     let shape = Shape { spares: spares.into_iter().map(SiteId).collect(), ..Shape::tolerating(faults) };
     Sim::new(1, shape, Detail::Faults)
@@ -38,7 +38,7 @@ fn servers(ids: impl IntoIterator<Item = u32>) -> Vec<ServerId> {
     ids.into_iter().map(ServerId).collect()
 }
 
-/// Signed by the administrator.
+/// An order that the administrator has signed.
 fn proven_order(sim: &Sim, command: Command) -> Box<ProvenOrder> {
     let order = Order::new(sim.directory.cluster, command).signed_by(&key("administrator", 0));
     Box::new(ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order))
@@ -70,7 +70,7 @@ fn read(sim: &mut Sim, user: usize, recency: Recency) -> Result<(ServerId, Blob)
     }
 }
 
-/// Every version up to `latest` can be read, and the checkers find nothing wrong with what was.
+/// Asserts that every version up to `latest` can be read, and that the checkers find no violation.
 #[track_caller]
 fn audit(sim: &mut Sim, latest: VersionNumber) {
     let ask = |n| {
@@ -104,7 +104,7 @@ fn between_members(message: &Message) -> Option<&ToMember> {
     }
 }
 
-/// Saves ten times a second until `over`, and gives the longest wait. Every save must succeed.
+/// Saves ten times a second until `over` is true, and returns the longest wait. Every save must succeed.
 fn keep_saving(sim: &mut Sim, sizes: &[usize], mut over: impl FnMut(&mut Sim) -> bool) -> Duration {
     let (mut calls, began) = (Vec::new(), sim.now());
     while !over(sim) {

@@ -1,4 +1,4 @@
-//! Moving seats by a handover, under load and past those who miss it.
+//! Replacing members by a handover, under load and while some nodes miss the handover.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -171,7 +171,7 @@ fn those_who_missed_every_handover_find_the_ring() {
     let (server, _) = read(&mut sim, 0, Recency::Within(secs(2))).unwrap();
     assert!(secondaries.contains(&server), "{server}");
 
-    // So does a member that joined later and has lost its disk.
+    // A member that joined later and has lost its disk must find the ring too.
     let wiped = sim.shape.spare(2);
     sim.wipe(wiped);
     sim.start(wiped);
@@ -180,7 +180,8 @@ fn those_who_missed_every_handover_find_the_ring() {
     audit(&mut sim, VersionNumber(2));
 }
 
-/// Answers a user's next read from `server` with an old state, under a new header that the founders' keys sign.
+/// Answers a user's next read with an old state, under a new header signed with the first committee's keys.
+/// Returns `Some` if the user accepts the answer.
 fn answer_with_stolen_keys(sim: &mut Sim, user: usize, mut answer: keel_proof::Answer) -> Option<Blob> {
     let asked = Rc::new(RefCell::new(None));
     let spy = Rc::clone(&asked);
@@ -229,7 +230,7 @@ fn a_retired_ring_cannot_pass_as_current_with_stolen_keys() {
     assert!(answer_with_stolen_keys(&mut sim, 3, old).is_none());
 }
 
-/// The leaver is one of just 2f+1 that have the file when its seat moves.
+/// Replaces `leaver` at a time when it is one of only 2f+1 members that have a file.
 fn hand_over_a_recent_file(leaver: ServerId) -> (Sim, VersionNumber) {
     let mut sim = cluster(1, [0]);
     let joiner = Node::Server(sim.shape.spare(0));
@@ -237,7 +238,7 @@ fn hand_over_a_recent_file(leaver: ServerId) -> (Sim, VersionNumber) {
         matches!(message, Message::Chunks(_)) && (to == Node::Server(ServerId(2)) || to == joiner)
     };
     begin_replacing(&mut sim, vec![leaver]);
-    // The joiner takes stock, and its request to join is held back until the file is saved.
+    // The joiner catches up, and its request to join is held back until the file is saved.
     sim.lose(move |from, to, message| {
         is_content(to, message)
             || from == joiner && matches!(between_members(message), Some(ToMember::Forward { .. }))

@@ -1,4 +1,4 @@
-//! Recovering a ring that has lost its quorum, and what its users make of that.
+//! Recovering a ring that has lost its quorum, and what its users see.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -23,7 +23,7 @@ use keel_wire::reply::Reply;
 use crate::{JOB, LARGE, RING, audit, begin_replacing, between_members, cluster};
 use crate::{begin_save, keep_saving, read, save, saved, secs, servers};
 
-/// Gives the headers that the rings go on from.
+/// Recovers every ring that needs it, and returns the headers that the rings continue from.
 fn recover(sim: &mut Sim, lost: &[ServerId]) -> Result<Vec<Header>, JobError> {
     let lost = lost.to_vec();
     let job = sim.operate(async move |operator| {
@@ -38,8 +38,8 @@ fn is_commit(message: &Message) -> bool {
     matches!(between_members(message), Some(ToMember::Vote(vote)) if vote.phase == Phase::Commit)
 }
 
-/// Saves so that no member learns of the certificate, and only its 2f+1 signers have even seen the batch.
-/// Gives the version and the signers.
+/// Saves so that no member learns of the certificate, and only its 2f+1 signers have even seen the batch. Returns
+/// the version and the signers.
 fn save_known_only_to_its_user(sim: &mut Sim, size: usize) -> (VersionNumber, Vec<ServerId>) {
     let signers = sim.members(RING)[..2 * sim.shape.faults + 1].to_vec();
     let outsiders: Vec<_> =
@@ -117,7 +117,7 @@ fn a_recovery_ends_though_a_joiners_seat_moves_on_before_the_operator_has_seen_i
         let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
         let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
         let mut recovery = pin!(operator.recover(&keys, &plans, |_| is_watching.set(true)));
-        // The recovery is left unpolled from its first look at the joiners until the move is done.
+        // The recovery is not polled from its first look at the joiners until the move is done.
         poll_fn(|context| {
             assert!(recovery.as_mut().poll(context).is_pending());
             if is_watching.get() { Poll::Ready(()) } else { Poll::Pending }
@@ -269,7 +269,7 @@ fn a_liar_that_is_not_needed_for_the_fence_cannot_hold_up_a_recovery() {
     assert_eq!(save(&mut sim, 0, 100), number.next());
 }
 
-/// Two members with one key make no ring, so the liar would stop the recovery.
+/// A committee in which two members have one key is invalid, so seating the liar would stop the recovery.
 #[test]
 fn a_server_that_offers_anothers_key_gets_no_seat_in_a_recovery() {
     let mut sim = cluster(1, [1, 1, 2]);
@@ -356,7 +356,7 @@ fn a_recovery_goes_on_from_the_checkpoint_of_a_member_that_has_lost_its_log() {
     assert!(held.rings.len() == 2 && held.rings.iter().all(is_recent), "{held:?}");
 }
 
-/// Remembers what it signs, as an administrator's profile does.
+/// An authority that remembers the recoveries that it signs, as an administrator's profile does.
 #[derive(Clone, Default)]
 struct Archive(Arc<Mutex<Vec<Order>>>);
 
@@ -386,7 +386,7 @@ fn a_recovery_that_is_run_again_signs_no_second_successor() {
     save(&mut sim, 0, 100);
     let (late, chosen) = (sim.shape.spare(0), sim.shape.spare(1));
     [ServerId(1), ServerId(2), late].into_iter().for_each(|server| sim.kill(server));
-    // For all that the operator knows, a liar has the signed order.
+    // The signed order is lost on its way. The operator cannot know whether a liar has received it.
     sim.lose(|_, _, message| {
         matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it)) if matches!(it.proven_order.order.command, Command::Recover { .. }))
     });
@@ -458,8 +458,8 @@ fn whoever_saw_a_handover_that_the_survivors_only_prepared_follows_the_recovery(
     audit(&mut sim, VersionNumber(2));
 }
 
-/// Server 1 is the liar. It alone gets the certificate of the handover that replaces server 3, and keeps it to itself
-/// until the flag is set. Server 2 is then lost.
+/// Server 1 is the liar. It alone gets the certificate of the handover that replaces server 3, and withholds it
+/// until the returned flag is set. Server 2 is then lost.
 fn withhold_a_handover(sim: &mut Sim) -> Rc<Cell<bool>> {
     let liar = Node::Server(ServerId(1));
     save(sim, 0, 100);
@@ -537,7 +537,7 @@ fn a_user_who_saw_more_than_a_recovery_kept_is_told() {
     let mut sim = cluster(1, 1..4);
     save(&mut sim, 2, 100);
     sim.run_for(secs(1));
-    // Beyond the promise: all three signers are lost.
+    // This is more than Keel promises to survive: all three signers are lost.
     let (_, signers) = save_known_only_to_its_user(&mut sim, 100);
     recover(&mut sim, &signers).unwrap();
 

@@ -65,7 +65,7 @@ fn order_split(sim: &Sim, of: &Committee) -> Option<Box<ProvenOrder>> {
     Some(proven_order(sim, Command::Split(split)))
 }
 
-/// Has server 0 show the victim a handover of the stolen ring.
+/// Has server 0 send the victim a handover of the stolen ring.
 fn show(sim: &mut Sim, victim: ServerId, handover: EpochChange) {
     let epoch = handover.last_header().epoch.next();
     let sync_info = SyncInfo {
@@ -100,7 +100,7 @@ fn a_handover_cannot_claim_another_rings_range() {
     assert!(read(&mut sim, 1, Recency::Fresh).is_ok());
 }
 
-/// Each new ring takes a record in the catalog, which every client reads, and a seat on its members.
+/// Each new ring costs a record in the catalog, which every client reads, and a replica on each of its members.
 #[test]
 fn only_the_administrators_can_make_a_new_ring() {
     let (mut sim, stolen) = cluster();
@@ -120,7 +120,8 @@ fn only_the_administrators_can_make_a_new_ring() {
     assert!(matches!(announce(&mut sim, &stolen, &halves, order), Some(Outcome::Saved(_))));
 }
 
-/// The thief shows the ring's honest members a next epoch that names the wrong keys, or the last numbers there are.
+/// The thief shows the ring's honest members a next epoch with the wrong keys or servers, or with the largest
+/// possible view or height.
 #[test]
 fn no_handover_of_one_ring_stops_its_members_in_another() {
     let changes: [fn(&mut Committee, &mut Height); 4] = [

@@ -1,4 +1,5 @@
-//! An upload that is under way while its ring moves. Its writer cannot send a chunk twice, as from a pipe.
+//! An upload that is under way while its ring changes members. The writer cannot send a chunk twice, as when it
+//! reads from a pipe.
 
 use keel_machine::RareEvent;
 use keel_proof::content::{ChunkId, Content, split};

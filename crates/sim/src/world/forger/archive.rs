@@ -1,4 +1,4 @@
-//! The genuine pieces that a forger has overheard, and the splicing of them into a message.
+//! The genuine pieces of messages that the forger has seen, and the splicing of them into another message.
 
 use std::any::{Any, type_name};
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use crate::{Node, SeededRng};
 /// How many different pieces of one type are kept from one sender.
 const SAMPLES_KEPT: usize = 16;
 
-/// Each shelf is a `Vec` of the type that its key names, oldest first.
+/// Samples of genuine pieces, by type name and sender. Each value is a `Vec` of the named type, oldest first.
 #[derive(Default)]
 pub struct Archive(BTreeMap<(&'static str, Node), Box<dyn Any>>);
 
@@ -34,12 +34,13 @@ impl Archive {
         message.visit_parts(&mut Collector { archive: self, sender, rng });
     }
 
-    /// Replaces about this percentage of a message's pieces. The message stays of its kind.
+    /// Replaces about this percentage of a message's pieces. The message's kind does not change.
     pub fn splice(&self, message: &mut Message, victim: Node, percent: u64, rng: &mut SeededRng) {
         message.visit_parts(&mut Splicer { archive: self, victim, percent, rng });
     }
 
-    /// Half the time a piece that the victim itself sent, since a party trusts its own words most.
+    /// Draws a sample of type `T`. Half the time it prefers one that the victim itself sent, since a node is most
+    /// likely to trust what it has signed.
     fn draw<T: Piece>(&self, victim: Node, rng: &mut SeededRng) -> Option<T> {
         let name = type_name::<T>();
         let of_victim = self.0.get(&(name, victim)).filter(|_| rng.percent(50));
@@ -52,7 +53,7 @@ impl Archive {
 }
 
 impl Visitor for Collector<'_> {
-    /// A full shelf loses one of its later pieces, so the earliest stay for the whole run.
+    /// If the samples are full, one of the later ones makes room, so the earliest stay for the whole run.
     fn visit<T: Piece>(&mut self, piece: &mut T) {
         if !T::NAMES_A_KIND {
             let samples = self.archive.0.entry((type_name::<T>(), self.sender));
@@ -71,7 +72,7 @@ impl Visitor for Collector<'_> {
 }
 
 impl Visitor for Splicer<'_> {
-    /// A piece is replaced whole, or else built anew from parts.
+    /// A piece that is chosen is either replaced whole, or rebuilt from samples of its parts.
     fn visit<T: Piece>(&mut self, piece: &mut T) {
         if T::NAMES_A_KIND || !self.rng.percent(self.percent) {
             return piece.visit_parts(self);

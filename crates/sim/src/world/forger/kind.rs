@@ -10,10 +10,10 @@ use keel_wire::Message;
 
 use super::piece::{Piece, Visitor};
 
-/// More than any blank message takes.
+/// More bytes than any message with all-zero fields takes.
 const BLANK_BYTES: usize = 2048;
 
-/// The variants of the enums that a message is nested in, outermost first.
+/// A message's kind: the variants of the enums that it is nested in, outermost first.
 pub type Kind = Vec<&'static str>;
 
 /// One message of each kind, with zeros for its fields.
@@ -35,7 +35,7 @@ pub static BLANKS: LazyLock<Vec<Message>> = LazyLock::new(|| {
     found.into_values().collect()
 });
 
-/// What a message is, and the first ring that it names.
+/// A message's kind, and the first ring that it names.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Subject {
     pub kind: Kind,

@@ -1,10 +1,12 @@
-//! An attack that sends any kind of message from any role, built from genuine pieces of other rings, epochs and times.
+//! A fuzzing attack: it sends any kind of message from any role, built from genuine pieces of other rings, epochs
+//! and times.
 //!
-//! The forger overhears the whole network, and is faster than it. It signs nothing but its own passes. Each forgery
-//! is a message that it has just overheard, with some pieces replaced, or a message of any kind made only of pieces.
+//! The forger sees all traffic, and its messages travel faster than genuine ones. It signs nothing but its own
+//! delegations. Each forgery is a message that it has just seen, with some pieces replaced, or a message of any
+//! kind that is made wholly of collected pieces.
 //!
-//! Bugs hide in rare moments. So the first few messages of a kind that a party gets about a ring each set off many forgeries, and
-//! the thousandth hardly ever does.
+//! Bugs are likeliest in situations that are rare. So each of the first few messages of a kind that a node gets
+//! about a ring triggers many forgeries, and the thousandth hardly ever triggers one.
 
 mod archive;
 mod kind;
@@ -24,8 +26,8 @@ use archive::Archive;
 use kind::{BLANKS, Kind, Subject};
 use piece::{Piece, Visitor, count_pieces};
 
-/// The nth message to one party on one subject sets off this many forgeries for each of its pieces, divided by n. Pieces
-/// beyond the most are not counted.
+/// The nth message to one node on one subject triggers this many forgeries for each of its pieces, divided by n.
+/// At most [`MOST_PIECES`] pieces are counted.
 const FORGERIES: u64 = 4;
 const MOST_PIECES: u64 = 32;
 
@@ -35,14 +37,14 @@ const MAX_FORGERY_DELAY: Duration = Duration::from_millis(10);
 /// The forger's connections are numbered from here, far above those of honest users.
 const FIRST_LINK: u64 = 1 << 40;
 
-/// Who a forgery comes from.
+/// The sender that a forgery comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Identity {
     /// A member, another primary or a secondary. It counts as a liar.
     Server(ServerId),
-    /// A connection with the pass of a user who may write to every project.
+    /// A connection with a delegation from a user who may write to every project.
     Writer,
-    /// A connection with the pass of a key that nobody knows.
+    /// A connection with a delegation from a key that the cluster does not know.
     Stranger,
 }
 
@@ -61,17 +63,18 @@ struct Sender {
     delegation: Option<Delegation>,
 }
 
-/// Puts the forger's own pass in the place of any other, which is good only on its owner's connection.
+/// Replaces every delegation in a message with the forger's own. A delegation is valid only on the connection that
+/// it names.
 struct OwnDelegation(Delegation);
 
 impl Sim {
-    /// From now on, genuine pieces are collected for [`Self::forge_as`].
+    /// Starts to collect genuine pieces for [`Self::forge_as`].
     pub fn start_eavesdropping(&mut self) {
         let (senders, archive, overheard, sent) = Default::default();
         self.forger.get_or_insert_with(|| Forger { senders, archive, overheard, sent, rng: self.rng.fork() });
     }
 
-    /// From now on, forgeries come in these guises too.
+    /// Sends forgeries from these identities too, from now on.
     pub fn forge_as(&mut self, identities: &[Identity]) {
         self.trace_fault(format_args!("forgeries come from {identities:?}"));
         self.start_eavesdropping();
@@ -84,11 +87,13 @@ impl Sim {
         }
     }
 
-    /// How many kinds of message have not been forged in this guise.
+    /// How many kinds of message have not been forged from this identity.
     pub fn kinds_unforged(&self, identity: Identity) -> usize {
         BLANKS.len() - self.forger.iter().flat_map(|it| &it.sent).filter(|(by, _)| *by == identity).count()
     }
 
+    /// Lets the forger collect the pieces of a genuine message, and schedules the forgeries that the message
+    /// triggers.
     pub(super) fn show_to_forger(&mut self, genuine: &Envelope) {
         let Some(mut forger) = self.forger.take() else { return };
         let mut message = genuine.message.clone();
@@ -135,7 +140,8 @@ impl Sim {
         let sender = in_its_role.filter(|_| !is_from_scratch && rng.percent(80)).or(candidates.next());
         let Sender { identity, peer: from, delegation } = *sender.expect("the forger has an identity");
         if is_from_scratch {
-            // Forgeries grow rare as a run goes on, so chance alone may never reach the last kind.
+            // Forgeries grow rare as a run goes on, so chance alone may never reach the last kind. Unsent kinds
+            // come first.
             let is_new =
                 |blank: &&Message| !sent.contains(&(identity, Subject::of(&mut (*blank).clone()).kind));
             message = BLANKS.iter().find(is_new).cloned().unwrap_or(message);
@@ -165,6 +171,7 @@ impl Sim {
     }
 }
 
+/// Whether the peer is one of the forger's client connections.
 pub fn is_forgers(peer: Peer) -> bool {
     matches!(peer, Peer::Client(link) if link.number >= FIRST_LINK)
 }

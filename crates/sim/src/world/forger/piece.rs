@@ -25,7 +25,7 @@ use keel_wire::reads::{Held, Purpose, Push, Read, Span, Tip, ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
-/// Of a longer list, only this many items are visited.
+/// How many items of a list are visited, at most.
 const ITEMS: usize = 8;
 
 /// A message, or any part of one.
@@ -33,12 +33,12 @@ pub trait Piece: Any + Clone + PartialEq + BorshDeserialize {
     /// Whether this is one of the enums that together say what kind a message is.
     const NAMES_A_KIND: bool = false;
 
-    /// False for what is signed or hashed as a whole, and for numbers.
+    /// False for numbers, and for anything that is signed or hashed as a whole.
     const HAS_PARTS: bool = true;
 
     fn visit_parts(&mut self, _: &mut impl Visitor) {}
 
-    /// Makes a list or an option hold this many blank items, or as many as it can.
+    /// Replaces the contents of a list with this many all-zero items. An option gets at most one.
     fn refill(&mut self, _items: usize) {}
 }
 
@@ -54,7 +54,7 @@ pub fn blank<T: Piece>() -> T {
     T::deserialize_reader(&mut std::io::repeat(0)).expect("zeros decode as any piece")
 }
 
-/// How many pieces that have no parts a message is made of.
+/// The number of indivisible pieces in a message.
 pub fn count_pieces(message: &mut Message) -> u64 {
     struct Counter(u64);
     impl Visitor for Counter {
@@ -211,7 +211,7 @@ wholes! {
     BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }
 
-/// So that a lock can pass for a certificate, and a certificate for a lock.
+/// A certificate is visited as its `QuorumCert`, so that the forger can put a lock in its place, and the reverse.
 impl Piece for Certificate {
     fn visit_parts(&mut self, visitor: &mut impl Visitor) {
         visitor.visit(&mut self.0);

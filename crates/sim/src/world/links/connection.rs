@@ -16,22 +16,23 @@ const FIRST_WINDOW_BYTES: u64 = 10 * PAYLOAD_BYTES;
 /// A padded window reaches about half of the 1.5 MiB of padding.
 const PADDED_WINDOW_BYTES: u64 = 768 << 10;
 
-/// These three are those of `keel_net`. The stripes of the bulk lane are one connection here, with all their windows.
+/// This limit and the next two are those of `keel_net`. The stripes of the bulk lane are one connection here, with
+/// the sum of their windows.
 const WINDOW_BYTES: u64 = 8 << 20;
 const BULK_STRIPES: u64 = 8;
 const OUTBOX_BYTES: u64 = 64 << 20;
 
 pub struct Connection<T> {
     pub route: Route,
-    /// When all that has reached the receiver's kernel will be in order.
+    /// When every lost packet will have been sent again, so that all bytes in the receiver's kernel are in order.
     pub in_order_at: Duration,
-    /// A full queue has dropped a packet, which the receiver has yet to miss.
+    /// Whether a full queue has dropped a packet whose loss has not yet delayed the receiver.
     pub has_overflowed: bool,
-    /// The latest wait that the sender knows of, at each limited link.
+    /// The latest queueing delay that the sender knows of, at each limited link.
     pub queueing: BTreeMap<Hop, Duration>,
-    /// Each with the place in the stream where it ends.
+    /// The messages that have not fully arrived, each with the offset in the stream at which it ends.
     messages: VecDeque<(u64, T)>,
-    /// Places in the stream. Each is at most the one before.
+    /// This field and the next three are offsets in the stream. Each is at most the one before.
     written: u64,
     sent: u64,
     received: u64,

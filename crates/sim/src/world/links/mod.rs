@@ -1,10 +1,10 @@
 //! Links with a capacity and a queue, and the TCP connections that share them.
 //!
 //! - A limited link has one first-in, first-out queue, in which votes wait like everything else. While the queue
-//!   is full, the connections take turns at the room that comes free. That stands for the fair shares that TCP
-//!   reaches by losing packets there. A connection that finds the queue full also loses a packet.
-//! - A lost packet arrives a round trip late, and holds up the bytes behind it. It does not shrink the window,
-//!   so the congestion control is nearer to BBR than to Reno.
+//!   is full, the connections share the room that comes free in round-robin order. That models the fair shares
+//!   that TCP reaches by losing packets there. A connection that finds the queue full also loses a packet.
+//! - A lost packet arrives a round trip late, and holds up the bytes behind it. It does not shrink the window, so
+//!   the congestion control is nearer to BBR than to Reno.
 
 mod connection;
 #[cfg(test)]
@@ -20,14 +20,14 @@ use super::Node;
 use crate::SeededRng;
 use connection::Connection;
 
-/// Of an ordinary packet, with an MTU of 1,500 bytes.
+/// The payload of a TCP packet, with an MTU of 1,500 bytes.
 const PAYLOAD_BYTES: u64 = 1448;
 const HEADER_BYTES: u64 = 66;
 
 /// The most that a connection puts in a link's queue in one turn.
 const TURN_BYTES: u64 = 8 * PAYLOAD_BYTES;
 
-/// The `[network]` table of the lab. Each limit applies to each direction.
+/// The limits of the network, as in the `[network]` table of a lab workload. Each applies to each direction.
 #[derive(Clone, Copy, Debug)]
 pub struct Capacity {
     /// Each primary's own link, for all of its traffic.
@@ -41,7 +41,7 @@ pub struct Capacity {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SiteLink {
     pub mbit_s: Option<u64>,
-    /// Of the packets between two sites. The worse of their two links counts.
+    /// The share of packets lost between two sites. The worse of the two sites' links counts.
     pub loss_percent: f64,
 }
 
@@ -58,11 +58,11 @@ pub struct Route {
     pub from: End,
     pub to: End,
     pub lane: Lane,
-    /// One way, with empty queues.
+    /// The one-way delay when the queues are empty.
     pub delay: Duration,
 }
 
-/// What the links plan for later. Each is to be handed back to [`Links::resume`] when it is due.
+/// An event that the links schedule. The caller hands it back to [`Links::resume`] when it is due.
 pub enum Step {
     /// These bytes have come as far as this hop.
     Reach(ConnectionId, Hop, u64),
@@ -75,6 +75,7 @@ pub enum Step {
     Delivered(ConnectionId, u64),
 }
 
+/// What the links ask their caller to do or to note.
 pub enum Outcome<T> {
     Later(Duration, Step),
     Arrived(T),
@@ -83,7 +84,7 @@ pub enum Outcome<T> {
     Measured(Route, Duration, u64),
 }
 
-/// The places that bytes pass, in order. The first two and the next two are a route's delay apart.
+/// The places that bytes pass, in order. A route's delay lies between `SendersSite` and `ReceiversSite`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hop {
     SendersLink,
@@ -99,11 +100,11 @@ pub enum Hop {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkId(Hop, SiteId, Option<Node>);
 
-/// Never used again, so that the steps of a broken connection find nothing.
+/// An id is never reused, so the scheduled steps of a broken connection find no connection and do nothing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionId(u64);
 
-/// Carries messages of type `T`.
+/// All links and connections of a cluster. They carry messages of type `T`.
 pub struct Links<T> {
     capacity: Capacity,
     degraded: BTreeMap<SiteId, SiteLink>,
@@ -118,13 +119,13 @@ pub struct Links<T> {
 struct Link {
     /// When its queue will be empty.
     drained_at: Duration,
-    /// The bytes that wait for room in the queue, and whose turn is next.
+    /// The bytes of each connection that wait for room in the queue. `turns` is the order in which they get room.
     waiting: BTreeMap<ConnectionId, u64>,
     turns: VecDeque<ConnectionId>,
 }
 
 impl Default for Capacity {
-    /// No limit and no loss, which leaves the order of messages, the windows and the outboxes.
+    /// No limit on the rate, and no loss. Connections still keep messages in order, and have windows and outboxes.
     fn default() -> Self {
         Self { primary_mbit_s: None, site: SiteLink::default(), queue: Duration::from_millis(100) }
     }
@@ -147,12 +148,12 @@ impl<T> Links<T> {
         Self { capacity, degraded, routes, connections, opened: 0, links, rng }
     }
 
-    /// With `None`, the site's link is as it was at first.
+    /// Changes a site's link. `None` restores the link that the site had at first.
     pub fn degrade(&mut self, site: SiteId, link: Option<SiteLink>) {
         self.degraded.insert(site, link.unwrap_or(self.capacity.site));
     }
 
-    /// Breaks the node's connections, and loses what is in them.
+    /// Breaks the node's connections, and loses the messages in them.
     pub fn disconnect(&mut self, node: Node) {
         for (_, id) in self.routes.extract_if(.., |route, _| route.from.node == node || route.to.node == node)
         {
@@ -233,7 +234,7 @@ impl<T> Links<T> {
         }
     }
 
-    /// Has bytes leave a hop after `wait`.
+    /// Sends bytes on to the next hop after `wait`.
     fn move_on(
         &mut self,
         now: Duration,
@@ -285,6 +286,7 @@ impl<T> Links<T> {
         }
     }
 
+    /// Draws which packets of these bytes were lost, and returns how long the bytes must wait to be in order.
     fn wait_for_lost_packets(
         &mut self,
         now: Duration,

@@ -6,11 +6,11 @@ use crate::world::event_queue::EventQueue;
 const DELAY: Duration = Duration::from_millis(25);
 const MB: u64 = 1_000_000;
 
-/// Primaries at sites of their own. Messages are numbers.
+/// The links between primaries, each at a site of its own. The messages are numbers.
 struct Bench {
     links: Links<u32>,
     event_queue: EventQueue<Step>,
-    /// In order of arrival, with the time in milliseconds.
+    /// The messages in order of arrival, each with its time of arrival in milliseconds.
     arrived: Vec<(u32, u128)>,
 }
 

@@ -13,20 +13,20 @@ const HASH_NS: u64 = 150;
 const HASHED_KIB_NS: u64 = 250;
 const MAP_EDIT_NS: u64 = 3_000;
 
-/// On a part's thread: taking an input or being polled, carrying out an action, and encoding what is sent.
+/// The cost of taking an input or being polled, on a part's thread. The next two are also spent on that thread.
 const STEP_NS: u64 = 1_000;
 const ACTION_NS: u64 = 1_000;
 const ENCODED_KIB_NS: u64 = 900;
 
-/// On the network's threads, for each message sent or received: system calls, TCP, TLS and decoding.
+/// The cost on the network threads of each message sent or received: system calls, TCP, TLS and decoding.
 const MESSAGE_NS: u64 = 5_000;
 const MESSAGE_KIB_NS: u64 = 1_500;
 const NETWORK_THREADS: u32 = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Processors {
-    /// How many times slower they are than those that were measured. Slow ones are filled by a load that is
-    /// cheap to simulate.
+    /// How many times slower the processors are than those that were measured. A small load saturates slow
+    /// processors, and is cheap to simulate.
     pub slowdown: u32,
 }
 

@@ -1,7 +1,7 @@
-//! The order in which a part gets its inputs, as in the server's mailbox.
+//! The order in which a part gets its inputs, as in the real server's mailbox.
 //!
-//! A run has the server's own inputs, then other servers' messages and then clients', each for a bounded time.
-//! Accounts share the thread by the time that their messages take.
+//! Inputs are handled in runs. A run has the server's own inputs, then other servers' messages for a bounded time,
+//! and then clients' messages for a bounded time. Accounts share the thread by the time that their messages take.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,6 +17,7 @@ const CLIENT_RUN: Budget = Budget { messages: 128, time: Duration::from_millis(2
 
 const FIRST_TURN: Duration = Duration::from_micros(10);
 
+/// Names the queue of one account's messages on one lane.
 pub type QueueId = (Account, Lane);
 
 fn group_of((account, lane): QueueId) -> QueueId {
@@ -26,7 +27,7 @@ fn group_of((account, lane): QueueId) -> QueueId {
 #[derive(Default)]
 pub struct Mailbox {
     own: VecDeque<Input>,
-    /// How many of those belong to the present run.
+    /// How many of the inputs in `own` belong to the present run.
     own_in_run: usize,
     servers: Queues,
     clients: Queues,
@@ -35,7 +36,7 @@ pub struct Mailbox {
 #[derive(Default)]
 struct Queues {
     queues: BTreeMap<QueueId, Backlog<AdmittedMessage>>,
-    /// Each line once, but for the one that is being handled.
+    /// The order in which the queues are served. It has each queue once, except the queue that is being served.
     turns: GroupFairQueue<QueueId, QueueId, ()>,
     messages: usize,
     /// What is left of the present run.
@@ -49,7 +50,7 @@ struct Budget {
 }
 
 impl Mailbox {
-    /// From this server itself.
+    /// Adds an input that comes from this server itself.
     pub fn tell(&mut self, input: Input) {
         self.own.push_back(input);
     }
@@ -66,7 +67,7 @@ impl Mailbox {
         *messages += 1;
     }
 
-    /// Returns whether the run has any input.
+    /// Begins a run, and returns whether it has any input.
     pub fn begin_run(&mut self) -> bool {
         self.own_in_run = self.own.len();
         for (queues, most) in [(&mut self.servers, SERVER_RUN), (&mut self.clients, CLIENT_RUN)] {
@@ -75,7 +76,8 @@ impl Mailbox {
         self.own_in_run + self.servers.messages + self.clients.messages > 0
     }
 
-    /// A peer's message comes with its line, which gets no further turn until [`Self::handled`].
+    /// The run's next input. A peer's message comes with its queue, which is not served again until
+    /// [`Self::handled`].
     pub fn next_of_run(&mut self, now: Instant) -> Option<(Input, Option<QueueId>)> {
         if self.own_in_run > 0 {
             self.own_in_run -= 1;

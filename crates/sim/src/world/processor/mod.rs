@@ -1,8 +1,10 @@
-//! Processors that take time. A server's work waits for the thread that does it, in the order of the real server.
+//! Models processors that take time. Work waits for the thread that does it, in the same order as in the real
+//! server.
 //!
-//! The network's threads read for the other servers and for the clients by turns, and check users' signatures ahead. Each
-//! part's thread takes a run of inputs from its mailbox, and is then polled. A job takes a worker. Every thread has a core
-//! to itself. A mailbox has no bound, so a backlog stands here that would really stand in the sender's outbox.
+//! The network threads alternate between reading for other servers and reading for clients, and check users'
+//! signatures in advance. Each part's thread takes a run of inputs from its mailbox, and is then polled. An
+//! offloaded job gets a worker thread. Every thread has a core to itself. A mailbox has no bound, so a backlog
+//! builds up here that would really build up in the sender's outbox.
 
 mod costs;
 mod mailbox;
@@ -19,19 +21,20 @@ pub use costs::Processors;
 use super::traffic::size_of;
 use mailbox::{Mailbox, QueueId};
 
-/// On a real server all clients together have eight turns of 0.5 ms, on two threads, before a server is read again.
+/// How long clients are read before servers are read again. On a real server it is eight turns of 0.5 ms, on two
+/// threads.
 const CLIENTS_TURN: Duration = Duration::from_millis(2);
-/// About as many messages as a real connection delivers before the runtime makes it give way.
+/// About as many messages as a real connection delivers before the runtime makes its task yield.
 const MESSAGES_IN_A_SERVERS_TURN: usize = 32;
 
-/// A message that was admitted.
+/// A message that has passed admission, with the account that pays for it.
 pub struct AdmittedMessage {
     pub from: Peer,
     pub account: Account,
     pub message: Message,
 }
 
-/// The threads of the network, taken together.
+/// A server's network threads, modelled as one faster thread.
 #[derive(Default)]
 pub struct NetworkThreads {
     from_servers: FairQueue<QueueId, (Part, AdmittedMessage)>,
@@ -43,18 +46,19 @@ pub struct NetworkThreads {
     free_at: Instant,
 }
 
+/// The thread of one part of a server.
 #[derive(Default)]
 pub struct PartThread {
     pub is_busy: bool,
     pub must_poll: bool,
     pub mailbox: Mailbox,
-    /// Of the step that is under way. They are carried out when it ends.
+    /// The actions of the step that is under way. They are carried out when the step ends.
     pub actions: Vec<Action>,
     pub time_spent: Duration,
 }
 
 impl NetworkThreads {
-    /// Returns whether they were idle, and must be given their next step.
+    /// Queues a message to be read. Returns whether the threads are idle, so that the caller must start them.
     pub fn receive(&mut self, part: Part, admitted: AdmittedMessage) -> bool {
         let queue = (admitted.account, admitted.message.lane());
         let is_server = matches!(admitted.account, Account::Server(_));
@@ -67,7 +71,7 @@ impl NetworkThreads {
         self.reading.take()
     }
 
-    /// Returns how long it is until the next message has been read, if one waits.
+    /// Begins to read the next message, if one waits, and returns how long that takes.
     pub fn begin_reading(
         &mut self,
         now: Now,
@@ -97,7 +101,8 @@ impl NetworkThreads {
         Some(self.from_servers.pop().or_else(|| self.from_clients.pop())?.1)
     }
 
-    /// Sending delays what is read next, and not the message that is sent.
+    /// Charges the threads for a message that they send. The cost delays the next read, and not the message
+    /// itself.
     pub fn charge_for_sending(&mut self, now: Now, processors: Processors, action: &Action) {
         let (peers, message) = match action {
             Action::Send(_, message) => (1, message),
