@@ -21,15 +21,15 @@ const BUSY: f64 = 0.4;
 /// A site's run of cores is left alone until its fair share has moved by this many.
 const DRIFT: f64 = 0.6;
 
-static TENANTS: Mutex<BTreeMap<Tenant, Tenancy>> = Mutex::new(BTreeMap::new());
+static TASKS: Mutex<BTreeMap<Task, TaskState>> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Tenant {
+enum Task {
     Process(i32),
     Thread(i32),
 }
 
-struct Tenancy {
+struct TaskState {
     site: usize,
     cpu_ticks: u64,
     /// `None` until it is first held.
@@ -37,26 +37,26 @@ struct Tenancy {
 }
 
 /// Counts a process or a thread to its site, until this is dropped.
-pub struct Lodger(Tenant);
+pub struct CpuAccount(Task);
 
-impl Lodger {
+impl CpuAccount {
     pub fn process(site: usize, id: u32) -> Self {
-        Self::new(site, Tenant::Process(id.cast_signed()))
+        Self::new(site, Task::Process(id.cast_signed()))
     }
 
     pub fn this_thread(site: usize) -> Self {
-        Self::new(site, Tenant::Thread(gettid().as_raw_pid()))
+        Self::new(site, Task::Thread(gettid().as_raw_pid()))
     }
 
-    fn new(site: usize, tenant: Tenant) -> Self {
-        TENANTS.lock().insert(tenant, Tenancy { site, cpu_ticks: 0, cores: None });
-        Self(tenant)
+    fn new(site: usize, task: Task) -> Self {
+        TASKS.lock().insert(task, TaskState { site, cpu_ticks: 0, cores: None });
+        Self(task)
     }
 }
 
-impl Drop for Lodger {
+impl Drop for CpuAccount {
     fn drop(&mut self) {
-        TENANTS.lock().remove(&self.0);
+        TASKS.lock().remove(&self.0);
     }
 }
 
@@ -69,18 +69,18 @@ pub fn share_out(sites: usize) -> std::io::Result<()> {
     let keep_sharing = move || {
         loop {
             thread::sleep(PERIOD);
-            let mut tenants = TENANTS.lock();
+            let mut tasks = TASKS.lock();
             let mut used = vec![0.0; sites];
-            for (tenant, tenancy) in tenants.iter_mut() {
-                let ticks = tenant.cpu_ticks().unwrap_or(tenancy.cpu_ticks);
-                used[tenancy.site] += ticks.saturating_sub(tenancy.cpu_ticks) as f64 / ticks_a_core;
-                tenancy.cpu_ticks = ticks;
+            for (task, state) in tasks.iter_mut() {
+                let ticks = task.cpu_ticks().unwrap_or(state.cpu_ticks);
+                used[state.site] += ticks.saturating_sub(state.cpu_ticks) as f64 / ticks_a_core;
+                state.cpu_ticks = ticks;
             }
             shares.observe(&used);
-            for (tenant, tenancy) in tenants.iter_mut() {
-                let run = shares.run_of(tenancy.site);
-                if tenancy.cores.replace(run.clone()) != Some(run.clone()) {
-                    tenant.hold_to(&cores[run]);
+            for (task, state) in tasks.iter_mut() {
+                let run = shares.cores_of(state.site);
+                if state.cores.replace(run.clone()) != Some(run.clone()) {
+                    task.pin_to(&cores[run]);
                 }
             }
         }
@@ -88,7 +88,7 @@ pub fn share_out(sites: usize) -> std::io::Result<()> {
     thread::Builder::new().name("cores".into()).spawn(keep_sharing).map(drop)
 }
 
-impl Tenant {
+impl Task {
     fn cpu_ticks(self) -> Option<u64> {
         let stat = fs::read_to_string(match self {
             Self::Process(id) => format!("/proc/{id}/stat"),
@@ -99,7 +99,7 @@ impl Tenant {
     }
 
     /// A thread that has ended meanwhile is no loss.
-    fn hold_to(self, cores: &[usize]) {
+    fn pin_to(self, cores: &[usize]) {
         let mut set = CpuSet::new();
         cores.iter().for_each(|core| set.set(*core));
         let threads: Vec<i32> = match self {
@@ -142,7 +142,7 @@ impl Shares {
     }
 
     /// Neighbours share the core on their border, and an idle site has one to wake up on.
-    fn run_of(&self, site: usize) -> Range<usize> {
+    fn cores_of(&self, site: usize) -> Range<usize> {
         let Some(&[from, to]) = self.borders.get(site..=site + 1) else { return 0..self.cores };
         let start = (from as usize).min(self.cores - 1);
         start..(to.ceil() as usize).clamp(start + 1, self.cores)
@@ -156,7 +156,7 @@ mod tests {
     fn runs(used: [f64; 3]) -> [Range<usize>; 3] {
         let mut shares = Shares::new(3, 12);
         (0..10).for_each(|_| shares.observe(&used));
-        [0, 1, 2].map(|site| shares.run_of(site))
+        [0, 1, 2].map(|site| shares.cores_of(site))
     }
 
     #[test]

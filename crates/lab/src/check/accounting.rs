@@ -7,26 +7,26 @@
 use std::collections::{HashMap, HashSet};
 
 use super::content::{Version, Versions};
-use super::file::{File, Holds};
-use super::{Breach, Promise, Tolerance};
+use super::file::{Contents, File};
+use super::{Promise, Tolerance, Violation};
 use crate::formats::history::{Operation, Outcome};
 
 /// A version without an author.
-struct Orphan<'a> {
+struct UnattributedVersion<'a> {
     number: u64,
-    holds: Holds,
+    contents: Contents,
     /// Its update began by this time, when it or a later version had been seen.
     begun_by_us: i64,
-    witness: &'a Operation,
+    shown_by: &'a Operation,
 }
 
 pub(super) fn check<'a>(
     file: &File<'a, '_>,
     versions: &Versions<'a>,
     tolerance: Tolerance,
-    breaches: &mut Vec<Breach<'a>>,
+    violations: &mut Vec<Violation<'a>>,
 ) {
-    check_requests(file, breaches);
+    check_requests(file, violations);
     let answered: HashSet<_> = file
         .updates()
         .filter(|update| update.outcome != Outcome::Unknown)
@@ -38,37 +38,42 @@ pub(super) fn check<'a>(
     };
     let mut open: Vec<&Operation> = file.updates().filter(is_open).collect();
     let mut unexplained = Vec::new();
-    for orphan in orphans(versions, open.len(), tolerance) {
-        let conditional = |update: &&Operation| update.details().if_version.is_some() && orphan.fits(update);
-        let known = matches!(orphan.holds, Holds::Content(_));
+    for unattributed in unattributed_versions(versions, open.len(), tolerance) {
+        let conditional =
+            |update: &&Operation| update.details().if_version.is_some() && unattributed.fits(update);
+        let known = matches!(unattributed.contents, Contents::Content(_));
         // A conditional update fits nowhere else, and the latest to begin fits the fewest other places.
         let found = open.iter().position(conditional);
-        match found.or_else(|| known.then(|| open.iter().rposition(|update| orphan.fits(update)))?) {
+        match found.or_else(|| known.then(|| open.iter().rposition(|update| unattributed.fits(update)))?) {
             Some(index) => drop(open.remove(index)),
-            None if known => breaches.push(orphan.blame(file)),
-            None => unexplained.push(orphan),
+            None if known => violations.push(unattributed.blame(file)),
+            None => unexplained.push(unattributed),
         }
     }
     open.retain(|update| update.details().if_version.is_none());
-    breaches.extend(check_supply(&unexplained, &open));
+    violations.extend(check_enough_updates(&unexplained, &open));
 }
 
 /// The contract gives a request one line. A history that gives it more must give it one fate.
-fn check_requests<'a>(file: &File<'a, '_>, breaches: &mut Vec<Breach<'a>>) {
-    let mut fates = HashMap::new();
+fn check_requests<'a>(file: &File<'a, '_>, violations: &mut Vec<Violation<'a>>) {
+    let mut outcomes = HashMap::new();
     for update in
         file.updates().filter(|update| update.outcome != Outcome::Unknown && update.request.is_some())
     {
-        let first = *fates.entry(update.request).or_insert(update);
+        let first = *outcomes.entry(update.request).or_insert(update);
         if (first.outcome, first.version) != (update.outcome, update.version) {
-            breaches.push(Promise::AtMostOnce.broken("one request had two outcomes", [update, first]));
+            violations.push(Promise::AtMostOnce.broken("one request had two outcomes", [update, first]));
         }
     }
 }
 
 /// Lowest first. A gap is cut short once it is more than the open updates could fill.
-fn orphans<'a>(versions: &Versions<'a>, open: usize, tolerance: Tolerance) -> Vec<Orphan<'a>> {
-    let mut orphans = Vec::new();
+fn unattributed_versions<'a>(
+    versions: &Versions<'a>,
+    open: usize,
+    tolerance: Tolerance,
+) -> Vec<UnattributedVersion<'a>> {
+    let mut unattributed_versions = Vec::new();
     let mut earliest: Option<&Version> = None;
     let mut downward = versions.iter().rev().peekable();
     while let Some((&number, version)) = downward.next() {
@@ -76,60 +81,72 @@ fn orphans<'a>(versions: &Versions<'a>, open: usize, tolerance: Tolerance) -> Ve
             *earliest.insert(earliest.filter(|e| e.first_seen_us < version.first_seen_us).unwrap_or(version));
         let begun_by_us = first.first_seen_us.saturating_add(tolerance.slack_us);
         if version.author.is_none() {
-            orphans.push(Orphan { number, holds: version.holds, begun_by_us, witness: version.shown_by });
+            unattributed_versions.push(UnattributedVersion {
+                number,
+                contents: version.contents,
+                begun_by_us,
+                shown_by: version.shown_by,
+            });
         }
         let below = downward.peek().map_or(0, |(below, _)| **below);
         let gap = (below + 1..number).rev().take(open + 1);
-        orphans.extend(gap.map(|number| Orphan {
+        unattributed_versions.extend(gap.map(|number| UnattributedVersion {
             number,
-            holds: Holds::Anything,
+            contents: Contents::Anything,
             begun_by_us,
-            witness: version.shown_by,
+            shown_by: version.shown_by,
         }));
     }
-    orphans.reverse();
-    orphans
+    unattributed_versions.reverse();
+    unattributed_versions
 }
 
 /// For versions whose bytes nobody saw: enough open saves and deletes must have begun in time for each.
-fn check_supply<'a>(orphans: &[Orphan<'a>], open: &[&Operation]) -> Option<Breach<'a>> {
+fn check_enough_updates<'a>(
+    unattributed_versions: &[UnattributedVersion<'a>],
+    open: &[&Operation],
+) -> Option<Violation<'a>> {
     let mut open = open.iter().peekable();
     let (mut saves, mut deletes, mut either) = (0_i64, 0_i64, 0_i64);
-    for orphan in orphans {
-        while let Some(update) = open.next_if(|update| update.start_us <= orphan.begun_by_us) {
-            *if Holds::in_line(update) == Holds::Delete { &mut deletes } else { &mut saves } += 1;
+    for unattributed in unattributed_versions {
+        while let Some(update) = open.next_if(|update| update.start_us <= unattributed.begun_by_us) {
+            *if Contents::of_operation(update) == Contents::Delete { &mut deletes } else { &mut saves } += 1;
         }
-        match orphan.holds {
-            Holds::Anything => either += 1,
-            Holds::Delete => deletes -= 1,
-            Holds::SomeContent | Holds::Content(_) => saves -= 1,
+        match unattributed.contents {
+            Contents::Anything => either += 1,
+            Contents::Delete => deletes -= 1,
+            Contents::SomeContent | Contents::Content(_) => saves -= 1,
         }
         if saves < 0 || deletes < 0 || saves + deletes < either {
             // Nobody saw a gap, so the likely cause is an update that applied twice.
-            let promise =
-                if orphan.holds == Holds::Anything { Promise::AtMostOnce } else { Promise::NothingForged };
+            let promise = if unattributed.contents == Contents::Anything {
+                Promise::AtMostOnce
+            } else {
+                Promise::NothingForged
+            };
             return Some(promise.broken(
-                format!("no update is left to have made version {}", orphan.number),
-                [orphan.witness],
+                format!("no update is left to have made version {}", unattributed.number),
+                [unattributed.shown_by],
             ));
         }
     }
     None
 }
 
-impl<'a> Orphan<'a> {
+impl<'a> UnattributedVersion<'a> {
     fn fits(&self, update: &Operation) -> bool {
         update.start_us <= self.begun_by_us
             && update.details().if_version.is_none_or(|latest| latest == self.number - 1)
-            && Holds::in_line(update).and(self.holds).is_some()
+            && Contents::of_operation(update).merge(self.contents).is_some()
     }
 
     /// For bytes that no open update explains.
-    fn blame(&self, file: &File<'a, '_>) -> Breach<'a> {
+    fn blame(&self, file: &File<'a, '_>) -> Violation<'a> {
         let number = self.number;
-        let Some(sender) = file.updates().find(|update| Holds::in_line(update) == self.holds) else {
+        let Some(sender) = file.updates().find(|update| Contents::of_operation(update) == self.contents)
+        else {
             return Promise::NothingForged
-                .broken(format!("version {number} holds bytes that nobody sent"), [self.witness]);
+                .broken(format!("version {number} holds bytes that nobody sent"), [self.shown_by]);
         };
         let (promise, whose) = match sender.outcome {
             Outcome::Refused | Outcome::Conflict | Outcome::Absent => {
@@ -140,7 +157,7 @@ impl<'a> Orphan<'a> {
         };
         promise.broken(
             format!("version {number} holds the bytes of an update that {whose}"),
-            [self.witness, sender],
+            [self.shown_by, sender],
         )
     }
 }

@@ -6,10 +6,10 @@
 use std::collections::HashMap;
 
 use super::file::{File, made_a_version};
-use super::{Breach, Promise};
+use super::{Promise, Violation};
 use crate::formats::history::{Operation, Phase};
 
-pub(super) fn check<'a>(file: &File<'a, '_>, breaches: &mut Vec<Breach<'a>>) {
+pub(super) fn check<'a>(file: &File<'a, '_>, violations: &mut Vec<Violation<'a>>) {
     let audit =
         || file.operations.iter().copied().filter(|each| each.phase == Phase::Audit && !each.op.is_update());
     let last_attempts: HashMap<_, &Operation> =
@@ -17,7 +17,7 @@ pub(super) fn check<'a>(file: &File<'a, '_>, breaches: &mut Vec<Breach<'a>>) {
     for update in file.updates().filter(|update| made_a_version(update)) {
         let number = update.version.unwrap_or_default();
         let found = |read: &Operation| read.outcome.is_answer() && read.version == update.version;
-        breaches.push(match last_attempts.get(&number) {
+        violations.push(match last_attempts.get(&number) {
             Some(read) if found(read) => continue,
             Some(read) => Promise::NothingLost
                 .broken(format!("the audit did not get version {number}"), [*read, update]),
@@ -30,6 +30,6 @@ pub(super) fn check<'a>(file: &File<'a, '_>, breaches: &mut Vec<Breach<'a>>) {
     if let Some(read) =
         last_attempts.get(&0).filter(|read| audit().all(|other| other.start_us <= read.end_us))
     {
-        breaches.push(Promise::NothingLost.broken("the audit found nothing", [*read]));
+        violations.push(Promise::NothingLost.broken("the audit found nothing", [*read]));
     }
 }

@@ -3,15 +3,15 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
-use super::file::{Bytes, File, Holds, Sighting, made_a_version};
-use super::{Breach, Promise, Tolerance};
+use super::file::{Bytes, Contents, File, Observation, made_a_version};
+use super::{Promise, Tolerance, Violation};
 use crate::formats::history::{Op, Operation, Outcome};
 
 /// All that is known of one version.
 pub(super) struct Version<'a> {
     /// The update that was told it made this version.
     pub author: Option<&'a Operation>,
-    pub holds: Holds,
+    pub contents: Contents,
     /// The operation that showed the most of it.
     pub shown_by: &'a Operation,
     pub first_seen_us: i64,
@@ -19,7 +19,7 @@ pub(super) struct Version<'a> {
 
 pub(super) type Versions<'a> = BTreeMap<u64, Version<'a>>;
 
-pub(super) fn check_by_load(operation: &Operation) -> Option<Breach<'_>> {
+pub(super) fn check_by_load(operation: &Operation) -> Option<Violation<'_>> {
     let wrong = operation.details().wrong.as_ref()?;
     Some(Promise::NothingForged.broken(format!("the load found an answer wrong: {wrong}"), [operation]))
 }
@@ -27,31 +27,34 @@ pub(super) fn check_by_load(operation: &Operation) -> Option<Breach<'_>> {
 pub(super) fn check<'a>(
     file: &File<'a, '_>,
     tolerance: Tolerance,
-    breaches: &mut Vec<Breach<'a>>,
+    violations: &mut Vec<Violation<'a>>,
 ) -> Versions<'a> {
     let mut versions = Versions::new();
-    let (made, seen): (Vec<&Sighting>, Vec<_>) =
-        file.sightings.iter().partition(|each| made_a_version(each.by));
-    for sighting in made.into_iter().chain(seen) {
-        breaches.extend(check_alone(sighting));
-        if sighting.version > 0 {
+    let (made, seen): (Vec<&Observation>, Vec<_>) =
+        file.observations.iter().partition(|each| made_a_version(each.by));
+    for observation in made.into_iter().chain(seen) {
+        violations.extend(check_alone(observation));
+        if observation.version > 0 {
             let first = Version {
-                author: Some(sighting.by).filter(|by| made_a_version(by)),
-                holds: sighting.holds,
-                shown_by: sighting.by,
-                first_seen_us: sighting.by.end_us,
+                author: Some(observation.by).filter(|by| made_a_version(by)),
+                contents: observation.contents,
+                shown_by: observation.by,
+                first_seen_us: observation.by.end_us,
             };
-            breaches
-                .extend(versions.entry(sighting.version).or_insert(first).take_in(sighting, file, tolerance));
+            violations.extend(versions.entry(observation.version).or_insert(first).add_observation(
+                observation,
+                file,
+                tolerance,
+            ));
         }
     }
-    check_ranges(file, &versions, breaches);
+    check_ranges(file, &versions, violations);
     versions
 }
 
 /// What one line shows to be wrong by itself.
-fn check_alone<'a>(sighting: &Sighting<'a>) -> Option<Breach<'a>> {
-    let Sighting { by, version, .. } = *sighting;
+fn check_alone<'a>(observation: &Observation<'a>) -> Option<Violation<'a>> {
+    let Observation { by, version, .. } = *observation;
     let (condition, asked) = (by.details().if_version, by.details().asked);
     let (promise, what) = match by.outcome {
         Outcome::Ok if version == 0 && by.op != Op::List => (Promise::OneOrder, "a success names no version"),
@@ -73,13 +76,13 @@ fn check_alone<'a>(sighting: &Sighting<'a>) -> Option<Breach<'a>> {
 }
 
 impl<'a> Version<'a> {
-    fn take_in(
+    fn add_observation(
         &mut self,
-        sighting: &Sighting<'a>,
+        observation: &Observation<'a>,
         file: &File<'a, '_>,
         tolerance: Tolerance,
-    ) -> Option<Breach<'a>> {
-        let Sighting { by, version, holds, .. } = *sighting;
+    ) -> Option<Violation<'a>> {
+        let Observation { by, version, contents, .. } = *observation;
         self.first_seen_us = self.first_seen_us.min(by.end_us);
         if let Some(author) = self.author {
             if made_a_version(by) && !same_request(author, by) {
@@ -93,17 +96,18 @@ impl<'a> Version<'a> {
                 return Some(Promise::NothingForged.broken(what, [by, author]));
             }
         }
-        let Some(both) = self.holds.and(holds) else {
-            let was_sent =
-                |holds: Holds| file.updates().any(|update| Holds::in_line(update).and(holds).is_some());
-            let forked = was_sent(holds) && was_sent(self.holds);
+        let Some(both) = self.contents.merge(contents) else {
+            let was_sent = |contents: Contents| {
+                file.updates().any(|update| Contents::of_operation(update).merge(contents).is_some())
+            };
+            let forked = was_sent(contents) && was_sent(self.contents);
             let promise = if forked { Promise::NoConflictingVersions } else { Promise::NothingForged };
             return Some(
                 promise.broken(format!("version {version} is two different things"), [by, self.shown_by]),
             );
         };
-        if both != self.holds {
-            (self.holds, self.shown_by) = (both, by);
+        if both != self.contents {
+            (self.contents, self.shown_by) = (both, by);
         }
         None
     }
@@ -114,7 +118,7 @@ pub(super) fn same_request(a: &Operation, b: &Operation) -> bool {
 }
 
 /// A history has no bytes, so a range can be held only against the length, the whole, and the same range.
-fn check_ranges<'a>(file: &File<'a, '_>, versions: &Versions<'a>, breaches: &mut Vec<Breach<'a>>) {
+fn check_ranges<'a>(file: &File<'a, '_>, versions: &Versions<'a>, violations: &mut Vec<Violation<'a>>) {
     let mut earlier = HashMap::new();
     for read in file.operations.iter().filter(|each| each.op == Op::ReadRange && each.outcome == Outcome::Ok)
     {
@@ -123,9 +127,12 @@ fn check_ranges<'a>(file: &File<'a, '_>, versions: &Versions<'a>, breaches: &mut
             continue;
         };
         let mut forged =
-            |what: &str, other| breaches.push(Promise::NothingForged.broken(what, [*read, other]));
-        if let Some(Version { holds: Holds::Content(Bytes { hash, size: Some(whole) }), shown_by, .. }) =
-            versions.get(&number)
+            |what: &str, other| violations.push(Promise::NothingForged.broken(what, [*read, other]));
+        if let Some(Version {
+            contents: Contents::Content(Bytes { hash, size: Some(whole) }),
+            shown_by,
+            ..
+        }) = versions.get(&number)
         {
             if offset.saturating_add(size) > *whole {
                 forged("a range goes past the end of its version", shown_by);

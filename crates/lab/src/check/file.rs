@@ -5,22 +5,22 @@ use crate::formats::history::{Op, Operation, Outcome, Phase, ShortHash};
 pub(super) struct File<'a, 'b> {
     /// All but listings, by their start.
     pub operations: &'b [&'a Operation],
-    pub sightings: Vec<Sighting<'a>>,
+    pub observations: Vec<Observation<'a>>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Sighting<'a> {
+pub(super) struct Observation<'a> {
     pub by: &'a Operation,
     /// This version existed by the operation's end. 0 says nothing.
     pub version: u64,
-    pub holds: Holds,
+    pub contents: Contents,
     /// The answer came from a state with no version above this.
     pub ceiling: u64,
 }
 
 /// What a version is, as far as one answer shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Holds {
+pub(super) enum Contents {
     Anything,
     Delete,
     SomeContent,
@@ -37,7 +37,7 @@ impl<'a, 'b> File<'a, 'b> {
     pub fn new(operations: &'b [&'a Operation]) -> Self {
         Self {
             operations,
-            sightings: operations.iter().filter_map(|operation| Sighting::of(operation)).collect(),
+            observations: operations.iter().filter_map(|operation| Observation::of(operation)).collect(),
         }
     }
 
@@ -46,13 +46,13 @@ impl<'a, 'b> File<'a, 'b> {
     }
 }
 
-impl<'a> Sighting<'a> {
+impl<'a> Observation<'a> {
     fn of(by: &'a Operation) -> Option<Self> {
         let version = by.version.unwrap_or_default();
-        let holds = match by.outcome {
-            Outcome::Ok => Holds::in_line(by),
-            Outcome::Absent => Holds::Delete,
-            Outcome::Conflict if by.version.is_some() => Holds::Anything,
+        let contents = match by.outcome {
+            Outcome::Ok => Contents::of_operation(by),
+            Outcome::Absent => Contents::Delete,
+            Outcome::Conflict if by.version.is_some() => Contents::Anything,
             _ => return None,
         };
         let ceiling = match (by.op, by.details().asked) {
@@ -61,7 +61,7 @@ impl<'a> Sighting<'a> {
             (Op::ReadVersion, _) => u64::MAX,
             _ => version,
         };
-        Some(Self { by, version, holds, ceiling })
+        Some(Self { by, version, contents, ceiling })
     }
 
     /// Whether the answer must reflect all that ended before it began.
@@ -70,9 +70,9 @@ impl<'a> Sighting<'a> {
     }
 }
 
-impl Holds {
+impl Contents {
     /// What an update sent, or a read was handed.
-    pub fn in_line(operation: &Operation) -> Self {
+    pub fn of_operation(operation: &Operation) -> Self {
         match (operation.op, operation.hash) {
             (Op::Delete, _) => Self::Delete,
             (Op::ReadRange, _) | (_, None) => Self::SomeContent,
@@ -81,7 +81,7 @@ impl Holds {
     }
 
     /// All that both say, if both can be true.
-    pub fn and(self, other: Self) -> Option<Self> {
+    pub fn merge(self, other: Self) -> Option<Self> {
         match (self, other) {
             (Self::Anything, more) | (more, Self::Anything) => Some(more),
             (Self::SomeContent, more @ Self::Content(_)) | (more @ Self::Content(_), Self::SomeContent) => {

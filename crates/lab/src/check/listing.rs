@@ -2,8 +2,8 @@
 
 use rayon::prelude::*;
 
-use super::file::{File, Holds, Sighting};
-use super::{Breach, Promise, Tolerance};
+use super::file::{Contents, File, Observation};
+use super::{Promise, Tolerance, Violation};
 use crate::formats::history::{History, Op, Operation, Outcome};
 
 /// What a listing needs to know of a file.
@@ -16,39 +16,39 @@ struct Entry<'a> {
 }
 
 /// Adds what a project's listings saw to its files.
-pub(super) fn share_out<'a>(
+pub(super) fn add_observations<'a>(
     history: &'a History,
     lists: &[&'a Operation],
     files: &mut [File<'a, '_>],
     tolerance: Tolerance,
-) -> Vec<Breach<'a>> {
+) -> Vec<Violation<'a>> {
     files.par_sort_by_key(|file| history.name(file.operations[0].path));
     let entries: Vec<Entry> = files.par_iter().map(|file| Entry::of(history, file)).collect();
-    let mut breaches = Vec::new();
+    let mut violations = Vec::new();
     for list in lists.iter().filter(|list| list.outcome == Outcome::Ok) {
         let Some(page) = &list.details().listed else { continue };
         let mut page = page.iter().map(|(path, version)| (history.name(*path), *version)).peekable();
         let first = entries.partition_point(|entry| entry.path < history.name(list.path));
         for (entry, file) in entries[first..].iter().zip(&mut files[first..]) {
             if let Some((_, version)) = page.next_if(|(path, _)| *path == entry.path) {
-                file.sightings.push(Sighting {
+                file.observations.push(Observation {
                     by: list,
                     version,
-                    holds: Holds::SomeContent,
+                    contents: Contents::SomeContent,
                     ceiling: version,
                 });
             } else if page.peek().map_or(list.details().last_page, |(path, _)| *path > entry.path) {
-                file.sightings.extend(entry.left_out_by(list, tolerance));
+                file.observations.extend(entry.left_out_by(list, tolerance));
             } else {
                 break;
             }
         }
         if let Some((path, _)) = page.next() {
             let what = format!("a listing shows {path}, which nobody saved or is out of place");
-            breaches.push(Promise::NothingForged.broken(what, [*list]));
+            violations.push(Promise::NothingForged.broken(what, [*list]));
         }
     }
-    breaches
+    violations
 }
 
 impl<'a> Entry<'a> {
@@ -66,16 +66,16 @@ impl<'a> Entry<'a> {
     }
 
     /// The page came from a state in which the file's latest version was a delete, or none.
-    fn left_out_by<'b>(&self, list: &'b Operation, tolerance: Tolerance) -> Option<Sighting<'b>> {
+    fn left_out_by<'b>(&self, list: &'b Operation, tolerance: Tolerance) -> Option<Observation<'b>> {
         let in_time = self
             .deletes
             .iter()
             .filter(|(start_us, _)| *start_us <= list.end_us.saturating_add(tolerance.slack_us));
         let ceiling = in_time.map(|(_, version)| *version).max().unwrap_or_default();
-        (self.first_start_us < list.start_us).then_some(Sighting {
+        (self.first_start_us < list.start_us).then_some(Observation {
             by: list,
             version: 0,
-            holds: Holds::Anything,
+            contents: Contents::Anything,
             ceiling,
         })
     }

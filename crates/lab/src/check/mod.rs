@@ -24,7 +24,7 @@ use rayon::prelude::*;
 use crate::formats::history::{History, Op, Operation, Phase};
 use crate::formats::run_info::RunInfo;
 use file::File;
-pub use verdict::{Breach, Promise, Verdict};
+pub use verdict::{Promise, Verdict, Violation};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Args {
@@ -55,7 +55,7 @@ pub fn command(args: &Args) -> Result<()> {
     let verdict = judge(&history, tolerance);
     print!("{}", verdict.explain(&history));
     ensure!(verdict.operations > 0, "the history is empty");
-    ensure!(verdict.breaches.is_empty(), "a promise was broken");
+    ensure!(verdict.violations.is_empty(), "a promise was broken");
     Ok(())
 }
 
@@ -72,16 +72,17 @@ pub fn judge(history: &History, tolerance: Tolerance) -> Verdict<'_> {
     operations.par_sort_unstable_by_key(|each| (each.project, each.op == Op::List, each.path, each.start_us));
     let audited = operations.par_iter().any(|each| each.phase == Phase::Audit);
     let projects = operations.par_chunk_by(|a, b| a.project == b.project);
-    let mut breaches: Vec<_> =
+    let mut violations: Vec<_> =
         projects.flat_map(|project| judge_project(history, project, tolerance, audited)).collect();
-    breaches.extend(operations.iter().filter_map(|operation| content::check_by_load(operation)));
-    breaches
-        .par_sort_by_key(|breach| (breach.promise, breach.operations[0].end_us, breach.operations[0].line));
+    violations.extend(operations.iter().filter_map(|operation| content::check_by_load(operation)));
+    violations.par_sort_by_key(|violation| {
+        (violation.promise, violation.operations[0].end_us, violation.operations[0].line)
+    });
     let unjudged =
         [(!audited, Promise::NothingLost), (tolerance.lag_us.is_none(), Promise::BoundedStaleness)];
     Verdict {
         operations: operations.len(),
-        breaches,
+        violations,
         unjudged: unjudged
             .into_iter()
             .filter_map(|(unjudged, promise)| unjudged.then_some(promise))
@@ -94,13 +95,13 @@ fn judge_project<'a>(
     operations: &[&'a Operation],
     tolerance: Tolerance,
     audited: bool,
-) -> Vec<Breach<'a>> {
+) -> Vec<Violation<'a>> {
     let (on_files, lists) = operations.split_at(operations.partition_point(|each| each.op != Op::List));
     let mut files: Vec<File> = on_files.par_chunk_by(|a, b| a.path == b.path).map(File::new).collect();
-    let mut breaches = listing::share_out(history, lists, &mut files, tolerance);
-    breaches.par_extend(files.into_par_iter().flat_map_iter(|mut file| {
+    let mut violations = listing::add_observations(history, lists, &mut files, tolerance);
+    violations.par_extend(files.into_par_iter().flat_map_iter(|mut file| {
         let mut found = Vec::new();
-        file.sightings.sort_by_key(|sighting| sighting.by.end_us);
+        file.observations.sort_by_key(|observation| observation.by.end_us);
         order::check(&file, tolerance, &mut found);
         let versions = content::check(&file, tolerance, &mut found);
         accounting::check(&file, &versions, tolerance, &mut found);
@@ -109,5 +110,5 @@ fn judge_project<'a>(
         }
         found
     }));
-    breaches
+    violations
 }

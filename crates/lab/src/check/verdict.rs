@@ -33,7 +33,7 @@ const PROMISES: [(Promise, &str); 9] = [
 ];
 
 #[derive(Debug)]
-pub struct Breach<'a> {
+pub struct Violation<'a> {
     pub promise: Promise,
     pub what: String,
     /// The one at fault, and then any that contradict it.
@@ -43,37 +43,41 @@ pub struct Breach<'a> {
 pub struct Verdict<'a> {
     pub operations: usize,
     /// By promise, and then by time.
-    pub breaches: Vec<Breach<'a>>,
+    pub violations: Vec<Violation<'a>>,
     /// Those that the history gives no way to judge.
     pub unjudged: Vec<Promise>,
 }
 
 impl Promise {
-    pub(super) fn broken<'a>(self, what: impl Into<String>, by: impl Into<Vec<&'a Operation>>) -> Breach<'a> {
-        Breach { promise: self, what: what.into(), operations: by.into() }
+    pub(super) fn broken<'a>(
+        self,
+        what: impl Into<String>,
+        by: impl Into<Vec<&'a Operation>>,
+    ) -> Violation<'a> {
+        Violation { promise: self, what: what.into(), operations: by.into() }
     }
 }
 
 impl Verdict<'_> {
     /// Each promise in words, with how it fared.
     pub fn summary(&self) -> Vec<(&'static str, String)> {
-        let fate = |promise| match self.breaches_of(promise).count() {
+        let result = |promise| match self.violations_of(promise).count() {
             0 if !self.unjudged.contains(&promise) => "kept".into(),
             0 if promise == Promise::NothingLost => "not judged: the history has no audit".into(),
             0 => "not judged: give --max-stale-s".into(),
             1 => "BROKEN once".into(),
             count => format!("BROKEN {count} times"),
         };
-        PROMISES.iter().map(|(promise, words)| (*words, fate(*promise))).collect()
+        PROMISES.iter().map(|(promise, words)| (*words, result(*promise))).collect()
     }
 
     pub fn explain(&self, history: &History) -> String {
         let mut text = format!("Promises, over {} operations\n", self.operations);
-        for ((promise, _), (words, fate)) in PROMISES.iter().zip(self.summary()) {
-            let _ = writeln!(text, "  {words:31}{fate}");
-            for breach in self.breaches_of(*promise).take(SHOWN) {
-                let _ = writeln!(text, "    {}", breach.what);
-                for operation in &breach.operations {
+        for ((promise, _), (words, result)) in PROMISES.iter().zip(self.summary()) {
+            let _ = writeln!(text, "  {words:31}{result}");
+            for violation in self.violations_of(*promise).take(SHOWN) {
+                let _ = writeln!(text, "    {}", violation.what);
+                for operation in &violation.operations {
                     let _ = writeln!(text, "      {}", history.describe(operation));
                 }
             }
@@ -81,7 +85,7 @@ impl Verdict<'_> {
         text
     }
 
-    fn breaches_of(&self, promise: Promise) -> impl Iterator<Item = &Breach<'_>> {
-        self.breaches.iter().filter(move |breach| breach.promise == promise)
+    fn violations_of(&self, promise: Promise) -> impl Iterator<Item = &Violation<'_>> {
+        self.violations.iter().filter(move |violation| violation.promise == promise)
     }
 }

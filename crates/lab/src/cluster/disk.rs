@@ -11,7 +11,7 @@ use rustix::fs::{Advice, fadvise};
 use crate::plan::Rng;
 
 /// `corrupt_disk` changes a byte in every stretch of this length, in every file.
-const STRETCH_BYTES: u64 = 64 * 1024;
+const SPAN_BYTES: u64 = 64 * 1024;
 
 /// Of a short file too, in which one change might fall in a tail that is never read.
 const LEAST_CHANGES: u64 = 4;
@@ -35,9 +35,9 @@ pub(super) fn corrupt(data: &Path, mut rng: Rng) -> Result<()> {
     for path in entries(data)?.iter().filter(|path| path.is_file()) {
         let file = File::options().read(true).write(true).open(path)?;
         let length = file.metadata()?.len();
-        let stretch = length.div_ceil(LEAST_CHANGES).clamp(1, STRETCH_BYTES);
-        for start in (0..length).step_by(stretch as usize) {
-            let (at, mut byte) = (rng.random_range(start..length.min(start + stretch)), [0]);
+        let span = length.div_ceil(LEAST_CHANGES).clamp(1, SPAN_BYTES);
+        for start in (0..length).step_by(span as usize) {
+            let (at, mut byte) = (rng.random_range(start..length.min(start + span)), [0]);
             file.read_exact_at(&mut byte, at)?;
             file.write_all_at(&[byte[0] ^ rng.random_range(1..=u8::MAX)], at)?;
         }
@@ -99,7 +99,7 @@ mod tests {
 
         corrupt(&data, Rng::seed_from_u64(1)).unwrap();
         let damaged = fs::read(data.join("log/0")).unwrap();
-        assert!(damaged.chunks(STRETCH_BYTES as usize).all(|stretch| stretch.iter().any(|byte| *byte != 0)));
+        assert!(damaged.chunks(SPAN_BYTES as usize).all(|span| span.iter().any(|byte| *byte != 0)));
 
         fs::write(data.join("log/1"), "newer").unwrap();
         restore_old(&data).unwrap();

@@ -4,7 +4,7 @@
 //! happen inside it, in [`serve`], which is told of them when it starts.
 
 mod disk;
-mod news;
+mod pipe;
 mod process;
 pub mod serve;
 mod tally;
@@ -24,7 +24,7 @@ pub use usage::{Usage, peak_memory};
 use crate::clock::Clock;
 use crate::folder::RunFolder;
 use crate::formats::run_info::RunInfo;
-use crate::plan::{Plan, Seat};
+use crate::plan::{Plan, PlannedServer};
 use crate::wan::WideArea;
 use process::Process;
 use tally::Tally;
@@ -42,14 +42,14 @@ impl Cluster {
     pub fn of(plan: &'static Plan, folder: &RunFolder) -> Result<Self> {
         let wide_area = WideArea::of(plan)?;
         let tally = Arc::new(Mutex::new(Tally::new(plan)));
-        let process = |seat| Process::new(plan, seat, folder, wide_area.queues(), Arc::clone(&tally));
+        let process = |server| Process::new(plan, server, folder, wide_area.queues(), Arc::clone(&tally));
         let processes = plan.local_servers().map(process).collect();
         Ok(Self { plan, processes, tally, wide_area })
     }
 
     /// Gives each server a new folder. It is done once: a voting key in a second log would lie.
     pub fn found(&self) -> Result<()> {
-        self.processes.iter().try_for_each(|process| process.found(process.seat.voting(&self.plan.setup)))
+        self.processes.iter().try_for_each(|process| process.found(process.server.voting(&self.plan.setup)))
     }
 
     /// Gives each server a new folder with no voting key, as on a machine that replaces a lost one.
@@ -68,14 +68,14 @@ impl Cluster {
     }
 
     /// Carries out the faults, and returns after the last. Servers that are not running are started.
-    pub async fn suffer(&mut self, clock: Clock) -> Result<()> {
-        let servers = try_join_all(self.processes.iter_mut().map(|process| process.suffer(clock)));
+    pub async fn inject_faults(&mut self, clock: Clock) -> Result<()> {
+        let servers = try_join_all(self.processes.iter_mut().map(|process| process.inject_faults(clock)));
         tokio::try_join!(servers, self.wide_area.follow(self.plan, clock)).map(drop)
     }
 
     /// Adds what the servers told. `lies` are those that this machine's clients caught.
     pub fn account(&self, lies: &BTreeMap<ServerId, u64>, info: &mut RunInfo) {
-        let disks = self.processes.iter().map(|process| (process.seat, process.disk_bytes()));
+        let disks = self.processes.iter().map(|process| (process.server, process.disk_bytes()));
         self.tally.lock().account(disks, lies, info);
         self.wide_area.account(info);
     }
@@ -90,9 +90,9 @@ impl Cluster {
     }
 
     /// Each server, with the bytes on its disk and the most memory that it has had.
-    pub fn footprints(&self) -> impl Iterator<Item = (&'static Seat, u64, u64)> {
+    pub fn footprints(&self) -> impl Iterator<Item = (&'static PlannedServer, u64, u64)> {
         let memory = |process: &Process| process.id().map_or(0, peak_memory);
-        self.processes.iter().map(move |process| (process.seat, process.disk_bytes(), memory(process)))
+        self.processes.iter().map(move |process| (process.server, process.disk_bytes(), memory(process)))
     }
 
     /// Returns when all have ended.

@@ -19,20 +19,20 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::disk;
-use super::news::{Briefing, News};
+use super::pipe::{ServerReport, ServerSetup};
 use super::tally::Tally;
 use crate::clock::Clock;
-use crate::cores::Lodger;
+use crate::cores::CpuAccount;
 use crate::folder::RunFolder;
 use crate::formats::workload::FaultKind;
-use crate::plan::{Binding, Plan, Seat};
-use crate::wan::{self, Reach};
+use crate::plan::{Plan, PlannedFault, PlannedServer};
+use crate::wan::{self, ServerLinks};
 
 /// For the threads of a paused process to come to rest.
 const SETTLING: Duration = Duration::from_millis(30);
 
 pub(super) struct Process {
-    pub seat: &'static Seat,
+    pub server: &'static PlannedServer,
     plan: &'static Plan,
     folder: Folder,
     log: PathBuf,
@@ -46,37 +46,37 @@ struct Running {
     child: Child,
     stdin: ChildStdin,
     listener: JoinHandle<()>,
-    _lodger: Option<Lodger>,
+    _cpu_account: Option<CpuAccount>,
 }
 
 impl Process {
     pub fn new(
         plan: &'static Plan,
-        seat: &'static Seat,
+        server: &'static PlannedServer,
         run: &RunFolder,
         queues: Option<PathBuf>,
         tally: Arc<Mutex<Tally>>,
     ) -> Self {
-        let (folder, log) = (Folder::new(run.server(&seat.name)), run.log(&seat.name));
-        Self { seat, plan, folder, log, queues, tally, start_unix_us: None, running: None }
+        let (folder, log) = (Folder::new(run.server(&server.name)), run.log(&server.name));
+        Self { server, plan, folder, log, queues, tally, start_unix_us: None, running: None }
     }
 
     pub fn found(&self, voting: Option<keel_proof::VotingKeys<SecretKey>>) -> Result<()> {
-        let (setup, seat) = (&self.plan.setup, self.seat);
+        let (setup, server) = (&self.plan.setup, self.server);
         let mut config = Config {
-            listen: Some(seat.listen_address(setup)),
+            listen: Some(server.listen_address(setup)),
             sign_ms: setup.workload.cluster.sign_ms.ceil() as u64,
             sync_ms: setup.workload.cluster.sync_ms.ceil() as u64,
             ..Config::default()
         };
-        if seat.role == Role::Secondary {
+        if server.role == Role::Secondary {
             config.cache_bytes = self.plan.cache_bytes.unwrap_or(config.cache_bytes);
             config.memory_bytes =
                 setup.workload.cluster.secondary_memory_bytes.unwrap_or(config.memory_bytes);
         } else {
             config.memory_bytes = setup.workload.cluster.primary_memory_bytes.unwrap_or(config.memory_bytes);
         }
-        self.folder.create(&seat.identity(setup), voting.as_ref())?;
+        self.folder.create(&server.identity(setup), voting.as_ref())?;
         self.folder.join(&self.plan.directory.founding, &config)?;
         // So that the new folder itself outlives a power cut.
         Ok(self
@@ -90,36 +90,37 @@ impl Process {
 
     /// Returns when it is listening.
     pub async fn start(&mut self) -> Result<()> {
-        self.spawn().await?.await.or_else(|_| bail!("{} did not start", self.seat.name))
+        self.spawn().await?.await.or_else(|_| bail!("{} did not start", self.server.name))
     }
 
     /// The receiver hears when it is listening.
     async fn spawn(&mut self) -> Result<oneshot::Receiver<()>> {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["serve", &self.seat.name]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
+        command.args(["serve", &self.server.name]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
         // In a group of its own, so that the terminal's Ctrl-C reaches only the lab.
         let child = command.process_group(0).kill_on_drop(true).spawn();
-        let mut child = child.with_context(|| format!("cannot start {}", self.seat.name))?;
+        let mut child = child.with_context(|| format!("cannot start {}", self.server.name))?;
         let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
 
         let (listening, heard) = oneshot::channel();
         let listener =
-            tokio::spawn(listen(self.seat, self.log.clone(), stdout, self.tally.clone(), listening));
-        let _lodger = child.id().map(|id| Lodger::process(self.seat.site, id));
-        self.running = Some(Running { child, stdin, listener, _lodger });
-        self.say(&self.briefing()).await;
+            tokio::spawn(listen(self.server, self.log.clone(), stdout, self.tally.clone(), listening));
+        let _cpu_account = child.id().map(|id| CpuAccount::process(self.server.site, id));
+        self.running = Some(Running { child, stdin, listener, _cpu_account });
+        self.write_line(&self.server_setup()).await;
         Ok(heard)
     }
 
-    fn briefing(&self) -> Briefing {
-        let attacks: Vec<Binding> = self.faults().filter(|fault| fault.kind.is_attack()).cloned().collect();
+    fn server_setup(&self) -> ServerSetup {
+        let attacks: Vec<PlannedFault> =
+            self.faults().filter(|fault| fault.kind.is_attack()).cloned().collect();
         let alike = self.plan.faults.iter().filter(|fault| attacks.iter().any(|own| own.kind == fault.kind));
-        Briefing {
+        ServerSetup {
             folder: self.folder.path().into(),
-            namespace: wan::namespace(self.seat.node(&self.plan.setup)),
+            namespace: wan::namespace(self.server.node(&self.plan.setup)),
             queues: self.queues.clone(),
-            reach: Reach::of(self.plan, self.seat),
+            reach: ServerLinks::of(self.plan, self.server),
             accomplices: alike.flat_map(|fault| fault.servers.iter().copied()).collect(),
             attacks,
             start_unix_us: self.start_unix_us,
@@ -129,8 +130,8 @@ impl Process {
     }
 
     /// If the process has died, its listener reports that.
-    async fn say(&mut self, line: &impl serde::Serialize) {
-        let line = serde_json::to_string(line).expect("a briefing can be encoded") + "\n";
+    async fn write_line(&mut self, line: &impl serde::Serialize) {
+        let line = serde_json::to_string(line).expect("a line for a server can be encoded") + "\n";
         if let Some(running) = &mut self.running {
             let _ = running.stdin.write_all(line.as_bytes()).await;
         }
@@ -139,7 +140,7 @@ impl Process {
     pub async fn kill(&mut self) -> Result<()> {
         let Some(mut running) = self.running.take() else { return Ok(()) };
         running.listener.abort();
-        running.child.kill().await.with_context(|| format!("cannot kill {}", self.seat.name))
+        running.child.kill().await.with_context(|| format!("cannot kill {}", self.server.name))
     }
 
     pub fn id(&self) -> Option<u32> {
@@ -162,11 +163,11 @@ impl Process {
         Ok(())
     }
 
-    pub async fn suffer(&mut self, clock: Clock) -> Result<()> {
+    pub async fn inject_faults(&mut self, clock: Clock) -> Result<()> {
         self.start_unix_us = Some(clock.start_unix_us);
-        self.say(&clock.start_unix_us).await;
+        self.write_line(&clock.start_unix_us).await;
         let now = clock.now();
-        self.conform(now).await?;
+        self.apply_faults_at(now).await?;
         let edges = self.faults().flat_map(|fault| [Some(fault.at), fault.until]).flatten();
         for edge in edges.filter(|edge| *edge > now).collect::<BTreeSet<_>>() {
             clock.reach(edge).await;
@@ -175,23 +176,23 @@ impl Process {
             }
             if self.faults().any(|fault| fault.at == edge && fault.kind == FaultKind::Restart) {
                 self.terminate().await?;
-                self.conform(clock.now()).await?;
+                self.apply_faults_at(clock.now()).await?;
             } else {
-                self.conform(edge).await?;
+                self.apply_faults_at(edge).await?;
             }
         }
         Ok(())
     }
 
     /// Makes it as dead, paused or alive as the faults that hold at this time say.
-    async fn conform(&mut self, time: i64) -> Result<()> {
+    async fn apply_faults_at(&mut self, time: i64) -> Result<()> {
         let holds = |kind| self.faults().any(|fault| fault.kind == kind && fault.holds_at(time));
         let (killed, paused) = (holds(FaultKind::Kill), holds(FaultKind::Pause));
         if killed {
             return self.kill().await;
         }
         if self.running.is_none() {
-            self.tally.lock().restarted(self.seat, time);
+            self.tally.lock().restarted(self.server, time);
             self.spawn().await?;
         }
         self.signal(if paused { Signal::STOP } else { Signal::CONT })
@@ -199,16 +200,16 @@ impl Process {
 
     /// As an operator stops it.
     async fn terminate(&mut self) -> Result<()> {
-        self.tally.lock().stopping.insert(self.seat.id);
+        self.tally.lock().stopping.insert(self.server.id);
         [Signal::TERM, Signal::CONT].into_iter().try_for_each(|signal| self.signal(signal))?;
         let Some(mut running) = self.running.take() else { return Ok(()) };
         let status = running.child.wait().await?;
         running.listener.await?;
-        ensure!(status.success(), "{} ended with {status} when it was asked to stop", self.seat.name);
+        ensure!(status.success(), "{} ended with {status} when it was asked to stop", self.server.name);
         Ok(())
     }
 
-    async fn change_disk(&mut self, fault: &'static Binding) -> Result<()> {
+    async fn change_disk(&mut self, fault: &'static PlannedFault) -> Result<()> {
         self.kill().await?;
         let rng = self.plan.setup.rng("corruption", fault.index);
         self.on_disk(move |data| match fault.kind {
@@ -225,22 +226,22 @@ impl Process {
     ) -> Result<()> {
         let data = self.folder.data();
         let changed = spawn_blocking(move || change(&data)).await?;
-        changed.with_context(|| format!("cannot change the disk of {}", self.seat.name))
+        changed.with_context(|| format!("cannot change the disk of {}", self.server.name))
     }
 
     pub fn disk_bytes(&self) -> u64 {
         disk::bytes(&self.folder.data())
     }
 
-    fn faults(&self) -> impl Iterator<Item = &'static Binding> + use<> {
-        let id = self.seat.id;
+    fn faults(&self) -> impl Iterator<Item = &'static PlannedFault> + use<> {
+        let id = self.server.id;
         self.plan.faults.iter().filter(move |fault| fault.takes(id))
     }
 }
 
 /// It is aborted before the lab kills the process, so an end that it sees is the server's own, or was asked for.
 async fn listen(
-    seat: &'static Seat,
+    server: &'static PlannedServer,
     log: PathBuf,
     stdout: ChildStdout,
     tally: Arc<Mutex<Tally>>,
@@ -249,21 +250,21 @@ async fn listen(
     let (mut lines, mut listening) = (BufReader::new(stdout).lines(), Some(listening));
     while let Ok(Some(line)) = lines.next_line().await {
         match serde_json::from_str(&line) {
-            Ok(News::Listening) => drop(listening.take().map(|listening| listening.send(()))),
-            Ok(news) => tally.lock().hear(seat, news),
-            Err(_) => eprintln!("{}: {line}", seat.name),
+            Ok(ServerReport::Listening) => drop(listening.take().map(|listening| listening.send(()))),
+            Ok(report) => tally.lock().add_report(server, report),
+            Err(_) => eprintln!("{}: {line}", server.name),
         }
     }
-    if tally.lock().stopping.remove(&seat.id) {
+    if tally.lock().stopping.remove(&server.id) {
         return;
     }
-    let why = format!("{} stopped by itself: {} (see {})", seat.name, last_words(&log), log.display());
+    let why = format!("{} stopped by itself: {} (see {})", server.name, last_log_lines(&log), log.display());
     eprintln!("{why}");
     tally.lock().crashes.push(why);
 }
 
 /// Its panic, or else the end of its log.
-fn last_words(log: &Path) -> String {
+fn last_log_lines(log: &Path) -> String {
     let text = std::fs::read_to_string(log).unwrap_or_default();
     let lines: Vec<&str> = text.lines().collect();
     let panic = lines.iter().rposition(|line| line.contains("panicked at"));

@@ -18,11 +18,11 @@ use keel_server::{Folder, Hooks, Metrics, Server};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-use super::news::{Briefing, News, Sample};
+use super::pipe::{Sample, ServerReport, ServerSetup};
 use super::{Usage, disk, wiretap};
 use crate::clock::{Clock, SECOND, duration, unix_us};
 use crate::formats::workload::FaultKind;
-use crate::plan::Binding;
+use crate::plan::PlannedFault;
 use crate::wan::{self, Builtin, Queues};
 
 const SAMPLE_US: i64 = SECOND / 2;
@@ -32,10 +32,10 @@ const SLOW_FEED: Duration = Duration::from_secs(2);
 
 /// The lab's part of the process.
 #[derive(Default)]
-struct Insider {
+struct Instrumentation {
     clock: Arc<OnceLock<Clock>>,
     adversary: Adversary,
-    attacks: Vec<Binding>,
+    attacks: Vec<PlannedFault>,
     accomplices: BTreeSet<u32>,
     /// By fault, with the count that was last told.
     tallies: Mutex<Vec<(usize, Tally, u64)>>,
@@ -45,7 +45,7 @@ struct Insider {
 pub fn command() -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     keel_server::log_to_stderr();
-    let Briefing {
+    let ServerSetup {
         folder,
         namespace,
         queues,
@@ -55,17 +55,17 @@ pub fn command() -> Result<()> {
         start_unix_us,
         drop_page_cache_ms,
         record_messages,
-    } = hear()?;
+    } = read_line()?;
     namespace.as_deref().map_or(Ok(()), wan::enter)?;
 
-    let insider = Arc::new(Insider { attacks, accomplices, ..Insider::default() });
+    let instrumentation = Arc::new(Instrumentation { attacks, accomplices, ..Instrumentation::default() });
     if let Some(start) = start_unix_us {
-        insider.begin(start);
+        instrumentation.begin(start);
     }
-    let mut hooks = insider.hooks();
+    let mut hooks = instrumentation.hooks();
     let queues = queues.as_deref().map(Queues::open).transpose()?;
     if queues.is_some() || !reach.is_direct() {
-        hooks.wan = Some(Arc::new(Builtin { reach, queues, clock: Arc::clone(&insider.clock) }));
+        hooks.wan = Some(Arc::new(Builtin { reach, queues, clock: Arc::clone(&instrumentation.clock) }));
     }
     if record_messages {
         let log = File::options().create(true).append(true).open(folder.join("received"))?;
@@ -73,18 +73,18 @@ pub fn command() -> Result<()> {
     }
     let folder = Folder::new(folder);
     if let Some(spacing) = drop_page_cache_ms.map(Duration::from_millis) {
-        keep_dropping_pages(folder.data(), spacing, Arc::clone(&insider.clock));
+        keep_dropping_pages(folder.data(), spacing, Arc::clone(&instrumentation.clock));
     }
     let server = Server::start(&folder, hooks)?;
     server.stop_on_sigterm();
-    tell(&News::Listening);
+    send_report(&ServerReport::Listening);
 
     let metrics = server.metrics();
     thread::spawn(move || {
         if start_unix_us.is_none() {
-            insider.begin(hear().unwrap_or_else(|_| std::process::exit(1)));
+            instrumentation.begin(read_line().unwrap_or_else(|_| std::process::exit(1)));
         }
-        insider.keep_telling(&metrics);
+        instrumentation.keep_reporting(&metrics);
     });
     Err(server.wait().into())
 }
@@ -100,19 +100,19 @@ fn keep_dropping_pages(data: PathBuf, spacing: Duration, clock: Arc<OnceLock<Clo
     });
 }
 
-fn hear<T: serde::de::DeserializeOwned>() -> Result<T> {
+fn read_line<T: serde::de::DeserializeOwned>() -> Result<T> {
     let line = io::stdin().lines().next().context("this command is for the lab's own use")??;
     Ok(serde_json::from_str(&line)?)
 }
 
-fn tell(news: &News) {
-    let line = serde_json::to_string(news).expect("news can be encoded");
+fn send_report(report: &ServerReport) {
+    let line = serde_json::to_string(report).expect("a report can be encoded");
     if writeln!(io::stdout(), "{line}").is_err() {
         std::process::exit(1);
     }
 }
 
-impl Insider {
+impl Instrumentation {
     fn hooks(self: &Arc<Self>) -> Hooks {
         let (observer, adversary) = (Arc::clone(self), self.adversary.clone());
         let mut hooks =
@@ -144,11 +144,11 @@ impl Insider {
             }
             Notice::View { ring, epoch, view, leader } => {
                 let (ring, epoch, view, leader) = (ring.0, epoch.0, view.0, leader.0);
-                tell(&News::View { unix_us: unix_us(), ring, epoch, view, leader });
+                send_report(&ServerReport::View { unix_us: unix_us(), ring, epoch, view, leader });
             }
             Notice::FirstVote(ring, _) => {
                 if let Some(clock) = self.clock.get() {
-                    tell(&News::FirstVote { at: clock.now(), ring: ring.0 });
+                    send_report(&ServerReport::FirstVote { at: clock.now(), ring: ring.0 });
                 }
             }
             _ => {}
@@ -156,13 +156,13 @@ impl Insider {
     }
 
     /// Samples fall on the half seconds of the run's clock, so that none straddles its start.
-    fn keep_telling(&self, metrics: &Metrics) {
+    fn keep_reporting(&self, metrics: &Metrics) {
         let clock = self.clock.wait();
         let usage = || {
             let traffic = metrics.traffic();
             (Usage::now(traffic.sent(), traffic.connections()), traffic.save_content_sent())
         };
-        let news = |(fault, tally, told): &mut (usize, Tally, u64)| {
+        let report = |(fault, tally, told): &mut (usize, Tally, u64)| {
             let acted = tally.acted();
             (*fault, acted - std::mem::replace(told, acted))
         };
@@ -171,16 +171,16 @@ impl Insider {
             let at = (clock.now().div_euclid(SAMPLE_US) + 1) * SAMPLE_US;
             thread::sleep(duration(at - clock.now()));
             let now = usage();
-            let acted = self.tallies.lock().iter_mut().map(news).collect();
+            let acted = self.tallies.lock().iter_mut().map(report).collect();
             let caught = std::mem::take(&mut *self.caught.lock());
             let (usage, save_content_bytes) = (now.0.since(before.0), now.1 - before.1);
-            tell(&News::Sample(Sample { at, usage, save_content_bytes, acted, caught }));
+            send_report(&ServerReport::Sample(Sample { at, usage, save_content_bytes, acted, caught }));
             before = now;
         }
     }
 }
 
-fn attack(fault: &Binding) -> Attack {
+fn attack(fault: &PlannedFault) -> Attack {
     let delay = fault.delay_ms.map(|ms| Duration::from_secs_f64(ms / 1e3));
     match fault.kind {
         FaultKind::Silent => Attack::Silent,

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keel_proof::{Role, ServerId};
 
-use super::news::{News, Sample};
+use super::pipe::{Sample, ServerReport};
 use crate::clock::{SECOND, seconds};
 use crate::formats::run_info::{BoundFault, ContentSent, LeaderChange, Resources, RunInfo};
-use crate::plan::{Binding, Plan, Seat};
+use crate::plan::{Plan, PlannedFault, PlannedServer};
 
 pub(super) struct Tally {
     plan: &'static Plan,
@@ -24,7 +24,7 @@ pub(super) struct Tally {
     /// By ring: its newest view, and who leads that.
     views: BTreeMap<u64, (u64, u32)>,
     changes: Vec<Change>,
-    returns: Vec<Return>,
+    rejoining: Vec<Rejoining>,
 }
 
 struct Change {
@@ -37,8 +37,8 @@ struct Change {
 }
 
 /// A primary that was started again, on its way back to voting.
-struct Return {
-    seat: &'static Seat,
+struct Rejoining {
+    server: &'static PlannedServer,
     started: i64,
     /// The rings in which it has not voted since.
     absent: BTreeSet<u64>,
@@ -48,7 +48,7 @@ struct Return {
 impl Tally {
     pub fn new(plan: &'static Plan) -> Self {
         let first_views = plan.directory.rings.iter().map(|(id, ring)| (id.0, (0, ring.members[0].server.0)));
-        let (crashes, stopping, resources, acted, caught, changes, returns) = Default::default();
+        let (crashes, stopping, resources, acted, caught, changes, rejoining) = Default::default();
         Self {
             plan,
             views: first_views.collect(),
@@ -59,23 +59,23 @@ impl Tally {
             acted,
             caught,
             changes,
-            returns,
+            rejoining,
         }
     }
 
-    pub fn restarted(&mut self, seat: &'static Seat, started: i64) {
-        if seat.role == Role::Primary {
-            let rings = self.plan.directory.rings.values().filter(|ring| ring.member(seat.id).is_ok());
+    pub fn restarted(&mut self, server: &'static PlannedServer, started: i64) {
+        if server.role == Role::Primary {
+            let rings = self.plan.directory.rings.values().filter(|ring| ring.member(server.id).is_ok());
             let absent = rings.map(|ring| ring.ring.0).collect();
-            self.returns.push(Return { seat, started, absent, last_joined: started });
+            self.rejoining.push(Rejoining { server, started, absent, last_joined: started });
         }
     }
 
-    pub fn hear(&mut self, from: &Seat, news: News) {
-        match news {
-            News::Listening => {}
-            News::Sample(sample) => self.add(from, sample),
-            News::View { unix_us, ring, epoch, view, leader } => {
+    pub fn add_report(&mut self, from: &PlannedServer, report: ServerReport) {
+        match report {
+            ServerReport::Listening => {}
+            ServerReport::Sample(sample) => self.add(from, sample),
+            ServerReport::View { unix_us, ring, epoch, view, leader } => {
                 let newest = self.views.entry(ring).or_insert((view, leader));
                 let before =
                     if view > newest.0 { std::mem::replace(newest, (view, leader)).1 } else { leader };
@@ -83,8 +83,8 @@ impl Tally {
                     self.changes.push(Change { unix_us, ring, epoch, view, from: before, to: leader });
                 }
             }
-            News::FirstVote { at, ring } => {
-                if let Some(back) = self.returns.iter_mut().rfind(|back| back.seat.id == from.id)
+            ServerReport::FirstVote { at, ring } => {
+                if let Some(back) = self.rejoining.iter_mut().rfind(|back| back.server.id == from.id)
                     && back.absent.remove(&ring)
                 {
                     back.last_joined = at;
@@ -93,7 +93,7 @@ impl Tally {
         }
     }
 
-    fn add(&mut self, from: &Seat, sample: Sample) {
+    fn add(&mut self, from: &PlannedServer, sample: Sample) {
         if 0 < sample.at && sample.at <= self.plan.duration_us() {
             sample.usage.add_to(self.resources.entry(from.id).or_default());
         }
@@ -106,14 +106,14 @@ impl Tally {
 
     pub fn account<'a>(
         &self,
-        disks: impl Iterator<Item = (&'a Seat, u64)>,
+        disks: impl Iterator<Item = (&'a PlannedServer, u64)>,
         lies: &BTreeMap<ServerId, u64>,
         info: &mut RunInfo,
     ) {
-        for (seat, disk_bytes) in disks {
-            let role = if seat.role == Role::Primary { "primary" } else { "secondary" }.into();
-            let used = self.resources.get(&seat.id).cloned().unwrap_or_default();
-            info.resources.push(Resources { name: seat.name.clone(), role, disk_bytes, ..used });
+        for (server, disk_bytes) in disks {
+            let role = if server.role == Role::Primary { "primary" } else { "secondary" }.into();
+            let used = self.resources.get(&server.id).cloned().unwrap_or_default();
+            info.resources.push(Resources { name: server.name.clone(), role, disk_bytes, ..used });
         }
         let start = info.start_unix_us;
         info.faults = self.plan.faults.iter().map(|fault| self.bound(fault, lies, start)).collect();
@@ -127,7 +127,7 @@ impl Tally {
         info.leader_changes = self.changes.iter().map(record).collect();
         let sent = |(&second, &by_servers)| ContentSent { second, by_servers, by_clients: 0 };
         info.content_sent.extend(self.content_sent.iter().map(sent));
-        info.remarks.extend(self.returns.iter().map(Return::remark));
+        info.remarks.extend(self.rejoining.iter().map(Rejoining::remark));
         info.remarks.extend(self.false_alarms(lies));
         info.void.extend(self.crashes.iter().cloned());
     }
@@ -138,19 +138,19 @@ impl Tally {
 
     /// A server that mounts no attack should never be taken for a liar.
     fn false_alarms(&self, lies: &BTreeMap<ServerId, u64>) -> impl Iterator<Item = String> {
-        let attacks = |seat: &Seat| {
-            self.plan.faults.iter().any(|f| f.kind.is_attack() && f.takes(seat.id))
-                || self.plan.flooding_server().is_some_and(|flooder| flooder.id == seat.id)
+        let attacks = |server: &PlannedServer| {
+            self.plan.faults.iter().any(|f| f.kind.is_attack() && f.takes(server.id))
+                || self.plan.flooding_server().is_some_and(|flooder| flooder.id == server.id)
         };
-        self.plan.servers.iter().filter(move |seat| !attacks(seat)).filter_map(|seat| {
-            let count = self.caught.get(&seat.id.0).unwrap_or(&0) + lies.get(&seat.id).unwrap_or(&0);
+        self.plan.servers.iter().filter(move |server| !attacks(server)).filter_map(|server| {
+            let count = self.caught.get(&server.id.0).unwrap_or(&0) + lies.get(&server.id).unwrap_or(&0);
             (count > 0)
-                .then(|| format!("{} mounted no attack, yet was taken for a liar {count} times", seat.name))
+                .then(|| format!("{} mounted no attack, yet was taken for a liar {count} times", server.name))
         })
     }
 
-    fn bound(&self, fault: &Binding, lies: &BTreeMap<ServerId, u64>, start_unix_us: i64) -> BoundFault {
-        let is_local = |server: u32| self.plan.local_servers().any(|seat| seat.id.0 == server);
+    fn bound(&self, fault: &PlannedFault, lies: &BTreeMap<ServerId, u64>, start_unix_us: i64) -> BoundFault {
+        let is_local = |id: u32| self.plan.local_servers().any(|server| server.id.0 == id);
         let rejected = fault.servers.iter().flat_map(|id| [self.caught.get(id), lies.get(&ServerId(*id))]);
         // Only the new leader's machine counts a change, so that it is counted once.
         let deposed = self.changes.iter().filter(|change| {
@@ -172,13 +172,16 @@ impl Tally {
     }
 
     fn name(&self, server: u32) -> String {
-        self.plan.servers.get(server as usize).map_or_else(|| server.to_string(), |seat| seat.name.clone())
+        self.plan
+            .servers
+            .get(server as usize)
+            .map_or_else(|| server.to_string(), |server| server.name.clone())
     }
 }
 
-impl Return {
+impl Rejoining {
     fn remark(&self) -> String {
-        let start = format!("{} was started again at {:.1} s", self.seat.name, seconds(self.started));
+        let start = format!("{} was started again at {:.1} s", self.server.name, seconds(self.started));
         if self.absent.is_empty() {
             format!(
                 "{start}, and voted in all its rings {:.1} s later",

@@ -12,7 +12,7 @@ use crate::clock::Clock;
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
 use crate::formats::run_info::RunInfo;
-use crate::load::{audit, roll_call, saved};
+use crate::load::{audit, barrier, saved};
 use crate::plan::Plan;
 
 #[derive(Debug, clap::Args)]
@@ -52,7 +52,7 @@ pub fn command(args: &Args) -> Result<()> {
         let audited = audit::run(plan, &folder, saved, clock).await?;
         info.remarks.extend(audited.remarks);
         info.write(root)?;
-        roll_call::answer(plan, audited.round, Duration::from_secs(args.linger_s)).await?;
+        barrier::wait_for_audits(plan, audited.round, Duration::from_secs(args.linger_s)).await?;
         cluster.stop().await
     })?;
 
@@ -68,5 +68,5 @@ pub fn command(args: &Args) -> Result<()> {
 fn has_every_user(plan: &Plan, folders: &[PathBuf]) -> Result<bool> {
     let machines =
         folders.iter().map(|folder| Ok(RunFolder::setup(folder)?.me)).collect::<Result<Vec<_>>>()?;
-    Ok(plan.people.labs.iter().all(|lab| machines.contains(&lab.machine)))
+    Ok(plan.population.labs.iter().all(|lab| machines.contains(&lab.machine)))
 }

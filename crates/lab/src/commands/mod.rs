@@ -104,7 +104,7 @@ fn own_loopback() -> String {
 
 /// With this as its home, `keel` is the owner of the first project. It holds `administrator.key` too.
 fn owner_profile(plan: &Plan, folder: &RunFolder, site: usize) -> Result<Profile> {
-    let owner = &plan.people.projects[0].owner;
+    let owner = &plan.population.projects[0].owner;
     let profile = Profile::create(folder.profile(), &plan.directory.founding, owner, SiteId(site as u16))?;
     let seed = Hash(plan.setup.administrator().seed());
     fs::write(profile.folder().join("administrator.key"), seed.to_string())?;

@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::folder::RunFolder;
 use crate::formats::run_info::{Balancing, RunInfo};
 use crate::formats::workload::FaultKind;
-use crate::load::{Load, audit, balancing, flood, preload, roll_call, saved};
+use crate::load::{Load, audit, balancing, barrier, flood, preload, saved};
 use crate::plan::{Plan, Setup, Sharing, Wan};
 use crate::{check, cores, report, wan};
 
@@ -62,7 +62,7 @@ pub struct Args {
 
 /// How this machine comes to the run.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Entrance {
+enum StartMode {
     First,
     /// It has been in this very run before, as when it comes back from a power cut.
     OldFolders,
@@ -72,15 +72,15 @@ enum Entrance {
 
 pub fn command(args: &Args) -> Result<()> {
     let plan = Plan::of(args.setup()?)?;
-    let entrance = entrance(plan, &args.out)?;
-    let folder = match entrance {
-        Entrance::OldFolders => RunFolder::open(&args.out, &plan.setup)?,
-        Entrance::First | Entrance::EmptyFolders => RunFolder::create(&args.out, &plan.setup)?,
+    let start_mode = start_mode(plan, &args.out)?;
+    let folder = match start_mode {
+        StartMode::OldFolders => RunFolder::open(&args.out, &plan.setup)?,
+        StartMode::First | StartMode::EmptyFolders => RunFolder::create(&args.out, &plan.setup)?,
     };
     if !args.any_core {
         cores::share_out(plan.setup.topology.sites.len())?;
     }
-    let outcome = until_signal(conduct(plan, &folder, entrance, args));
+    let outcome = until_signal(run_on_this_machine(plan, &folder, start_mode, args));
     if args.remove_data {
         folder.remove_servers()?;
     }
@@ -109,35 +109,35 @@ impl Args {
     }
 }
 
-fn entrance(plan: &Plan, out: &Path) -> Result<Entrance> {
-    let Some(start) = plan.setup.start_unix_us else { return Ok(Entrance::First) };
+fn start_mode(plan: &Plan, out: &Path) -> Result<StartMode> {
+    let Some(start) = plan.setup.start_unix_us else { return Ok(StartMode::First) };
     if RunFolder::setup(out).is_ok_and(|earlier| earlier == plan.setup) && RunInfo::read(out)?.is_some() {
-        return Ok(Entrance::OldFolders);
+        return Ok(StartMode::OldFolders);
     }
     let begun = unix_us() >= start;
     ensure!(
         !begun || plan.local_labs().next().is_none(),
         "it is too late for --start-at: that time has passed"
     );
-    Ok(if begun { Entrance::EmptyFolders } else { Entrance::First })
+    Ok(if begun { StartMode::EmptyFolders } else { StartMode::First })
 }
 
 /// Gives the reasons why the run is void, as far as this machine knows.
-async fn conduct(
+async fn run_on_this_machine(
     plan: &'static Plan,
     folder: &RunFolder,
-    entrance: Entrance,
+    start_mode: StartMode,
     args: &Args,
 ) -> Result<Vec<String>> {
     let mut cluster = Cluster::of(plan, folder)?;
     let mut info = describe(plan);
-    match entrance {
-        Entrance::First => prepare(plan, folder, &mut cluster).await?,
-        Entrance::OldFolders => {
+    match start_mode {
+        StartMode::First => prepare(plan, folder, &mut cluster).await?,
+        StartMode::OldFolders => {
             saved::mend(folder.root())?;
             info.remarks.push(format!("{} was started again on its old folders", info.machine));
         }
-        Entrance::EmptyFolders => {
+        StartMode::EmptyFolders => {
             cluster.replace()?;
             info.remarks.push(format!("{} joined the run under way, with empty disks", info.machine));
         }
@@ -146,7 +146,7 @@ async fn conduct(
     let clock =
         Clock::starting_at(plan.setup.start_unix_us.unwrap_or(unix_us() + LEAD_US + plan.warmup_us()));
     let late = clock.now() + plan.warmup_us();
-    if late > 0 && entrance == Entrance::First {
+    if late > 0 && start_mode == StartMode::First {
         info.void.push(format!("{} was ready {:.1} s too late for --start-at", info.machine, seconds(late)));
     }
     info.start_unix_us = clock.start_unix_us;
@@ -157,8 +157,8 @@ async fn conduct(
         load.play(clock),
         flood::run(plan, clock),
         wan::echoes(plan, clock),
-        operate(plan, folder, clock, &args.command),
-        cluster.suffer(clock),
+        run_user_command(plan, folder, clock, &args.command),
+        cluster.inject_faults(clock),
         date_preload(folder, clock),
     )?;
     info.remarks.extend(floods);
@@ -166,7 +166,7 @@ async fn conduct(
         let said = format!("the command ended at {:.1} s, with {status}", seconds(at));
         if status.success() { info.remarks.push(said) } else { info.void.push(said) }
     }
-    clock.reach(plan.calm_us()).await;
+    clock.reach(plan.faults_over_us()).await;
     (info.echoes, info.probes, info.lateness_us) = (echoes, findings.probes, findings.lateness_us);
     info.resources.extend(findings.resources);
     info.content_sent = findings.content_sent;
@@ -184,7 +184,7 @@ async fn conduct(
     let saved = spawn_blocking(move || saved::read(plan, &folders)).await??;
     let audited = audit::run(plan, folder, saved, clock).await?;
     info.remarks.extend(audited.remarks);
-    roll_call::answer(plan, audited.round, Duration::from_secs(args.linger_s)).await?;
+    barrier::wait_for_audits(plan, audited.round, Duration::from_secs(args.linger_s)).await?;
     cluster.account(&findings.lies, &mut info);
     info.write(folder.root())?;
     cluster.stop().await?;
@@ -196,8 +196,9 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
     eprintln!("starting {} of {} servers", plan.local_servers().count(), plan.servers.len());
     cluster.found()?;
     cluster.start().await?;
-    let roll = async { if plan.setup.hosts.len() > 1 { roll_call::create(plan).await } else { Ok(()) } };
-    let preloaded = tokio::try_join!(preload::run(plan, folder), flood::prepare(plan), roll);
+    let create_notes =
+        async { if plan.setup.hosts.len() > 1 { barrier::create(plan).await } else { Ok(()) } };
+    let preloaded = tokio::try_join!(preload::run(plan, folder), flood::prepare(plan), create_notes);
     let (took, replaced) = (began.elapsed().as_secs_f64(), cluster.leaders_replaced());
     let course = format!("{took:.1} s, with {replaced} leaders replaced");
     preloaded.with_context(|| format!("the preload failed after {course}"))?;
@@ -211,7 +212,7 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
 }
 
 /// How and when the command ended, if there is one.
-async fn operate(
+async fn run_user_command(
     plan: &Plan,
     folder: &RunFolder,
     clock: Clock,

@@ -38,7 +38,7 @@ pub struct Args {
 /// Gives the command's own exit code.
 pub fn command(args: &Args) -> Result<ExitCode> {
     let plan = Plan::of(args.cluster.demo_setup(&args.site)?)?;
-    let site = plan.people.projects[0].home;
+    let site = plan.population.projects[0].home;
     let temporary = tempfile::Builder::new().prefix("keel-lab-").tempdir()?;
     let folder = RunFolder::create(args.out.as_deref().unwrap_or(temporary.path()), &plan.setup)?;
     let status = until_signal(host(plan, &folder, site, &args.command))?;
@@ -70,7 +70,7 @@ async fn host(plan: &'static Plan, folder: &RunFolder, site: usize, words: &[Str
     };
     let status = tokio::select! {
         status = work => status?,
-        Err(error) = cluster.suffer(clock) => return Err(error),
+        Err(error) = cluster.inject_faults(clock) => return Err(error),
     };
 
     let mut info = RunInfo { start_unix_us: clock.start_unix_us, ..RunInfo::default() };

@@ -8,19 +8,23 @@ use serde::de::DeserializeOwned;
 
 /// A key, and why its value will not do.
 #[derive(Debug)]
-pub(super) struct Flaw {
+pub(super) struct InvalidKey {
     pub key: String,
     pub reason: String,
 }
 
-impl Flaw {
+impl InvalidKey {
     pub fn in_file(self, file: &str) -> anyhow::Error {
         anyhow!("{file}: {}: {}", self.key, self.reason)
     }
 }
 
-pub(super) fn require(holds: bool, key: impl Into<String>, reason: impl Into<String>) -> Result<(), Flaw> {
-    if holds { Ok(()) } else { Err(Flaw { key: key.into(), reason: reason.into() }) }
+pub(super) fn require(
+    holds: bool,
+    key: impl Into<String>,
+    reason: impl Into<String>,
+) -> Result<(), InvalidKey> {
+    if holds { Ok(()) } else { Err(InvalidKey { key: key.into(), reason: reason.into() }) }
 }
 
 pub(super) fn read(file: &Path) -> Result<String> {
@@ -31,7 +35,9 @@ pub(super) fn parse(file: &str, text: &str) -> Result<toml::Table> {
     text.parse().map_err(|error| anyhow!("{file}: {error}"))
 }
 
-pub(super) fn decode<T: DeserializeOwned>(table: toml::Table) -> Result<T, Flaw> {
-    serde_path_to_error::deserialize(table)
-        .map_err(|error| Flaw { key: error.path().to_string(), reason: error.inner().message().to_owned() })
+pub(super) fn decode<T: DeserializeOwned>(table: toml::Table) -> Result<T, InvalidKey> {
+    serde_path_to_error::deserialize(table).map_err(|error| InvalidKey {
+        key: error.path().to_string(),
+        reason: error.inner().message().to_owned(),
+    })
 }

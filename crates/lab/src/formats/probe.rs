@@ -11,12 +11,12 @@ pub struct Probe {
     /// The save's place in the schedule.
     pub save: u64,
     pub site: String,
-    pub sighting: Sighting,
+    pub sighting: ProbeEvent,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Sighting {
+pub enum ProbeEvent {
     Saved {
         at_us: i64,
         version: u64,
@@ -34,15 +34,15 @@ pub enum Sighting {
 
 /// A reader who met an earlier save, or gave up before this one ended, has measured nothing.
 pub fn join(probes: &[Probe]) -> Vec<Spread> {
-    let is_save = |probe: &&Probe| matches!(probe.sighting, Sighting::Saved { .. });
+    let is_save = |probe: &&Probe| matches!(probe.sighting, ProbeEvent::Saved { .. });
     let saves: HashMap<u64, &Probe> =
         probes.iter().filter(is_save).map(|probe| (probe.save, probe)).collect();
     let spread = |read: &Probe| {
         let save = saves.get(&read.save)?;
-        let Sighting::Saved { at_us: saved_us, version: saved } = save.sighting else { return None };
+        let ProbeEvent::Saved { at_us: saved_us, version: saved } = save.sighting else { return None };
         let after_us = match read.sighting {
-            Sighting::Read { at_us, version } if version >= saved => Some((at_us - saved_us).max(0)),
-            Sighting::Missed { at_us } if at_us > saved_us => None,
+            ProbeEvent::Read { at_us, version } if version >= saved => Some((at_us - saved_us).max(0)),
+            ProbeEvent::Missed { at_us } if at_us > saved_us => None,
             _ => return None,
         };
         Some(Spread { saved_us, from: save.site.clone(), to: read.site.clone(), after_us })
@@ -54,17 +54,17 @@ pub fn join(probes: &[Probe]) -> Vec<Spread> {
 mod tests {
     use super::*;
 
-    fn after(read: Sighting) -> Vec<Option<i64>> {
-        let halves = [read, Sighting::Saved { at_us: 100, version: 2 }];
+    fn after(read: ProbeEvent) -> Vec<Option<i64>> {
+        let halves = [read, ProbeEvent::Saved { at_us: 100, version: 2 }];
         let probes = halves.map(|sighting| Probe { save: 1, site: String::new(), sighting });
         join(&probes).into_iter().map(|spread| spread.after_us).collect()
     }
 
     #[test]
     fn spread_runs_from_the_end_of_the_save() {
-        assert_eq!(after(Sighting::Read { at_us: 130, version: 2 }), [Some(30)]);
-        assert_eq!(after(Sighting::Read { at_us: 90, version: 3 }), [Some(0)]);
-        assert_eq!(after(Sighting::Read { at_us: 130, version: 1 }), []);
-        assert_eq!(after(Sighting::Missed { at_us: 900 }), [None]);
+        assert_eq!(after(ProbeEvent::Read { at_us: 130, version: 2 }), [Some(30)]);
+        assert_eq!(after(ProbeEvent::Read { at_us: 90, version: 3 }), [Some(0)]);
+        assert_eq!(after(ProbeEvent::Read { at_us: 130, version: 1 }), []);
+        assert_eq!(after(ProbeEvent::Missed { at_us: 900 }), [None]);
     }
 }

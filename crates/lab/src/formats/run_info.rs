@@ -99,12 +99,12 @@ pub struct Shaping {
     pub late_p99_ms: f64,
     pub late_max_ms: f64,
     /// Each direction of each link, with its name.
-    pub links: Vec<(String, Carriage)>,
+    pub links: Vec<(String, LinkCounters)>,
 }
 
 /// What one direction of a link did with its packets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Carriage {
+pub struct LinkCounters {
     /// Those that it sent, and their bytes with IP headers.
     pub packets: u64,
     pub bytes: u64,

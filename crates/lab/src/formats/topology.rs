@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::document::{self, Flaw, require};
+use super::document::{self, InvalidKey, require};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Topology {
@@ -37,10 +37,12 @@ impl Topology {
     }
 
     pub fn parse(name: &str, text: &str) -> Result<Self> {
-        document::decode(document::parse(name, text)?).and_then(Self::of).map_err(|flaw| flaw.in_file(name))
+        document::decode(document::parse(name, text)?)
+            .and_then(Self::of)
+            .map_err(|invalid| invalid.in_file(name))
     }
 
-    fn of(file: File) -> Result<Self, Flaw> {
+    fn of(file: File) -> Result<Self, InvalidKey> {
         let sites: Vec<String> = file.sites.keys().cloned().collect();
         require(!sites.is_empty(), "sites", "names no site")?;
         let listed = |a: &String, b: &String| file.round_trip_ms.get(a)?.get(b).copied();
@@ -54,7 +56,10 @@ impl Topology {
         }
         let between = |a: &String, b: &String| {
             let ms = if a == b { Some(0.0) } else { listed(a, b).or_else(|| listed(b, a)) };
-            ms.ok_or_else(|| Flaw { key: format!("round_trip_ms.{a}.{b}"), reason: "is missing".into() })
+            ms.ok_or_else(|| InvalidKey {
+                key: format!("round_trip_ms.{a}.{b}"),
+                reason: "is missing".into(),
+            })
         };
         let row = |a| sites.iter().map(|b| between(a, b)).collect::<Result<_, _>>();
         Ok(Self { round_trips_ms: sites.iter().map(row).collect::<Result<_, _>>()?, sites })

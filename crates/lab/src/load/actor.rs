@@ -9,8 +9,8 @@ use std::time::Duration;
 use keel_client::{Error, File, Paging, Pick, Recency, SignedUpdate, User, WHOLE};
 use keel_proof::{Condition, Hash, Key, Listed, VersionNumber};
 
-use super::content::Recipe;
-use super::recorder::Pen;
+use super::content::ContentGenerator;
+use super::recorder::RecordWriter;
 use crate::clock::{Clock, duration};
 use crate::formats::history::{Name, Op, Outcome, Phase, Record, ShortHash};
 use crate::plan::{FileId, Plan};
@@ -25,7 +25,7 @@ const PAGE_NAMES: u32 = 100;
 
 /// What sort of client, for the sake of a number that no other client of the run has.
 #[derive(Clone, Copy)]
-pub(super) enum Cast {
+pub(super) enum ClientKind {
     User,
     Preloader,
     Watcher,
@@ -38,13 +38,13 @@ pub(super) struct Actor {
     pub plan: &'static Plan,
     pub user: User,
     pub number: i64,
-    pub pen: Pen,
+    pub writer: RecordWriter,
     pub site: usize,
 }
 
 /// When and why an operation is made.
 #[derive(Clone, Copy)]
-pub(super) struct Occasion {
+pub(super) struct OperationContext {
     pub clock: Clock,
     pub phase: Phase,
     pub stream: Option<usize>,
@@ -52,7 +52,7 @@ pub(super) struct Occasion {
 }
 
 /// One operation under way.
-pub(super) struct Line<'a> {
+pub(super) struct OpenOperation<'a> {
     pub record: Record<'static>,
     actor: &'a Actor,
     clock: Clock,
@@ -62,19 +62,20 @@ pub(super) struct Line<'a> {
     end: Option<i64>,
 }
 
-impl Cast {
-    /// `life` counts the earlier histories of its kind. In the first, users have their own numbers.
-    pub fn number(self, plan: &Plan, life: usize, index: usize) -> i64 {
+impl ClientKind {
+    /// `restart_count` counts the earlier histories of its kind. In the first, users have their own numbers.
+    pub fn number(self, plan: &Plan, restart_count: usize, index: usize) -> i64 {
         let machine = if matches!(self, Self::Auditor) { plan.setup.me } else { 0 };
-        (((life * plan.setup.hosts.len() + machine) * 10 + self as usize) * 100_000_000 + index) as i64
+        (((restart_count * plan.setup.hosts.len() + machine) * 10 + self as usize) * 100_000_000 + index)
+            as i64
     }
 }
 
 impl Actor {
     /// `bytes` is how much content it is expected to move.
-    pub fn begin(&self, op: Op, file: FileId, bytes: u64, occasion: Occasion) -> Line<'_> {
-        let (plan, Occasion { clock, phase, stream, due }) = (self.plan, occasion);
-        let (project, path) = (&plan.people.projects[file.project as usize], file.path());
+    pub fn begin(&self, op: Op, file: FileId, bytes: u64, context: OperationContext) -> OpenOperation<'_> {
+        let (plan, OperationContext { clock, phase, stream, due }) = (self.plan, context);
+        let (project, path) = (&plan.population.projects[file.project as usize], file.path());
         let record = Record {
             phase,
             op,
@@ -92,24 +93,32 @@ impl Actor {
         };
         let deadline = if op.is_update() { UPDATE_DEADLINE } else { READ_DEADLINE };
         let patience = deadline + Duration::from_micros(bytes / BYTES_PER_US);
-        Line { record, actor: self, clock, file, key: Key::new(project.id, path), patience, end: None }
+        OpenOperation {
+            record,
+            actor: self,
+            clock,
+            file,
+            key: Key::new(project.id, path),
+            patience,
+            end: None,
+        }
     }
 }
 
-impl Line<'_> {
+impl OpenOperation<'_> {
     pub fn plain(&self) -> Recency {
         Recency::Within(Duration::from_secs_f64(self.actor.plan.setup.workload.max_stale_s))
     }
 
     pub async fn save(&mut self, serial: u64, size: u64, if_version: Option<u64>, lost_reply: bool) {
-        let recipe = Recipe::new(self.actor.plan.setup.workload.seed, self.file, serial, size);
-        let bytes = recipe.bytes();
+        let generator = ContentGenerator::new(self.actor.plan.setup.workload.seed, self.file, serial, size);
+        let bytes = generator.bytes();
         self.note_bytes(&bytes);
         self.record.if_version = if_version;
         // Large content goes ahead of its request, which then may never be signed.
         self.record.request = Some(format!("unsigned-{serial}").into());
         let condition = if_version.map(VersionNumber).map_or(Condition::Always, Condition::Version);
-        let prepared = self.user().prepare_save(&self.key, bytes, condition, recipe.metadata()).await;
+        let prepared = self.user().prepare_save(&self.key, bytes, condition, generator.metadata()).await;
         self.submit(prepared, lost_reply).await;
     }
 
@@ -119,15 +128,15 @@ impl Line<'_> {
     }
 
     async fn submit(&mut self, prepared: Result<SignedUpdate, Error>, lost_reply: bool) {
-        let Some(prepared) = self.or_note(prepared) else { return };
+        let Some(prepared) = self.ok_or_record_error(prepared) else { return };
         self.record.request = Some(format!("{:.32}", prepared.request_key().id).into());
-        self.actor.pen.begun(&self.record);
+        self.actor.writer.begun(&self.record);
         let answer = self.user().submit(&prepared).await;
-        let Some(mut outcome) = self.or_note(answer).map(|answer| answer.value) else { return };
+        let Some(mut outcome) = self.ok_or_record_error(answer).map(|answer| answer.value) else { return };
         if lost_reply {
             self.record.due_us = self.clock.now();
             let answer = self.user().submit(&prepared).await;
-            let Some(again) = self.or_note(answer).map(|answer| answer.value) else { return };
+            let Some(again) = self.ok_or_record_error(answer).map(|answer| answer.value) else { return };
             if again != outcome {
                 self.record.wrong =
                     Some(format!("the first answer was {outcome:?}, and the retry's {again:?}"));
@@ -159,14 +168,14 @@ impl Line<'_> {
         let pick = asked.map(VersionNumber).map_or(Pick::Latest, Pick::Version);
         let range = range.unwrap_or(WHOLE);
         let answer = self.user().read(&self.key, pick, range.clone(), recency).await;
-        let file = self.or_note(answer)?.value;
+        let file = self.ok_or_record_error(answer)?.value;
         (self.record.outcome, self.record.error) = (Outcome::Absent, None);
         self.record.version = Some(file.version.as_ref().map_or(0, |version| version.number.0));
         if let Some(version) = file.version.as_ref().filter(|version| version.content.is_some()) {
             self.record.outcome = Outcome::Ok;
             self.note_bytes(&file.bytes);
-            let recipe = Recipe::of(self.actor.plan.setup.workload.seed, self.file, version);
-            if !recipe.is_some_and(|recipe| recipe.matches(range.start, range.end, &file.bytes)) {
+            let generator = ContentGenerator::of(self.actor.plan.setup.workload.seed, self.file, version);
+            if !generator.is_some_and(|generator| generator.matches(range.start, range.end, &file.bytes)) {
                 self.record.wrong = Some("these are not the bytes that were saved".into());
             }
         }
@@ -178,7 +187,7 @@ impl Line<'_> {
         let everything = Key::new(self.key.project, "");
         let paging = Paging { limit: PAGE_NAMES, ..Paging::starting_at(&self.key.path) };
         let answer = self.user().list(&everything, paging, self.plain()).await;
-        let Some(page) = self.or_note(answer).map(|answer| answer.value) else { return };
+        let Some(page) = self.ok_or_record_error(answer).map(|answer| answer.value) else { return };
         let entry = |item| match item {
             Listed::File { path, version } => (path.into(), version.number.0),
             Listed::Folder { path } => (path.into(), 0),
@@ -208,7 +217,7 @@ impl Line<'_> {
         self.record.hash = Some(ShortHash::of(&Hash::of_bytes(bytes).0));
     }
 
-    fn or_note<T>(&mut self, result: Result<T, Error>) -> Option<T> {
+    fn ok_or_record_error<T>(&mut self, result: Result<T, Error>) -> Option<T> {
         // The line names the request already. Without it, like errors read alike and can be counted.
         let describe = |error| match error {
             Error::Unknown { report, .. } => report.to_string(),
@@ -218,9 +227,9 @@ impl Line<'_> {
     }
 }
 
-impl Drop for Line<'_> {
+impl Drop for OpenOperation<'_> {
     fn drop(&mut self) {
         self.record.end_us = self.end();
-        self.actor.pen.ended(&self.record);
+        self.actor.writer.ended(&self.record);
     }
 }

@@ -14,8 +14,8 @@ use futures_util::{StreamExt, stream};
 use keel_client::Recency;
 use tokio::sync::Semaphore;
 
-use super::actor::{Cast, Occasion};
-use super::recorder::Pen;
+use super::actor::{ClientKind, OperationContext};
+use super::recorder::RecordWriter;
 use super::saved::Saved;
 use super::{Actor, Recorder, new_client, recovery};
 use crate::clock::{Clock, SECOND};
@@ -38,13 +38,13 @@ const WINDOW_UNIT_BYTES: u64 = 64 * 1024;
 const ATTEMPTS: usize = 3;
 
 /// An auditor who has had no answer for this long records the rest as failed, and does not try them.
-const DESPAIR_US: i64 = 45 * SECOND;
+const GIVE_UP_AFTER_US: i64 = 45 * SECOND;
 
 struct Auditor {
     plan: &'static Plan,
     site: usize,
     first_number: i64,
-    pen: Pen,
+    writer: RecordWriter,
     window: Arc<Semaphore>,
     clock: Clock,
 }
@@ -81,9 +81,9 @@ pub async fn run(
     let (recorder, window) =
         (Recorder::start(&history, false)?, Arc::new(Semaphore::new(MACHINE_WINDOW as usize)));
     let auditors = shares.into_iter().enumerate().map(|(nth, ((site, _), share))| {
-        let first_number = Cast::Auditor.number(plan, round, nth * plan.people.projects.len());
+        let first_number = ClientKind::Auditor.number(plan, round, nth * plan.population.projects.len());
         let auditor =
-            Auditor { plan, site, first_number, pen: recorder.pen(), window: window.clone(), clock };
+            Auditor { plan, site, first_number, writer: recorder.writer(), window: window.clone(), clock };
         at_site(plan, site, move || auditor.read_all(share))
     });
     try_join_all(auditors).await?;
@@ -93,19 +93,19 @@ pub async fn run(
 
 /// Where each project is read from.
 fn sites_of_projects(plan: &Plan, saved: &[Saved]) -> Result<Vec<Vec<usize>>> {
-    let mut versions = vec![0; plan.people.projects.len()];
+    let mut versions = vec![0; plan.population.projects.len()];
     saved.iter().for_each(|version| versions[version.file.project as usize] += 1);
     let sites = |(project, versions): (&Project, usize)| {
         let nears =
             if versions < MANY_VERSIONS { project.home..project.home + 1 } else { 0..plan.setup.sites() };
         nears.map(|near| live_site(plan, near)).collect()
     };
-    plan.people.projects.iter().zip(versions).map(sites).collect()
+    plan.population.projects.iter().zip(versions).map(sites).collect()
 }
 
 /// One of this machine's own, if any of those is live.
 pub(super) fn live_site(plan: &Plan, near: usize) -> Result<usize> {
-    let is_local = |site| plan.local_labs().any(|lab| plan.people.labs[lab].site == site);
+    let is_local = |site| plan.local_labs().any(|lab| plan.population.labs[lab].site == site);
     let by_distance = plan.setup.topology.ring(near, plan.setup.sites());
     let live = by_distance.into_iter().filter(|site| plan.survives(*site));
     live.min_by_key(|site| !is_local(*site)).context("no site is left to audit from")
@@ -117,12 +117,12 @@ impl Auditor {
         let (client, mut owners) = (new_client(plan, site), BTreeMap::new());
         for project in share.iter().map(|saved| saved.file.project) {
             owners.entry(project).or_insert_with(|| {
-                let user = client.user(plan.people.projects[project as usize].owner.clone());
+                let user = client.user(plan.population.projects[project as usize].owner.clone());
                 Actor {
                     plan,
                     user,
                     number: self.first_number + i64::from(project),
-                    pen: self.pen.clone(),
+                    writer: self.writer.clone(),
                     site,
                 }
             });
@@ -136,15 +136,15 @@ impl Auditor {
     async fn read(&self, owner: &Actor, saved: Saved, answered: &Cell<i64>) {
         let (clock, units) = (self.clock, (1 + saved.size / WINDOW_UNIT_BYTES).min(MACHINE_WINDOW));
         let _room = self.window.acquire_many(units as u32).await;
-        let occasion = Occasion { clock, phase: Phase::Audit, stream: None, due: clock.now() };
-        let mut line = owner.begin(Op::ReadVersion, saved.file, saved.size, occasion);
-        line.record.asked = Some(saved.version);
-        line.record.error = Some("not tried, since the reads before it had no answer".into());
-        for _ in (0..ATTEMPTS).take_while(|_| clock.now() < answered.get() + DESPAIR_US) {
-            if line.read(Some(saved.version), None, Recency::Fresh).await.is_some() {
+        let context = OperationContext { clock, phase: Phase::Audit, stream: None, due: clock.now() };
+        let mut operation = owner.begin(Op::ReadVersion, saved.file, saved.size, context);
+        operation.record.asked = Some(saved.version);
+        operation.record.error = Some("not tried, since the reads before it had no answer".into());
+        for _ in (0..ATTEMPTS).take_while(|_| clock.now() < answered.get() + GIVE_UP_AFTER_US) {
+            if operation.read(Some(saved.version), None, Recency::Fresh).await.is_some() {
                 return answered.set(clock.now());
             }
-            line.extend();
+            operation.extend();
         }
     }
 }

@@ -25,9 +25,9 @@ const SETTLING: Duration = Duration::from_secs(120);
 const QUIET_PERIODS: u32 = 4;
 
 /// Of a run's machines, the one with the first lab does this.
-fn duty(plan: &Plan) -> Option<(Limits, usize)> {
+fn policy_and_site(plan: &Plan) -> Option<(Limits, usize)> {
     let limits = plan.setup.workload.balance?.limits();
-    plan.local_labs().find(|lab| *lab == 0).map(|lab| (limits, plan.people.labs[lab].site))
+    plan.local_labs().find(|lab| *lab == 0).map(|lab| (limits, plan.population.labs[lab].site))
 }
 
 async fn administrator(plan: &Plan, site: usize) -> Result<User> {
@@ -37,7 +37,7 @@ async fn administrator(plan: &Plan, site: usize) -> Result<User> {
 }
 
 pub async fn sign_policy(plan: &'static Plan) -> Result<()> {
-    let Some((limits, site)) = duty(plan) else { return Ok(()) };
+    let Some((limits, site)) = policy_and_site(plan) else { return Ok(()) };
     let sign = move || async move {
         let user = administrator(plan, site).await?;
         let policy = Record::Policy(new_policy(user.client(), limits));
@@ -48,7 +48,7 @@ pub async fn sign_policy(plan: &'static Plan) -> Result<()> {
 
 /// Waits until the cluster has settled, or for [`SETTLING`].
 pub async fn outcome(plan: &'static Plan, clock: Clock) -> Result<Option<Balancing>> {
-    let Some((limits, site)) = duty(plan) else { return Ok(None) };
+    let Some((limits, site)) = policy_and_site(plan) else { return Ok(None) };
     let site = audit::live_site(plan, site)?;
     let watch = move || async move {
         let operator = Operator::remote(administrator(plan, site).await?);

@@ -13,13 +13,13 @@ const LABEL: &str = "n";
 const WORD: u64 = 8;
 
 #[derive(Clone, Copy)]
-pub struct Recipe {
+pub struct ContentGenerator {
     key: u64,
     serial: u64,
     size: u64,
 }
 
-impl Recipe {
+impl ContentGenerator {
     /// The preload's serial is 0.
     pub fn new(seed: u64, file: FileId, serial: u64, size: u64) -> Self {
         let parts = [file.project.into(), file.number.into(), serial, size];
@@ -51,11 +51,11 @@ impl Recipe {
             return false;
         }
         let first = start.div_ceil(WORD);
-        let (header, rest) = bytes.split_at(bytes.len().min((first * WORD - start) as usize));
+        let (leading, rest) = bytes.split_at(bytes.len().min((first * WORD - start) as usize));
         let (words, tail) = rest.as_chunks();
         let after = first + words.len() as u64;
         (first..after).zip(words).all(|(index, word)| *word == self.word(index))
-            && self.word(start / WORD)[(start % WORD) as usize..].starts_with(header)
+            && self.word(start / WORD)[(start % WORD) as usize..].starts_with(leading)
             && self.word(after).starts_with(tail)
     }
 
@@ -79,24 +79,24 @@ mod tests {
 
     #[test]
     fn every_range_matches_and_no_changed_byte_does() {
-        let recipe = Recipe::new(7, FILE, 3, 29);
-        let bytes = recipe.bytes();
+        let generator = ContentGenerator::new(7, FILE, 3, 29);
+        let bytes = generator.bytes();
         for (start, end) in (0..34).flat_map(|start| (start..34).map(move |end| (start, end))) {
             let range = &bytes[start.min(29)..end.min(29)];
-            assert!(recipe.matches(start as u64, end as u64, range));
+            assert!(generator.matches(start as u64, end as u64, range));
             for at in 0..range.len() {
                 let mut changed = range.to_vec();
                 changed[at] ^= 1;
-                assert!(!recipe.matches(start as u64, end as u64, &changed));
-                assert!(!recipe.matches(start as u64, end as u64, &range[..at]));
+                assert!(!generator.matches(start as u64, end as u64, &changed));
+                assert!(!generator.matches(start as u64, end as u64, &range[..at]));
             }
         }
     }
 
     #[test]
     fn another_save_or_file_has_other_bytes() {
-        let bytes = Recipe::new(7, FILE, 3, 64).bytes();
-        assert!(!Recipe::new(7, FILE, 4, 64).matches(0, 64, &bytes));
-        assert!(!Recipe::new(7, FileId { number: 3, ..FILE }, 3, 64).matches(0, 64, &bytes));
+        let bytes = ContentGenerator::new(7, FILE, 3, 64).bytes();
+        assert!(!ContentGenerator::new(7, FILE, 4, 64).matches(0, 64, &bytes));
+        assert!(!ContentGenerator::new(7, FileId { number: 3, ..FILE }, 3, 64).matches(0, 64, &bytes));
     }
 }

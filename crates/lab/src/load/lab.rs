@@ -13,12 +13,12 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
-use super::actor::{Cast, Occasion};
-use super::recorder::Pen;
+use super::actor::{ClientKind, OperationContext};
+use super::recorder::RecordWriter;
 use super::{Actor, Findings, new_client};
 use crate::clock::{Clock, SECOND};
 use crate::formats::history::{Op, Outcome, Phase};
-use crate::formats::probe::{Probe, Sighting};
+use crate::formats::probe::{Probe, ProbeEvent};
 use crate::plan::{Job, Plan, Sharing, Task};
 
 /// A job with more content than this gets a thread, so that its hashing makes no other job late.
@@ -39,7 +39,7 @@ pub(super) enum Loop {
     Closed,
 }
 
-pub(super) enum Duty {
+pub(super) enum Assignment {
     Do(Job),
     /// Read the file, from this time on, until the save shows.
     Watch {
@@ -48,9 +48,9 @@ pub(super) enum Duty {
     },
 }
 
-pub(super) struct Shift {
+pub(super) struct Batch {
     pub clock: Clock,
-    pub duties: Vec<Duty>,
+    pub assignments: Vec<Assignment>,
 }
 
 pub(super) struct Lab {
@@ -62,8 +62,8 @@ pub(super) struct Lab {
     users: Vec<Actor>,
     /// By stream: how many more operations may be open.
     room: Vec<Option<Semaphore>>,
-    pen: Pen,
-    life: usize,
+    writer: RecordWriter,
+    restart_count: usize,
     findings: Mutex<Findings>,
 }
 
@@ -73,7 +73,7 @@ impl Loop {
     }
 }
 
-impl Duty {
+impl Assignment {
     fn job(&self) -> &Job {
         let (Self::Do(job) | Self::Watch { save: job, .. }) = self;
         job
@@ -84,40 +84,46 @@ impl Lab {
     pub async fn connect(
         plan: &'static Plan,
         (index, kind): (usize, Loop),
-        life: usize,
+        restart_count: usize,
         shared: Option<Verifier>,
-        pen: Pen,
+        writer: RecordWriter,
     ) -> Self {
-        let site = plan.people.labs[index].site;
+        let site = plan.population.labs[index].site;
         let gateway =
             Client::new(Arc::clone(&plan.directory), SiteId(site as u16), shared.unwrap_or_default());
-        gateway.warm(&Vec::from_iter(plan.people.projects.iter().map(|project| project.id))).await;
+        gateway.warm(&Vec::from_iter(plan.population.projects.iter().map(|project| project.id))).await;
         let mut clients = vec![gateway.clone()];
-        let cast = if kind == Loop::Open { Cast::User } else { Cast::Copier };
+        let client_kind = if kind == Loop::Open { ClientKind::User } else { ClientKind::Copier };
         let actor = |number: u32| {
             let apart = plan.setup.sharing == Sharing::User;
             let client = if apart { clients.push_mut(new_client(plan, site)) } else { &gateway };
             let user = client.user(plan.setup.key("user", number as usize));
-            Actor { plan, user, number: cast.number(plan, life, number as usize), pen: pen.clone(), site }
+            Actor {
+                plan,
+                user,
+                number: client_kind.number(plan, restart_count, number as usize),
+                writer: writer.clone(),
+                site,
+            }
         };
-        let users = plan.people.users_of(index).map(actor).collect();
+        let users = plan.population.users_of(index).map(actor).collect();
         let streams = plan.setup.workload.traffic.iter();
         let room = streams.map(|stream| stream.in_flight.map(|most| Semaphore::new(most as usize))).collect();
-        Self { plan, site, clients, users, room, pen, life, findings: Mutex::default() }
+        Self { plan, site, clients, users, room, writer, restart_count, findings: Mutex::default() }
     }
 
     pub fn meters(&self) -> Vec<Arc<Meter>> {
         self.clients.iter().map(|client| Arc::clone(client.endpoint().meter())).collect()
     }
 
-    pub async fn work(self, mut shifts: mpsc::UnboundedReceiver<Shift>) -> Findings {
+    pub async fn work(self, mut batches: mpsc::UnboundedReceiver<Batch>) -> Findings {
         let (lab, mut tasks) = (Arc::new(self), JoinSet::new());
-        while let Some(Shift { clock, duties }) = shifts.recv().await {
-            for duty in duties {
-                sleep_until(clock.instant(duty.job().due)).await;
-                let heavy = duty.job().bytes > HEAVY_BYTES;
+        while let Some(Batch { clock, assignments }) = batches.recv().await {
+            for assignment in assignments {
+                sleep_until(clock.instant(assignment.job().due)).await;
+                let heavy = assignment.job().bytes > HEAVY_BYTES;
                 // Boxed, or its kilobytes are copied at each stage of a task, and kept until it is joined.
-                let task = Box::pin(Arc::clone(&lab).while_alive(duty, clock));
+                let task = Box::pin(Arc::clone(&lab).while_alive(assignment, clock));
                 if heavy {
                     tasks.spawn_blocking(move || Handle::current().block_on(task));
                 } else {
@@ -137,13 +143,13 @@ impl Lab {
     }
 
     /// The death of the site cuts the duty short.
-    async fn while_alive(self: Arc<Self>, duty: Duty, clock: Clock) {
+    async fn while_alive(self: Arc<Self>, assignment: Assignment, clock: Clock) {
         let death =
-            self.plan.site_kills(self.site).map(|kill| kill.at).filter(|at| *at > duty.job().due).min();
+            self.plan.site_kills(self.site).map(|kill| kill.at).filter(|at| *at > assignment.job().due).min();
         let work = std::pin::pin!(async {
-            match &duty {
-                Duty::Do(job) => self.carry_out(job, clock).await,
-                Duty::Watch { save, from } => self.watch(save, *from, clock).await,
+            match &assignment {
+                Assignment::Do(job) => self.carry_out(job, clock).await,
+                Assignment::Watch { save, from } => self.watch(save, *from, clock).await,
             }
         });
         match death {
@@ -156,59 +162,62 @@ impl Lab {
         let Ok(_open) = self.room[job.stream].as_ref().map(Semaphore::try_acquire).transpose() else {
             return;
         };
-        let actor = &self.users[job.user as usize / self.plan.people.labs.len()];
+        let actor = &self.users[job.user as usize / self.plan.population.labs.len()];
         let phase = if job.due < 0 { Phase::Warmup } else { Phase::Run };
-        let mut occasion = Occasion { clock, phase, stream: Some(job.stream), due: job.due };
+        let mut context = OperationContext { clock, phase, stream: Some(job.stream), due: job.due };
         if phase == Phase::Run && job.serial.is_multiple_of(LATENESS_SAMPLE) {
             self.findings.lock().lateness_us.push(clock.now() - job.due);
         }
         let mut if_version = None;
         if job.task == Task::SaveIf {
-            let mut read = actor.begin(Op::FreshRead, job.file, job.bytes, occasion);
+            let mut read = actor.begin(Op::FreshRead, job.file, job.bytes, context);
             let Some(_) = read.read(None, None, Recency::Fresh).await else { return };
-            (if_version, occasion.due) = (read.record.version, read.end());
+            (if_version, context.due) = (read.record.version, read.end());
         }
 
         let op = self.plan.setup.workload.traffic[job.stream].op;
-        let mut line = actor.begin(op, job.file, job.bytes, occasion);
-        let plain = line.plain();
+        let mut operation = actor.begin(op, job.file, job.bytes, context);
+        let plain = operation.plain();
         match &job.task {
-            Task::Save | Task::SaveIf => line.save(job.serial, job.bytes, if_version, job.lost_reply).await,
-            Task::Delete => line.delete(job.lost_reply).await,
-            Task::Read => drop(line.read(None, None, plain).await),
-            Task::FreshRead => drop(line.read(None, None, Recency::Fresh).await),
-            Task::ReadRange(range) => drop(line.read(None, Some(range.clone()), plain).await),
-            Task::ReadVersion(number) => drop(line.read(Some(*number), None, plain).await),
-            Task::List => line.list().await,
+            Task::Save | Task::SaveIf => {
+                operation.save(job.serial, job.bytes, if_version, job.lost_reply).await
+            }
+            Task::Delete => operation.delete(job.lost_reply).await,
+            Task::Read => drop(operation.read(None, None, plain).await),
+            Task::FreshRead => drop(operation.read(None, None, Recency::Fresh).await),
+            Task::ReadRange(range) => drop(operation.read(None, Some(range.clone()), plain).await),
+            Task::ReadVersion(number) => drop(operation.read(Some(*number), None, plain).await),
+            Task::List => operation.list().await,
         }
-        if job.watcher.is_some() && line.record.outcome == Outcome::Ok {
-            let version = line.record.version.unwrap_or(0);
-            self.note(job, Sighting::Saved { at_us: line.end(), version });
+        if job.watcher.is_some() && operation.record.outcome == Outcome::Ok {
+            let version = operation.record.version.unwrap_or(0);
+            self.note(job, ProbeEvent::Saved { at_us: operation.end(), version });
         }
     }
 
     /// Each watch is a new user, so that nothing it has seen makes a secondary hold its reads back.
     async fn watch(&self, save: &Job, from: i64, clock: Clock) {
         let (plan, site) = (self.plan, self.site);
-        let user = self.clients[0].user(plan.people.projects[save.file.project as usize].owner.clone());
-        let number = Cast::Watcher.number(plan, self.life, save.serial as usize);
-        let watcher = Actor { plan, user, number, pen: self.pen.clone(), site };
+        let user = self.clients[0].user(plan.population.projects[save.file.project as usize].owner.clone());
+        let number = ClientKind::Watcher.number(plan, self.restart_count, save.serial as usize);
+        let watcher = Actor { plan, user, number, writer: self.writer.clone(), site };
         let stamped_after = (clock.start_unix_us + save.due - SECOND).cast_unsigned();
         let mut due = from;
         while due < from + LONGEST_WATCH_US {
             sleep_until(clock.instant(due)).await;
-            let occasion = Occasion { clock, phase: Phase::Run, stream: None, due };
-            let mut line = watcher.begin(Op::Read, save.file, save.bytes, occasion);
-            let version = line.read(None, None, line.plain()).await.and_then(|file| file.version);
+            let context = OperationContext { clock, phase: Phase::Run, stream: None, due };
+            let mut operation = watcher.begin(Op::Read, save.file, save.bytes, context);
+            let version = operation.read(None, None, operation.plain()).await.and_then(|file| file.version);
             if let Some(version) = version.filter(|version| version.time.0 > stamped_after) {
-                return self.note(save, Sighting::Read { at_us: line.end(), version: version.number.0 });
+                return self
+                    .note(save, ProbeEvent::Read { at_us: operation.end(), version: version.number.0 });
             }
-            due = line.end() + WATCH_GAP_US.max((line.end() - from) / 20);
+            due = operation.end() + WATCH_GAP_US.max((operation.end() - from) / 20);
         }
-        self.note(save, Sighting::Missed { at_us: due });
+        self.note(save, ProbeEvent::Missed { at_us: due });
     }
 
-    fn note(&self, save: &Job, sighting: Sighting) {
+    fn note(&self, save: &Job, sighting: ProbeEvent) {
         let site = self.plan.site_name(self.site).into();
         self.findings.lock().probes.push(Probe { save: save.serial, site, sighting });
     }

@@ -7,6 +7,7 @@
 mod actor;
 pub mod audit;
 pub mod balancing;
+pub mod barrier;
 pub mod content;
 pub mod flood;
 mod lab;
@@ -14,7 +15,6 @@ pub mod preload;
 mod progress;
 mod recorder;
 mod recovery;
-pub mod roll_call;
 pub mod saved;
 
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ use keel_proof::{ServerId, SiteId, Verifier};
 use tokio::sync::{mpsc, oneshot};
 
 use actor::Actor;
-use lab::{Duty, Lab, Loop, Shift};
+use lab::{Assignment, Batch, Lab, Loop};
 use recorder::Recorder;
 
 use crate::clock::{Clock, SECOND, duration};
@@ -45,14 +45,14 @@ const LEAD_US: i64 = SECOND / 4;
 const SLICE_US: i64 = SECOND / 20;
 
 /// For each thread of this machine's labs.
-type Shifts = BTreeMap<(usize, Loop), mpsc::UnboundedSender<Shift>>;
+type BatchSenders = BTreeMap<(usize, Loop), mpsc::UnboundedSender<Batch>>;
 
 /// This machine's labs, connected and waiting.
 pub struct Load {
     plan: &'static Plan,
     schedule: Schedule,
     recorder: Recorder,
-    shifts: Shifts,
+    batches: BatchSenders,
     labs: Vec<BoxFuture<'static, Result<Findings>>>,
     meters: Vec<Arc<Meter>>,
 }
@@ -69,36 +69,36 @@ pub struct Findings {
 
 impl Load {
     pub async fn connect(plan: &'static Plan, folder: &RunFolder) -> Result<Self> {
-        let (life, history) = folder.new_history("run")?;
+        let (restart_count, history) = folder.new_history("run")?;
         let recorder = Recorder::start(&history, true)?;
         let verifiers: Vec<Verifier> = (0..plan.setup.sites()).map(|_| Verifier::default()).collect();
-        let (mut shifts, mut labs, mut ready) = (Shifts::new(), Vec::new(), Vec::new());
+        let (mut batches, mut labs, mut ready) = (BatchSenders::new(), Vec::new(), Vec::new());
         for (index, kind) in lab_threads(plan) {
-            let site = plan.people.labs[index].site;
+            let site = plan.population.labs[index].site;
             let shared = (plan.setup.sharing == Sharing::Site).then(|| verifiers[site].clone());
             let ((sender, receiver), (connected, meters)) = (mpsc::unbounded_channel(), oneshot::channel());
-            let pen = recorder.pen();
+            let writer = recorder.writer();
             let work = move || async move {
-                let lab = Lab::connect(plan, (index, kind), life, shared, pen).await;
+                let lab = Lab::connect(plan, (index, kind), restart_count, shared, writer).await;
                 let _ = connected.send(lab.meters());
                 Ok(lab.work(receiver).await)
             };
-            shifts.insert((index, kind), sender);
+            batches.insert((index, kind), sender);
             labs.push(at_site(plan, site, work).boxed());
             ready.push(meters);
         }
         let schedule = Schedule::new(plan);
         let meters = try_join_all(ready).await.context("a lab could not start")?.concat();
-        Ok(Self { plan, schedule, recorder, shifts, labs, meters })
+        Ok(Self { plan, schedule, recorder, batches, labs, meters })
     }
 
     /// Returns when every operation has ended, and is in the history.
     pub async fn play(self, clock: Clock) -> Result<Findings> {
-        let Self { plan, schedule, recorder, shifts, labs, meters } = self;
+        let Self { plan, schedule, recorder, batches, labs, meters } = self;
         let mut all = Findings::default();
         if !labs.is_empty() {
             let thread = thread::Builder::new().name("schedule".into());
-            thread.spawn(move || hand_out(plan, schedule, &shifts, clock))?;
+            thread.spawn(move || hand_out(plan, schedule, &batches, clock))?;
             let mut content = ContentMeter { meters: &meters, counted: 0, seconds: Vec::new() };
             let (resources, labs) = tokio::join!(measure(plan, &mut content, clock), try_join_all(labs));
             // Late saves are still sent after the run's end.
@@ -119,31 +119,32 @@ impl Load {
 fn lab_threads(plan: &Plan) -> impl Iterator<Item = (usize, Loop)> {
     let has_closed_stream = |lab: &usize| {
         let mut streams = 0..plan.setup.workload.traffic.len();
-        streams.any(|stream| Loop::of(plan, stream) == Loop::Closed && plan.people.may_issue(stream, *lab))
+        streams
+            .any(|stream| Loop::of(plan, stream) == Loop::Closed && plan.population.may_issue(stream, *lab))
     };
     let closed = plan.local_labs().filter(has_closed_stream).map(|lab| (lab, Loop::Closed));
     plan.local_labs().map(|lab| (lab, Loop::Open)).chain(closed)
 }
 
 /// A machine that comes back in the middle of a run leaves out what is already past.
-fn hand_out(plan: &Plan, mut schedule: Schedule, labs: &Shifts, clock: Clock) {
+fn hand_out(plan: &Plan, mut schedule: Schedule, labs: &BatchSenders, clock: Clock) {
     let first = clock.now();
     let mut next = schedule.find(|job| job.due >= first);
     while let Some(horizon) = next.as_ref().map(|job| job.due + SLICE_US) {
         thread::sleep(duration(horizon - LEAD_US - clock.now()));
-        let mut duties = BTreeMap::<(usize, Loop), Vec<Duty>>::new();
+        let mut assignments = BTreeMap::<(usize, Loop), Vec<Assignment>>::new();
         while let Some(job) = next.take_if(|job| job.due < horizon) {
             if let Some(watcher) = job.watcher {
-                let watch = Duty::Watch { from: schedule.earliest_end(&job), save: job.clone() };
-                duties.entry((watcher, Loop::Open)).or_default().push(watch);
+                let watch = Assignment::Watch { from: schedule.earliest_end(&job), save: job.clone() };
+                assignments.entry((watcher, Loop::Open)).or_default().push(watch);
             }
-            let thread = (plan.people.lab_of(job.user), Loop::of(plan, job.stream));
-            duties.entry(thread).or_default().push(Duty::Do(job));
+            let thread = (plan.population.lab_of(job.user), Loop::of(plan, job.stream));
+            assignments.entry(thread).or_default().push(Assignment::Do(job));
             next = schedule.next();
         }
-        for (thread, duties) in duties {
+        for (thread, assignments) in assignments {
             if let Some(lab) = labs.get(&thread) {
-                let _ = lab.send(Shift { clock, duties });
+                let _ = lab.send(Batch { clock, assignments });
             }
         }
     }

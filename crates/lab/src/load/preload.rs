@@ -14,8 +14,8 @@ use keel_proof::catalog::{self, Record};
 use keel_proof::{Command, Order, PublicKey, Right, SiteId, VersionNumber};
 use tokio::sync::Semaphore;
 
-use super::actor::{Cast, Occasion};
-use super::recorder::Pen;
+use super::actor::{ClientKind, OperationContext};
+use super::recorder::RecordWriter;
 use super::{Actor, Recorder, new_client};
 use crate::clock::Clock;
 use crate::folder::RunFolder;
@@ -46,25 +46,28 @@ pub async fn run(plan: &'static Plan, folder: &RunFolder) -> Result<()> {
     let users = 0..plan.setup.workload.users as usize;
     let keys: Arc<[PublicKey]> = users.map(|user| plan.setup.key("user", user).public()).collect();
     let lab = |lab: usize| {
-        let (site, window, keys) = (plan.people.labs[lab].site, window.clone(), keys.clone());
-        let pens: Vec<_> = (0..MOST_CLIENTS).map(|_| recorder.pen()).collect();
+        let (site, window, keys) = (plan.population.labs[lab].site, window.clone(), keys.clone());
+        let writers: Vec<_> = (0..MOST_CLIENTS).map(|_| recorder.writer()).collect();
         at_site(plan, site, move || async move {
             let client = new_client(plan, site);
             let set_up = async |(index, project): (usize, &Project)| {
                 let user = create(plan, &client, project).await?;
-                share(&user, project, plan.people.members(index).iter().map(|id| keys[*id as usize])).await?;
-                let number = Cast::Preloader.number(plan, 0, index);
+                share(&user, project, plan.population.members(index).iter().map(|id| keys[*id as usize]))
+                    .await?;
+                let number = ClientKind::Preloader.number(plan, 0, index);
                 if project.files >= FILES_PER_CLIENT {
-                    return fill_large(plan, index, &pens, &window).await;
+                    return fill_large(plan, index, &writers, &window).await;
                 }
-                let actor = Actor { plan, user, number, pen: pens[0].clone(), site };
-                fill(&actor, plan.people.preloaded(index), PROJECT_WINDOW, &window).await
+                let actor = Actor { plan, user, number, writer: writers[0].clone(), site };
+                fill(&actor, plan.population.preloaded(index), PROJECT_WINDOW, &window).await
             };
-            let projects = plan.people.projects.iter().enumerate().filter(|(_, project)| project.lab == lab);
+            let projects =
+                plan.population.projects.iter().enumerate().filter(|(_, project)| project.lab == lab);
             try_join_all(projects.map(set_up)).await
         })
     };
-    let busy = plan.local_labs().filter(|lab| plan.people.projects.iter().any(|project| project.lab == *lab));
+    let busy =
+        plan.local_labs().filter(|lab| plan.population.projects.iter().any(|project| project.lab == *lab));
     try_join_all(busy.map(lab)).await?;
     recorder.finish().await
 }
@@ -91,20 +94,25 @@ async fn share(owner: &User, project: &Project, team: impl Iterator<Item = Publi
     shared.map(drop).with_context(|| format!("cannot share the project {}", project.name))
 }
 
-async fn fill_large(plan: &'static Plan, index: usize, pens: &[Pen], window: &Arc<Semaphore>) -> Result<()> {
-    let project = &plan.people.projects[index];
-    let site = plan.people.labs[project.lab].site;
+async fn fill_large(
+    plan: &'static Plan,
+    index: usize,
+    writers: &[RecordWriter],
+    window: &Arc<Semaphore>,
+) -> Result<()> {
+    let project = &plan.population.projects[index];
+    let site = plan.population.labs[project.lab].site;
     let clients = (project.files / FILES_PER_CLIENT).min(MOST_CLIENTS) as usize;
     let client = |nth: usize| {
-        let (pen, window) = (pens[nth].clone(), Arc::clone(window));
+        let (writer, window) = (writers[nth].clone(), Arc::clone(window));
         at_site(plan, site, move || async move {
             let user = new_client(plan, site).user(project.owner.clone());
-            let number = Cast::Preloader.number(plan, 0, nth * plan.people.projects.len() + index);
-            let mut files: Vec<_> = plan.people.preloaded(index).skip(nth).step_by(clients).collect();
+            let number = ClientKind::Preloader.number(plan, 0, nth * plan.population.projects.len() + index);
+            let mut files: Vec<_> = plan.population.preloaded(index).skip(nth).step_by(clients).collect();
             if plan.setup.workload.preload.in_order {
                 files.sort_by_cached_key(|file| file.scattered());
             }
-            let actor = Actor { plan, user, number, pen, site };
+            let actor = Actor { plan, user, number, writer, site };
             fill(&actor, files.into_iter(), LARGE_PROJECT_WINDOW, &window).await
         })
     };
@@ -123,10 +131,10 @@ async fn fill(
 async fn save(actor: &Actor, file: FileId, window: &Semaphore) -> Result<()> {
     let (size, clock) = (preloaded_size(&actor.plan.setup, file), Clock::starting_at(0));
     let _room = window.acquire_many((1 + size / WINDOW_UNIT_BYTES).min(MACHINE_WINDOW) as u32).await?;
-    let occasion = Occasion { clock, phase: Phase::Preload, stream: None, due: clock.now() };
-    let mut line = actor.begin(Op::Create, file, size, occasion);
-    line.save(0, size, None, false).await;
-    let history::Record { outcome, project, path, error, .. } = &line.record;
+    let context = OperationContext { clock, phase: Phase::Preload, stream: None, due: clock.now() };
+    let mut operation = actor.begin(Op::Create, file, size, context);
+    operation.save(0, size, None, false).await;
+    let history::Record { outcome, project, path, error, .. } = &operation.record;
     if *outcome != Outcome::Ok {
         bail!("cannot preload {project}/{path}: {}", error.clone().unwrap_or_else(|| outcome.to_string()));
     }

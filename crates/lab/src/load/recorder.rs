@@ -26,29 +26,29 @@ const SYNC_GAP: Duration = Duration::from_secs(1);
 pub(super) const BEGUN: &str = "begun";
 
 pub(super) struct Recorder {
-    sheets: mpsc::Sender<Arc<Mutex<Sheet>>>,
+    buffers: mpsc::Sender<Arc<Mutex<LineBuffer>>>,
     done: oneshot::Receiver<Result<()>>,
 }
 
 /// Clones write on one sheet, so each thread should have a pen of its own.
 #[derive(Clone)]
-pub(super) struct Pen {
-    sheet: Arc<Mutex<Sheet>>,
-    _keeps_the_writer_going: mpsc::Sender<Arc<Mutex<Sheet>>>,
+pub(super) struct RecordWriter {
+    buffer: Arc<Mutex<LineBuffer>>,
+    _keeps_the_thread_alive: mpsc::Sender<Arc<Mutex<LineBuffer>>>,
 }
 
 /// Lines are made where their operations ran, so that no memory is allocated on one thread and freed on another.
 #[derive(Default)]
-struct Sheet {
+struct LineBuffer {
     begun: Vec<u8>,
     ended: Vec<u8>,
     progress: Progress,
 }
 
-struct Writer {
+struct HistoryFiles {
     history: File,
     begun: Option<(PathBuf, File)>,
-    sheets: Vec<Arc<Mutex<Sheet>>>,
+    buffers: Vec<Arc<Mutex<LineBuffer>>>,
 }
 
 impl Recorder {
@@ -57,37 +57,37 @@ impl Recorder {
             |path: &Path| File::create(path).with_context(|| format!("cannot write {}", path.display()));
         let begun = keep_begun.then(|| path.with_extension(BEGUN));
         let begun = begun.map(|path| create(&path).map(|file| (path, file))).transpose()?;
-        let writer = Writer { history: create(path)?, begun, sheets: Vec::new() };
-        let ((sheets, new_sheets), (finished, done)) = (mpsc::channel(), oneshot::channel());
+        let files = HistoryFiles { history: create(path)?, begun, buffers: Vec::new() };
+        let ((buffers, new_buffers), (finished, done)) = (mpsc::channel(), oneshot::channel());
         let write =
-            move || drop(finished.send(writer.write(&new_sheets).context("cannot write the history")));
+            move || drop(finished.send(files.write(&new_buffers).context("cannot write the history")));
         thread::Builder::new().name("history".into()).spawn(write)?;
-        Ok(Self { sheets, done })
+        Ok(Self { buffers, done })
     }
 
-    pub fn pen(&self) -> Pen {
-        let sheet = Arc::<Mutex<Sheet>>::default();
-        let _ = self.sheets.send(Arc::clone(&sheet));
-        Pen { sheet, _keeps_the_writer_going: self.sheets.clone() }
+    pub fn writer(&self) -> RecordWriter {
+        let buffer = Arc::<Mutex<LineBuffer>>::default();
+        let _ = self.buffers.send(Arc::clone(&buffer));
+        RecordWriter { buffer, _keeps_the_thread_alive: self.buffers.clone() }
     }
 
     /// Returns when every pen is dropped and every line is on disk.
     pub async fn finish(self) -> Result<()> {
-        drop(self.sheets);
+        drop(self.buffers);
         self.done.await?
     }
 }
 
 /// If the writer has failed, [`Recorder::finish`] says so.
-impl Pen {
+impl RecordWriter {
     pub fn begun(&self, record: &Record) {
-        write(record, &mut self.sheet.lock().begun);
+        write(record, &mut self.buffer.lock().begun);
     }
 
     pub fn ended(&self, record: &Record) {
-        let mut sheet = self.sheet.lock();
-        sheet.progress.count(record);
-        write(record, &mut sheet.ended);
+        let mut buffer = self.buffer.lock();
+        buffer.progress.count(record);
+        write(record, &mut buffer.ended);
     }
 }
 
@@ -95,11 +95,11 @@ fn write(record: &Record, lines: &mut Vec<u8>) {
     record.write_line(lines).expect("writing to memory cannot fail");
 }
 
-impl Writer {
-    fn write(mut self, new_sheets: &mpsc::Receiver<Arc<Mutex<Sheet>>>) -> io::Result<()> {
-        let (mut synced, mut all) = (Instant::now(), Sheet::default());
+impl HistoryFiles {
+    fn write(mut self, new_buffers: &mpsc::Receiver<Arc<Mutex<LineBuffer>>>) -> io::Result<()> {
+        let (mut synced, mut all) = (Instant::now(), LineBuffer::default());
         loop {
-            let more = self.gather(new_sheets, &mut all);
+            let more = self.gather(new_buffers, &mut all);
             let sync = !more || synced.elapsed() > SYNC_GAP;
             if let Some((_, begun)) = &mut self.begun {
                 append(begun, &all.begun, sync)?;
@@ -119,22 +119,22 @@ impl Writer {
     }
 
     /// False once no more can come. Ends are taken first, so no end is ahead of a beginning that it saw.
-    fn gather(&mut self, new_sheets: &mpsc::Receiver<Arc<Mutex<Sheet>>>, all: &mut Sheet) -> bool {
-        let more = self.adopt(new_sheets);
-        for mut sheet in self.sheets.iter().map(|sheet| sheet.lock()) {
-            all.ended.append(&mut sheet.ended);
-            all.progress.absorb(&mut sheet.progress);
+    fn gather(&mut self, new_buffers: &mpsc::Receiver<Arc<Mutex<LineBuffer>>>, all: &mut LineBuffer) -> bool {
+        let more = self.accept_new_buffers(new_buffers);
+        for mut buffer in self.buffers.iter().map(|buffer| buffer.lock()) {
+            all.ended.append(&mut buffer.ended);
+            all.progress.absorb(&mut buffer.progress);
         }
-        self.adopt(new_sheets);
-        self.sheets.iter().for_each(|sheet| all.begun.append(&mut sheet.lock().begun));
+        self.accept_new_buffers(new_buffers);
+        self.buffers.iter().for_each(|buffer| all.begun.append(&mut buffer.lock().begun));
         more
     }
 
     /// False if every pen is gone.
-    fn adopt(&mut self, new_sheets: &mpsc::Receiver<Arc<Mutex<Sheet>>>) -> bool {
+    fn accept_new_buffers(&mut self, new_buffers: &mpsc::Receiver<Arc<Mutex<LineBuffer>>>) -> bool {
         loop {
-            match new_sheets.try_recv() {
-                Ok(sheet) => self.sheets.push(sheet),
+            match new_buffers.try_recv() {
+                Ok(buffer) => self.buffers.push(buffer),
                 Err(error) => return error == TryRecvError::Empty,
             }
         }

@@ -27,7 +27,7 @@ const COPY_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Gives remarks on what had to be done. Of several machines, one acts and the others wait.
 pub(super) async fn ensure_quorums(plan: &'static Plan, site: usize) -> Result<Vec<String>> {
-    let operator = plan.people.labs.iter().find(|lab| plan.survives(lab.site)).map(|lab| lab.machine);
+    let operator = plan.population.labs.iter().find(|lab| plan.survives(lab.site)).map(|lab| lab.machine);
     at_site(plan, site, move || async move {
         let mut remarks = Vec::new();
         if !without_quorum(plan, site, PATIENCE).await.is_empty() {
@@ -46,7 +46,7 @@ pub(super) async fn ensure_quorums(plan: &'static Plan, site: usize) -> Result<V
 /// A fresh read is answered exactly when its ring has a quorum.
 async fn without_quorum(plan: &Plan, site: usize, patience: Duration) -> Vec<RingId> {
     let client = new_client(plan, site);
-    let rings: BTreeMap<RingId, &Project> = plan.people.projects.iter().map(|p| (p.ring, p)).collect();
+    let rings: BTreeMap<RingId, &Project> = plan.population.projects.iter().map(|p| (p.ring, p)).collect();
     let ask = async |project: &Project| {
         let owner = client.user(project.owner.clone()).with_patience(patience);
         owner.right(project.id, Recency::Fresh).await.is_err().then_some(project.ring)
@@ -58,13 +58,14 @@ async fn recover(plan: &Plan, site: usize) -> Vec<String> {
     let operator = Operator::remote(new_client(plan, site).user(plan.setup.administrator()));
     let survey = operator.survey().await;
     let is_lost = |id: ServerId| {
-        let harms_servers = |kind: FaultKind| !kind.is_passing() && kind != FaultKind::Degrade;
+        let harms_servers = |kind: FaultKind| !kind.ends_at_restart() && kind != FaultKind::Degrade;
         let mut lasting =
             plan.faults.iter().filter(|fault| fault.until.is_none() && harms_servers(fault.kind));
         !survey.voting.contains_key(&id) || lasting.any(|fault| fault.takes(id))
     };
-    let lost = plan.servers.iter().filter(|seat| seat.role == Role::Primary && is_lost(seat.id));
-    let (lost, names): (Vec<ServerId>, Vec<&str>) = lost.map(|seat| (seat.id, seat.name.as_str())).unzip();
+    let lost = plan.servers.iter().filter(|server| server.role == Role::Primary && is_lost(server.id));
+    let (lost, names): (Vec<ServerId>, Vec<&str>) =
+        lost.map(|server| (server.id, server.name.as_str())).unzip();
 
     let (mut plans, mut failures) = (Vec::new(), Vec::new());
     for planned in operator.plan_recovery(&survey, &lost).await.into_values() {

@@ -21,7 +21,7 @@ pub struct Saved {
 pub fn read(plan: &Plan, folders: &[PathBuf]) -> Result<Vec<Saved>> {
     let history = History::load(folders)?;
     let projects: HashMap<&str, u32> =
-        plan.people.projects.iter().map(|p| p.name.as_str()).zip(0..).collect();
+        plan.population.projects.iter().map(|p| p.name.as_str()).zip(0..).collect();
     let version = |update: &Operation| {
         let file = FileId::named(*projects.get(history.name(update.project))?, history.name(update.path))?;
         Some(Saved { file, version: update.version?, size: update.size.unwrap_or(0) })

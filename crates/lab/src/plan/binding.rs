@@ -10,12 +10,12 @@ use keel_proof::{Directory, RingId, Role, ServerId};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::{People, Seat, Setup};
+use super::{PlannedServer, Population, Setup};
 use crate::clock::micros;
 use crate::formats::workload::{Fault, FaultKind, TargetRole};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Binding {
+pub struct PlannedFault {
     /// Its place among the `[[fault]]` tables.
     pub index: usize,
     pub kind: FaultKind,
@@ -27,7 +27,7 @@ pub struct Binding {
     pub delay_ms: Option<f64>,
 }
 
-impl Binding {
+impl PlannedFault {
     pub fn takes(&self, server: ServerId) -> bool {
         self.servers.contains(&server.0)
     }
@@ -47,17 +47,22 @@ enum Health {
 struct Binder<'a> {
     setup: &'a Setup,
     directory: &'a Directory,
-    seats: &'a [Seat],
+    servers: &'a [PlannedServer],
     /// The busiest first.
     rings: Vec<RingId>,
-    bound: Vec<Binding>,
+    bound: Vec<PlannedFault>,
 }
 
-pub(super) fn bind(setup: &Setup, directory: &Directory, seats: &[Seat], people: &People) -> Vec<Binding> {
+pub(super) fn bind(
+    setup: &Setup,
+    directory: &Directory,
+    servers: &[PlannedServer],
+    population: &Population,
+) -> Vec<PlannedFault> {
     let mut faults: Vec<_> = setup.workload.faults.iter().enumerate().collect();
     faults.sort_by_key(|(_, fault)| micros(fault.at_s));
-    let rings = busiest_rings(setup, directory, people);
-    let mut binder = Binder { setup, directory, seats, rings, bound: Vec::new() };
+    let rings = busiest_rings(setup, directory, population);
+    let mut binder = Binder { setup, directory, servers, rings, bound: Vec::new() };
     for (index, fault) in faults {
         binder.bound.push(binder.bind(index, fault));
     }
@@ -66,11 +71,11 @@ pub(super) fn bind(setup: &Setup, directory: &Directory, seats: &[Seat], people:
 }
 
 /// By updates a second, then by the most popular project. Idle rings come last.
-fn busiest_rings(setup: &Setup, directory: &Directory, people: &People) -> Vec<RingId> {
+fn busiest_rings(setup: &Setup, directory: &Directory, population: &Population) -> Vec<RingId> {
     let mut updates = BTreeMap::<RingId, f64>::new();
-    for (stream, audience) in setup.workload.traffic.iter().zip(&people.streams) {
+    for (stream, audience) in setup.workload.traffic.iter().zip(&population.streams) {
         if stream.op.is_update() {
-            for (project, share) in people.projects.iter().zip(&audience.projects) {
+            for (project, share) in population.projects.iter().zip(&audience.projects) {
                 *updates.entry(project.ring).or_default() += stream.per_s * share;
             }
         }
@@ -78,14 +83,14 @@ fn busiest_rings(setup: &Setup, directory: &Directory, people: &People) -> Vec<R
     let rate = |ring: &RingId| updates.get(ring).copied().unwrap_or_default();
     let mut rings: Vec<RingId> = directory.rings.keys().copied().collect();
     rings.sort_by_cached_key(|ring| {
-        people.projects.iter().position(|p| p.ring == *ring).unwrap_or(usize::MAX)
+        population.projects.iter().position(|p| p.ring == *ring).unwrap_or(usize::MAX)
     });
     rings.sort_by(|a, b| rate(b).total_cmp(&rate(a)));
     rings
 }
 
 impl Binder<'_> {
-    fn bind(&self, index: usize, fault: &Fault) -> Binding {
+    fn bind(&self, index: usize, fault: &Fault) -> PlannedFault {
         let (target, at) = (&fault.target, micros(fault.at_s));
         let site = target.site.as_ref().and_then(|name| self.setup.topology.site(name));
         let mut choice = match target.role {
@@ -94,10 +99,10 @@ impl Binder<'_> {
             Some(TargetRole::Secondary) => self.shuffled(index, Some(Role::Secondary)),
             None => self.shuffled(index, None),
         };
-        choice.retain(|server| site.is_none_or(|site| self.seats[server.0 as usize].site == site));
+        choice.retain(|server| site.is_none_or(|site| self.servers[server.0 as usize].site == site));
         choice.sort_by_key(|server| self.health(*server, at));
         let count = target.count.unwrap_or(if target.role.is_some() { 1 } else { usize::MAX });
-        Binding {
+        PlannedFault {
             index,
             kind: fault.kind,
             at,
@@ -109,8 +114,8 @@ impl Binder<'_> {
     }
 
     fn shuffled(&self, index: usize, role: Option<Role>) -> Vec<ServerId> {
-        let seats = self.seats.iter().filter(|seat| role.is_none_or(|role| seat.role == role));
-        let mut servers: Vec<ServerId> = seats.map(|seat| seat.id).collect();
+        let servers = self.servers.iter().filter(|server| role.is_none_or(|role| server.role == role));
+        let mut servers: Vec<ServerId> = servers.map(|server| server.id).collect();
         servers.shuffle(&mut self.setup.rng("fault", index));
         servers
     }
@@ -127,13 +132,13 @@ impl Binder<'_> {
 
     fn is_down(&self, server: ServerId, at: i64) -> bool {
         use FaultKind::{CutOff, Kill, Pause, Silent};
-        let stops = |fault: &Binding| matches!(fault.kind, Kill | Pause | CutOff | Silent);
+        let stops = |fault: &PlannedFault| matches!(fault.kind, Kill | Pause | CutOff | Silent);
         self.bound.iter().any(|fault| fault.takes(server) && stops(fault) && fault.holds_at(at))
     }
 
     fn health(&self, server: ServerId, at: i64) -> Health {
-        let after = |fault: &Binding| {
-            let mended = fault.kind.is_passing() && fault.at < at;
+        let after = |fault: &PlannedFault| {
+            let mended = fault.kind.ends_at_restart() && fault.at < at;
             if fault.holds_at(at) && !mended { Health::Faulty } else { Health::Healed }
         };
         self.bound.iter().filter(|fault| fault.takes(server)).map(after).max().unwrap_or(Health::NeverFaulty)

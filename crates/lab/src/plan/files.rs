@@ -77,7 +77,7 @@ pub(super) struct File {
 const UNSAVED: File = File { size: None, settled: 0, touched: i64::MIN };
 
 #[derive(Default)]
-struct Shelf {
+struct ProjectFiles {
     files: Vec<File>,
     /// The numbers of the files that can be drawn, the most popular first.
     ranked: Vec<u32>,
@@ -85,7 +85,7 @@ struct Shelf {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Landing {
+pub(super) struct ExpectedSave {
     pub at: i64,
     pub file: FileId,
     pub created: bool,
@@ -94,14 +94,14 @@ pub(super) struct Landing {
 }
 
 pub(super) struct Files {
-    shelves: Vec<Shelf>,
-    in_flight: BinaryHeap<Reverse<Landing>>,
-    recent: VecDeque<Landing>,
+    projects: Vec<ProjectFiles>,
+    in_flight: BinaryHeap<Reverse<ExpectedSave>>,
+    recent: VecDeque<ExpectedSave>,
 }
 
 impl Files {
     pub fn preloaded(plan: &Plan) -> Self {
-        let shelf = |(project, count): (u32, u32)| {
+        let project_files = |(project, count): (u32, u32)| {
             let saved = |number| File {
                 size: Some(preloaded_size(&plan.setup, FileId { project, number })),
                 settled: 1,
@@ -109,62 +109,62 @@ impl Files {
             };
             // An empty project still needs a name to draw.
             let files: Vec<File> = if count == 0 { vec![UNSAVED] } else { (0..count).map(saved).collect() };
-            Shelf { ranked: (0..files.len() as u32).collect(), files, ..Shelf::default() }
+            ProjectFiles { ranked: (0..files.len() as u32).collect(), files, ..ProjectFiles::default() }
         };
-        let counts = plan.people.projects.iter().map(|project| project.files);
-        let shelves = (0..).zip(counts).map(shelf).collect();
-        Self { shelves, in_flight: BinaryHeap::new(), recent: VecDeque::new() }
+        let counts = plan.population.projects.iter().map(|project| project.files);
+        let projects = (0..).zip(counts).map(project_files).collect();
+        Self { projects, in_flight: BinaryHeap::new(), recent: VecDeque::new() }
     }
 
     pub fn get(&self, file: FileId) -> File {
-        self.shelves[file.project as usize].files.get(file.number as usize).copied().unwrap_or(UNSAVED)
+        self.projects[file.project as usize].files.get(file.number as usize).copied().unwrap_or(UNSAVED)
     }
 
     pub fn advance(&mut self, now: i64) {
-        while let Some(&Reverse(landing)) = self.in_flight.peek().filter(|next| next.0.at <= now) {
+        while let Some(&Reverse(save)) = self.in_flight.peek().filter(|next| next.0.at <= now) {
             self.in_flight.pop();
-            let shelf = &mut self.shelves[landing.file.project as usize];
-            shelf.ranked.extend(landing.created.then_some(landing.file.number));
-            shelf.recent.push_back(landing.file.number);
-            self.recent.push_back(landing);
+            let project_files = &mut self.projects[save.file.project as usize];
+            project_files.ranked.extend(save.created.then_some(save.file.number));
+            project_files.recent.push_back(save.file.number);
+            self.recent.push_back(save);
         }
-        while let Some(old) = self.recent.pop_front_if(|landing| landing.at + RECENT_US <= now) {
-            let shelf = &mut self.shelves[old.file.project as usize];
-            shelf.recent.pop_front();
-            shelf.files[old.file.number as usize].settled += u32::from(old.certain);
+        while let Some(old) = self.recent.pop_front_if(|save| save.at + RECENT_US <= now) {
+            let project_files = &mut self.projects[old.file.project as usize];
+            project_files.recent.pop_front();
+            project_files.files[old.file.number as usize].settled += u32::from(old.certain);
         }
     }
 
     pub fn new_name(&mut self, project: u32) -> FileId {
-        let files = &mut self.shelves[project as usize].files;
+        let files = &mut self.projects[project as usize].files;
         files.push(UNSAVED);
         FileId { project, number: files.len() as u32 - 1 }
     }
 
-    pub fn save(&mut self, due: i64, size: u64, landing: Landing) {
-        self.touch(due, landing.file, Some(size));
-        self.in_flight.push(Reverse(landing));
+    pub fn save(&mut self, due: i64, size: u64, save: ExpectedSave) {
+        self.touch(due, save.file, Some(size));
+        self.in_flight.push(Reverse(save));
     }
 
     pub fn touch(&mut self, due: i64, file: FileId, size: Option<u64>) {
-        let file = &mut self.shelves[file.project as usize].files[file.number as usize];
+        let file = &mut self.projects[file.project as usize].files[file.number as usize];
         (file.size, file.touched) = (size, due);
     }
 
     pub fn popular(&self, project: u32, zipf: f64, rng: &mut Rng) -> FileId {
-        let ranked = &self.shelves[project as usize].ranked;
+        let ranked = &self.projects[project as usize].ranked;
         FileId { project, number: ranked[draw_rank(ranked.len(), zipf, rng)] }
     }
 
     pub fn deletable(&self, project: u32, zipf: f64, rng: &mut Rng) -> Option<FileId> {
-        let ranked = self.shelves[project as usize].ranked.get(KEPT..).filter(|rest| !rest.is_empty())?;
+        let ranked = self.projects[project as usize].ranked.get(KEPT..).filter(|rest| !rest.is_empty())?;
         let drawn = (0..DRAWS).map(|_| ranked[draw_rank(ranked.len(), zipf, rng)]);
         let numbers = drawn.chain(ranked.iter().rev().copied());
         numbers.map(|number| FileId { project, number }).find(|file| self.get(*file).size.is_some())
     }
 
     pub fn missing(&self, project: u32, rng: &mut Rng) -> FileId {
-        let names = MISSING_NAMES.div_ceil(self.shelves.len()) as u32;
+        let names = MISSING_NAMES.div_ceil(self.projects.len()) as u32;
         FileId { project, number: u32::MAX - rng.random_range(0..names) }
     }
 
@@ -173,7 +173,7 @@ impl Files {
         match project {
             None => any(self.recent.len()).map(|index| self.recent[index].file),
             Some(project) => {
-                let recent = &self.shelves[project as usize].recent;
+                let recent = &self.projects[project as usize].recent;
                 any(recent.len()).map(|index| FileId { project, number: recent[index] })
             }
         }

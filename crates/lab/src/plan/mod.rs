@@ -7,7 +7,7 @@
 mod binding;
 mod files;
 mod links;
-mod people;
+mod population;
 mod schedule;
 mod servers;
 mod setup;
@@ -19,12 +19,12 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use std::sync::Arc;
 
-pub use binding::Binding;
+pub use binding::PlannedFault;
 pub use files::{FileId, preloaded_size};
 pub use links::{BEFORE_THE_RUN, Link, Links, Node, sending_time};
-pub use people::{People, Project};
+pub use population::{Population, Project};
 pub use schedule::{Job, Schedule, Task};
-pub use servers::Seat;
+pub use servers::PlannedServer;
 pub use setup::{Setup, Sharing, Wan};
 
 use crate::clock::micros;
@@ -36,9 +36,9 @@ pub struct Plan {
     pub setup: Setup,
     pub directory: Arc<Directory>,
     /// In the order of their ids.
-    pub servers: Vec<Seat>,
-    pub people: People,
-    pub faults: Vec<Binding>,
+    pub servers: Vec<PlannedServer>,
+    pub population: Population,
+    pub faults: Vec<PlannedFault>,
     /// What each secondary may cache, if the workload limits that.
     pub cache_bytes: Option<u64>,
 }
@@ -47,10 +47,10 @@ impl Plan {
     /// A process has one plan, which all its threads read until it ends.
     pub fn of(setup: Setup) -> Result<&'static Self> {
         setup.check_wan()?;
-        let servers = servers::seat(&setup)?;
+        let servers = servers::lay_out(&setup)?;
         let directory = Arc::new(servers::found(&setup, &servers)?);
-        let people = People::of(&setup, &directory)?;
-        let faults = binding::bind(&setup, &directory, &servers, &people);
+        let population = Population::of(&setup, &directory)?;
+        let faults = binding::bind(&setup, &directory, &servers, &population);
         for fault in &faults {
             let (index, kind) = (fault.index, fault.kind);
             ensure!(!fault.servers.is_empty(), "void: fault[{index}] ({kind}) matches no server");
@@ -58,10 +58,10 @@ impl Plan {
         let cache_bytes = setup.workload.cache_share.map(|share| {
             let size = |file| preloaded_size(&setup, file) as f64;
             let preloaded: f64 =
-                (0..people.projects.len()).flat_map(|index| people.preloaded(index)).map(size).sum();
+                (0..population.projects.len()).flat_map(|index| population.preloaded(index)).map(size).sum();
             (share * preloaded / f64::from(setup.workload.cluster.secondaries_per_site.max(1))) as u64
         });
-        Ok(Box::leak(Box::new(Self { setup, directory, servers, people, faults, cache_bytes })))
+        Ok(Box::leak(Box::new(Self { setup, directory, servers, population, faults, cache_bytes })))
     }
 
     pub fn site_name(&self, site: usize) -> &str {
@@ -78,7 +78,7 @@ impl Plan {
     }
 
     pub fn local_labs(&self) -> impl Iterator<Item = usize> {
-        (0..self.people.labs.len()).filter(|lab| self.people.labs[*lab].machine == self.setup.me)
+        (0..self.population.labs.len()).filter(|lab| self.population.labs[*lab].machine == self.setup.me)
     }
 
     pub fn warmup_us(&self) -> i64 {
@@ -90,7 +90,7 @@ impl Plan {
     }
 
     /// When the load has ended, and every fault has begun and, if it is to be undone, is undone.
-    pub fn calm_us(&self) -> i64 {
+    pub fn faults_over_us(&self) -> i64 {
         self.faults.iter().map(|fault| fault.until.unwrap_or(fault.at)).fold(self.duration_us(), i64::max)
     }
 
@@ -99,20 +99,20 @@ impl Plan {
     }
 
     /// The server in whose name a flood is sent.
-    pub fn flooding_server(&self) -> Option<&Seat> {
+    pub fn flooding_server(&self) -> Option<&PlannedServer> {
         self.setup.workload.flood.as_ref().filter(|flood| flood.by == Flooder::KilledServer)?;
         let kill = self.faults.iter().find(|fault| fault.kind == FaultKind::Kill)?;
         self.servers.get(*kill.servers.first()? as usize)
     }
 
     /// The faults that stop this site's users.
-    pub fn site_kills(&self, site: usize) -> impl Iterator<Item = &Binding> {
+    pub fn site_kills(&self, site: usize) -> impl Iterator<Item = &PlannedFault> {
         self.faults.iter().filter(move |fault| fault.kind == FaultKind::Kill && fault.site == Some(site))
     }
 
     /// Whether the site is neither killed nor cut off for good.
     pub fn survives(&self, site: usize) -> bool {
-        let lasting = |fault: &&Binding| fault.until.is_none() && fault.site == Some(site);
+        let lasting = |fault: &&PlannedFault| fault.until.is_none() && fault.site == Some(site);
         !self.faults.iter().filter(lasting).any(|f| matches!(f.kind, FaultKind::Kill | FaultKind::CutOff))
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 
-use super::files::{File, Files, Landing, draw_size};
+use super::files::{ExpectedSave, File, Files, draw_size};
 use super::stream::Stream;
 use super::{FileId, Plan, Rng};
 use crate::clock::{SECOND, micros};
@@ -85,8 +85,9 @@ impl Schedule {
 
     /// The soonest that a save could end.
     pub fn earliest_end(&self, job: &Job) -> i64 {
-        let people = &self.plan.people;
-        job.due + self.paths_us[people.site_of(job.user)][people.projects[job.file.project as usize].home]
+        let population = &self.plan.population;
+        job.due
+            + self.paths_us[population.site_of(job.user)][population.projects[job.file.project as usize].home]
     }
 
     /// `None` if its user's site is dead, or there is nothing to delete.
@@ -96,7 +97,7 @@ impl Schedule {
         let size = draw_size(traffic.size, &mut self.streams[index].rng);
         let recent = if aim < traffic.recent { self.recent(index, size) } else { None };
         let (project, user) = self.streams[index].draw(recent.map(|file| file.project));
-        if self.plan.site_kills(self.plan.people.site_of(user)).any(|kill| kill.holds_at(due)) {
+        if self.plan.site_kills(self.plan.population.site_of(user)).any(|kill| kill.holds_at(due)) {
             return None;
         }
         let own = if aim >= 1.0 - traffic.own { self.own(index, user) } else { None };
@@ -181,7 +182,7 @@ impl Schedule {
                 self.files.save(
                     job.due,
                     size,
-                    Landing { at, file: job.file, created: op == Op::Create, certain },
+                    ExpectedSave { at, file: job.file, created: op == Op::Create, certain },
                 );
             }
             Task::Delete => self.files.touch(job.due, job.file, None),
@@ -198,10 +199,12 @@ impl Schedule {
         if job.due < self.next_probe || self.files.get(job.file).touched > job.due - PROBE_QUIET_US {
             return None;
         }
-        let people = &self.plan.people;
-        let lab = self.probes.random_range(0..people.labs.len());
-        let site = people.labs[lab].site;
-        if site == people.site_of(job.user) || self.plan.site_kills(site).any(|kill| kill.holds_at(job.due)) {
+        let population = &self.plan.population;
+        let lab = self.probes.random_range(0..population.labs.len());
+        let site = population.labs[lab].site;
+        if site == population.site_of(job.user)
+            || self.plan.site_kills(site).any(|kill| kill.holds_at(job.due))
+        {
             return None;
         }
         self.next_probe = job.due + PROBE_GAP_US;

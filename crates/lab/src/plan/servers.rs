@@ -9,7 +9,7 @@ use super::{Node, Plan, Setup};
 use crate::formats::hosts::HostRole;
 
 #[derive(Clone, Debug)]
-pub struct Seat {
+pub struct PlannedServer {
     pub id: ServerId,
     pub name: String,
     pub site: usize,
@@ -18,7 +18,7 @@ pub struct Seat {
     pub port: u16,
 }
 
-impl Seat {
+impl PlannedServer {
     pub fn identity(&self, setup: &Setup) -> SecretKey {
         setup.key("identity", self.id.0 as usize)
     }
@@ -61,15 +61,16 @@ impl Seat {
 }
 
 impl Plan {
-    pub fn local_servers(&self) -> impl Iterator<Item = &Seat> {
-        self.servers.iter().filter(|seat| seat.machine == self.setup.me)
+    pub fn local_servers(&self) -> impl Iterator<Item = &PlannedServer> {
+        self.servers.iter().filter(|server| server.machine == self.setup.me)
     }
 
     /// A site's echo runs beside its first primary, but not behind that primary's link. It is no part of the cluster.
-    pub fn echo(&self, site: usize) -> Seat {
-        let beside = self.servers.iter().find(|seat| seat.site == site).expect("every site has a primary");
+    pub fn echo(&self, site: usize) -> PlannedServer {
+        let beside =
+            self.servers.iter().find(|server| server.site == site).expect("every site has a primary");
         let number = self.servers.len() + site;
-        Seat {
+        PlannedServer {
             id: ServerId(number as u32),
             name: format!("{}-echo", self.site_name(site)),
             role: Role::Secondary,
@@ -79,39 +80,42 @@ impl Plan {
     }
 
     /// Where plain TCP streams reach a server's machine. The ports follow the echoes'.
-    pub fn beside(&self, server: &Seat) -> Seat {
-        Seat { port: server.port + (self.servers.len() + self.setup.sites()) as u16, ..server.clone() }
+    pub fn beside(&self, server: &PlannedServer) -> PlannedServer {
+        PlannedServer {
+            port: server.port + (self.servers.len() + self.setup.sites()) as u16,
+            ..server.clone()
+        }
     }
 }
 
-pub(super) fn seat(setup: &Setup) -> Result<Vec<Seat>> {
+pub(super) fn lay_out(setup: &Setup) -> Result<Vec<PlannedServer>> {
     let cluster = &setup.workload.cluster;
     let (primaries, secondaries) = (cluster.primaries_per_site, cluster.secondaries_per_site);
     let ports = (2 * (u64::from(primaries) + u64::from(secondaries)) + 1) * setup.sites() as u64;
     u16::try_from(u64::from(setup.first_port) + ports).ok().context("there are more servers than ports")?;
 
-    let mut seats = Vec::new();
+    let mut servers = Vec::new();
     for (role, host_role, letter, count) in [
         (Role::Primary, HostRole::Primary, 'p', primaries),
         (Role::Secondary, HostRole::Secondary, 's', secondaries),
     ] {
         for (site, name) in setup.topology.sites.iter().enumerate() {
             for nth in 0..count as usize {
-                seats.push(Seat {
-                    id: ServerId(seats.len() as u32),
+                servers.push(PlannedServer {
+                    id: ServerId(servers.len() as u32),
                     name: format!("{name}-{letter}{nth}"),
                     site,
                     role,
                     machine: setup.machine(site, host_role, nth)?,
-                    port: setup.first_port + seats.len() as u16,
+                    port: setup.first_port + servers.len() as u16,
                 });
             }
         }
     }
-    Ok(seats)
+    Ok(servers)
 }
 
-pub(super) fn found(setup: &Setup, seats: &[Seat]) -> Result<Directory> {
+pub(super) fn found(setup: &Setup, servers: &[PlannedServer]) -> Result<Directory> {
     let site = |(id, (name, round_trips)): (u16, (&String, &Vec<f64>))| Site {
         id: SiteId(id),
         name: name.clone(),
@@ -122,8 +126,11 @@ pub(super) fn found(setup: &Setup, seats: &[Seat]) -> Result<Directory> {
         time: Time(0),
         administrators: Administrators { keys: [setup.administrator().public()].into(), threshold: 1 },
         sites: (0..).zip(setup.topology.sites.iter().zip(&setup.topology.round_trips_ms)).map(site).collect(),
-        servers: seats.iter().map(|seat| seat.record(setup)).collect(),
-        voting: seats.iter().filter_map(|seat| Some((seat.id, seat.voting(setup)?.public()))).collect(),
+        servers: servers.iter().map(|server| server.record(setup)).collect(),
+        voting: servers
+            .iter()
+            .filter_map(|server| Some((server.id, server.voting(setup)?.public())))
+            .collect(),
     };
     layout.found().and_then(Directory::new).context("cannot found the cluster")
 }

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand_distr::weighted::WeightedIndex;
 use rand_distr::{Distribution, Exp1};
 
-use super::people::site_weight;
+use super::population::site_weight;
 use super::{Plan, Rng};
 use crate::clock::micros;
 use crate::formats::workload::Traffic;
@@ -29,7 +29,7 @@ pub(super) struct Stream {
 
 impl Stream {
     pub fn new(plan: &'static Plan, index: usize) -> Self {
-        let (setup, audience) = (&plan.setup, &plan.people.streams[index]);
+        let (setup, audience) = (&plan.setup, &plan.population.streams[index]);
         let traffic = &setup.workload.traffic[index];
         let visitors = |home| {
             let comes =
@@ -68,11 +68,11 @@ impl Stream {
         let at_home = self.traffic.at_home.map(|share| self.rng.random_bool(share));
         let mut project = given.unwrap_or_else(|| self.project());
         let Some(users) = self.users else { return (project, self.team_member(project, at_home)) };
-        let people = &self.plan.people;
+        let population = &self.plan.population;
         for _ in 0..DRAWS {
-            let home = people.projects[project as usize].home;
+            let home = population.projects[project as usize].home;
             let fits =
-                |user: &&u32| at_home.is_none_or(|at_home| at_home == (people.site_of(**user) == home));
+                |user: &&u32| at_home.is_none_or(|at_home| at_home == (population.site_of(**user) == home));
             if let Some(user) = users.choose(&mut self.rng).filter(fits) {
                 return (project, *user);
             }
@@ -86,7 +86,7 @@ impl Stream {
     }
 
     fn team_member(&mut self, project: u32, at_home: Option<bool>) -> u32 {
-        let project = &self.plan.people.projects[project as usize];
+        let project = &self.plan.population.projects[project as usize];
         let stays = at_home == Some(true) && !project.team[project.home].is_empty();
         let visitors = self.visitors[project.home].as_ref().filter(|_| !stays);
         let site = visitors.map_or(project.home, |sites| sites.sample(&mut self.rng));

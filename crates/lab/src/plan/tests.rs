@@ -37,7 +37,7 @@ fn share(jobs: &[Job], test: impl Fn(&Job) -> bool) -> f64 {
 }
 
 fn at_home(plan: &Plan, job: &Job) -> bool {
-    plan.people.site_of(job.user) == plan.people.projects[job.file.project as usize].home
+    plan.population.site_of(job.user) == plan.population.projects[job.file.project as usize].home
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn machines_agree_without_a_word() {
     assert_eq!(a.faults, b.faults);
     assert!(Schedule::new(a).eq(Schedule::new(b)));
     assert_eq!(a.local_servers().count() + b.local_servers().count(), 24);
-    assert!(a.local_servers().any(|seat| seat.name == "boston-p0"));
+    assert!(a.local_servers().any(|server| server.name == "boston-p0"));
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn a_stream_keeps_its_rate_its_window_and_its_share_at_home() {
 fn every_user_is_used_and_only_where_they_are_a_member() {
     let plan =
         plan("traffic = [{ op = 'read', per_s = 4000, own = 0.2 }, { op = 'save', per_s = 50, users = 3 }]");
-    let members: Vec<_> = (0..16).map(|project| plan.people.members(project)).collect();
+    let members: Vec<_> = (0..16).map(|project| plan.population.members(project)).collect();
     let jobs: Vec<Job> = Schedule::new(plan).collect();
     assert!(jobs.iter().all(|job| members[job.file.project as usize].contains(&job.user)));
     assert_eq!(jobs.iter().map(|job| job.user).collect::<BTreeSet<_>>().len(), 800);

@@ -115,7 +115,7 @@ impl Report {
         Ok(Self {
             from_s: measured.from_s,
             until_s: measured.until_s,
-            promises_kept: verdict.breaches.is_empty(),
+            promises_kept: verdict.violations.is_empty(),
             promises: verdict.summary(),
             carried: progress::carried(&measured, &waits, conditions.network.allowance_ms),
             stall: progress::stall(&measured),

@@ -44,7 +44,7 @@ pub(super) fn of(run: &Measured, faults: &[BoundFault]) -> Vec<Recovery> {
     };
     let last_window_us = micros(run.until_s) - WINDOW_US;
     let recovery = |fault: &BoundFault| {
-        let end_us = if fault.kind.is_passing() { Some(fault.at_us) } else { fault.until_us };
+        let end_us = if fault.kind.ends_at_restart() { Some(fault.at_us) } else { fault.until_us };
         let end_us = end_us.filter(|end_us| *end_us <= last_window_us)?;
         let recovered_us = (end_us..=last_window_us).step_by(STEP_US).find(is_recovered);
         let after_s = recovered_us.map_or(f64::INFINITY, |at_us| seconds(at_us - end_us));

@@ -9,46 +9,47 @@ use serde::{Deserialize, Serialize};
 use super::queues::{Queues, monotonic_now};
 use crate::clock::Clock;
 use crate::formats::workload::FaultKind;
-use crate::plan::{BEFORE_THE_RUN, Binding, Link, Links, Node, Plan, Seat, Wan, sending_time};
+use crate::plan::{BEFORE_THE_RUN, Link, Links, Node, Plan, PlannedFault, PlannedServer, Wan, sending_time};
 
 /// What IP and TCP add to each packet.
 const HEADER_BYTES: usize = 52;
 
 /// How one server is joined to everyone else.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reach {
+pub struct ServerLinks {
     server: u32,
     site: usize,
     /// One way, by site. All zero unless the delay is builtin.
     delays: Vec<Duration>,
-    cut_offs: Vec<Binding>,
+    cut_offs: Vec<PlannedFault>,
     links: Links,
     /// The servers with lower ids are primaries that have links of their own.
     limited_primaries: u32,
 }
 
 pub struct Builtin {
-    pub reach: Reach,
+    pub reach: ServerLinks,
     /// `None` if no link is limited, or if something else limits the links.
     pub queues: Option<Queues>,
     /// No fault holds until it is set.
     pub clock: Arc<OnceLock<Clock>>,
 }
 
-impl Reach {
-    pub fn of(plan: &Plan, seat: &Seat) -> Self {
+impl ServerLinks {
+    pub fn of(plan: &Plan, server: &PlannedServer) -> Self {
         let setup = &plan.setup;
         let delay = |site| match setup.wan {
-            Wan::Builtin => Duration::from_secs_f64(setup.topology.delay_ms(seat.site, site) / 1e3),
+            Wan::Builtin => Duration::from_secs_f64(setup.topology.delay_ms(server.site, site) / 1e3),
             Wan::Packets | Wan::Netem | Wan::None => Duration::ZERO,
         };
         Self {
-            server: seat.id.0,
-            site: seat.site,
+            server: server.id.0,
+            site: server.site,
             delays: (0..setup.sites()).map(delay).collect(),
             cut_offs: plan.faults.iter().filter(|fault| fault.kind == FaultKind::CutOff).cloned().collect(),
             links: Links::of(setup),
-            limited_primaries: plan.servers.iter().filter_map(|seat| seat.node(setup).primary).count() as u32,
+            limited_primaries: plan.servers.iter().filter_map(|server| server.node(setup).primary).count()
+                as u32,
         }
     }
 
@@ -70,7 +71,7 @@ impl Reach {
     }
 
     /// A site that is cut off stays whole, users included. A server that is cut off is alone.
-    fn severs(&self, cut: &Binding, dialer: Dialer) -> bool {
+    fn severs(&self, cut: &PlannedFault, dialer: Dialer) -> bool {
         match cut.site {
             Some(site) => (self.site == site) != (usize::from(dialer.site.0) == site),
             None => cut.servers.contains(&self.server) || dialer.server.is_some_and(|from| cut.takes(from)),
@@ -92,7 +93,7 @@ impl Builtin {
 
 impl keel_net::Wan for Builtin {
     fn delay(&self, dialer: Dialer) -> Option<Duration> {
-        let holds = |cut: &Binding| self.clock.get().is_some_and(|clock| cut.holds_at(clock.now()));
+        let holds = |cut: &PlannedFault| self.clock.get().is_some_and(|clock| cut.holds_at(clock.now()));
         let cut_off = self.reach.cut_offs.iter().any(|cut| self.reach.severs(cut, dialer) && holds(cut));
         (!cut_off).then(|| self.reach.delays.get(usize::from(dialer.site.0)).copied().unwrap_or_default())
     }
@@ -118,9 +119,16 @@ mod tests {
     use crate::wan::QueuesFile;
 
     /// Servers 0 and 1 are primaries, at the sites of their numbers.
-    fn reach(server: u32, workload: &str) -> Reach {
+    fn reach(server: u32, workload: &str) -> ServerLinks {
         let (delays, links) = (vec![Duration::ZERO; 2], Links::parse(workload));
-        Reach { server, site: server as usize, delays, cut_offs: Vec::new(), links, limited_primaries: 2 }
+        ServerLinks {
+            server,
+            site: server as usize,
+            delays,
+            cut_offs: Vec::new(),
+            links,
+            limited_primaries: 2,
+        }
     }
 
     #[test]
@@ -146,8 +154,8 @@ mod tests {
     /// Whether server 0, at site 0, hears a user at its site, a user elsewhere, and server 1 elsewhere.
     fn hears(site: Option<usize>, server: u32, at: i64) -> [bool; 3] {
         let (kind, servers) = (FaultKind::CutOff, [server].into());
-        let cut = Binding { index: 0, kind, at, until: None, servers, site, delay_ms: None };
-        let reach = Reach { cut_offs: vec![cut], ..reach(0, "") };
+        let cut = PlannedFault { index: 0, kind, at, until: None, servers, site, delay_ms: None };
+        let reach = ServerLinks { cut_offs: vec![cut], ..reach(0, "") };
         let wan = Builtin { reach, queues: None, clock: Arc::new(Clock::starting_at(unix_us()).into()) };
         [(0, None), (1, None), (1, Some(ServerId(1)))]
             .map(|(site, server)| wan.delay(Dialer { site: SiteId(site), server }).is_some())

@@ -11,7 +11,7 @@ use keel_proof::SiteId;
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Lane, Message, Tag};
 
-use super::{Builtin, Reach, at_site};
+use super::{Builtin, ServerLinks, at_site};
 use crate::clock::{Clock, SECOND};
 use crate::formats::run_info::Echo;
 use crate::plan::Plan;
@@ -21,7 +21,7 @@ const PING_US: i64 = SECOND / 5;
 /// How long to wait for the last answers.
 const GRACE: Duration = Duration::from_millis(500);
 
-struct Mirror(Network);
+struct Responder(Network);
 
 /// Runs this machine's ends until the measured run is over.
 pub async fn echoes(plan: &'static Plan, clock: Clock) -> Result<Vec<Echo>> {
@@ -46,13 +46,14 @@ async fn one_end(plan: &'static Plan, site: usize, clock: Clock) -> Result<Vec<E
 }
 
 fn answer(plan: &Plan, site: usize) -> Result<()> {
-    let (setup, seat) = (&plan.setup, plan.echo(site));
-    let endpoint = Endpoint::server(plan.directory.cluster, &seat.identity(setup), &seat.record(setup));
-    let wan = Builtin { reach: Reach::of(plan, &seat), queues: None, clock: Arc::default() };
-    let mirror = Arc::new(Mirror(Network::new(endpoint, Arc::clone(&plan.directory), Some(Arc::new(wan)))));
-    let address = seat.listen_address(setup);
+    let (setup, server) = (&plan.setup, plan.echo(site));
+    let endpoint = Endpoint::server(plan.directory.cluster, &server.identity(setup), &server.record(setup));
+    let wan = Builtin { reach: ServerLinks::of(plan, &server), queues: None, clock: Arc::default() };
+    let responder =
+        Arc::new(Responder(Network::new(endpoint, Arc::clone(&plan.directory), Some(Arc::new(wan)))));
+    let address = server.listen_address(setup);
     let listener = keel_net::listen(&address).with_context(|| format!("cannot listen on {address}"))?;
-    mirror.0.serve(listener, Arc::clone(&mirror));
+    responder.0.serve(listener, Arc::clone(&responder));
     Ok(())
 }
 
@@ -72,7 +73,7 @@ fn dial(plan: &'static Plan, from: usize, to: usize, clock: Clock, heard: mpsc::
     })
 }
 
-impl Inbox for Mirror {
+impl Inbox for Responder {
     async fn deliver(&self, from: Peer, message: Message, _bytes: usize) {
         self.0.send(from, &message);
     }

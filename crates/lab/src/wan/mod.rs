@@ -18,13 +18,13 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result};
 use tokio::sync::oneshot;
 
-pub use builtin::{Builtin, Reach};
+pub use builtin::{Builtin, ServerLinks};
 pub use echo::echoes;
 pub use namespace::enter;
 pub use queues::{Queues, QueuesFile};
 
 use crate::clock::Clock;
-use crate::cores::Lodger;
+use crate::cores::CpuAccount;
 use crate::formats::run_info::{RunInfo, Shaping};
 use crate::plan::{Links, Node, Plan, Wan};
 use namespace::Namespace;
@@ -102,7 +102,8 @@ impl WideArea {
 
 fn namespaces(plan: &Plan) -> Result<&'static Namespaces> {
     let sites = (0..plan.setup.sites()).map(Node::site);
-    let nodes: BTreeSet<Node> = sites.chain(plan.servers.iter().map(|seat| seat.node(&plan.setup))).collect();
+    let nodes: BTreeSet<Node> =
+        sites.chain(plan.servers.iter().map(|server| server.node(&plan.setup))).collect();
     let made = nodes.into_iter().map(|node| Ok((node, Namespace::new()?))).collect::<Result<_>>();
     let made = made.with_context(|| {
         format!("--wan {} needs root, ip and network namespaces; --wan builtin needs none", plan.setup.wan)
@@ -138,7 +139,7 @@ where
 {
     let (done, outcome) = oneshot::channel();
     let run = move || {
-        let _lodger = Lodger::this_thread(node.site);
+        let _cpu_account = CpuAccount::this_thread(node.site);
         enter_node(node)?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async { work().await })
     };

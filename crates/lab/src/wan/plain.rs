@@ -7,14 +7,14 @@ use anyhow::{Context, Result};
 use keel_net::probe::{self, Flow, Responder};
 
 use super::{at_node, at_site};
-use crate::plan::{Plan, Seat};
+use crate::plan::{Plan, PlannedServer};
 
 /// Listens beside each of this machine's servers, until the process ends.
 pub async fn listen(plan: &'static Plan) -> Result<()> {
-    for seat in plan.local_servers() {
-        let address = plan.beside(seat).listen_address(&plan.setup);
+    for server in plan.local_servers() {
+        let address = plan.beside(server).listen_address(&plan.setup);
         let bind = async move || Responder::bind(&address).context(format!("cannot listen on {address}"));
-        at_node(plan, seat.node(&plan.setup), bind).await?.start();
+        at_node(plan, server.node(&plan.setup), bind).await?.start();
     }
     Ok(())
 }
@@ -22,7 +22,7 @@ pub async fn listen(plan: &'static Plan) -> Result<()> {
 /// Bytes a second, over this many streams between a user at `site` and the host of `server`.
 pub async fn rate(
     plan: &'static Plan,
-    (site, server): (usize, &Seat),
+    (site, server): (usize, &PlannedServer),
     (streams, flow): (usize, Flow),
     lasting: Duration,
 ) -> Result<f64> {

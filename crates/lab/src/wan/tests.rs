@@ -11,7 +11,7 @@ use keel_net::probe;
 use rand::{Rng as _, SeedableRng};
 
 use super::*;
-use crate::formats::run_info::Carriage;
+use crate::formats::run_info::LinkCounters;
 use crate::formats::topology::Topology;
 use crate::plan::{BEFORE_THE_RUN, Link, Rng};
 
@@ -62,7 +62,7 @@ fn transfer(hosts: &Namespaces, from: Node, to: Node, bytes: usize) -> Duration 
     began.elapsed()
 }
 
-fn carried(shaper: &Shaper, link: Link) -> Carriage {
+fn carried(shaper: &Shaper, link: Link) -> LinkCounters {
     let links = shaper.take_figures(|link| format!("{link:?}")).unwrap().links;
     links.into_iter().find(|(name, _)| *name == format!("{link:?}")).unwrap().1
 }

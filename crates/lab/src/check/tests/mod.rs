@@ -10,5 +10,5 @@ use crate::formats::history::History;
 
 fn broken(lines: &str, tolerance: Tolerance) -> BTreeSet<Promise> {
     let history = History::parse("history.jsonl", lines.as_bytes()).unwrap();
-    judge(&history, tolerance).breaches.iter().map(|breach| breach.promise).collect()
+    judge(&history, tolerance).violations.iter().map(|violation| violation.promise).collect()
 }

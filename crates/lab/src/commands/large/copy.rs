@@ -9,7 +9,7 @@ use tokio::process::Command;
 use tokio::task::spawn_blocking;
 
 use crate::cluster::peak_memory;
-use crate::load::content::Recipe;
+use crate::load::content::ContentGenerator;
 use crate::plan::FileId;
 
 pub const MEGABYTE: u64 = 1_000_000;
@@ -23,8 +23,8 @@ pub struct Copied {
 }
 
 /// No two are alike.
-pub fn megabyte(number: u64) -> Recipe {
-    Recipe::new(0, FileId { project: 0, number: 0 }, number, MEGABYTE)
+pub fn megabyte(number: u64) -> ContentGenerator {
+    ContentGenerator::new(0, FileId { project: 0, number: 0 }, number, MEGABYTE)
 }
 
 /// Pipes the file into a command.

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use super::{ClusterArgs, MachineArgs, until_signal};
 use crate::cluster::Cluster;
 use crate::folder::RunFolder;
-use crate::load::{preload, roll_call};
+use crate::load::{barrier, preload};
 use crate::plan::{Node, Plan};
 use crate::wan::{self, plain};
 use trial::Trial;
@@ -51,7 +51,7 @@ pub fn command(args: &Args) -> Result<()> {
         wan::enter_node(Node::site(plan.setup.hosts[plan.setup.me].site))?;
         cluster.found()?;
         cluster.start().await?;
-        tokio::try_join!(plain::listen(plan), preload::run(plan, &folder), roll_call::create(plan))?;
+        tokio::try_join!(plain::listen(plan), preload::run(plan, &folder), barrier::create(plan))?;
         Trial::new(plan, &folder, abroad, args.megabytes).run(&cluster).await?;
         if let Some(shaping) = cluster.wide_area().shaping_so_far(plan)? {
             println!("shaper: {shaping}");

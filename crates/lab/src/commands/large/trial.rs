@@ -16,9 +16,9 @@ use super::copy::{self, ADDRESS, Copied, MEGABYTE};
 use crate::cluster::Cluster;
 use crate::commands::{as_user, owner_profile};
 use crate::folder::RunFolder;
+use crate::load::barrier::{FINAL_WAIT, Notes};
 use crate::load::new_client;
-use crate::load::roll_call::{FAREWELL, Notes};
-use crate::plan::{Plan, Project, Seat};
+use crate::plan::{Plan, PlannedServer, Project};
 use crate::wan::{at_site, plain};
 
 /// Long enough for TCP to fill a path of 150 ms, and about as long as the copy that it is set beside.
@@ -39,11 +39,11 @@ pub struct Trial<'a> {
 impl<'a> Trial<'a> {
     pub fn new(plan: &'static Plan, folder: &'a RunFolder, abroad: usize, megabytes: u64) -> Self {
         let notes = Notes::at(plan, plan.setup.hosts[plan.setup.me].site);
-        Self { plan, folder, project: &plan.people.projects[0], abroad, megabytes, notes }
+        Self { plan, folder, project: &plan.population.projects[0], abroad, megabytes, notes }
     }
 
     pub async fn run(&self, cluster: &Cluster) -> Result<()> {
-        let has_users = |site: usize| self.plan.people.labs[site].machine == self.plan.setup.me;
+        let has_users = |site: usize| self.plan.population.labs[site].machine == self.plan.setup.me;
         let disk = self.disks().await?;
         if has_users(self.project.home) {
             self.save_megabytes().await?;
@@ -56,31 +56,31 @@ impl<'a> Trial<'a> {
             self.notes.post("read", 0).await;
         }
         self.notes.read("read").await;
-        for (seat, disk, memory) in cluster.footprints() {
+        for (server, disk, memory) in cluster.footprints() {
             let share = disk as f64 / (self.megabytes * MEGABYTE) as f64;
             if share > 0.5 {
                 println!(
                     "{}: {share:.3} of the file on disk; {} MiB of memory at most",
-                    seat.name,
+                    server.name,
                     memory >> 20
                 );
             }
         }
-        tokio::time::sleep(FAREWELL).await;
+        tokio::time::sleep(FINAL_WAIT).await;
         Ok(())
     }
 
     /// Bytes a second, of the slowest disk in the quickest quorum. Members on one machine share its disk.
     async fn disks(&self) -> Result<f64> {
         let members = self.members_nearest(self.project.home);
-        let here = members.iter().filter(|seat| seat.machine == self.plan.setup.me).count();
+        let here = members.iter().filter(|server| server.machine == self.plan.setup.me).count();
         if here > 0 {
             let each = self.write_to_disk()? / here as f64;
             self.notes.post(&format!("disk/{}", self.plan.setup.me), each as u64).await;
         }
         let mut rates = Vec::new();
-        for seat in members {
-            rates.push(self.notes.read(&format!("disk/{}", seat.machine)).await);
+        for server in members {
+            rates.push(self.notes.read(&format!("disk/{}", server.machine)).await);
         }
         rates.sort_unstable();
         Ok(rates[rates.len() - self.quorum()] as f64)
@@ -138,7 +138,8 @@ impl<'a> Trial<'a> {
     async fn read(&self, disk: f64) -> Result<()> {
         let (plan, site) = (self.plan, self.abroad);
         let members = self.members_nearest(site);
-        let source = members.into_iter().find(|seat| seat.site != site).context("the ring is at one site")?;
+        let source =
+            members.into_iter().find(|server| server.site != site).context("the ring is at one site")?;
         let path = plain::rate(plan, (site, source), (8, Flow::Down), PLAIN_TIME).await?;
         self.log_in(site)?;
         let copied = copy::check(self.keel(site, &["cat", ADDRESS])?, self.megabytes).await?;
@@ -146,7 +147,7 @@ impl<'a> Trial<'a> {
         self.print("cold read", &copied, &[(streams, path), ("disk".into(), disk)]);
 
         let placement = plan.directory.placement(SiteId(site as u16));
-        let cache = self.seat(*placement.ranked(self.project.ring).first().context("no cache is abroad")?);
+        let cache = self.server(*placement.ranked(self.project.ring).first().context("no cache is abroad")?);
         let path = plain::rate(plan, (site, cache), (1, Flow::Down), PLAIN_TIME / 3).await?;
         let mut keel = self.keel(site, &["cat", "--max-stale", "5s", ADDRESS])?;
         keel.stdout(Stdio::null());
@@ -182,15 +183,15 @@ impl<'a> Trial<'a> {
         as_user(&self.folder.profile(), site, &words)
     }
 
-    fn members_nearest(&self, site: usize) -> Vec<&'static Seat> {
+    fn members_nearest(&self, site: usize) -> Vec<&'static PlannedServer> {
         let ring = &self.plan.directory.rings[&self.project.ring];
-        let mut members: Vec<_> = ring.members.iter().map(|member| self.seat(member.server)).collect();
+        let mut members: Vec<_> = ring.members.iter().map(|member| self.server(member.server)).collect();
         let round_trips = &self.plan.setup.topology.round_trips_ms[site];
         members.sort_by(|a, b| round_trips[a.site].total_cmp(&round_trips[b.site]));
         members
     }
 
-    fn last_of_quorum(&self) -> &'static Seat {
+    fn last_of_quorum(&self) -> &'static PlannedServer {
         self.members_nearest(self.project.home)[self.quorum() - 1]
     }
 
@@ -198,7 +199,7 @@ impl<'a> Trial<'a> {
         2 * self.plan.setup.workload.faults_tolerated + 1
     }
 
-    fn seat(&self, server: ServerId) -> &'static Seat {
+    fn server(&self, server: ServerId) -> &'static PlannedServer {
         &self.plan.servers[server.0 as usize]
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use toml::{Table, Value};
 
 use super::Workload;
-use crate::formats::document::{self, Flaw};
+use crate::formats::document::{self, InvalidKey};
 use crate::formats::topology::Topology;
 
 impl Workload {
@@ -28,16 +28,19 @@ impl Workload {
         let mut merged = Table::from_iter([("faults_tolerated".into(), usual_f.into())]);
         for (name, text) in files {
             let table = document::parse(name, text)?;
-            parts.push((name, document::decode::<Self>(table.clone()).map_err(|flaw| flaw.in_file(name))?));
+            parts.push((
+                name,
+                document::decode::<Self>(table.clone()).map_err(|invalid| invalid.in_file(name))?,
+            ));
             merge(&mut merged, table.clone());
             tables.push((name, table));
         }
         let whole = document::decode::<Self>(merged);
         let whole = whole
             .and_then(|whole| whole.check_settings(topology).map(|()| whole))
-            .map_err(|flaw| blame(flaw, &tables))?;
+            .map_err(|invalid| blame(invalid, &tables))?;
         for (name, part) in parts {
-            part.check_lists(topology, whole.projects).map_err(|flaw| flaw.in_file(name))?;
+            part.check_lists(topology, whole.projects).map_err(|invalid| invalid.in_file(name))?;
         }
         Ok(whole)
     }
@@ -54,16 +57,16 @@ fn merge(earlier: &mut Table, later: Table) {
 }
 
 /// The last file that sets the key is at fault. If none does, its default will not do for any of them.
-fn blame(flaw: Flaw, tables: &[(&str, Table)]) -> anyhow::Error {
+fn blame(invalid: InvalidKey, tables: &[(&str, Table)]) -> anyhow::Error {
     let sets = |table: &Table| {
-        let mut parts = flaw.key.split('.');
+        let mut parts = invalid.key.split('.');
         let first = parts.next().and_then(|part| table.get(part));
         parts.fold(first, |value, part| value?.get(part)).is_some()
     };
     let all = || tables.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(" + ");
     let file =
         tables.iter().rev().find(|(_, table)| sets(table)).map_or_else(all, |(name, _)| (*name).into());
-    flaw.in_file(&file)
+    invalid.in_file(&file)
 }
 
 #[cfg(test)]

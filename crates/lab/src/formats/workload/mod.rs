@@ -257,7 +257,7 @@ impl FaultKind {
     }
 
     /// Whether the fault is over as soon as its server has started again.
-    pub fn is_passing(self) -> bool {
+    pub fn ends_at_restart(self) -> bool {
         self.changes_disk() || self == Self::Restart
     }
 

@@ -1,12 +1,12 @@
 //! The values that a workload may hold.
 
 use super::{Fault, FaultKind, Flood, Flooder, Network, Size, Traffic, Workload};
-use crate::formats::document::{Flaw, require};
+use crate::formats::document::{InvalidKey, require};
 use crate::formats::topology::Topology;
 
 impl Workload {
     /// For the merged whole, since a later file may replace a value.
-    pub(super) fn check_settings(&self, topology: &Topology) -> Result<(), Flaw> {
+    pub(super) fn check_settings(&self, topology: &Topology) -> Result<(), InvalidKey> {
         let (f, sites) = (self.faults_tolerated, topology.sites.len());
         require((1..=3).contains(&f), "faults_tolerated", "must be 1, 2 or 3")?;
         let too_few = format!("needs {} sites, and the topology has {sites}", 3 * f + 1);
@@ -38,7 +38,7 @@ impl Workload {
     }
 
     /// For each file alone, so that an index is one that its author can find.
-    pub(super) fn check_lists(&self, topology: &Topology, projects: u32) -> Result<(), Flaw> {
+    pub(super) fn check_lists(&self, topology: &Topology, projects: u32) -> Result<(), InvalidKey> {
         for (index, stream) in self.traffic.iter().enumerate() {
             stream.check(topology, projects).map_err(within(format!("traffic[{index}]")))?;
         }
@@ -50,7 +50,7 @@ impl Workload {
 }
 
 impl Flood {
-    fn check(&self, faults: &[Fault]) -> Result<(), Flaw> {
+    fn check(&self, faults: &[Fault]) -> Result<(), InvalidKey> {
         require(!self.kinds().is_empty(), "send", "must name something to send")?;
         require(self.connections > 0, "connections", "must be above 0")?;
         let kills = faults.iter().any(|fault| fault.kind == FaultKind::Kill);
@@ -60,7 +60,7 @@ impl Flood {
 }
 
 impl Network {
-    fn check(&self) -> Result<(), Flaw> {
+    fn check(&self) -> Result<(), InvalidKey> {
         require(self.mtu >= 576, "mtu", "must be at least 576")?;
         percentage(self.loss_percent, "loss_percent")?;
         rate(self.primary_mbit_s, "primary_mbit_s")?;
@@ -70,7 +70,7 @@ impl Network {
 }
 
 impl Traffic {
-    fn check(&self, topology: &Topology, projects: u32) -> Result<(), Flaw> {
+    fn check(&self, topology: &Topology, projects: u32) -> Result<(), InvalidKey> {
         not_negative(self.per_s, "per_s")?;
         not_negative(self.file_zipf, "file_zipf")?;
         share(self.at_home.unwrap_or_default(), "at_home")?;
@@ -95,7 +95,7 @@ impl Traffic {
 }
 
 impl Fault {
-    fn check(&self, topology: &Topology) -> Result<(), Flaw> {
+    fn check(&self, topology: &Topology) -> Result<(), InvalidKey> {
         window(self.at_s, "at_s", self.until_s)?;
         let target = &self.target;
         require(target.site.is_some() || target.role.is_some(), "target", "needs a site or a role")?;
@@ -111,7 +111,7 @@ impl Fault {
         not_negative(self.delay_ms.unwrap_or_default(), "delay_ms")
     }
 
-    fn check_degrade(&self) -> Result<(), Flaw> {
+    fn check_degrade(&self) -> Result<(), InvalidKey> {
         if self.kind != FaultKind::Degrade {
             require(self.loss_percent.is_none(), "loss_percent", "is for degrade only")?;
             return require(self.mbit_s.is_none(), "mbit_s", "is for degrade only");
@@ -125,16 +125,16 @@ impl Fault {
 }
 
 impl Size {
-    fn check(&self) -> Result<(), Flaw> {
+    fn check(&self) -> Result<(), InvalidKey> {
         not_negative(self.sigma, "size.sigma")
     }
 }
 
-fn within(table: String) -> impl FnOnce(Flaw) -> Flaw {
-    move |flaw| Flaw { key: format!("{table}.{}", flaw.key), ..flaw }
+fn within(table: String) -> impl FnOnce(InvalidKey) -> InvalidKey {
+    move |invalid| InvalidKey { key: format!("{table}.{}", invalid.key), ..invalid }
 }
 
-fn window(start: f64, key: &str, until: Option<f64>) -> Result<(), Flaw> {
+fn window(start: f64, key: &str, until: Option<f64>) -> Result<(), InvalidKey> {
     not_negative(start, key)?;
     require(
         until.is_none_or(|until| until.is_finite() && until > start),
@@ -143,27 +143,27 @@ fn window(start: f64, key: &str, until: Option<f64>) -> Result<(), Flaw> {
     )
 }
 
-fn site(name: Option<&String>, key: &str, topology: &Topology) -> Result<(), Flaw> {
+fn site(name: Option<&String>, key: &str, topology: &Topology) -> Result<(), InvalidKey> {
     let Some(name) = name else { return Ok(()) };
     require(topology.site(name).is_some(), key, format!("{name} is not one of {}", topology.sites.join(", ")))
 }
 
-fn positive(value: f64, key: &str) -> Result<(), Flaw> {
+fn positive(value: f64, key: &str) -> Result<(), InvalidKey> {
     require(value.is_finite() && value > 0.0, key, "must be above 0")
 }
 
-fn not_negative(value: f64, key: &str) -> Result<(), Flaw> {
+fn not_negative(value: f64, key: &str) -> Result<(), InvalidKey> {
     require(value.is_finite() && value >= 0.0, key, "must be 0 or more")
 }
 
-fn rate(mbit_s: Option<f64>, key: &str) -> Result<(), Flaw> {
+fn rate(mbit_s: Option<f64>, key: &str) -> Result<(), InvalidKey> {
     require(mbit_s.is_none_or(|rate| rate.is_finite() && rate >= 0.001), key, "must be 0.001 or more")
 }
 
-fn percentage(value: f64, key: &str) -> Result<(), Flaw> {
+fn percentage(value: f64, key: &str) -> Result<(), InvalidKey> {
     require((0.0..=100.0).contains(&value), key, "must be from 0 to 100")
 }
 
-fn share(value: f64, key: &str) -> Result<(), Flaw> {
+fn share(value: f64, key: &str) -> Result<(), InvalidKey> {
     require((0.0..=1.0).contains(&value), key, "must be from 0 to 1")
 }

@@ -288,7 +288,7 @@ impl Messages {
     /// Claims to be far ahead in every ring.
     fn heartbeat(&self, length: usize) -> Message {
         let (epoch, view, certified) = (Epoch(0), View(0), Height(u64::MAX / 2));
-        let boast = |&ring| Progress {
+        let progress = |&ring| Progress {
             ring,
             epoch,
             view,
@@ -299,7 +299,7 @@ impl Messages {
             delay_ms: 0,
             stocked: None,
         };
-        let rings = self.directory.rings.keys().cycle().take(length).map(boast).collect();
+        let rings = self.directory.rings.keys().cycle().take(length).map(progress).collect();
         Message::Consensus(ToConsensus::Heartbeat(rings, Echo::default()))
     }
 

@@ -20,7 +20,7 @@ use self::messages::{LARGE_FILE, Messages, large_content};
 use super::{new_client, preload};
 use crate::clock::{Clock, duration, seconds};
 use crate::formats::workload::{Flood, FloodKind, Flooder};
-use crate::plan::{Plan, Project, Seat};
+use crate::plan::{Plan, PlannedServer, Project};
 use crate::wan::at_site;
 
 /// Small messages are written this many bytes at a time.
@@ -29,7 +29,7 @@ const WRITE_BYTES: usize = 16 * 1024;
 /// What a handshake counts as against the rate. It is far smaller, but costs the attacker as much as the server.
 const HANDSHAKE_BYTES: usize = 20_000;
 /// How many connections to each server a flood of handshakes leaves open.
-const HOARDED: usize = 1000;
+const CONNECTIONS_LEFT_OPEN: usize = 1000;
 
 /// The largest frame that a secondary takes from a client.
 const SECONDARY_FRAME_BYTES: usize = 16 * 1024;
@@ -41,7 +41,7 @@ struct Attacker {
     kind: FloodKind,
     site: SiteId,
     /// The server that the attacker speaks as.
-    stolen: Option<&'static Seat>,
+    stolen: Option<&'static PlannedServer>,
     messages: Messages,
 }
 
@@ -106,7 +106,8 @@ pub async fn prepare(plan: &'static Plan) -> Result<()> {
 pub async fn run(plan: &'static Plan, clock: Clock) -> Result<Vec<String>> {
     let Some(flood) = &plan.setup.workload.flood else { return Ok(Vec::new()) };
     let stolen = plan.flooding_server();
-    let targets = move || plan.local_servers().filter(move |seat| stolen.is_none_or(|it| it.id != seat.id));
+    let targets =
+        move || plan.local_servers().filter(move |server| stolen.is_none_or(|it| it.id != server.id));
     let (span, mut remarks) = (plan.duration_us() / flood.kinds().len() as i64, Vec::new());
     for (from, &kind) in (0..).map(|nth| nth * span).zip(flood.kinds()) {
         clock.reach(from).await;
@@ -117,8 +118,9 @@ pub async fn run(plan: &'static Plan, clock: Clock) -> Result<Vec<String>> {
                 let messages = Messages::new(Arc::clone(&plan.directory), author, project.id, is_user)
                     .with_guests(guests(plan, flood));
                 let attacker = Attacker { plan, flood, kind, site: SiteId(site as u16), stolen, messages };
-                let here =
-                    targets().filter(|seat| seat.site == site).map(|seat| &plan.directory.servers[&seat.id]);
+                let here = targets()
+                    .filter(|server| server.site == site)
+                    .map(|server| &plan.directory.servers[&server.id]);
                 Ok(attacker.flood(here.collect(), clock, from + span).await)
             })
         };
@@ -171,10 +173,10 @@ impl Attacker {
         let wanted = if self.stolen.is_some() { 1 } else { self.flood.connections };
         if self.kind == FloodKind::Handshakes || target.links.len() < wanted {
             target.links.push_front(self.connect(target.server));
-            target.links.truncate(HOARDED.max(wanted));
+            target.links.truncate(CONNECTIONS_LEFT_OPEN.max(wanted));
         }
-        let is_spent = |it: &Connection| self.kind == FloodKind::UnfinishedFrames && it.writes > 0;
-        let next = target.links.iter().position(|it| it.link.backlog() == 0 && !is_spent(it))?;
+        let is_used_up = |it: &Connection| self.kind == FloodKind::UnfinishedFrames && it.writes > 0;
+        let next = target.links.iter().position(|it| it.link.backlog() == 0 && !is_used_up(it))?;
         let bytes = self.bytes(target, next);
         target.links[next].writes += 1;
         let size = bytes.len();
@@ -188,10 +190,10 @@ impl Attacker {
     fn connect(&mut self, to: &Server) -> Connection {
         let (setup, cluster) = (&self.plan.setup, self.plan.directory.cluster);
         let endpoint = match self.stolen {
-            Some(seat) => Endpoint::server(
+            Some(server) => Endpoint::server(
                 cluster,
-                &seat.identity(setup),
-                &Server { site: self.site, ..seat.record(setup) },
+                &server.identity(setup),
+                &Server { site: self.site, ..server.record(setup) },
             ),
             None => Endpoint::client(cluster, &random_key(), self.site),
         };
@@ -206,7 +208,7 @@ impl Attacker {
 
     fn bytes(&mut self, target: &Target, link: usize) -> Vec<u8> {
         let (delegation, me) =
-            (target.links[link].delegation, self.stolen.map_or(ServerId(0), |seat| seat.id));
+            (target.links[link].delegation, self.stolen.map_or(ServerId(0), |server| server.id));
         if self.kind == FloodKind::UnfinishedFrames {
             let takes_large = self.stolen.is_some() || target.server.role == Role::Primary;
             let length = if takes_large { FRAME_BYTES } else { SECONDARY_FRAME_BYTES };

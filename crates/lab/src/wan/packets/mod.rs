@@ -88,7 +88,7 @@ impl Shaper {
             }
             lateness.add(std::mem::take(&mut state.lateness));
             let carried = std::mem::take(&mut state.site.carried);
-            links.extend(carried.into_iter().map(|(link, carriage)| (name(link), carriage)));
+            links.extend(carried.into_iter().map(|(link, counters)| (name(link), counters)));
         }
         let [late_p50_ms, late_p99_ms, late_max_ms] = [50, 99, 100].map(|rank| lateness.percentile_ms(rank));
         Ok(Shaping { packets: lateness.packets(), late_p50_ms, late_p99_ms, late_max_ms, links })

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::burst::Burst;
-use crate::formats::run_info::Carriage;
+use crate::formats::run_info::LinkCounters;
 use crate::plan::{Link, Links, Node, Rng, sending_time};
 
 /// Packets leave a limited link together, when the last of them has been sent, if that holds the first back
@@ -33,7 +33,7 @@ pub struct Site {
     waiting: BTreeMap<(Duration, u64), Transit>,
     serial: u64,
     /// Since it was last taken.
-    pub carried: BTreeMap<Link, Carriage>,
+    pub carried: BTreeMap<Link, LinkCounters>,
 }
 
 /// Packets on their way.
@@ -205,7 +205,7 @@ mod tests {
         sites.send(Duration::ZERO, PRIMARY, A, 40);
         sites.send(5 * MS, PRIMARY, A, 1);
         assert_eq!(sites.arrivals(), Vec::from_iter((1..=11).map(|ms| (ms * MS, PRIMARY))));
-        let expected = Carriage { packets: 11, bytes: 16_500, dropped: 30, lost: 0 };
+        let expected = LinkCounters { packets: 11, bytes: 16_500, dropped: 30, lost: 0 };
         assert_eq!(sites.0[0].carried[&Link::FromPrimary(0)], expected);
     }
 

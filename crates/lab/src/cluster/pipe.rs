@@ -6,18 +6,18 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use super::Usage;
-use crate::plan::Binding;
-use crate::wan::Reach;
+use crate::plan::PlannedFault;
+use crate::wan::ServerLinks;
 
 /// The first line to a server. A second gives `start_unix_us` if this one could not.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Briefing {
+pub(super) struct ServerSetup {
     pub folder: PathBuf,
     pub namespace: Option<PathBuf>,
     /// Under `--wan builtin`: the file in which the servers share the limited links.
     pub queues: Option<PathBuf>,
-    pub reach: Reach,
-    pub attacks: Vec<Binding>,
+    pub reach: ServerLinks,
+    pub attacks: Vec<PlannedFault>,
     /// Every server that mounts an attack of a kind that this one does, under whichever fault.
     pub accomplices: BTreeSet<u32>,
     pub start_unix_us: Option<i64>,
@@ -27,7 +27,7 @@ pub(super) struct Briefing {
 
 /// From a server. Times are from the start of the measured run.
 #[derive(Serialize, Deserialize)]
-pub(super) enum News {
+pub(super) enum ServerReport {
     Listening,
     /// It began a view. The time is Unix time, since the run's start may not be fixed yet.
     View {

@@ -17,11 +17,11 @@ const LABS_PER_SITE: usize = 5;
 /// Or more, if that is what it takes to give every user a project.
 const TEAM_PER_SITE: usize = 32;
 
-pub struct People {
+pub struct Population {
     pub labs: Vec<Lab>,
     pub projects: Vec<Project>,
     /// An empty project, in which the machines of a run note that they have finished.
-    pub roll: Project,
+    pub notes_project: Project,
     /// For each stream, its share of traffic for each project, and its users if it names a number.
     pub(super) streams: Vec<Audience>,
     sites: usize,
@@ -53,29 +53,29 @@ pub(super) struct Audience {
     pub users: Option<Vec<u32>>,
 }
 
-impl People {
+impl Population {
     pub(super) fn of(setup: &Setup, directory: &Directory) -> Result<Self> {
         let sites = setup.sites();
         let lab = |lab| {
             let site = lab % sites;
             Ok(Lab { site, machine: setup.machine(site, HostRole::Users, lab / sites)? })
         };
-        let mut people = Self {
+        let mut population = Self {
             labs: (0..sites * LABS_PER_SITE).map(lab).collect::<Result<_>>()?,
             projects: Vec::new(),
-            roll: Project::empty(setup, directory, "roll".into(), 0)?,
+            notes_project: Project::empty(setup, directory, "roll".into(), 0)?,
             streams: Vec::new(),
             sites,
             users: setup.workload.users as usize,
         };
         for index in 0..setup.workload.projects as usize {
-            people.projects.push(people.project(setup, directory, index)?);
+            population.projects.push(population.project(setup, directory, index)?);
         }
         for (index, stream) in setup.workload.traffic.iter().enumerate() {
-            let audience = people.audience(setup, stream).with_context(|| format!("traffic[{index}]"))?;
-            people.streams.push(audience);
+            let audience = population.audience(setup, stream).with_context(|| format!("traffic[{index}]"))?;
+            population.streams.push(audience);
         }
-        Ok(people)
+        Ok(population)
     }
 
     pub fn site_of(&self, user: u32) -> usize {

@@ -19,7 +19,7 @@ use crate::wan::at_site;
 const GAP: Duration = Duration::from_millis(500);
 
 /// For the other machines to read the last name too.
-pub const FAREWELL: Duration = Duration::from_secs(3);
+pub const FINAL_WAIT: Duration = Duration::from_secs(3);
 
 /// Named numbers. Posting and reading go on until they succeed.
 pub struct Notes {
@@ -29,8 +29,8 @@ pub struct Notes {
 
 impl Notes {
     pub fn at(plan: &Plan, site: usize) -> Self {
-        let roll = &plan.people.roll;
-        Self { user: new_client(plan, site).user(roll.owner.clone()), project: roll.id }
+        let notes_project = &plan.population.notes_project;
+        Self { user: new_client(plan, site).user(notes_project.owner.clone()), project: notes_project.id }
     }
 
     pub async fn post(&self, name: &str, number: u64) {
@@ -55,10 +55,10 @@ impl Notes {
 
 /// The machine of the first lab does it. Any other does nothing.
 pub async fn create(plan: &'static Plan) -> Result<()> {
-    let lab = plan.people.labs[0];
+    let lab = plan.population.labs[0];
     if lab.machine == plan.setup.me {
         let create = move || async move {
-            preload::create(plan, &new_client(plan, lab.site), &plan.people.roll).await.map(drop)
+            preload::create(plan, &new_client(plan, lab.site), &plan.population.notes_project).await.map(drop)
         };
         at_site(plan, lab.site, create).await?;
     }
@@ -66,15 +66,15 @@ pub async fn create(plan: &'static Plan) -> Result<()> {
 }
 
 /// Answers the roll of this round, and waits for the others' answers, for at most `patience`.
-pub async fn answer(plan: &'static Plan, round: usize, patience: Duration) -> Result<()> {
+pub async fn wait_for_audits(plan: &'static Plan, round: usize, patience: Duration) -> Result<()> {
     if plan.setup.hosts.len() == 1 {
         return Ok(());
     }
     eprintln!("serving until every machine has audited, for at most {} s", patience.as_secs());
     let site = audit::live_site(plan, plan.setup.hosts[plan.setup.me].site)?;
     at_site(plan, site, move || async move {
-        match tokio::time::timeout(patience, call(plan, &Notes::at(plan, site), round)).await {
-            Ok(()) => tokio::time::sleep(FAREWELL).await,
+        match tokio::time::timeout(patience, post_and_wait(plan, &Notes::at(plan, site), round)).await {
+            Ok(()) => tokio::time::sleep(FINAL_WAIT).await,
             Err(_) => eprintln!("not every machine was heard from"),
         }
         Ok(())
@@ -82,9 +82,9 @@ pub async fn answer(plan: &'static Plan, round: usize, patience: Duration) -> Re
     .await
 }
 
-async fn call(plan: &Plan, notes: &Notes, round: usize) {
+async fn post_and_wait(plan: &Plan, notes: &Notes, round: usize) {
     let name = |machine: usize| format!("{round}/{machine}");
-    let auditors: BTreeSet<usize> = plan.people.labs.iter().map(|lab| lab.machine).collect();
+    let auditors: BTreeSet<usize> = plan.population.labs.iter().map(|lab| lab.machine).collect();
     if auditors.contains(&plan.setup.me) {
         notes.post(&name(plan.setup.me), 0).await;
     }
