@@ -1,10 +1,11 @@
-//! Microseconds from the start of the measured run, which every process and machine agrees on.
+//! The run's clock: microseconds from the start of the measured run, which every process and machine agrees on.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 pub const SECOND: i64 = 1_000_000;
 
-/// It reads the wall clock once, so a step of that clock cannot reorder a history.
+/// Reads the wall clock only once and is monotonic after that, so a step of the wall clock cannot reorder a
+/// history.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     pub start_unix_us: i64,
@@ -21,12 +22,12 @@ impl Clock {
         self.made_us + self.made.elapsed().as_micros() as i64
     }
 
-    /// A time before this clock was made gives the moment at which it was.
+    /// Converts a time of the run. A time before this clock was made is taken as the moment at which it was made.
     pub fn instant(&self, at: i64) -> Instant {
         self.made + duration(at - self.made_us)
     }
 
-    /// To within a millisecond or two.
+    /// Sleeps until this time of the run, to within a millisecond or two.
     pub async fn reach(&self, at: i64) {
         tokio::time::sleep_until(self.instant(at).into()).await;
     }
@@ -44,7 +45,7 @@ pub fn seconds(micros: i64) -> f64 {
     micros as f64 / 1e6
 }
 
-/// Zero for a negative number.
+/// Converts microseconds. A negative number gives zero.
 pub fn duration(micros: i64) -> Duration {
     Duration::from_micros(micros.max(0) as u64)
 }

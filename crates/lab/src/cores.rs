@@ -1,8 +1,9 @@
-//! A busy machine's cores, shared out between its sites.
+//! Divides a busy machine's cores between its sites.
 //!
-//! Real sites have machines of their own. Here hundreds of threads that wake each other share one kernel,
-//! which may queue them on a few cores for 100 ms while others idle. So while the machine is busy, each site
-//! is held to a run of cores, in proportion to what it has lately used. While it is not, nobody is held.
+//! Real sites have machines of their own. Here hundreds of threads that wake each other share one kernel, which
+//! may queue them on a few cores for 100 ms while others idle. So while the machine is busy, each site is pinned
+//! to a range of cores, in proportion to what it has lately used. While the machine is not busy, nothing is
+//! pinned.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,10 +16,10 @@ use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
 const PERIOD: Duration = Duration::from_millis(500);
 
-/// The share of all cores in use from which the machine is busy.
+/// The machine counts as busy once this share of its cores is in use.
 const BUSY: f64 = 0.4;
 
-/// A site's run of cores is left alone until its fair share has moved by this many.
+/// The ranges stay as they are until a fair border between two sites has moved by this many cores.
 const DRIFT: f64 = 0.6;
 
 static TASKS: Mutex<BTreeMap<Task, TaskState>> = Mutex::new(BTreeMap::new());
@@ -32,11 +33,11 @@ enum Task {
 struct TaskState {
     site: usize,
     cpu_ticks: u64,
-    /// `None` until it is first held.
+    /// The cores that the task is pinned to. `None` until it is first pinned.
     cores: Option<Range<usize>>,
 }
 
-/// Counts a process or a thread to its site, until this is dropped.
+/// Charges a process or a thread to its site, and keeps it on the site's cores, until this is dropped.
 pub struct CpuAccount(Task);
 
 impl CpuAccount {
@@ -60,7 +61,7 @@ impl Drop for CpuAccount {
     }
 }
 
-/// Shares out the cores that this process may use, from now on.
+/// Starts a thread that divides between the sites the cores that this process may use.
 pub fn share_out(sites: usize) -> std::io::Result<()> {
     let allowed = sched_getaffinity(None)?;
     let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect();
@@ -94,11 +95,11 @@ impl Task {
             Self::Process(id) => format!("/proc/{id}/stat"),
             Self::Thread(id) => format!("/proc/self/task/{id}/stat"),
         });
-        // In user mode and in the kernel: the 12th and 13th fields after the name.
+        // The ticks in user mode and in the kernel are the 12th and 13th fields after the name.
         stat.ok()?.rsplit(") ").next()?.split(' ').skip(11).take(2).map(|it| it.parse::<u64>().ok()).sum()
     }
 
-    /// A thread that has ended meanwhile is no loss.
+    /// Pins the task's threads to these cores. Errors are ignored, since a thread may have ended meanwhile.
     fn pin_to(self, cores: &[usize]) {
         let mut set = CpuSet::new();
         cores.iter().for_each(|core| set.set(*core));
@@ -117,7 +118,7 @@ impl Task {
 
 struct Shares {
     cores: usize,
-    /// The cores that each site has lately used.
+    /// How many cores each site has lately used.
     used: Vec<f64>,
     /// Where each site's share begins, and where the last ends. Empty while the machine is not busy.
     borders: Vec<f64>,
@@ -141,7 +142,8 @@ impl Shares {
         }
     }
 
-    /// Neighbours share the core on their border, and an idle site has one to wake up on.
+    /// The site's range of cores. Neighbouring sites share the core on their border, and even an idle site has one
+    /// core.
     fn cores_of(&self, site: usize) -> Range<usize> {
         let Some(&[from, to]) = self.borders.get(site..=site + 1) else { return 0..self.cores };
         let start = (from as usize).min(self.cores - 1);

@@ -1,4 +1,4 @@
-//! A run's folder, and where in it everything lies.
+//! The layout of a run's folder.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -11,11 +11,12 @@ use crate::plan::Setup;
 const SETUP: &str = "setup.json";
 const LOCK: &str = "lock";
 
-/// What a run leaves in its folder begins with one of these. Nothing else there is ever removed.
+/// The name of everything that a run leaves in its folder begins with one of these. Nothing else there is ever
+/// removed.
 const OWN: [&str; 9] =
     [SETUP, "run.json", "history-", "preload.", "report.", "check.", "logs", "servers", "profile"];
 
-/// One lab at a time holds a folder.
+/// A run's folder, locked so that only one lab uses it at a time.
 pub struct RunFolder {
     root: PathBuf,
     servers: PathBuf,
@@ -23,7 +24,7 @@ pub struct RunFolder {
 }
 
 impl RunFolder {
-    /// Replaces an earlier run.
+    /// Creates the folder for a new run, and removes any earlier run from it.
     pub fn create(root: &Path, setup: &Setup) -> Result<Self> {
         let create = || {
             fs::create_dir_all(root)?;
@@ -81,7 +82,7 @@ impl RunFolder {
         self.root.join("preload.undated")
     }
 
-    /// Creates an empty history of this kind. Gives the number of those before it, and its path.
+    /// Creates an empty history file of this kind. Returns how many of that kind came before it, and its path.
     pub fn new_history(&self, kind: &str) -> Result<(usize, PathBuf)> {
         let is_earlier = |path: &&PathBuf| {
             starts_with(path, &format!("history-{kind}-")) && path.to_string_lossy().contains(".jsonl")

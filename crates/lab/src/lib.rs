@@ -1,8 +1,8 @@
-//! The lab: real processes under load and attack, and the judge of what their clients saw.
+//! The lab runs real server processes under load and attack, and checks what their clients saw.
 //!
-//! `lab/README.md` is the contract, and [`formats`] holds its files. A run reads forward from
-//! [`commands::run`]: the `plan` says what will happen, the [`cluster`] runs the servers and their faults,
-//! the `wan` lies between the sites, and the `load` writes the history that [`check`] and [`report`] read.
+//! `lab/README.md` specifies it, and [`formats`] has its files. Start reading at [`commands::run`]. The `plan`
+//! says what will happen, the [`cluster`] runs the servers and their faults, `wan` emulates the network between
+//! the sites, and the `load` writes the history that [`check`] and [`report`] read.
 
 pub mod check;
 pub mod cluster;

@@ -7,7 +7,7 @@ use clap::Parser;
 use keel_lab::commands::{audit, large, run, up};
 use keel_lab::{check, cluster, report};
 
-/// As in `keel`, so that the lab's servers are the ones that ship.
+/// The same allocator as in `keel`, so that the lab's servers perform like those that ship.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -27,7 +27,7 @@ enum Command {
     Report(report::Args),
     /// Start a run's servers again, as after a power cut, and read back every version that was saved.
     Audit(audit::Args),
-    /// One server, for the commands above. The name is there to be seen in a list of processes.
+    /// One server, which the commands above start. The name only serves to identify it in a list of processes.
     #[command(hide = true)]
     Serve { name: String },
 }

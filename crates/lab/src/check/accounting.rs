@@ -1,8 +1,8 @@
-//! Every version was made by one update, and no update made two.
+//! Checks that every version was made by one update, and that no update made two.
 //!
-//! A version that no update was told it made must be the work of one that ended as `unknown`. Such an
-//! update may apply at any time after its start, once, if its condition holds. Each rule here is one that
-//! any true assignment of those updates to those versions would meet.
+//! A version that no update was told it made must come from an update that ended as `unknown`. Such an open update
+//! may apply at any time after its start, once, if its condition holds. Each rule here holds for every correct
+//! assignment of open updates to those versions, so none can raise a false alarm.
 
 use std::collections::{HashMap, HashSet};
 
@@ -11,11 +11,11 @@ use super::file::{Contents, File};
 use super::{Promise, Tolerance, Violation};
 use crate::formats::history::{Operation, Outcome};
 
-/// A version without an author.
+/// A version that no update was told it made.
 struct UnattributedVersion<'a> {
     number: u64,
     contents: Contents,
-    /// Its update began by this time, when it or a later version had been seen.
+    /// The update that made the version began by this time, when the version or a later one had been seen.
     begun_by_us: i64,
     shown_by: &'a Operation,
 }
@@ -42,7 +42,8 @@ pub(super) fn check<'a>(
         let conditional =
             |update: &&Operation| update.details().if_version.is_some() && unattributed.fits(update);
         let known = matches!(unattributed.contents, Contents::Content(_));
-        // A conditional update fits nowhere else, and the latest to begin fits the fewest other places.
+        // A conditional update can explain no other version, so it is used first. Among the others, the latest to
+        // begin can explain the fewest other versions.
         let found = open.iter().position(conditional);
         match found.or_else(|| known.then(|| open.iter().rposition(|update| unattributed.fits(update)))?) {
             Some(index) => drop(open.remove(index)),
@@ -54,7 +55,8 @@ pub(super) fn check<'a>(
     violations.extend(check_enough_updates(&unexplained, &open));
 }
 
-/// The contract gives a request one line. A history that gives it more must give it one fate.
+/// Checks that no request has two outcomes. The lab writes one line for each request, but another tool may write
+/// more.
 fn check_requests<'a>(file: &File<'a, '_>, violations: &mut Vec<Violation<'a>>) {
     let mut outcomes = HashMap::new();
     for update in
@@ -67,7 +69,8 @@ fn check_requests<'a>(file: &File<'a, '_>, violations: &mut Vec<Violation<'a>>) 
     }
 }
 
-/// Lowest first. A gap is cut short once it is more than the open updates could fill.
+/// The versions that no update was told it made, lowest first. They include the gaps between the versions that
+/// were seen. A gap is cut short once it is longer than the open updates could fill.
 fn unattributed_versions<'a>(
     versions: &Versions<'a>,
     open: usize,
@@ -101,7 +104,7 @@ fn unattributed_versions<'a>(
     unattributed_versions
 }
 
-/// For versions whose bytes nobody saw: enough open saves and deletes must have begun in time for each.
+/// Checks the versions whose bytes nobody saw: for each, enough open saves and deletes must have begun in time.
 fn check_enough_updates<'a>(
     unattributed_versions: &[UnattributedVersion<'a>],
     open: &[&Operation],
@@ -118,7 +121,7 @@ fn check_enough_updates<'a>(
             Contents::SomeContent | Contents::Content(_) => saves -= 1,
         }
         if saves < 0 || deletes < 0 || saves + deletes < either {
-            // Nobody saw a gap, so the likely cause is an update that applied twice.
+            // Nobody saw the versions in a gap, so the likely cause is an update that applied twice.
             let promise = if unattributed.contents == Contents::Anything {
                 Promise::AtMostOnce
             } else {
@@ -140,7 +143,7 @@ impl<'a> UnattributedVersion<'a> {
             && Contents::of_operation(update).merge(self.contents).is_some()
     }
 
-    /// For bytes that no open update explains.
+    /// Names the promise that was broken, when no open update explains this version's bytes.
     fn blame(&self, file: &File<'a, '_>) -> Violation<'a> {
         let number = self.number;
         let Some(sender) = file.updates().find(|update| Contents::of_operation(update) == self.contents)

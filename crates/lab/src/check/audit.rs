@@ -1,7 +1,7 @@
-//! The audit read back every version that was reported saved.
+//! Checks that the audit read back every version that was reported saved.
 //!
-//! What it read is judged like any other answer. A run may be audited more than once, and then the last
-//! attempt at each version must have found it.
+//! The other checks judge what the audit read, like any other answer. A run may be audited more than once, and
+//! then the last attempt at each version must have found it.
 
 use std::collections::HashMap;
 
@@ -26,7 +26,7 @@ pub(super) fn check<'a>(file: &File<'a, '_>, violations: &mut Vec<Violation<'a>>
             }
         });
     }
-    // A failure that does not say which version it was after can be cleared only by a later attempt.
+    // A failed read that names no version is cleared only by a later attempt.
     if let Some(read) =
         last_attempts.get(&0).filter(|read| audit().all(|other| other.start_us <= read.end_us))
     {

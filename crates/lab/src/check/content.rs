@@ -1,4 +1,4 @@
-//! Everyone who sees a version sees the same thing, and it is what its author sent.
+//! Checks that everyone who sees a version sees the same content, and that it is what the version's author sent.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
@@ -12,13 +12,14 @@ pub(super) struct Version<'a> {
     /// The update that was told it made this version.
     pub author: Option<&'a Operation>,
     pub contents: Contents,
-    /// The operation that showed the most of it.
+    /// The operation whose answer said the most about the version.
     pub shown_by: &'a Operation,
     pub first_seen_us: i64,
 }
 
 pub(super) type Versions<'a> = BTreeMap<u64, Version<'a>>;
 
+/// The violation that the load itself found, when it compared an answer with what it had saved.
 pub(super) fn check_by_load(operation: &Operation) -> Option<Violation<'_>> {
     let wrong = operation.details().wrong.as_ref()?;
     Some(Promise::NothingForged.broken(format!("the load found an answer wrong: {wrong}"), [operation]))
@@ -52,7 +53,7 @@ pub(super) fn check<'a>(
     versions
 }
 
-/// What one line shows to be wrong by itself.
+/// Checks an answer against its own request, without regard to other operations.
 fn check_alone<'a>(observation: &Observation<'a>) -> Option<Violation<'a>> {
     let Observation { by, version, .. } = *observation;
     let (condition, asked) = (by.details().if_version, by.details().asked);
@@ -76,6 +77,7 @@ fn check_alone<'a>(observation: &Observation<'a>) -> Option<Violation<'a>> {
 }
 
 impl<'a> Version<'a> {
+    /// Adds what an observation shows of this version. Returns a violation if that contradicts what is known.
     fn add_observation(
         &mut self,
         observation: &Observation<'a>,
@@ -117,7 +119,8 @@ pub(super) fn same_request(a: &Operation, b: &Operation) -> bool {
     std::ptr::eq(a, b) || (a.request.is_some() && a.request == b.request)
 }
 
-/// A history has no bytes, so a range can be held only against the length, the whole, and the same range.
+/// Checks the reads of ranges. A history holds hashes and no bytes, so a range can be compared only with the
+/// version's length, with the whole version, and with other reads of the same range.
 fn check_ranges<'a>(file: &File<'a, '_>, versions: &Versions<'a>, violations: &mut Vec<Violation<'a>>) {
     let mut earlier = HashMap::new();
     for read in file.operations.iter().filter(|each| each.op == Op::ReadRange && each.outcome == Outcome::Ok)

@@ -1,24 +1,25 @@
-//! One file's history, as sightings: what each answer says about the file's versions.
+//! One file's history, reduced to observations: what each answer says about the file's versions.
 
 use crate::formats::history::{Op, Operation, Outcome, Phase, ShortHash};
 
 pub(super) struct File<'a, 'b> {
-    /// All but listings, by their start.
+    /// All operations on the file except listings, in order of their start.
     pub operations: &'b [&'a Operation],
     pub observations: Vec<Observation<'a>>,
 }
 
+/// What the answer to the operation `by` says about the file's versions.
 #[derive(Clone, Copy)]
 pub(super) struct Observation<'a> {
     pub by: &'a Operation,
-    /// This version existed by the operation's end. 0 says nothing.
+    /// This version existed by the operation's end. It is 0 if the answer names no version.
     pub version: u64,
     pub contents: Contents,
     /// The answer came from a state with no version above this.
     pub ceiling: u64,
 }
 
-/// What a version is, as far as one answer shows.
+/// What a version contains, as far as one answer shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Contents {
     Anything,
@@ -64,14 +65,14 @@ impl<'a> Observation<'a> {
         Some(Self { by, version, contents, ceiling })
     }
 
-    /// Whether the answer must reflect all that ended before it began.
+    /// Whether the answer must reflect every operation that ended before this one began.
     pub fn is_fresh(&self) -> bool {
         self.by.op.is_update() || self.by.op == Op::FreshRead || self.by.phase == Phase::Audit
     }
 }
 
 impl Contents {
-    /// What an update sent, or a read was handed.
+    /// What an update sent, or what a read returned.
     pub fn of_operation(operation: &Operation) -> Self {
         match (operation.op, operation.hash) {
             (Op::Delete, _) => Self::Delete,
@@ -80,7 +81,7 @@ impl Contents {
         }
     }
 
-    /// All that both say, if both can be true.
+    /// Combines what two answers say of one version. `None` if they contradict each other.
     pub fn merge(self, other: Self) -> Option<Self> {
         match (self, other) {
             (Self::Anything, more) | (more, Self::Anything) => Some(more),

@@ -1,4 +1,5 @@
-//! A page of a listing is a sighting of every file in its span: of those on it, and of those left out.
+//! Turns listings into observations. A page says something about every file in its span of paths: a file on the
+//! page has that version, and a file that is left out is absent.
 
 use rayon::prelude::*;
 
@@ -9,13 +10,14 @@ use crate::formats::history::{History, Op, Operation, Outcome};
 /// What a listing needs to know of a file.
 struct Entry<'a> {
     path: &'a str,
-    /// Nothing was seen of the file before this.
+    /// The start of the first operation on the file. Nothing was seen of the file before this.
     first_start_us: i64,
     /// When each delete began, and the version that it made or may have made.
     deletes: Vec<(i64, u64)>,
 }
 
-/// Adds what a project's listings saw to its files.
+/// Adds to each of a project's files what the listings observed of it. Returns the violations that are pages with
+/// files that should not be on them.
 pub(super) fn add_observations<'a>(
     history: &'a History,
     lists: &[&'a Operation],
@@ -65,7 +67,8 @@ impl<'a> Entry<'a> {
         Self { path: history.name(first.path), first_start_us: first.start_us, deletes: deletes.collect() }
     }
 
-    /// The page came from a state in which the file's latest version was a delete, or none.
+    /// The observation made by a page that leaves the file out. The page came from a state in which the file's
+    /// latest version was a delete, or in which it had none.
     fn left_out_by<'b>(&self, list: &'b Operation, tolerance: Tolerance) -> Option<Observation<'b>> {
         let in_time = self
             .deletes

@@ -1,8 +1,8 @@
-//! `keel-lab check`: judges a history against each promise.
+//! `keel-lab check`: checks a history against each promise.
 //!
-//! Every answer names its version, so there is no search for an order: the numbers are the order, and
-//! each file is checked alone. The checker is sound. It reports only what no correct store could have
-//! answered, whatever became of the updates that ended as `unknown`.
+//! Every answer names its version, so there is no search for an order: the numbers are the order, and each file is
+//! checked alone. The checker is sound. It reports only what no correct store could have answered, whatever became
+//! of the updates that ended as `unknown`.
 
 mod accounting;
 mod audit;
@@ -39,9 +39,10 @@ pub struct Args {
     pub max_stale_s: Option<f64>,
 }
 
+/// The allowances that the checker makes for clocks and for stale reads.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tolerance {
-    /// One user's operation is before another's only if it ended this much earlier.
+    /// One user's operation counts as before another user's only if it ended at least this much earlier.
     pub slack_us: i64,
     /// How far a plain read may lag. Without it, staleness is not judged.
     pub lag_us: Option<i64>,

@@ -1,8 +1,8 @@
-//! No answer comes from a state older than one that it must reflect.
+//! Checks that no answer comes from a state that is too old.
 //!
-//! An update or a fresh read must reflect every version that anyone had seen before it began. A plain read
-//! must reflect what its own user had seen, and what anyone saw longer ago than reads may lag. Since the
-//! versions are numbered, and none is seen before its update began, that is linearizability.
+//! An update or a fresh read must reflect every version that anyone had seen before it began. A plain read must
+//! reflect what its own user had seen, and what anyone saw longer ago than reads may lag. Since the versions are
+//! numbered, and none is seen before its update began, the first rule is linearizability.
 
 use std::collections::HashMap;
 
@@ -10,15 +10,15 @@ use super::file::{File, Observation, made_a_version};
 use super::{Promise, Tolerance, Violation};
 use crate::formats::history::{Op, Phase};
 
-/// The sightings that each raised the highest version seen, in the order of their ends.
+/// Each observation that raised the highest version seen so far, in the order in which they ended.
 #[derive(Default)]
 struct Highest<'a>(Vec<Observation<'a>>);
 
-/// The sightings must be in the order of their ends.
+/// The file's observations must be sorted by the end of their operations.
 pub(super) fn check<'a>(file: &File<'a, '_>, tolerance: Tolerance, violations: &mut Vec<Violation<'a>>) {
     let mut by_anyone = Highest::default();
     let mut by_user: HashMap<_, Highest> = HashMap::new();
-    // The audit is a new client, whatever it calls itself.
+    // The audit is a new client, even if it has the number of an earlier user.
     let user = |observation: &Observation| (observation.by.user, observation.by.phase == Phase::Audit);
     for observation in &file.observations {
         let began = observation.by.start_us;
@@ -75,7 +75,7 @@ impl<'a> Highest<'a> {
         }
     }
 
-    /// A sighting that ended before `time`, of a version that `later` denies.
+    /// An observation that ended before `time`, of a version above the ceiling of `later`.
     fn missed_by(&self, later: &Observation, time: i64) -> Option<&Observation<'a>> {
         let before = &self.0[..self.0.partition_point(|observation| observation.by.end_us < time)];
         before.last().filter(|highest| highest.version > later.ceiling)

@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use crate::formats::history::{History, Operation};
 
-/// Breaches of one promise that are spelt out. One fault usually causes many.
+/// How many violations of one promise are printed in full. One fault usually causes many.
 const SHOWN: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,15 +36,15 @@ const PROMISES: [(Promise, &str); 9] = [
 pub struct Violation<'a> {
     pub promise: Promise,
     pub what: String,
-    /// The one at fault, and then any that contradict it.
+    /// The operation at fault, and then any that contradict it.
     pub operations: Vec<&'a Operation>,
 }
 
 pub struct Verdict<'a> {
     pub operations: usize,
-    /// By promise, and then by time.
+    /// Sorted by promise, and then by time.
     pub violations: Vec<Violation<'a>>,
-    /// Those that the history gives no way to judge.
+    /// The promises that cannot be checked on this history.
     pub unjudged: Vec<Promise>,
 }
 
@@ -59,7 +59,7 @@ impl Promise {
 }
 
 impl Verdict<'_> {
-    /// Each promise in words, with how it fared.
+    /// Each promise in words, with whether it was kept.
     pub fn summary(&self) -> Vec<(&'static str, String)> {
         let result = |promise| match self.violations_of(promise).count() {
             0 if !self.unjudged.contains(&promise) => "kept".into(),

@@ -1,4 +1,5 @@
-//! What the disk faults do to a server's data. Its identity key lies outside that folder, and is spared.
+//! What the disk faults do to a server's data folder. The server's identity key lies outside that folder, and
+//! survives.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Result};
@@ -10,10 +11,10 @@ use rustix::fs::{Advice, fadvise};
 
 use crate::plan::Rng;
 
-/// `corrupt_disk` changes a byte in every stretch of this length, in every file.
+/// `corrupt_disk` changes one byte in every span of this length, in every file.
 const SPAN_BYTES: u64 = 64 * 1024;
 
-/// Of a short file too, in which one change might fall in a tail that is never read.
+/// Even a short file gets this many changes, since a single one might fall in a tail that is never read.
 const LEAST_CHANGES: u64 = 4;
 
 pub(super) fn remove(folder: &Path) -> Result<()> {
@@ -45,13 +46,14 @@ pub(super) fn corrupt(data: &Path, mut rng: Rng) -> Result<()> {
     Ok(())
 }
 
-/// The space that its files take. The server may be deleting some meanwhile.
+/// The disk space that the folder's files take. The server may be deleting some of them meanwhile.
 pub(super) fn bytes(folder: &Path) -> u64 {
     let space = |path: &PathBuf| Some(path.metadata().ok().filter(fs::Metadata::is_file)?.blocks() * 512);
     entries(folder).unwrap_or_default().iter().filter_map(space).sum()
 }
 
-/// Leaves the pages that are not yet written back. The server may be deleting files meanwhile.
+/// Evicts the folder's files from the page cache, except for dirty pages. The server may be deleting files
+/// meanwhile.
 pub(super) fn drop_from_page_cache(data: &Path) {
     for file in entries(data).unwrap_or_default().iter().filter_map(|path| File::open(path).ok()) {
         _ = fadvise(file, 0, None, Advice::DontNeed);

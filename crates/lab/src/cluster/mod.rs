@@ -1,7 +1,7 @@
-//! This machine's servers: real processes, and the faults that befall them.
+//! This machine's servers, which are real processes, and their faults.
 //!
-//! Kills, pauses and disk faults are done to a process from outside, in `process`. Attacks and cut-offs
-//! happen inside it, in [`serve`], which is told of them when it starts.
+//! `process` kills and pauses a process and changes its disk, from outside. Attacks and cut-offs happen inside the
+//! process, in [`serve`], which is told of them when it starts.
 
 mod disk;
 mod pipe;
@@ -29,7 +29,8 @@ use crate::wan::WideArea;
 use process::Process;
 use tally::Tally;
 
-/// Dropping it kills the servers. It must stay on the main thread, with whose end they end too.
+/// This machine's servers. Dropping it kills them. It must stay on the main thread, because a server is killed
+/// when the thread that started it ends.
 pub struct Cluster {
     plan: &'static Plan,
     processes: Vec<Process>,
@@ -38,7 +39,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts nothing yet.
+    /// Prepares the servers and the network, and starts no server yet.
     pub fn of(plan: &'static Plan, folder: &RunFolder) -> Result<Self> {
         let wide_area = WideArea::of(plan)?;
         let tally = Arc::new(Mutex::new(Tally::new(plan)));
@@ -47,7 +48,8 @@ impl Cluster {
         Ok(Self { plan, processes, tally, wide_area })
     }
 
-    /// Gives each server a new folder. It is done once: a voting key in a second log would lie.
+    /// Gives each server a new folder with its first voting keys. This must be done only once: a server with the
+    /// same key and an empty vote log could contradict its earlier votes.
     pub fn found(&self) -> Result<()> {
         self.processes.iter().try_for_each(|process| process.found(process.server.voting(&self.plan.setup)))
     }
@@ -57,12 +59,12 @@ impl Cluster {
         self.processes.iter().try_for_each(|process| process.found(None))
     }
 
-    /// Returns when all are listening.
+    /// Starts every server, and returns when all are listening.
     pub async fn start(&mut self) -> Result<()> {
         try_join_all(self.processes.iter_mut().map(Process::start)).await.map(drop)
     }
 
-    /// Keeps the disks that `old_disk` goes back to.
+    /// Makes the copies of disks that `old_disk` faults will restore.
     pub async fn keep_old_disks(&self) -> Result<()> {
         try_join_all(self.processes.iter().map(Process::keep_old_disk)).await.map(drop)
     }
@@ -73,7 +75,7 @@ impl Cluster {
         tokio::try_join!(servers, self.wide_area.follow(self.plan, clock)).map(drop)
     }
 
-    /// Adds what the servers told. `lies` are those that this machine's clients caught.
+    /// Adds the servers' reports to `info`. `lies` counts the lies that this machine's clients caught, by server.
     pub fn account(&self, lies: &BTreeMap<ServerId, u64>, info: &mut RunInfo) {
         let disks = self.processes.iter().map(|process| (process.server, process.disk_bytes()));
         self.tally.lock().account(disks, lies, info);
@@ -84,7 +86,7 @@ impl Cluster {
         &self.wide_area
     }
 
-    /// So far, as this machine's servers saw it.
+    /// How many leaders have been replaced so far, as this machine's servers saw it.
     pub fn leaders_replaced(&self) -> usize {
         self.tally.lock().leaders_replaced()
     }
@@ -95,7 +97,7 @@ impl Cluster {
         self.processes.iter().map(move |process| (process.server, process.disk_bytes(), memory(process)))
     }
 
-    /// Returns when all have ended.
+    /// Kills every server, and returns when all have ended.
     pub async fn stop(mut self) -> Result<()> {
         try_join_all(self.processes.iter_mut().map(Process::kill)).await.map(drop)
     }

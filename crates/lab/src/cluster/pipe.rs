@@ -1,4 +1,4 @@
-//! What passes between the lab and a server process that it started, as lines of JSON over pipes.
+//! The messages between the lab and a server process that it started. They are lines of JSON over pipes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -9,7 +9,7 @@ use super::Usage;
 use crate::plan::PlannedFault;
 use crate::wan::ServerLinks;
 
-/// The first line to a server. A second gives `start_unix_us` if this one could not.
+/// The first line that a server reads. If `start_unix_us` is not fixed yet, a second line gives it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ServerSetup {
     pub folder: PathBuf,
@@ -18,18 +18,18 @@ pub(super) struct ServerSetup {
     pub queues: Option<PathBuf>,
     pub reach: ServerLinks,
     pub attacks: Vec<PlannedFault>,
-    /// Every server that mounts an attack of a kind that this one does, under whichever fault.
+    /// Every server that makes the same kind of attack as this server, under any of the faults.
     pub accomplices: BTreeSet<u32>,
     pub start_unix_us: Option<i64>,
     pub drop_page_cache_ms: Option<u64>,
     pub record_messages: bool,
 }
 
-/// From a server. Times are from the start of the measured run.
+/// A line from a server to the lab. Times are from the start of the measured run.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ServerReport {
     Listening,
-    /// It began a view. The time is Unix time, since the run's start may not be fixed yet.
+    /// The server entered a view. The time is Unix time, since the run's start may not be fixed yet.
     View {
         unix_us: i64,
         ring: u64,
@@ -37,7 +37,7 @@ pub(super) enum ServerReport {
         view: u64,
         leader: u32,
     },
-    /// It voted for the first time since it started.
+    /// The server voted in this ring for the first time since it started.
     FirstVote {
         at: i64,
         ring: u64,
@@ -51,8 +51,8 @@ pub(super) struct Sample {
     pub at: i64,
     pub usage: Usage,
     pub save_content_bytes: u64,
-    /// By the index of the fault.
+    /// How often each attack acted, by the index of its fault.
     pub acted: BTreeMap<usize, u64>,
-    /// By the server that was caught.
+    /// How often this server caught another lying, by the liar's id.
     pub caught: BTreeMap<u32, u64>,
 }

@@ -1,4 +1,4 @@
-//! One server, seen from outside: started, paused, killed, and started again on a changed disk.
+//! Controls one server process from outside: starts, pauses and kills it, and starts it again on a changed disk.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -28,7 +28,7 @@ use crate::formats::workload::FaultKind;
 use crate::plan::{Plan, PlannedFault, PlannedServer};
 use crate::wan::{self, ServerLinks};
 
-/// For the threads of a paused process to come to rest.
+/// How long the threads of a paused process may take to stop.
 const SETTLING: Duration = Duration::from_millis(30);
 
 pub(super) struct Process {
@@ -78,7 +78,7 @@ impl Process {
         }
         self.folder.create(&server.identity(setup), voting.as_ref())?;
         self.folder.join(&self.plan.directory.founding, &config)?;
-        // So that the new folder itself outlives a power cut.
+        // The folders above are synced, so that the new folder survives a power cut.
         Ok(self
             .folder
             .path()
@@ -88,17 +88,17 @@ impl Process {
             .try_for_each(|above| File::open(above)?.sync_all())?)
     }
 
-    /// Returns when it is listening.
+    /// Starts the server, and returns when it is listening.
     pub async fn start(&mut self) -> Result<()> {
         self.spawn().await?.await.or_else(|_| bail!("{} did not start", self.server.name))
     }
 
-    /// The receiver hears when it is listening.
+    /// Starts the server. The receiver completes when the server is listening.
     async fn spawn(&mut self) -> Result<oneshot::Receiver<()>> {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", &self.server.name]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
-        // In a group of its own, so that the terminal's Ctrl-C reaches only the lab.
+        // The server gets its own process group, so that the terminal's Ctrl-C reaches only the lab.
         let child = command.process_group(0).kill_on_drop(true).spawn();
         let mut child = child.with_context(|| format!("cannot start {}", self.server.name))?;
         let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
@@ -129,7 +129,7 @@ impl Process {
         }
     }
 
-    /// If the process has died, its listener reports that.
+    /// Writes a line to the server. An error is ignored: if the process has died, its listener reports that.
     async fn write_line(&mut self, line: &impl serde::Serialize) {
         let line = serde_json::to_string(line).expect("a line for a server can be encoded") + "\n";
         if let Some(running) = &mut self.running {
@@ -152,7 +152,8 @@ impl Process {
         Ok(id.map_or(Ok(()), |id| kill_process(id, signal))?)
     }
 
-    /// If a fault will want it. The copy is what a crash at this moment would have left.
+    /// Copies the disk, if an `old_disk` fault will need the copy. The copy is what a crash at this moment would
+    /// leave.
     pub async fn keep_old_disk(&self) -> Result<()> {
         if self.faults().any(|fault| fault.kind == FaultKind::OldDisk) {
             self.signal(Signal::STOP)?;
@@ -184,7 +185,7 @@ impl Process {
         Ok(())
     }
 
-    /// Makes it as dead, paused or alive as the faults that hold at this time say.
+    /// Kills, pauses, resumes or starts the server, to match the faults that are in force at this time.
     async fn apply_faults_at(&mut self, time: i64) -> Result<()> {
         let holds = |kind| self.faults().any(|fault| fault.kind == kind && fault.holds_at(time));
         let (killed, paused) = (holds(FaultKind::Kill), holds(FaultKind::Pause));
@@ -198,7 +199,7 @@ impl Process {
         self.signal(if paused { Signal::STOP } else { Signal::CONT })
     }
 
-    /// As an operator stops it.
+    /// Stops the server with SIGTERM, as an operator would, and waits for it to exit.
     async fn terminate(&mut self) -> Result<()> {
         self.tally.lock().stopping.insert(self.server.id);
         [Signal::TERM, Signal::CONT].into_iter().try_for_each(|signal| self.signal(signal))?;
@@ -239,7 +240,8 @@ impl Process {
     }
 }
 
-/// It is aborted before the lab kills the process, so an end that it sees is the server's own, or was asked for.
+/// Passes a server's reports to the tally, and records a crash if the server ends without being asked to. The lab
+/// aborts this task before it kills a server, so a kill is not taken for a crash.
 async fn listen(
     server: &'static PlannedServer,
     log: PathBuf,
@@ -263,7 +265,7 @@ async fn listen(
     tally.lock().crashes.push(why);
 }
 
-/// Its panic, or else the end of its log.
+/// The server's panic message, or else the last line of its log.
 fn last_log_lines(log: &Path) -> String {
     let text = std::fs::read_to_string(log).unwrap_or_default();
     let lines: Vec<&str> = text.lines().collect();

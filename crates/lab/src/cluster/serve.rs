@@ -1,6 +1,6 @@
-//! One server process: the code of `keel serve`, with the wide area and the adversary hooked in.
+//! One server process: the code of `keel serve`, with the emulated network and the adversary hooked in.
 //!
-//! It never outlives the lab that started it, even if that is killed while this is paused.
+//! The process never outlives the lab that started it, even if the lab is killed while the process is paused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -27,17 +27,17 @@ use crate::wan::{self, Builtin, Queues};
 
 const SAMPLE_US: i64 = SECOND / 2;
 
-/// For a `slow_feed` or a `slow_relay` that names no delay.
+/// The delay of a `slow_feed` or a `slow_relay` fault that names none.
 const SLOW_FEED: Duration = Duration::from_secs(2);
 
-/// The lab's part of the process.
+/// What the lab adds to a server process: the attacks, and the counts that are reported to the lab.
 #[derive(Default)]
 struct Instrumentation {
     clock: Arc<OnceLock<Clock>>,
     adversary: Adversary,
     attacks: Vec<PlannedFault>,
     accomplices: BTreeSet<u32>,
-    /// By fault, with the count that was last told.
+    /// For each attack: its fault's index, its counter of actions, and the count that was last reported.
     tallies: Mutex<Vec<(usize, Tally, u64)>>,
     caught: Mutex<BTreeMap<u32, u64>>,
 }
@@ -89,7 +89,8 @@ pub fn command() -> Result<()> {
     Err(server.wait().into())
 }
 
-/// Begins once the run's start is known, so that the preload is not slowed.
+/// Evicts the server's data from the page cache at intervals. It begins once the run's start is known, so that the
+/// preload is not slowed.
 fn keep_dropping_pages(data: PathBuf, spacing: Duration, clock: Arc<OnceLock<Clock>>) {
     thread::spawn(move || {
         clock.wait();
@@ -155,7 +156,7 @@ impl Instrumentation {
         }
     }
 
-    /// Samples fall on the half seconds of the run's clock, so that none straddles its start.
+    /// Reports a sample on each half second of the run's clock, so that no sample straddles the run's start.
     fn keep_reporting(&self, metrics: &Metrics) {
         let clock = self.clock.wait();
         let usage = || {

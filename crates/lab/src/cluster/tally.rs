@@ -1,4 +1,4 @@
-//! Adds up what this machine's servers tell, for `run.json`.
+//! Adds up the reports of this machine's servers, for `run.json`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,16 +12,16 @@ use crate::plan::{Plan, PlannedFault, PlannedServer};
 pub(super) struct Tally {
     plan: &'static Plan,
     pub crashes: Vec<String>,
-    /// Those that have been asked to stop, and have not yet.
+    /// The servers that have been asked to stop, and have not yet stopped.
     pub stopping: BTreeSet<ServerId>,
     resources: BTreeMap<ServerId, Resources>,
     /// The bytes of saves' content that the servers sent, by second.
     content_sent: BTreeMap<i64, u64>,
-    /// By fault.
+    /// How often each attack acted, by the index of its fault.
     acted: BTreeMap<usize, u64>,
-    /// By the server that was caught.
+    /// How often each server was caught lying.
     caught: BTreeMap<u32, u64>,
-    /// By ring: its newest view, and who leads that.
+    /// Each ring's newest view, and that view's leader.
     views: BTreeMap<u64, (u64, u32)>,
     changes: Vec<Change>,
     rejoining: Vec<Rejoining>,
@@ -36,11 +36,11 @@ struct Change {
     to: u32,
 }
 
-/// A primary that was started again, on its way back to voting.
+/// A primary that was restarted, and its progress back to voting.
 struct Rejoining {
     server: &'static PlannedServer,
     started: i64,
-    /// The rings in which it has not voted since.
+    /// The rings in which it has not voted since the restart.
     absent: BTreeSet<u64>,
     last_joined: i64,
 }
@@ -136,7 +136,7 @@ impl Tally {
         self.changes.len()
     }
 
-    /// A server that mounts no attack should never be taken for a liar.
+    /// A remark for each server that made no attack, and yet was taken for a liar.
     fn false_alarms(&self, lies: &BTreeMap<ServerId, u64>) -> impl Iterator<Item = String> {
         let attacks = |server: &PlannedServer| {
             self.plan.faults.iter().any(|f| f.kind.is_attack() && f.takes(server.id))

@@ -1,4 +1,4 @@
-//! What a process has used.
+//! The CPU time, memory and network traffic that a process has used.
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ impl Usage {
         }
     }
 
-    /// Memory, threads and connections are the present figures.
+    /// The CPU time and the bytes sent since `earlier`. Memory, threads and connections keep their present values.
     pub fn since(self, earlier: Self) -> Self {
         Self { cpu_s: self.cpu_s - earlier.cpu_s, sent_bytes: self.sent_bytes - earlier.sent_bytes, ..self }
     }

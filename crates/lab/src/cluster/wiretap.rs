@@ -1,4 +1,4 @@
-//! Writes down every message that a server's machines are given, for a test of what servers can learn.
+//! Writes every message that a server's machines receive to a file, for a test of what servers can learn.
 
 use std::fs::File;
 use std::io::Write;
@@ -14,7 +14,7 @@ struct Tapped {
     log: Arc<File>,
 }
 
-/// Taps each machine, outside whatever `inner` puts around it.
+/// Wraps each machine in a recorder, outside any wrapper that `inner` adds.
 pub(super) fn wrap(log: File, inner: Option<Wrap>) -> Wrap {
     let log = Arc::new(log);
     Box::new(move |part, context, recovered, mut machine| {

@@ -1,4 +1,4 @@
-//! `keel-lab audit`: starts a run's servers again on their old folders, and reads everything back.
+//! `keel-lab audit`: starts a run's servers again on their old folders, and reads back every saved version.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -64,7 +64,8 @@ pub fn command(args: &Args) -> Result<()> {
     check::command(&check::Args { folders, clock_slack_ms, ..check::Args::default() })
 }
 
-/// Part of a history cannot be judged: it has reads of what others saved.
+/// Whether the folders hold the history of every user. A part of a history cannot be checked, since it has reads
+/// of what other users saved.
 fn has_every_user(plan: &Plan, folders: &[PathBuf]) -> Result<bool> {
     let machines =
         folders.iter().map(|folder| Ok(RunFolder::setup(folder)?.me)).collect::<Result<Vec<_>>>()?;

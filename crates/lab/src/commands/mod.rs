@@ -21,7 +21,8 @@ use crate::formats::workload::Workload;
 use crate::plan::{Node, Plan, Setup, Sharing, Wan};
 use crate::wan;
 
-/// Clear of the ports that `--hosts` uses, and of the ephemeral ones.
+/// The first port of a run on one machine. It is clear of the ports that `--hosts` uses, and of the ephemeral
+/// ones.
 const FIRST_LOCAL_PORT: u16 = 20_000;
 
 #[derive(Debug, clap::Args)]
@@ -40,7 +41,7 @@ struct ClusterArgs {
 }
 
 impl ClusterArgs {
-    /// For this machine alone.
+    /// The setup of a run on this machine alone.
     fn setup(&self) -> Result<Setup> {
         let topology = self.topology.as_deref().map_or_else(|| Ok(Topology::tidewater()), Topology::load)?;
         let workload = Workload::load(&self.files, &self.set, &topology)?;
@@ -58,7 +59,7 @@ impl ClusterArgs {
         })
     }
 
-    /// With no load, and one project `demo` whose home is at this site.
+    /// A setup with no load, and one project `demo` whose home is at this site.
     fn demo_setup(&self, site: &str) -> Result<Setup> {
         let mut setup = self.setup()?;
         let sites = setup.topology.sites.join(", ");
@@ -96,13 +97,13 @@ impl MachineArgs {
     }
 }
 
-/// All of 127/8 is this machine. An address made from the process id is one that no other lab has.
+/// A loopback address that no other lab uses, since it is made from the process id. All of 127/8 is loopback.
 fn own_loopback() -> String {
     let [_, high, middle, low] = std::process::id().to_be_bytes();
     format!("127.{}.{middle}.{low}", 128 | high)
 }
 
-/// With this as its home, `keel` is the owner of the first project. It holds `administrator.key` too.
+/// Creates a profile with which `keel` acts as the owner of the first project. It holds `administrator.key` too.
 fn owner_profile(plan: &Plan, folder: &RunFolder, site: usize) -> Result<Profile> {
     let owner = &plan.population.projects[0].owner;
     let profile = Profile::create(folder.profile(), &plan.directory.founding, owner, SiteId(site as u16))?;
@@ -111,7 +112,8 @@ fn owner_profile(plan: &Plan, folder: &RunFolder, site: usize) -> Result<Profile
     Ok(profile)
 }
 
-/// A `keel` that lies beside this program comes first on the command's path.
+/// A command that runs at this site with this profile. A `keel` in the same folder as this program comes first on
+/// the command's `PATH`.
 fn as_user(profile: &Path, site: usize, words: &[String]) -> Result<Command> {
     let beside = env::current_exe()?.parent().map(Path::to_owned);
     let path = env::var_os("PATH").unwrap_or_default();
@@ -125,7 +127,7 @@ fn as_user(profile: &Path, site: usize, words: &[String]) -> Result<Command> {
     Ok(command)
 }
 
-/// Runs `work` on this thread. A signal drops it, which ends its servers and removes its namespaces.
+/// Runs `work` on this thread. SIGINT or SIGTERM drops it, which ends its servers and removes its namespaces.
 fn until_signal<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     keel_server::raise_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -18,7 +18,7 @@ use crate::load::{Load, audit, balancing, barrier, flood, preload, saved};
 use crate::plan::{Plan, Setup, Sharing, Wan};
 use crate::{check, cores, report, wan};
 
-/// Between fixing the start and the first operation.
+/// The time between fixing the run's start and the first operation.
 const LEAD_US: i64 = SECOND / 2;
 
 /// With an agreed start, the preload must be over this long before the warm-up.
@@ -60,13 +60,13 @@ pub struct Args {
     command: Vec<String>,
 }
 
-/// How this machine comes to the run.
+/// The state in which this machine enters the run.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum StartMode {
     First,
-    /// It has been in this very run before, as when it comes back from a power cut.
+    /// The machine has been in this run before and has its folders, as after a power cut.
     OldFolders,
-    /// It takes the place of a machine of servers that was lost.
+    /// The machine replaces a lost machine that ran only servers.
     EmptyFolders,
 }
 
@@ -122,7 +122,8 @@ fn start_mode(plan: &Plan, out: &Path) -> Result<StartMode> {
     Ok(if begun { StartMode::EmptyFolders } else { StartMode::First })
 }
 
-/// Gives the reasons why the run is void, as far as this machine knows.
+/// Runs this machine's servers, load and audit. Returns the reasons why the run is void, as far as this machine
+/// knows.
 async fn run_on_this_machine(
     plan: &'static Plan,
     folder: &RunFolder,
@@ -170,7 +171,8 @@ async fn run_on_this_machine(
     (info.echoes, info.probes, info.lateness_us) = (echoes, findings.probes, findings.lateness_us);
     info.resources.extend(findings.resources);
     info.content_sent = findings.content_sent;
-    // A long audit may be cut short, and made later by `keel-lab audit`.
+    // `run.json` is written before the audit too, since a long audit may be cut short and made later by `keel-lab
+    // audit`.
     let mut so_far = info.clone();
     cluster.account(&findings.lies, &mut so_far);
     so_far.write(folder.root())?;
@@ -211,7 +213,8 @@ async fn prepare(plan: &'static Plan, folder: &RunFolder, cluster: &mut Cluster)
     cluster.keep_old_disks().await
 }
 
-/// How and when the command ended, if there is one.
+/// Runs the user's command beside the load, if there is one. Returns its exit status and the time at which it
+/// ended.
 async fn run_user_command(
     plan: &Plan,
     folder: &RunFolder,

@@ -17,7 +17,7 @@ use crate::load::preload;
 use crate::plan::Plan;
 use crate::wan;
 
-/// Before and after 0 s, so that the faults which begin then are in force when the command starts.
+/// The margin before and after 0 s, so that the faults which begin at 0 s are in force when the command starts.
 const LEAD_US: i64 = SECOND / 10;
 
 #[derive(Debug, clap::Args)]
@@ -35,14 +35,14 @@ pub struct Args {
     command: Vec<String>,
 }
 
-/// Gives the command's own exit code.
+/// Returns the exit code of the user's command.
 pub fn command(args: &Args) -> Result<ExitCode> {
     let plan = Plan::of(args.cluster.demo_setup(&args.site)?)?;
     let site = plan.population.projects[0].home;
     let temporary = tempfile::Builder::new().prefix("keel-lab-").tempdir()?;
     let folder = RunFolder::create(args.out.as_deref().unwrap_or(temporary.path()), &plan.setup)?;
     let status = until_signal(host(plan, &folder, site, &args.command))?;
-    // As a shell tells of a signal.
+    // A signal is reported as a shell reports it.
     Ok(ExitCode::from(status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) as u8))
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 
-/// A key, and why its value will not do.
+/// A key of a TOML file, and why its value is invalid.
 #[derive(Debug)]
 pub(super) struct InvalidKey {
     pub key: String,

@@ -13,7 +13,7 @@ pub struct Host {
     pub name: String,
     /// An IP address or a host name, with no port.
     pub address: String,
-    /// Its place in the topology.
+    /// The index of the machine's site in the topology.
     pub site: usize,
     pub role: HostRole,
 }
@@ -37,7 +37,7 @@ pub fn load(file: &Path, topology: &Topology) -> Result<Vec<Host>> {
     parse(&file.display().to_string(), &document::read(file)?, topology)
 }
 
-/// Fields are parted by spaces or commas, and `#` starts a comment.
+/// Parses a hosts file. Fields are separated by spaces or commas, and `#` starts a comment.
 pub fn parse(name: &str, text: &str, topology: &Topology) -> Result<Vec<Host>> {
     let mut hosts: Vec<Host> = Vec::new();
     for (number, line) in (1..).zip(text.lines()) {

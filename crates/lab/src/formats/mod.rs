@@ -1,4 +1,4 @@
-//! The files that the lab reads and writes. Other tools use them too: add keys freely, and rename none.
+//! The formats of the files that the lab reads and writes. Other tools use them too, so add keys but rename none.
 
 pub mod history;
 pub mod hosts;

@@ -1,4 +1,5 @@
-//! The two halves of a measurement of spread, which may be made on different machines.
+//! Measures spread: the time from a save until another site can read it. The save and the read may be made on
+//! different machines, so each is recorded as a probe of its own, and they are joined afterwards.
 
 use std::collections::HashMap;
 
@@ -8,7 +9,7 @@ use super::run_info::Spread;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
-    /// The save's place in the schedule.
+    /// The serial number of the save in the schedule.
     pub save: u64,
     pub site: String,
     pub sighting: ProbeEvent,
@@ -21,7 +22,7 @@ pub enum ProbeEvent {
         at_us: i64,
         version: u64,
     },
-    /// The first plain read to return something new.
+    /// The first plain read that returned a recent version.
     Read {
         at_us: i64,
         version: u64,
@@ -32,7 +33,8 @@ pub enum ProbeEvent {
     },
 }
 
-/// A reader who met an earlier save, or gave up before this one ended, has measured nothing.
+/// Pairs each read with its save. A read that returned an earlier version, or gave up before the save ended, is
+/// left out.
 pub fn join(probes: &[Probe]) -> Vec<Spread> {
     let is_save = |probe: &&Probe| matches!(probe.sighting, ProbeEvent::Saved { .. });
     let saves: HashMap<u64, &Probe> =

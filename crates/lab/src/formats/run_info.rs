@@ -29,13 +29,13 @@ pub struct RunInfo {
     /// `builtin`, `packets`, `netem` or `none`.
     pub wan: String,
     pub workload: Option<Workload>,
-    /// With `delay_scale` applied.
+    /// The topology, with `delay_scale` applied.
     pub topology: Option<Topology>,
     pub echoes: Vec<Echo>,
-    /// Under `--wan packets`.
+    /// What the shaper did, under `--wan packets`.
     pub shaping: Option<Shaping>,
     pub faults: Vec<BoundFault>,
-    /// Those of the preload and the warm-up too, at negative times.
+    /// It includes the changes during the preload and the warm-up, which have negative times.
     pub leader_changes: Vec<LeaderChange>,
     pub content_sent: Vec<ContentSent>,
     pub resources: Vec<Resources>,
@@ -43,30 +43,31 @@ pub struct RunInfo {
     /// If it is empty, the report takes `start_us - due_us` from the history.
     pub lateness_us: Vec<i64>,
     pub spread: Vec<Spread>,
-    /// Halves of `spread`, which [`RunInfo::read_all`] joins.
+    /// The saves and reads from which [`RunInfo::read_all`] computes `spread`.
     pub probes: Vec<Probe>,
-    /// If the workload has a `[balance]` table.
+    /// Present if the workload has a `[balance]` table.
     pub balancing: Option<Balancing>,
     /// What else the reader should know, such as a recovery before the audit.
     pub remarks: Vec<String>,
-    /// Why the run proves nothing. The report adds faults that met no server, and attacks that never acted.
+    /// The reasons why the run proves nothing. The report adds faults that matched no server, and attacks that
+    /// never acted.
     pub void: Vec<String>,
 }
 
 /// What automatic balancing did, up to the audit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Balancing {
-    /// Whether the catalog had stopped deciding by then, with no seat left on a dead server.
+    /// Whether the catalog had stopped making decisions by then, with no seat left on a dead server.
     pub is_settled: bool,
     pub decided: Vec<Decided>,
     pub rings: Vec<FinalRing>,
 }
 
-/// One decision of the catalog's.
+/// One decision of the catalog, such as a split or a move.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decided {
     pub at_us: i64,
-    /// When the catalog learnt that it was done, or abandoned it.
+    /// When the catalog learnt that the change was done, or abandoned it.
     pub ended_us: Option<i64>,
     pub ring: String,
     pub what: String,
@@ -92,9 +93,9 @@ pub struct Echo {
 /// What the shaper of `--wan packets` did during the measured run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Shaping {
-    /// Those that it delivered.
+    /// The number of packets that it delivered.
     pub packets: u64,
-    /// How much later than their links demand.
+    /// How much later the packets were delivered than their links required.
     pub late_p50_ms: f64,
     pub late_p99_ms: f64,
     pub late_max_ms: f64,
@@ -105,22 +106,22 @@ pub struct Shaping {
 /// What one direction of a link did with its packets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkCounters {
-    /// Those that it sent, and their bytes with IP headers.
+    /// The packets that the link sent. `bytes` is their size with IP headers.
     pub packets: u64,
     pub bytes: u64,
-    /// Of those that it sent. Random loss between two sites is put down to the sender's site.
+    /// How many of the packets sent were lost. Random loss between two sites is counted at the sender's site.
     pub lost: u64,
-    /// Those that found its queue full.
+    /// The packets that were dropped because the link's queue was full.
     pub dropped: u64,
 }
 
-/// A `[[fault]]` as it happened to this machine's servers. The report adds up those with one index.
+/// A `[[fault]]` as it happened to this machine's servers. The report adds up all machines' records of one fault.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BoundFault {
     pub index: usize,
     pub kind: FaultKind,
     pub servers: Vec<String>,
-    /// Set if it took a whole site. The users of a killed site are excused their unanswered operations.
+    /// Set if the fault hit a whole site. The unanswered operations of a killed site's users are not counted.
     pub site: Option<String>,
     pub at_us: i64,
     pub until_us: Option<i64>,
@@ -130,7 +131,7 @@ pub struct BoundFault {
     pub caught: u64,
 }
 
-/// The report counts each view of a ring once, however many members saw it.
+/// A change of leader. The report counts each view of a ring once, however many members saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeaderChange {
     pub at_us: i64,
@@ -159,7 +160,7 @@ pub struct Resources {
     pub peak_memory_bytes: u64,
     pub peak_threads: u64,
     pub peak_connections: u64,
-    /// The size of its folder at the end.
+    /// The size of the server's data folder at the end.
     pub disk_bytes: u64,
     pub sent_bytes: u64,
 }
@@ -170,7 +171,7 @@ pub struct Spread {
     pub saved_us: i64,
     pub from: String,
     pub to: String,
-    /// `None` if it never did.
+    /// `None` if no read returned it before the reader gave up.
     pub after_us: Option<i64>,
 }
 
@@ -190,7 +191,7 @@ impl Balancing {
 }
 
 impl Shaping {
-    /// Says so, if the links were worse than the workload asked for.
+    /// A description of the shaper's lateness, if that made the links worse than the workload asked for.
     pub fn fell_behind(&self) -> Option<String> {
         (self.late_p99_ms > SHAPER_GRACE_MS).then(|| {
             format!(
@@ -212,7 +213,7 @@ impl fmt::Display for Shaping {
 }
 
 impl RunInfo {
-    /// `None` for a folder that holds a bare history.
+    /// Reads a folder's `run.json`. `None` if the folder has none.
     pub fn read(folder: &Path) -> Result<Option<Self>> {
         let file = folder.join(FILE);
         let info = match fs::read(&file) {
@@ -222,7 +223,7 @@ impl RunInfo {
         info.map(Some).with_context(|| format!("cannot read {}", file.display()))
     }
 
-    /// What all the machines of a run know, together.
+    /// Reads and merges the `run.json` of every machine of a run.
     pub fn read_all(folders: &[PathBuf]) -> Result<Self> {
         let parts = folders.iter().filter_map(|folder| Self::read(folder).transpose());
         let mut all = parts.collect::<Result<Vec<_>>>()?.into_iter().reduce(Self::with).unwrap_or_default();
@@ -259,7 +260,7 @@ impl RunInfo {
     pub fn write(&self, folder: &Path) -> Result<()> {
         let file = folder.join(FILE);
         let (draft, bytes) = (file.with_extension("json.draft"), serde_json::to_vec(self)?);
-        // Whole or not at all, since an audit after a power cut needs it.
+        // The file is replaced atomically, since an audit after a power cut needs it.
         let replace = || {
             fs::write(&draft, bytes)?;
             fs::File::open(&draft)?.sync_all()?;

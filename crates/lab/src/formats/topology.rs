@@ -1,6 +1,6 @@
-//! Sites, the round trips between them, and what the network alone makes an operation wait.
+//! Sites, the round trips between them, and the time that an operation needs for its messages alone.
 //!
-//! The arithmetic is that of `lab/floor.py`. A site is known by its place in the file.
+//! The arithmetic is that of `lab/floor.py`. A site is identified by its index in the file.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -65,7 +65,7 @@ impl Topology {
         Ok(Self { round_trips_ms: sites.iter().map(row).collect::<Result<_, _>>()?, sites })
     }
 
-    /// With a workload's `delay_scale` applied.
+    /// Multiplies every round trip by a workload's `delay_scale`.
     pub fn scaled(mut self, delay_scale: f64) -> Self {
         self.round_trips_ms.iter_mut().flatten().for_each(|ms| *ms *= delay_scale);
         self
@@ -75,7 +75,7 @@ impl Topology {
         self.sites.iter().position(|site| site == name)
     }
 
-    /// One way.
+    /// The one-way delay between two sites.
     pub fn delay_ms(&self, a: usize, b: usize) -> f64 {
         self.round_trips_ms[a][b] / 2.0
     }
@@ -89,14 +89,15 @@ impl Topology {
         sites
     }
 
-    /// One round trip to the client's (2f+1)th nearest member. No protocol beats it.
+    /// One round trip to the client's (2f+1)th nearest member. No protocol can be faster.
     pub fn limit_ms(&self, client: usize, home: usize, f: usize) -> f64 {
         let ring = self.ring(home, f);
         let asked: Vec<f64> = ring.iter().map(|member| self.delay_ms(client, *member)).collect();
         self.heard(&ring, &asked, client, f)
     }
 
-    /// To the leader, propose, prepare, and the commit votes straight to the client.
+    /// The time that a save needs for its messages: to the leader, the proposal, the prepare votes, and the commit
+    /// votes straight to the client.
     pub fn path_ms(&self, client: usize, home: usize, f: usize) -> f64 {
         let ring = self.ring(home, f);
         let proposed: Vec<f64> =

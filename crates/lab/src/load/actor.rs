@@ -1,7 +1,8 @@
-//! One client of the history. It carries out an operation, checks the answer, and fills in its line.
+//! One client of the load. It carries out an operation, checks the answer, and records a line of the history.
 //!
-//! A line reads `unknown` or `failed` until an answer comes, and is written when it is dropped. So an
-//! operation that is cut short, by its deadline or by the death of its site, is recorded truly.
+//! An operation's outcome is `unknown` or `failed` until an answer comes, and its line is written when it is
+//! dropped. So an operation that is cut short, by its deadline or because its site is killed, is recorded
+//! correctly.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -23,14 +24,15 @@ const BYTES_PER_US: u64 = 5;
 
 const PAGE_NAMES: u32 = 100;
 
-/// What sort of client, for the sake of a number that no other client of the run has.
+/// The role of a client. It is part of the client's number in the history, which must be unique in the run.
 #[derive(Clone, Copy)]
 pub(super) enum ClientKind {
     User,
     Preloader,
     Watcher,
     Auditor,
-    /// A user's program for the closed streams, which does not know what the user has seen elsewhere.
+    /// A user's second client, for the closed-loop streams. It does not know what the user's first client has
+    /// seen.
     Copier,
 }
 
@@ -42,7 +44,7 @@ pub(super) struct Actor {
     pub site: usize,
 }
 
-/// When and why an operation is made.
+/// When an operation was due, and the phase and stream that it belongs to.
 #[derive(Clone, Copy)]
 pub(super) struct OperationContext {
     pub clock: Clock,
@@ -51,7 +53,7 @@ pub(super) struct OperationContext {
     pub due: i64,
 }
 
-/// One operation under way.
+/// An operation that is under way. Dropping it writes its line to the history.
 pub(super) struct OpenOperation<'a> {
     pub record: Record<'static>,
     actor: &'a Actor,
@@ -63,7 +65,8 @@ pub(super) struct OpenOperation<'a> {
 }
 
 impl ClientKind {
-    /// `restart_count` counts the earlier histories of its kind. In the first, users have their own numbers.
+    /// A client's number in the history. `restart_count` is the number of earlier histories of this kind on this
+    /// machine. In the first history, a user's client has the user's own number.
     pub fn number(self, plan: &Plan, restart_count: usize, index: usize) -> i64 {
         let machine = if matches!(self, Self::Auditor) { plan.setup.me } else { 0 };
         (((restart_count * plan.setup.hosts.len() + machine) * 10 + self as usize) * 100_000_000 + index)
@@ -72,7 +75,8 @@ impl ClientKind {
 }
 
 impl Actor {
-    /// `bytes` is how much content it is expected to move.
+    /// Begins to record an operation. `bytes` is how much content it is expected to move, which extends its
+    /// deadline.
     pub fn begin(&self, op: Op, file: FileId, bytes: u64, context: OperationContext) -> OpenOperation<'_> {
         let (plan, OperationContext { clock, phase, stream, due }) = (self.plan, context);
         let (project, path) = (&plan.population.projects[file.project as usize], file.path());
@@ -115,7 +119,7 @@ impl OpenOperation<'_> {
         let bytes = generator.bytes();
         self.note_bytes(&bytes);
         self.record.if_version = if_version;
-        // Large content goes ahead of its request, which then may never be signed.
+        // Large content is uploaded before its request is signed, so the request may never get an id.
         self.record.request = Some(format!("unsigned-{serial}").into());
         let condition = if_version.map(VersionNumber).map_or(Condition::Always, Condition::Version);
         let prepared = self.user().prepare_save(&self.key, bytes, condition, generator.metadata()).await;
@@ -157,7 +161,7 @@ impl OpenOperation<'_> {
         };
     }
 
-    /// Without a range, the whole file.
+    /// Reads the version `asked` or else the latest, and the `range` or else the whole file.
     pub async fn read(
         &mut self,
         asked: Option<u64>,
@@ -182,7 +186,7 @@ impl OpenOperation<'_> {
         Some(file)
     }
 
-    /// One page, from this file's name on. The checker judges it against the updates.
+    /// Lists one page, starting at this file's name. The checker compares the page with the updates.
     pub async fn list(&mut self) {
         let everything = Key::new(self.key.project, "");
         let paging = Paging { limit: PAGE_NAMES, ..Paging::starting_at(&self.key.path) };
@@ -196,7 +200,7 @@ impl OpenOperation<'_> {
         (self.record.outcome, self.record.last_page) = (Outcome::Ok, Some(page.next.is_none()));
     }
 
-    /// Stamps the end, which is otherwise when the line is dropped.
+    /// Fixes the operation's end time and returns it. Otherwise the end is when the operation is dropped.
     pub fn end(&mut self) -> i64 {
         *self.end.get_or_insert_with(|| self.clock.now())
     }
@@ -206,7 +210,8 @@ impl OpenOperation<'_> {
         self.patience += READ_DEADLINE;
     }
 
-    /// With what is left of the deadline, which runs from the start of the operation or of its retry.
+    /// The user, with the time that is left until the deadline. That runs from the start of the operation or of
+    /// its retry.
     fn user(&self) -> User {
         let waited = duration(self.clock.now() - self.record.start_us.max(self.record.due_us));
         self.actor.user.with_patience(self.patience.saturating_sub(waited))
@@ -218,7 +223,8 @@ impl OpenOperation<'_> {
     }
 
     fn ok_or_record_error<T>(&mut self, result: Result<T, Error>) -> Option<T> {
-        // The line names the request already. Without it, like errors read alike and can be counted.
+        // The history's line names the request already. Leaving it out of the error lets the report count equal
+        // errors.
         let describe = |error| match error {
             Error::Unknown { report, .. } => report.to_string(),
             error => error.to_string(),

@@ -1,7 +1,7 @@
-//! The closing audit: new clients read back, fresh, every version that was reported saved.
+//! The closing audit: new clients read back, with fresh reads, every version that was reported saved.
 //!
-//! Each project is read from the live site nearest its home, so that the audit takes seconds. A project
-//! with very many versions is read from all live sites, since one secondary would take many minutes.
+//! Each project is read from the live site nearest its home, so that the audit takes seconds. A project with very
+//! many versions is read from all live sites, since one secondary would take many minutes.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -29,7 +29,8 @@ const AUDITORS_PER_SITE: usize = 4;
 const NEIGHBOURS: usize = 64;
 const MANY_VERSIONS: usize = 1_000_000;
 
-/// The reads that one auditor has in flight, and the units of content that all of a machine's have.
+/// How many reads one auditor has in flight. `MACHINE_WINDOW` limits the content in flight for all of a machine's
+/// auditors, in units of `WINDOW_UNIT_BYTES`.
 const AUDITOR_WINDOW: usize = 512;
 const MACHINE_WINDOW: u64 = 8192;
 const WINDOW_UNIT_BYTES: u64 = 64 * 1024;
@@ -37,7 +38,7 @@ const WINDOW_UNIT_BYTES: u64 = 64 * 1024;
 /// A read that fails is tried again: the audit asks whether a version exists, and not how soon it comes.
 const ATTEMPTS: usize = 3;
 
-/// An auditor who has had no answer for this long records the rest as failed, and does not try them.
+/// An auditor that has had no answer for this long records its remaining reads as failed, without trying them.
 const GIVE_UP_AFTER_US: i64 = 45 * SECOND;
 
 struct Auditor {
@@ -49,7 +50,7 @@ struct Auditor {
     clock: Clock,
 }
 
-/// What became of an audit, besides its lines in the history.
+/// The result of an audit, besides its lines in the history.
 pub struct Audited {
     /// How many audits this folder had before.
     pub round: usize,
@@ -91,7 +92,7 @@ pub async fn run(
     Ok(Audited { round, remarks })
 }
 
-/// Where each project is read from.
+/// For each project, the sites that it is read from.
 fn sites_of_projects(plan: &Plan, saved: &[Saved]) -> Result<Vec<Vec<usize>>> {
     let mut versions = vec![0; plan.population.projects.len()];
     saved.iter().for_each(|version| versions[version.file.project as usize] += 1);
@@ -103,7 +104,7 @@ fn sites_of_projects(plan: &Plan, saved: &[Saved]) -> Result<Vec<Vec<usize>>> {
     plan.population.projects.iter().zip(versions).map(sites).collect()
 }
 
-/// One of this machine's own, if any of those is live.
+/// The live site nearest to `near`. Sites that have users on this machine come first.
 pub(super) fn live_site(plan: &Plan, near: usize) -> Result<usize> {
     let is_local = |site| plan.local_labs().any(|lab| plan.population.labs[lab].site == site);
     let by_distance = plan.setup.topology.ring(near, plan.setup.sites());

@@ -1,5 +1,5 @@
-//! The lab's part in automatic balancing: it signs the policy before the run, and records afterwards what came of it.
-//! In between it does nothing, so every split and move is the cluster's own.
+//! The lab's part in automatic balancing: it signs the policy before the run, and records the decisions
+//! afterwards. In between it does nothing, so every split and move is the cluster's own.
 
 use std::time::{Duration, Instant};
 
@@ -21,10 +21,10 @@ use crate::wan::at_site;
 /// The longest that the lab waits after the load for the moves to end.
 const SETTLING: Duration = Duration::from_secs(120);
 
-/// The catalog has decided all that it will once it has been idle for this many periods.
+/// The catalog counts as settled once it has been idle for this many periods.
 const QUIET_PERIODS: u32 = 4;
 
-/// Of a run's machines, the one with the first lab does this.
+/// The policy to sign and the site to act from, if the workload balances and this machine runs the first lab.
 fn policy_and_site(plan: &Plan) -> Option<(Limits, usize)> {
     let limits = plan.setup.workload.balance?.limits();
     plan.local_labs().find(|lab| *lab == 0).map(|lab| (limits, plan.population.labs[lab].site))
@@ -46,7 +46,7 @@ pub async fn sign_policy(plan: &'static Plan) -> Result<()> {
     at_site(plan, site, sign).await.context("cannot publish the policy for balancing")
 }
 
-/// Waits until the cluster has settled, or for [`SETTLING`].
+/// Waits until the cluster has settled, or for [`SETTLING`], and then reads what the catalog decided.
 pub async fn outcome(plan: &'static Plan, clock: Clock) -> Result<Option<Balancing>> {
     let Some((limits, site)) = policy_and_site(plan) else { return Ok(None) };
     let site = audit::live_site(plan, site)?;
@@ -82,7 +82,7 @@ async fn settle(operator: &Operator<Remote>, limits: Limits) -> Result<(Survey, 
     }
 }
 
-/// Every decision about one ring, each as it stands now.
+/// Every decision about one ring, each with its latest status.
 async fn history(operator: &Operator<Remote>, latest: &Decision, clock: Clock) -> Result<Vec<Decided>> {
     let (ring, since_start) = (latest.change.ring(), |time: Time| time.0.cast_signed() - clock.start_unix_us);
     let (mut decided, mut before) = (Vec::<Decided>::new(), None);

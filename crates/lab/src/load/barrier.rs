@@ -1,7 +1,7 @@
-//! How a machine knows what the others have done, such as finishing their audits, so that its servers may stop.
+//! Lets the machines of a run wait for each other, so that none stops its servers while another still audits.
 //!
-//! No machine talks to another. Each saves notes in a project kept for this, and all of them read that
-//! project, which is no part of the history.
+//! The machines never talk directly. Each saves notes in a project kept for this purpose, and all of them read
+//! that project. It is not part of the history.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,10 +18,10 @@ use crate::wan::at_site;
 
 const GAP: Duration = Duration::from_millis(500);
 
-/// For the other machines to read the last name too.
+/// How long a machine keeps its servers up after it has read the last note, so that the others can read it too.
 pub const FINAL_WAIT: Duration = Duration::from_secs(3);
 
-/// Named numbers. Posting and reading go on until they succeed.
+/// The notes, each a name with a number. Posting and reading retry until they succeed.
 pub struct Notes {
     user: User,
     project: ProjectId,
@@ -53,7 +53,7 @@ impl Notes {
     }
 }
 
-/// The machine of the first lab does it. Any other does nothing.
+/// Creates the project for the notes, if this machine runs the first lab.
 pub async fn create(plan: &'static Plan) -> Result<()> {
     let lab = plan.population.labs[0];
     if lab.machine == plan.setup.me {
@@ -65,7 +65,8 @@ pub async fn create(plan: &'static Plan) -> Result<()> {
     Ok(())
 }
 
-/// Answers the roll of this round, and waits for the others' answers, for at most `patience`.
+/// Posts that this machine has finished this round of the audit, and waits at most `patience` for the other
+/// machines.
 pub async fn wait_for_audits(plan: &'static Plan, round: usize, patience: Duration) -> Result<()> {
     if plan.setup.hosts.len() == 1 {
         return Ok(());

@@ -20,13 +20,13 @@ pub struct ContentGenerator {
 }
 
 impl ContentGenerator {
-    /// The preload's serial is 0.
+    /// The generator for the save with this serial number. The preload's saves have the serial number 0.
     pub fn new(seed: u64, file: FileId, serial: u64, size: u64) -> Self {
         let parts = [file.project.into(), file.number.into(), serial, size];
         Self { key: parts.into_iter().fold(seed, |key, part: u64| mix(mix(key) ^ part)), serial, size }
     }
 
-    /// `None` for a delete, and for a version that the load did not make.
+    /// The generator that made this version. `None` for a delete, and for a version that the load did not make.
     pub fn of(seed: u64, file: FileId, version: &Version) -> Option<Self> {
         let serial = u64::from_le_bytes(version.metadata.get(LABEL)?[..].try_into().ok()?);
         Some(Self::new(seed, file, serial, version.content?.size))
@@ -64,7 +64,7 @@ impl ContentGenerator {
     }
 }
 
-/// SplitMix64's finaliser, which makes a generator that can seek.
+/// SplitMix64's finaliser. With it any word of the stream can be computed directly.
 fn mix(word: u64) -> u64 {
     let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

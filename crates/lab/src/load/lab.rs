@@ -1,7 +1,7 @@
-//! One lab's users, at work on their share of the schedule.
+//! Runs the jobs of one research lab's users. Here a lab is a group of users at one site who share a client.
 //!
-//! The loop is open: each job starts when it is due, as a task of its own, whatever became of the others.
-//! Only a stream with `in_flight` is closed: it leaves out the jobs that find it full.
+//! The load is open-loop: each job starts when it is due, as a task of its own, whatever became of the others.
+//! Only a stream with `in_flight` is closed-loop: it skips a job if that many are already open.
 
 use std::sync::Arc;
 
@@ -31,8 +31,8 @@ const LATENESS_SAMPLE: u64 = 8;
 const WATCH_GAP_US: i64 = 5_000;
 const LONGEST_WATCH_US: i64 = 10 * SECOND;
 
-/// A lab's closed streams get a thread and connections of their own, as a bulk copy would, so that they
-/// slow the lab's other users only through the cluster.
+/// Which of a lab's two threads runs a stream. Closed-loop streams get a thread and connections of their own, as a
+/// bulk copy would, so that they slow the lab's other users only through the cluster.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Loop {
     Open,
@@ -41,13 +41,14 @@ pub(super) enum Loop {
 
 pub(super) enum Assignment {
     Do(Job),
-    /// Read the file, from this time on, until the save shows.
+    /// Read the file repeatedly, from this time on, until the save is visible.
     Watch {
         save: Job,
         from: i64,
     },
 }
 
+/// The assignments that are due in one slice of time.
 pub(super) struct Batch {
     pub clock: Clock,
     pub assignments: Vec<Assignment>,
@@ -56,11 +57,11 @@ pub(super) struct Batch {
 pub(super) struct Lab {
     plan: &'static Plan,
     site: usize,
-    /// The one that its users share comes first.
+    /// The lab's clients. The first is shared by its users, unless each user has its own.
     clients: Vec<Client>,
-    /// In the order of their numbers.
+    /// The lab's users, in the order of their numbers.
     users: Vec<Actor>,
-    /// By stream: how many more operations may be open.
+    /// For each closed-loop stream, how many more operations may be open.
     room: Vec<Option<Semaphore>>,
     writer: RecordWriter,
     restart_count: usize,
@@ -122,7 +123,8 @@ impl Lab {
             for assignment in assignments {
                 sleep_until(clock.instant(assignment.job().due)).await;
                 let heavy = assignment.job().bytes > HEAVY_BYTES;
-                // Boxed, or its kilobytes are copied at each stage of a task, and kept until it is joined.
+                // The future is several kilobytes. Unboxed, it would be copied at each stage of a task, and kept
+                // until it is joined.
                 let task = Box::pin(Arc::clone(&lab).while_alive(assignment, clock));
                 if heavy {
                     tasks.spawn_blocking(move || Handle::current().block_on(task));
@@ -142,7 +144,7 @@ impl Lab {
         findings
     }
 
-    /// The death of the site cuts the duty short.
+    /// Carries out the assignment, and abandons it if the site is killed.
     async fn while_alive(self: Arc<Self>, assignment: Assignment, clock: Clock) {
         let death =
             self.plan.site_kills(self.site).map(|kill| kill.at).filter(|at| *at > assignment.job().due).min();
@@ -195,7 +197,8 @@ impl Lab {
         }
     }
 
-    /// Each watch is a new user, so that nothing it has seen makes a secondary hold its reads back.
+    /// Reads until a save is visible. Each watch is a new user, so that no earlier read makes a secondary delay
+    /// its answers.
     async fn watch(&self, save: &Job, from: i64, clock: Clock) {
         let (plan, site) = (self.plan, self.site);
         let user = self.clients[0].user(plan.population.projects[save.file.project as usize].owner.clone());

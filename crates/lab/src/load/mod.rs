@@ -1,8 +1,8 @@
 //! The clients' side of a run, all of it through the real client library.
 //!
-//! [`preload`] sets the projects up, [`Load`] plays the schedule, and [`audit`] reads everything back.
-//! Each lab has a thread, so no lock is shared between labs. Every operation goes through an `Actor`,
-//! which checks the answer and hands a line to the `Recorder`.
+//! [`preload`] sets the projects up, [`Load`] runs the schedule, and [`audit`] reads everything back. Each lab has
+//! a thread, so no lock is shared between labs. Every operation goes through an `Actor`, which checks the answer
+//! and hands a line to the `Recorder`.
 
 mod actor;
 pub mod audit;
@@ -40,11 +40,11 @@ use crate::formats::run_info::{ContentSent, Resources};
 use crate::plan::{Plan, Schedule, Sharing};
 use crate::wan::at_site;
 
-/// The labs are handed their jobs this far ahead, a slice at a time, and keep their own time.
+/// The labs get their jobs this far ahead, one slice of time at a time, and start each job when it is due.
 const LEAD_US: i64 = SECOND / 4;
 const SLICE_US: i64 = SECOND / 20;
 
-/// For each thread of this machine's labs.
+/// The channel to each thread of this machine's labs.
 type BatchSenders = BTreeMap<(usize, Loop), mpsc::UnboundedSender<Batch>>;
 
 /// This machine's labs, connected and waiting.
@@ -92,7 +92,7 @@ impl Load {
         Ok(Self { plan, schedule, recorder, batches, labs, meters })
     }
 
-    /// Returns when every operation has ended, and is in the history.
+    /// Runs the schedule, and returns when every operation has ended and is in the history.
     pub async fn play(self, clock: Clock) -> Result<Findings> {
         let Self { plan, schedule, recorder, batches, labs, meters } = self;
         let mut all = Findings::default();
@@ -126,7 +126,8 @@ fn lab_threads(plan: &Plan) -> impl Iterator<Item = (usize, Loop)> {
     plan.local_labs().map(|lab| (lab, Loop::Open)).chain(closed)
 }
 
-/// A machine that comes back in the middle of a run leaves out what is already past.
+/// Sends each job to its lab's thread shortly before it is due. A machine that restarts in the middle of a run
+/// skips the jobs that are already past.
 fn hand_out(plan: &Plan, mut schedule: Schedule, labs: &BatchSenders, clock: Clock) {
     let first = clock.now();
     let mut next = schedule.find(|job| job.due >= first);
@@ -158,7 +159,7 @@ struct ContentMeter<'a> {
 }
 
 impl ContentMeter<'_> {
-    /// Puts what was sent since the last reading down to this second.
+    /// Counts what was sent since the last reading as sent in this second.
     fn read(&mut self, second: i64) {
         let total = self.meters.iter().map(|meter| meter.save_content_sent()).sum();
         let by_clients = total - std::mem::replace(&mut self.counted, total);
@@ -186,7 +187,7 @@ async fn measure(plan: &Plan, content: &mut ContentMeter<'_>, clock: Clock) -> R
     total
 }
 
-/// A client that has seen nothing.
+/// A new client, which has seen nothing yet.
 pub fn new_client(plan: &Plan, site: usize) -> Client {
     Client::new(Arc::clone(&plan.directory), SiteId(site as u16), Verifier::default())
 }

@@ -1,4 +1,5 @@
-//! Before the run: each project is created, shared with its team and filled, from a lab at its home.
+//! The preload: before the run, a lab at each project's home creates the project, shares it with its team, and
+//! fills it.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter};
@@ -23,23 +24,26 @@ use crate::formats::history::{self, Op, Outcome, Phase};
 use crate::plan::{FileId, Plan, Project, preloaded_size};
 use crate::wan::at_site;
 
-/// The servers of other machines may start well after this one.
+/// The timeout for creating a project. It is long because the servers of other machines may start well after
+/// these.
 const SET_UP_PATIENCE: Duration = Duration::from_secs(55);
 
-/// So that a request stays well within its limit.
+/// How many users one request grants a right to. This many keep the request well within its size limit.
 pub(super) const GRANTS_PER_REQUEST: usize = 1000;
 
 /// A large project is filled by one client for each so many files, since one thread signs too slowly.
 const FILES_PER_CLIENT: u32 = 100_000;
 const MOST_CLIENTS: u32 = 6;
 
-/// The saves that a client has in flight in one project, and the units of content that all of a machine's have.
+/// How many saves a client has in flight in one project. `MACHINE_WINDOW` limits the content in flight for all of
+/// a machine's clients, in units of `WINDOW_UNIT_BYTES`.
 const PROJECT_WINDOW: usize = 256;
 const LARGE_PROJECT_WINDOW: usize = 512;
 const MACHINE_WINDOW: u64 = 3072;
 const WINDOW_UNIT_BYTES: u64 = 16 * 1024;
 
-/// The start of the run is not fixed yet, so the lines are written with Unix times, to be [`date`]d later.
+/// Runs the preload. The start of the run is not fixed yet, so the lines get Unix times, which [`date`] converts
+/// later.
 pub async fn run(plan: &'static Plan, folder: &RunFolder) -> Result<()> {
     let recorder = Recorder::start(&folder.undated_preload(), false)?;
     let window = Arc::new(Semaphore::new(MACHINE_WINDOW as usize));
@@ -72,7 +76,7 @@ pub async fn run(plan: &'static Plan, folder: &RunFolder) -> Result<()> {
     recorder.finish().await
 }
 
-/// Enrols its owner, who then founds it. Gives that owner.
+/// Enrols the project's owner, who then founds the project. Returns the owner.
 pub(super) async fn create(plan: &Plan, client: &Client, project: &Project) -> Result<User> {
     let owner = client.user(project.owner.clone());
     let (name, key, patient) = (project.name.clone(), owner.key(), owner.with_patience(SET_UP_PATIENCE));

@@ -1,4 +1,4 @@
-//! A line every few seconds, for whoever is watching. The report has the figures that count.
+//! Prints a line of progress every few seconds. The figures are rough, and the report has the exact ones.
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ pub(super) struct Progress {
     since: Option<Instant>,
     phase: Phase,
     now_us: i64,
-    /// The waits of what was answered.
+    /// The waits of the updates that were answered, in microseconds. `reads` has those of the reads.
     updates: Vec<i64>,
     reads: Vec<i64>,
     unanswered: u64,
@@ -35,7 +35,7 @@ impl Progress {
         }
     }
 
-    /// Takes what another has counted.
+    /// Moves the counts of `other` into this.
     pub fn absorb(&mut self, other: &mut Self) {
         let Some(since) = other.since.take() else { return };
         self.since.get_or_insert(since);

@@ -1,7 +1,7 @@
 //! Writes a history as it happens, on a thread of its own.
 //!
-//! An update also goes to a second file when it begins, and that file is removed at a clean end. If the
-//! lab dies, [`super::saved::mend`] finds there the updates that were open, which others may have read.
+//! An update is also written to a second file when it begins, and that file is removed at a clean end. If the lab
+//! dies, [`super::saved::mend`] uses the file to add the updates that were open, since they may have applied.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -18,11 +18,11 @@ use tokio::sync::oneshot;
 use super::progress::Progress;
 use crate::formats::history::Record;
 
-/// The writer looks for lines this often. It is never woken, which would cost the labs a system call.
+/// The writing thread polls for lines this often. It is never woken, since that would cost the labs a system call.
 const PAUSE: Duration = Duration::from_millis(20);
 const SYNC_GAP: Duration = Duration::from_secs(1);
 
-/// The second file's extension.
+/// The extension of the file of updates that have begun.
 pub(super) const BEGUN: &str = "begun";
 
 pub(super) struct Recorder {
@@ -30,14 +30,16 @@ pub(super) struct Recorder {
     done: oneshot::Receiver<Result<()>>,
 }
 
-/// Clones write on one sheet, so each thread should have a pen of its own.
+/// A handle for recording operations. Clones share one buffer and its lock, so each thread should get its own
+/// handle.
 #[derive(Clone)]
 pub(super) struct RecordWriter {
     buffer: Arc<Mutex<LineBuffer>>,
     _keeps_the_thread_alive: mpsc::Sender<Arc<Mutex<LineBuffer>>>,
 }
 
-/// Lines are made where their operations ran, so that no memory is allocated on one thread and freed on another.
+/// Lines that wait to be written. They are encoded on the thread that ran their operation, so that no memory is
+/// allocated on one thread and freed on another.
 #[derive(Default)]
 struct LineBuffer {
     begun: Vec<u8>,
@@ -71,14 +73,14 @@ impl Recorder {
         RecordWriter { buffer, _keeps_the_thread_alive: self.buffers.clone() }
     }
 
-    /// Returns when every pen is dropped and every line is on disk.
+    /// Returns when every [`RecordWriter`] has been dropped and every line is on disk.
     pub async fn finish(self) -> Result<()> {
         drop(self.buffers);
         self.done.await?
     }
 }
 
-/// If the writer has failed, [`Recorder::finish`] says so.
+/// These calls cannot fail. If writing to the file fails, [`Recorder::finish`] returns the error.
 impl RecordWriter {
     pub fn begun(&self, record: &Record) {
         write(record, &mut self.buffer.lock().begun);
@@ -118,7 +120,8 @@ impl HistoryFiles {
         }
     }
 
-    /// False once no more can come. Ends are taken first, so no end is ahead of a beginning that it saw.
+    /// Moves all buffered lines into `all`, and returns false once no more can come. Ended operations are taken
+    /// first, so that a read is never written before the beginning of the update that it saw.
     fn gather(&mut self, new_buffers: &mpsc::Receiver<Arc<Mutex<LineBuffer>>>, all: &mut LineBuffer) -> bool {
         let more = self.accept_new_buffers(new_buffers);
         for mut buffer in self.buffers.iter().map(|buffer| buffer.lock()) {
@@ -130,7 +133,7 @@ impl HistoryFiles {
         more
     }
 
-    /// False if every pen is gone.
+    /// Takes in the buffers of new writers. Returns false if every writer has been dropped.
     fn accept_new_buffers(&mut self, new_buffers: &mpsc::Receiver<Arc<Mutex<LineBuffer>>>) -> bool {
         loop {
             match new_buffers.try_recv() {

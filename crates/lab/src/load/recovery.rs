@@ -1,7 +1,7 @@
-//! Before the audit: rings that were left without a quorum are recovered, as `keel admin recover` does it.
+//! Before the audit, recovers the rings that were left without a quorum, as `keel admin recover` does.
 //!
-//! The lab plays an operator who knows what went wrong. It names as lost the primaries whose fault was
-//! never undone, and any others that do not answer.
+//! The lab acts as an operator who knows what went wrong. It names as lost the primaries whose fault was never
+//! undone, and any others that do not answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,10 +22,11 @@ use crate::wan::at_site;
 /// Long enough for servers that have just started to catch up and choose a leader.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// For the members that a recovery brings in to copy their rings.
+/// How long the new members of a recovered ring may take for their state transfer.
 const COPY_PATIENCE: Duration = Duration::from_secs(120);
 
-/// Gives remarks on what had to be done. Of several machines, one acts and the others wait.
+/// Recovers the rings that need it, and returns remarks on what was done. Of several machines, one acts and the
+/// others wait.
 pub(super) async fn ensure_quorums(plan: &'static Plan, site: usize) -> Result<Vec<String>> {
     let operator = plan.population.labs.iter().find(|lab| plan.survives(lab.site)).map(|lab| lab.machine);
     at_site(plan, site, move || async move {
@@ -43,7 +44,7 @@ pub(super) async fn ensure_quorums(plan: &'static Plan, site: usize) -> Result<V
     .await
 }
 
-/// A fresh read is answered exactly when its ring has a quorum.
+/// The rings that have no quorum. A fresh read is answered exactly when its ring has one.
 async fn without_quorum(plan: &Plan, site: usize, patience: Duration) -> Vec<RingId> {
     let client = new_client(plan, site);
     let rings: BTreeMap<RingId, &Project> = plan.population.projects.iter().map(|p| (p.ring, p)).collect();
@@ -72,7 +73,8 @@ async fn recover(plan: &Plan, site: usize) -> Vec<String> {
         planned.map_or_else(|error| failures.push(error), |plan| plans.push(plan));
     }
     let (administrators, mut recovered) = (vec![plan.setup.administrator()], Vec::new());
-    // What is still copying by then shows as a ring without a quorum, or as a failed audit.
+    // A ring that is still in state transfer at the timeout shows up as a ring without a quorum, or as a failed
+    // audit.
     let outcomes = timeout(COPY_PATIENCE, operator.recover(&administrators, &plans, |_| {})).await;
     for outcome in outcomes.unwrap_or(Ok(Vec::new())).unwrap_or_else(|error| vec![Err(error)]) {
         outcome.map_or_else(|error| failures.push(error), |header| recovered.push(header.ring.to_string()));

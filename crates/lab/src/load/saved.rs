@@ -1,4 +1,4 @@
-//! What the histories say was saved, and the mending of one whose writer died.
+//! Reads from the histories which versions were saved, and repairs a history whose writer died.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -70,7 +70,7 @@ fn mend_history(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Gives the length of the whole lines. Only the last may be torn.
+/// Passes each whole line to `take`, and returns their total length. Only the last line may be torn.
 fn read_lines(path: &Path, mut take: impl FnMut(Record) -> Result<()>) -> Result<u64> {
     let (mut reader, mut line, mut length) = (BufReader::new(File::open(path)?), Vec::new(), 0);
     while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {

@@ -1,8 +1,8 @@
-//! Which servers each fault takes.
+//! Chooses the servers that each fault hits.
 //!
-//! Faults bind in the order in which they start. Where there is a choice they take servers that were
-//! never faulty, then those that are healthy again, and only then those that still are faulty. A ring's
-//! leader is taken to be its first member that is healthy, which is whom the ring would turn to.
+//! Faults choose in the order in which they start. They prefer servers that were never faulty, then those that are
+//! healthy again, and only then those that are still faulty. A ring's leader is assumed to be its first member
+//! that is not down, since that is the member which the ring would choose.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,15 +14,16 @@ use super::{PlannedServer, Population, Setup};
 use crate::clock::micros;
 use crate::formats::workload::{Fault, FaultKind, TargetRole};
 
+/// A `[[fault]]` with the servers that it hits, and its times in microseconds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlannedFault {
-    /// Its place among the `[[fault]]` tables.
+    /// The fault's index among the `[[fault]]` tables.
     pub index: usize,
     pub kind: FaultKind,
     pub at: i64,
     pub until: Option<i64>,
     pub servers: BTreeSet<u32>,
-    /// Set if it takes a whole site.
+    /// Set if the fault hits a whole site.
     pub site: Option<usize>,
     pub delay_ms: Option<f64>,
 }
@@ -48,7 +49,7 @@ struct Binder<'a> {
     setup: &'a Setup,
     directory: &'a Directory,
     servers: &'a [PlannedServer],
-    /// The busiest first.
+    /// The rings, the busiest first.
     rings: Vec<RingId>,
     bound: Vec<PlannedFault>,
 }
@@ -70,7 +71,7 @@ pub(super) fn bind(
     binder.bound
 }
 
-/// By updates a second, then by the most popular project. Idle rings come last.
+/// The rings in order of updates a second, and then of their most popular project. Idle rings come last.
 fn busiest_rings(setup: &Setup, directory: &Directory, population: &Population) -> Vec<RingId> {
     let mut updates = BTreeMap::<RingId, f64>::new();
     for (stream, audience) in setup.workload.traffic.iter().zip(&population.streams) {
@@ -120,7 +121,7 @@ impl Binder<'_> {
         servers
     }
 
-    /// The busiest ring's first, each once.
+    /// The expected leaders at this time, each once, starting with the busiest ring's.
     fn leaders(&self, at: i64) -> Vec<ServerId> {
         let leader = |ring| {
             let members = || self.directory.rings[ring].servers();

@@ -1,7 +1,7 @@
-//! Files' names, and what the schedule expects of each file.
+//! Files' names, and the state that the schedule expects each file to have.
 //!
-//! The schedule never hears what became of an operation. It supposes that each update lands about when
-//! the network allows, and that decides which files are live or recent.
+//! The schedule never learns the outcome of an operation. It assumes that each update takes effect about when the
+//! network allows, and so decides which files exist and which are recent.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -15,13 +15,13 @@ use crate::formats::workload::Size;
 
 const RECENT_US: i64 = 5 * SECOND;
 
-/// No delete takes one of a project's most popular files.
+/// This many of a project's most popular files are never deleted.
 const KEPT: usize = 20;
 
 /// The names that `read_missing` asks for, in all projects together.
 const MISSING_NAMES: usize = 4096;
 
-/// How often to draw again for a file that fits.
+/// How often a file is drawn before an unsuitable one is accepted.
 const DRAWS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,13 +32,14 @@ pub struct FileId {
 }
 
 impl FileId {
-    /// Names are scattered, so that neither popular nor new files are neighbours in the Merkle map.
+    /// The file's path. Paths are scattered, so that neither popular nor new files are neighbours in the Merkle
+    /// map.
     pub fn path(self) -> String {
         let scattered = self.scattered();
         format!("{:02x}/{:06x}-{}", scattered >> 24, scattered & 0xff_ffff, self.number)
     }
 
-    /// What its path starts with.
+    /// The random number that the file's path starts with.
     pub fn scattered(self) -> u32 {
         Rng::seed_from_u64(self.as_u64()).random()
     }
@@ -66,11 +67,11 @@ pub(super) fn draw_size(size: Size, rng: &mut Rng) -> u64 {
 
 #[derive(Clone, Copy)]
 pub(super) struct File {
-    /// `None` unless it is live.
+    /// `None` if the file is deleted, or was never saved.
     pub size: Option<u64>,
-    /// The versions that have had time to reach every secondary.
+    /// The number of versions that have had time to reach every secondary.
     pub settled: u32,
-    /// When its last update was due.
+    /// When the file's last update was due.
     pub touched: i64,
 }
 
@@ -84,12 +85,13 @@ struct ProjectFiles {
     recent: VecDeque<u32>,
 }
 
+/// A save, and the time at which it is expected to take effect.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ExpectedSave {
     pub at: i64,
     pub file: FileId,
     pub created: bool,
-    /// Whether it makes a version whatever else happens to the file.
+    /// Whether the save makes a version whatever else happens to the file.
     pub certain: bool,
 }
 

@@ -1,7 +1,7 @@
-//! What each link loses and carries at any time of the run, and which hosts the links join.
+//! The loss and the rate of each link at any time of the run, and the hosts that the links join.
 //!
-//! Traffic between two hosts crosses the sender's own link, if the sender is a primary; then, between sites,
-//! the link of the sender's site and that of the receiver's; and last the receiver's own link, if it is a primary.
+//! Traffic between two hosts crosses the sender's own link, if the sender is a primary; then, between sites, the
+//! link of the sender's site and that of the receiver's; and last the receiver's own link, if it is a primary.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -19,7 +19,7 @@ pub const BEFORE_THE_RUN: i64 = i64::MIN;
 /// A site's number is one byte of its hosts' addresses.
 pub const MOST_SITES: usize = 256;
 
-/// The last two bytes of an address. A primary's are this plus its id.
+/// The last two bytes of a primary's address are this number plus its id.
 const FIRST_PRIMARY: u16 = 3;
 
 /// The `[network]` table, together with the `degrade` faults.
@@ -42,7 +42,7 @@ struct Degradation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Node {
     pub site: usize,
-    /// The server's id.
+    /// The primary's id. `None` for the host that stands for the rest of the site.
     pub primary: Option<u32>,
 }
 
@@ -74,7 +74,8 @@ impl Links {
         Self { table, degradations: degrades.filter_map(degradation).collect() }
     }
 
-    /// `None` for no limit. A fault never makes a link quicker than the table does.
+    /// The link's rate at this time, or `None` for no limit. A fault never makes a link faster than the table
+    /// does.
     pub fn mbit_s(&self, link: Link, at_us: i64) -> Option<f64> {
         match link {
             Link::FromPrimary(_) | Link::ToPrimary(_) => self.table.primary_mbit_s,
@@ -130,7 +131,7 @@ impl Node {
         ]
     }
 
-    /// Its address within the run's network namespaces. A site has all of 10.SITE.0.0/16.
+    /// The host's address within the run's network namespaces. A site has all of 10.SITE.0.0/16.
     pub fn address(self) -> Ipv4Addr {
         let [high, low] = self.primary.map_or(1, |id| FIRST_PRIMARY + id as u16).to_be_bytes();
         Ipv4Addr::new(10, self.site as u8, high, low)

@@ -1,8 +1,8 @@
 //! Everything about a run that can be known before it starts.
 //!
-//! A plan follows from its [`Setup`] alone: keys, servers, users, projects, the servers that each fault
-//! takes, and the [`Schedule`] of operations. So machines that were given the same files agree on all of
-//! it without a word between them. Nothing here does IO, reads a clock or draws an unseeded number.
+//! A plan follows from its [`Setup`] alone: keys, servers, users, projects, the servers that each fault hits, and
+//! the [`Schedule`] of operations. So machines that were given the same files agree on all of it without
+//! communicating. Nothing here does IO, reads a clock or draws an unseeded number.
 
 mod binding;
 mod files;
@@ -35,7 +35,7 @@ pub type Rng = Xoshiro256PlusPlus;
 pub struct Plan {
     pub setup: Setup,
     pub directory: Arc<Directory>,
-    /// In the order of their ids.
+    /// The servers, in the order of their ids.
     pub servers: Vec<PlannedServer>,
     pub population: Population,
     pub faults: Vec<PlannedFault>,
@@ -44,7 +44,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// A process has one plan, which all its threads read until it ends.
+    /// Makes the plan. It is leaked, since a process has one plan, which all its threads read until it ends.
     pub fn of(setup: Setup) -> Result<&'static Self> {
         setup.check_wan()?;
         let servers = servers::lay_out(&setup)?;
@@ -89,7 +89,7 @@ impl Plan {
         micros(self.setup.workload.duration_s)
     }
 
-    /// When the load has ended, and every fault has begun and, if it is to be undone, is undone.
+    /// The time by which the load has ended, every fault has begun, and every temporary fault has been undone.
     pub fn faults_over_us(&self) -> i64 {
         self.faults.iter().map(|fault| fault.until.unwrap_or(fault.at)).fold(self.duration_us(), i64::max)
     }
@@ -118,7 +118,8 @@ impl Plan {
 }
 
 impl Setup {
-    /// Anyone who knows the seed knows every key. These clusters hold nothing but test data.
+    /// A key derived from the seed. Anyone who knows the seed knows every key, but these clusters hold only test
+    /// data.
     pub fn key(&self, purpose: &str, number: usize) -> SecretKey {
         SecretKey::from_seed(self.draw(purpose, number).0)
     }

@@ -1,7 +1,8 @@
-//! Users, their labs, projects and their teams.
+//! Users, their labs, projects and their teams. A lab is a group of users at one site who share a client.
 //!
-//! Users are dealt out to the sites in turn, and a site's users to its five labs. Projects are dealt out
-//! likewise, the most popular first. Each has a team from every site, and every user is in some team.
+//! Users are assigned round-robin to the sites, and a site's users to its five labs. Projects are assigned
+//! likewise, the most popular first. Each project's team has users from every site, and every user is in some
+//! team.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +15,7 @@ use crate::formats::workload::Traffic;
 
 const LABS_PER_SITE: usize = 5;
 
-/// Or more, if that is what it takes to give every user a project.
+/// The users from each site in a project's team. There are more if that is needed to give every user a project.
 const TEAM_PER_SITE: usize = 32;
 
 pub struct Population {
@@ -22,7 +23,7 @@ pub struct Population {
     pub projects: Vec<Project>,
     /// An empty project, in which the machines of a run note that they have finished.
     pub notes_project: Project,
-    /// For each stream, its share of traffic for each project, and its users if it names a number.
+    /// The projects and users of each stream.
     pub(super) streams: Vec<Audience>,
     sites: usize,
     users: usize,
@@ -44,10 +45,11 @@ pub struct Project {
     pub files: u32,
     /// The lab that creates and preloads it.
     pub lab: usize,
-    /// By site.
+    /// The users who may write to the project, by site.
     pub(super) team: Vec<Vec<u32>>,
 }
 
+/// A stream's share of traffic for each project, and its users if the stream limits their number.
 pub(super) struct Audience {
     pub projects: Vec<f64>,
     pub users: Option<Vec<u32>>,
@@ -100,7 +102,8 @@ impl Population {
         (0..self.projects[project].files).map(move |number| FileId { project: project as u32, number })
     }
 
-    /// Everyone who may touch the project: its team, and the users of the streams that have their own.
+    /// Everyone who may use the project: its team, and the users of each stream that has its own users and uses
+    /// the project.
     pub fn members(&self, project: usize) -> BTreeSet<u32> {
         let streams = self.streams.iter().filter(|stream| stream.projects[project] > 0.0);
         let named = streams.filter_map(|stream| stream.users.as_ref());
@@ -148,7 +151,8 @@ impl Population {
         Ok(Audience { projects, users: stream.users.map(|count| self.few(count as usize, home, stream)) })
     }
 
-    /// For one project, as many at its home as `at_home` asks for. Otherwise, the sites in turn.
+    /// Picks the users of a stream that limits their number. If the stream has one project, as many are at its
+    /// home as `at_home` asks for. Otherwise they are spread over the sites.
     fn few(&self, count: usize, home: Option<usize>, stream: &Traffic) -> Vec<u32> {
         let everyone = 0..self.users as u32;
         let Some((home, share)) = home.zip(stream.at_home) else { return everyone.take(count).collect() };
@@ -162,7 +166,7 @@ impl Population {
 }
 
 impl Project {
-    /// It goes to the ring that `keel project create` would choose.
+    /// A project with no files and no team, in the ring that `keel project create` would choose.
     pub fn empty(setup: &Setup, directory: &Directory, name: String, home: usize) -> Result<Self> {
         let f = setup.workload.faults_tolerated;
         let ring = directory.ring_for(&name, SiteId(home as u16), f as u8);

@@ -13,28 +13,30 @@ use super::{FileId, Plan, Rng};
 use crate::clock::{SECOND, micros};
 use crate::formats::history::Op;
 
-/// How many files count as those that a user lately touched.
+/// How many of the files that a user last used count as that user's own.
 const OWN_FILES: usize = 8;
 
-/// The pace at which the schedule supposes that content is taken in: 50 MB/s.
+/// The rate at which the schedule assumes that content is uploaded: 50 MB/s.
 const BYTES_PER_US: u64 = 50;
 
 /// Spread is measured on at most ten saves a second.
 const PROBE_GAP_US: i64 = SECOND / 10;
 
-/// A probe tells its save from earlier ones by their stamps, so the file must have lain still this long.
+/// A probe tells its save from earlier ones by their timestamps, so the file must have had no update for this
+/// long.
 const PROBE_QUIET_US: i64 = 2 * SECOND;
 
+/// One scheduled operation.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Job {
-    /// Its place in the schedule, from 1. It also names the content that it saves.
+    /// The job's position in the schedule, from 1. It also determines the content that the job saves.
     pub serial: u64,
     pub due: i64,
     pub stream: usize,
     pub user: u32,
     pub file: FileId,
     pub task: Task,
-    /// How much content it is expected to move.
+    /// How many bytes of content the job is expected to move.
     pub bytes: u64,
     pub lost_reply: bool,
     /// The lab, at another site, that watches for this save.
@@ -57,9 +59,9 @@ pub struct Schedule {
     plan: &'static Plan,
     streams: Vec<Stream>,
     files: Files,
-    /// By user.
+    /// The files that each user last used.
     own: Vec<VecDeque<FileId>>,
-    /// What the network makes a save wait, by the user's site and the project's home.
+    /// The time that a save needs for its messages alone, by the user's site and the project's home.
     paths_us: Vec<Vec<i64>>,
     serial: u64,
     probes: Rng,
@@ -90,7 +92,7 @@ impl Schedule {
             + self.paths_us[population.site_of(job.user)][population.projects[job.file.project as usize].home]
     }
 
-    /// `None` if its user's site is dead, or there is nothing to delete.
+    /// Draws a stream's next job. `None` if its user's site is killed at that time, or there is nothing to delete.
     fn draw(&mut self, index: usize, due: i64) -> Option<Job> {
         let traffic = self.streams[index].traffic;
         let aim: f64 = self.streams[index].rng.random();
@@ -169,7 +171,7 @@ impl Schedule {
         Some((file, task))
     }
 
-    /// Takes note of what the job is expected to do.
+    /// Updates the expected state of the files for this job, and may pick a watcher for it.
     fn expect(&mut self, job: &mut Job) {
         let (op, size) = (self.streams[job.stream].traffic.op, job.bytes);
         match job.task {
@@ -231,7 +233,7 @@ impl Iterator for Schedule {
             self.streams[index].step();
             self.files.advance(due);
             if let Some(mut job) = self.draw(index, due) {
-                // A closed loop may leave the job out, so no other job may count on it.
+                // A closed-loop stream may skip the job, so no other job may depend on it.
                 if self.streams[index].traffic.in_flight.is_none() {
                     self.expect(&mut job);
                 }

@@ -8,6 +8,7 @@ use keel_proof::{
 use super::{Node, Plan, Setup};
 use crate::formats::hosts::HostRole;
 
+/// A server of the run, with the machine and the port that it runs on.
 #[derive(Clone, Debug)]
 pub struct PlannedServer {
     pub id: ServerId,
@@ -27,7 +28,7 @@ impl PlannedServer {
         (self.role == Role::Primary).then(|| VotingKeys::make(|kind| setup.key(kind, self.id.0 as usize)))
     }
 
-    /// Where others reach it.
+    /// The address at which others reach the server.
     pub fn address(&self, setup: &Setup) -> String {
         if setup.wan.has_namespaces() {
             format!("{}:{}", self.node(setup).address(), self.port)
@@ -36,13 +37,14 @@ impl PlannedServer {
         }
     }
 
-    /// A primary is a host of its own only if its link is limited.
+    /// The server's host in the emulated network. A primary is a host of its own only if its link is limited.
     pub fn node(&self, setup: &Setup) -> Node {
         let has_link = self.role == Role::Primary && setup.workload.network.primary_mbit_s.is_some();
         Node { site: self.site, primary: has_link.then_some(self.id.0) }
     }
 
-    /// On machines of the run's own, names need not resolve to a local address.
+    /// The address to listen on. With several machines it is any interface, since a machine's name need not
+    /// resolve to a local address.
     pub fn listen_address(&self, setup: &Setup) -> String {
         let is_spread = setup.start_unix_us.is_some() || setup.hosts.len() > 1;
         if is_spread { format!("0.0.0.0:{}", self.port) } else { self.address(setup) }
@@ -65,7 +67,8 @@ impl Plan {
         self.servers.iter().filter(|server| server.machine == self.setup.me)
     }
 
-    /// A site's echo runs beside its first primary, but not behind that primary's link. It is no part of the cluster.
+    /// The responder of a site's echo. It runs on the machine of the site's first primary, but not behind that
+    /// primary's link. It is not part of the cluster.
     pub fn echo(&self, site: usize) -> PlannedServer {
         let beside =
             self.servers.iter().find(|server| server.site == site).expect("every site has a primary");
@@ -79,7 +82,7 @@ impl Plan {
         }
     }
 
-    /// Where plain TCP streams reach a server's machine. The ports follow the echoes'.
+    /// The responder for plain TCP streams on a server's machine. These ports follow those of the echoes.
     pub fn beside(&self, server: &PlannedServer) -> PlannedServer {
         PlannedServer {
             port: server.port + (self.servers.len() + self.setup.sites()) as u16,

@@ -1,4 +1,4 @@
-//! What a run was asked for. It is kept in the run's folder, so that the run can be taken up again.
+//! The arguments and the workload of a run. They are kept in the run's folder, so that the run can be resumed.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -14,13 +14,13 @@ use crate::formats::workload::Workload;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Setup {
     pub workload: Workload,
-    /// With `delay_scale` applied.
+    /// The topology, with `delay_scale` applied.
     pub topology: Topology,
     pub wan: Wan,
     pub sharing: Sharing,
     /// A run on one machine has one host, which takes every role.
     pub hosts: Vec<Host>,
-    /// This machine's place among the hosts.
+    /// This machine's index in `hosts`.
     pub me: usize,
     /// Server n listens on this port plus n, and each site's echo after the last of them.
     pub first_port: u16,
@@ -66,7 +66,7 @@ impl Wan {
 }
 
 impl Setup {
-    /// Refuses a workload whose links the chosen wide area cannot give.
+    /// Refuses a workload whose links the chosen `--wan` cannot emulate.
     pub(super) fn check_wan(&self) -> Result<()> {
         let (wan, is_one_machine) = (self.wan, self.hosts.len() == 1);
         if wan.has_namespaces() {
@@ -90,7 +90,7 @@ impl Setup {
         self.topology.sites.len()
     }
 
-    /// The machine for a site's n-th server or lab. A site with no machine for the role borrows one.
+    /// The machine for a site's n-th server or lab. A site with no machine for the role uses another site's.
     pub(super) fn machine(&self, site: usize, role: HostRole, nth: usize) -> Result<usize> {
         let able = || (0..self.hosts.len()).filter(|machine| self.hosts[*machine].takes(role));
         let local: Vec<usize> = able().filter(|machine| self.hosts[*machine].site == site).collect();

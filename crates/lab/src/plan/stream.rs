@@ -1,4 +1,4 @@
-//! One `[[traffic]]` table: when its next operation is due, on which project, and by whom.
+//! One `[[traffic]]` table: draws when its next operation is due, on which project, and by which user.
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -10,20 +10,20 @@ use super::{Plan, Rng};
 use crate::clock::micros;
 use crate::formats::workload::Traffic;
 
-/// How often a stream with few users looks for a project that one of them can be at home in, or away from.
+/// How often a stream with few users draws a project and a user, to find a pair that agrees with `at_home`.
 const DRAWS: usize = 64;
 
 pub(super) struct Stream {
     pub traffic: &'static Traffic,
     pub rng: Rng,
-    /// The only project, for `project_at`.
+    /// The stream's only project, if it has `project_at`.
     pub only: Option<u32>,
     plan: &'static Plan,
     due: f64,
     until: i64,
     projects: WeightedIndex<f64>,
     users: Option<&'static [u32]>,
-    /// For each home, the sites from which others come.
+    /// For each home site, the weights of the sites that its projects' other operations come from.
     visitors: Vec<Option<WeightedIndex<f64>>>,
 }
 
@@ -53,7 +53,7 @@ impl Stream {
         stream
     }
 
-    /// `None` once the stream has ended.
+    /// When the next operation is due. `None` once the stream has ended.
     pub fn due(&self) -> Option<i64> {
         (self.due < self.until as f64).then_some(self.due.floor() as i64)
     }
@@ -63,7 +63,7 @@ impl Stream {
         self.due += gap * 1e6 / self.traffic.per_s;
     }
 
-    /// A project, or the one given, and a user who may touch it.
+    /// Draws a project, unless one is given, and a user who may use it.
     pub fn draw(&mut self, given: Option<u32>) -> (u32, u32) {
         let at_home = self.traffic.at_home.map(|share| self.rng.random_bool(share));
         let mut project = given.unwrap_or_else(|| self.project());
@@ -90,7 +90,7 @@ impl Stream {
         let stays = at_home == Some(true) && !project.team[project.home].is_empty();
         let visitors = self.visitors[project.home].as_ref().filter(|_| !stays);
         let site = visitors.map_or(project.home, |sites| sites.sample(&mut self.rng));
-        // The first site is the one that is sure to have a user.
+        // Site 0 is the only site that is sure to have a user.
         *project.team[site].choose(&mut self.rng).unwrap_or(&project.team[0][0])
     }
 

@@ -1,4 +1,5 @@
-//! What the history does not show: the network, the faults, the costs, and whether the run counts.
+//! The conditions of a run, which the history does not show: the network, the faults, the costs, and whether it is
+//! void.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use crate::formats::run_info::{BoundFault, LeaderChange, RunInfo, Shaping};
 use crate::formats::topology::Topology;
 use crate::formats::workload;
 
-/// An echo's p99 may be this late before the bars move.
+/// The echoes' p99 may be this late before the limits on a p99 are relaxed.
 const ECHO_GRACE_MS: f64 = 10.0;
 
 #[derive(Serialize)]
@@ -24,13 +25,13 @@ pub(super) struct Conditions {
     pub network: Network,
     pub faults: Vec<BoundFault>,
     pub leader_changes: Vec<LeaderChange>,
-    /// From the servers' start to the warm-up's.
+    /// The changes between the servers' start and the start of the warm-up.
     pub preload_leader_changes: Vec<LeaderChange>,
     pub warmup_leader_changes: Vec<LeaderChange>,
     /// How late the load itself began operations.
     pub load_lateness: Option<Percentiles>,
     pub spread: Option<Percentiles>,
-    /// By role, over the whole measured run.
+    /// The resources used by each role, over the whole measured run.
     pub costs: BTreeMap<String, Cost>,
 }
 
@@ -39,15 +40,15 @@ pub(super) struct Network {
     pub wan: String,
     /// What the workload asked for, which `--wan none` leaves to others.
     pub table: Option<workload::Network>,
-    /// Over the whole measured run.
+    /// What the shaper did over the whole measured run.
     pub shaping: Option<Shaping>,
     #[serde(skip)]
     pub duration_s: f64,
     pub links: Vec<Link>,
-    /// Round trips less the topology's.
+    /// The measured round trips, less those of the topology.
     pub echo_lateness: Option<Percentiles>,
-    /// How far a bar on a p99 moves. It is 0 on links that are meant to lose or queue packets, where a late
-    /// echo is the workload's own doing.
+    /// How much a limit on a p99 is relaxed because the echoes were late. It is 0 on links that are meant to lose
+    /// or queue packets, where the workload itself makes echoes late.
     pub allowance_ms: f64,
 }
 

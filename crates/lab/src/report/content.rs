@@ -16,15 +16,15 @@ const PERIOD_S: i64 = 5;
 pub(super) struct Goodput {
     #[serde(flatten)]
     pub whole: Rate,
-    /// By the second at which each period begins.
+    /// The rate in each period of 5 s, by the second at which the period begins.
     pub each_5_s: BTreeMap<i64, Rate>,
-    /// Each over the part of the window in which the stream runs.
+    /// The rate of each stream, over the part of the window in which the stream runs.
     pub by_stream: BTreeMap<u32, Rate>,
-    /// From the preload's first save to its last.
+    /// The rate from the preload's first save to its last.
     pub preload: Option<Rate>,
 }
 
-/// Of the saves that were answered within a span of time.
+/// The rate of the saves that were answered within a span of time.
 #[derive(Clone, Copy, Default, Serialize)]
 pub(super) struct Rate {
     pub saves_per_s: f64,
@@ -33,14 +33,14 @@ pub(super) struct Rate {
 
 #[derive(Serialize)]
 pub(super) struct Copies {
-    /// 3f+1.
+    /// The least possible number of copies, which is 3f+1.
     pub least: usize,
     #[serde(flatten)]
     pub whole: Sent,
     pub each_5_s: BTreeMap<i64, Sent>,
 }
 
-/// The bytes of content that were sent in a span of time, over the bytes of the saves that were due in it.
+/// The bytes of content that were sent in a span of time, divided by the bytes of the saves that were due in it.
 #[derive(Clone, Copy, Serialize)]
 pub(super) struct Sent {
     pub all: f64,

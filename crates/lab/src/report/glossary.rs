@@ -2,7 +2,7 @@
 
 use super::tables::Table;
 
-/// Each is explained only if the report uses it.
+/// Each word with its meaning. A word is printed only if the report uses it.
 const WORDS: &[(&str, &str)] = &[
     ("window", "the part of the run that the figures cover, in seconds from the end of the warm-up"),
     ("promises", "what Keel guarantees, such as that no saved version is lost, checked against every answer"),

@@ -1,4 +1,4 @@
-//! Which operations count, how long each waited, and what the network alone would have cost it.
+//! Selects the operations that the report counts, and gives the wait of each and the network's share of that wait.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -17,12 +17,13 @@ pub(super) struct Measured<'a> {
     pub operations: Vec<&'a Operation>,
     pub from_s: f64,
     pub until_s: f64,
-    /// Operations left unanswered because their user's site was killed. They count for nothing.
+    /// The number of operations left unanswered because their user's site was killed. They are left out of the
+    /// figures.
     pub excused: usize,
     floors: HashMap<(NameId, NameId, u8), Floor>,
 }
 
-/// For one client site, home and f.
+/// The least times that the network allows, for one client site, home and f.
 #[derive(Clone, Copy)]
 pub(super) struct Floor {
     pub path_ms: f64,

@@ -65,7 +65,7 @@ struct Report {
     stall: Option<Stall>,
     goodput: Goodput,
     copies: Option<Copies>,
-    /// These take no account of the window.
+    /// The recovery after each fault. It is measured over the whole run, whatever the window.
     recovery: Vec<Recovery>,
     /// By the name of the operation.
     throughput: BTreeMap<String, Throughput>,
@@ -82,7 +82,8 @@ pub fn command(args: &Args) -> Result<()> {
     let history = History::load(&args.folders)?;
     let report = Report::of(&history, &RunInfo::read_all(&args.folders)?, args)?;
     let mut tables = tables::of(&report);
-    // A terminal shows the end of the output, where the summary is, and a page shows its start.
+    // A terminal shows the end of the output, so the glossary is printed first and the summary last. The page has
+    // the reverse order.
     let glossary = glossary::of(&tables);
     println!("{glossary}");
     tables.iter().filter(|table| !table.is_detail).for_each(|table| println!("{table}"));

@@ -5,7 +5,7 @@ use serde::Serialize;
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Percentiles {
     pub count: usize,
-    /// How many are infinite.
+    /// How many of the values are infinite.
     pub unanswered: usize,
     pub p50: f64,
     pub p90: f64,

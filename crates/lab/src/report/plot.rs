@@ -12,14 +12,14 @@ const BOTTOM: f64 = HEIGHT - 26.0;
 
 pub(super) struct Series {
     pub name: &'static str,
-    /// The second, and its value. An infinite one is drawn at the top, with a dot.
+    /// Each second with its value. An infinite value is drawn at the top, with a dot.
     pub points: Vec<(i64, f64)>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Scale {
     Linear,
-    /// Waits span from under a millisecond to many seconds.
+    /// For waits, which range from under a millisecond to many seconds.
     Logarithmic,
 }
 
@@ -27,7 +27,7 @@ struct Axes {
     from_s: f64,
     until_s: f64,
     scale: Scale,
-    /// Rising. The first is at the bottom, and the last at the top.
+    /// The values on the vertical axis, from the bottom to the top.
     ticks: Vec<f64>,
 }
 
@@ -113,7 +113,7 @@ impl Axes {
         let faults = report.conditions.faults.iter().enumerate().map(|(index, fault)| {
             let x = self.x(seconds(fault.at_us));
             let width = fault.until_us.map_or(0.0, |until| self.x(seconds(until)) - x);
-            // Labels step down, since faults often begin together.
+            // Each label is lower than the last, since faults often begin together.
             let y = TOP - 6.0 + 13.0 * (index % 4) as f64 + if index % 4 > 0 { 5.0 } else { 0.0 };
             let (anchor, dx) = if x > RIGHT - 80.0 { ("end", -4) } else { ("start", 4) };
             format!(

@@ -44,11 +44,12 @@ pub(super) struct Stall {
     pub from_s: f64,
 }
 
+/// Whether the cluster kept up with the load, as `lab/README.md` defines that.
 #[derive(Serialize)]
 pub(super) struct Carried {
     pub holds: bool,
     pub why_not: Vec<String>,
-    /// Left unanswered at a killed site.
+    /// The number of operations that were left unanswered at a killed site.
     pub excused: usize,
 }
 
@@ -162,7 +163,8 @@ pub(super) fn carried(measured: &Measured, waits: &Waits, allowance_ms: f64) -> 
     Carried { holds: why_not.is_empty(), why_not, excused: measured.excused }
 }
 
-/// A queue that grows raises the median from each third of the run to the next. A fault raises it once.
+/// By how much the median wait grew, if it rose from each third of the run to the next. A growing queue does that,
+/// whereas a fault raises the median only once.
 fn growth(figure: &Figure) -> Option<f64> {
     const NOISE_MS: f64 = 10.0;
     let medians: Vec<f64> = figure.each_second.values().map(|second| second.p50).collect();

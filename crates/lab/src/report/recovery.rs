@@ -1,4 +1,4 @@
-//! How long after a fault's end small saves were quick again.
+//! Measures how long after a fault's end small saves were fast again.
 
 use serde::Serialize;
 
@@ -15,7 +15,7 @@ const STEP_US: usize = SECOND as usize / 10;
 
 #[derive(Serialize)]
 pub(super) struct Recovery {
-    /// Its place among the `[[fault]]` tables.
+    /// The fault's index among the `[[fault]]` tables.
     pub fault: usize,
     /// The p99 excess of the small saves that ended before the run's first fault.
     pub before_ms: f64,
@@ -30,7 +30,7 @@ struct Save {
     excess_ms: f64,
 }
 
-/// For each fault that ended at least 5 s before the run did. `run` must cover the whole run.
+/// The recovery after each fault that ended at least 5 s before the run did. `run` must cover the whole run.
 pub(super) fn of(run: &Measured, faults: &[BoundFault]) -> Vec<Recovery> {
     let Some(first_fault_us) = faults.iter().map(|fault| fault.at_us).min() else { return Vec::new() };
     let saves = small_saves(run);
@@ -53,7 +53,7 @@ pub(super) fn of(run: &Measured, faults: &[BoundFault]) -> Vec<Recovery> {
     faults.iter().filter_map(recovery).collect()
 }
 
-/// In the order in which they were due.
+/// The small saves, in the order in which they were due.
 fn small_saves(run: &Measured) -> Vec<Save> {
     let small = run.operations.iter().filter(|each| each.op.is_update() && is_small(each));
     let mut saves: Vec<Save> = small

@@ -13,10 +13,10 @@ use crate::formats::history::Outcome;
 
 pub(super) struct Table {
     pub title: &'static str,
-    /// Empty for a list of labelled sentences.
+    /// The columns' titles. It is empty for a list of labelled sentences.
     pub header: Vec<&'static str>,
     pub rows: Vec<Vec<String>>,
-    /// Too long for the terminal.
+    /// Whether the table is too long for the terminal, and appears only on the page.
     pub is_detail: bool,
 }
 

@@ -10,7 +10,7 @@ use super::percentiles::Percentiles;
 use crate::clock::seconds;
 use crate::formats::history::{NameId, Op, Operation};
 
-/// A home or a site with fewer operations has no p99 worth the name.
+/// A home or a site with fewer operations than this has no meaningful p99.
 const ENOUGH: usize = 500;
 
 #[derive(Serialize)]
@@ -19,7 +19,7 @@ pub(super) struct Waits {
     /// The wait less `path`.
     pub small_save_excess: Option<Figure>,
     pub large_save_wait: Option<Figure>,
-    /// These and the fresh reads are of at most 64 KiB.
+    /// The plain reads, like the fresh reads, are those of at most 64 KiB.
     pub plain_read_wait: Option<Figure>,
     pub plain_read_wait_with_member: Option<Figure>,
     /// The wait less a round trip to the nearest member.
@@ -45,7 +45,7 @@ pub(super) struct Figure {
     pub whole: Summary,
     pub by_home: BTreeMap<String, Percentiles>,
     pub by_site: BTreeMap<String, Percentiles>,
-    /// By the second at which each period begins.
+    /// The figures of each period of 5 s, by the second at which the period begins.
     pub each_5_s: BTreeMap<i64, Summary>,
     #[serde(skip)]
     pub each_second: BTreeMap<i64, Percentiles>,
@@ -58,7 +58,7 @@ pub(super) struct Summary {
     pub worst_site: Option<Worst>,
 }
 
-/// By its p99.
+/// The home or the site with the highest p99.
 #[derive(Serialize)]
 pub(super) struct Worst {
     pub name: String,
@@ -149,7 +149,8 @@ impl Summary {
         Some(Self { all: percentiles(samples)?, worst_home: worst(by_home), worst_site: worst(by_site) })
     }
 
-    /// The higher p99 of the worst home and the worst site, or that of all if neither has enough.
+    /// The higher p99 of the worst home and the worst site. If none has enough operations, the p99 of all
+    /// operations.
     pub fn worst_p99(&self) -> f64 {
         self.worst_home
             .iter()

@@ -1,4 +1,5 @@
-//! Delay, limited rates and cut-offs in user space. A server applies them to the connections that it accepts.
+//! `--wan builtin`: delay, limited rates and cut-offs in user space. A server applies them to the connections that
+//! it accepts.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -14,12 +15,12 @@ use crate::plan::{BEFORE_THE_RUN, Link, Links, Node, Plan, PlannedFault, Planned
 /// What IP and TCP add to each packet.
 const HEADER_BYTES: usize = 52;
 
-/// How one server is joined to everyone else.
+/// The delays, limits and cut-offs between one server and every other node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ServerLinks {
     server: u32,
     site: usize,
-    /// One way, by site. All zero unless the delay is builtin.
+    /// The one-way delay to each site. All are zero unless the run has `--wan builtin`.
     delays: Vec<Duration>,
     cut_offs: Vec<PlannedFault>,
     links: Links,
@@ -31,7 +32,7 @@ pub struct Builtin {
     pub reach: ServerLinks,
     /// `None` if no link is limited, or if something else limits the links.
     pub queues: Option<Queues>,
-    /// No fault holds until it is set.
+    /// The run's clock. No fault is in force until it is set.
     pub clock: Arc<OnceLock<Clock>>,
 }
 
@@ -53,7 +54,7 @@ impl ServerLinks {
         }
     }
 
-    /// Whether the links can be left alone.
+    /// Whether the server's connections need no delay and are never cut off.
     pub fn is_direct(&self) -> bool {
         self.cut_offs.is_empty() && self.delays.iter().all(Duration::is_zero)
     }
@@ -70,7 +71,8 @@ impl ServerLinks {
         route.into_iter().flatten()
     }
 
-    /// A site that is cut off stays whole, users included. A server that is cut off is alone.
+    /// Whether the cut-off separates this server from the dialer. A site that is cut off keeps its internal
+    /// connections, also to its users. A server that is cut off loses all of its connections.
     fn severs(&self, cut: &PlannedFault, dialer: Dialer) -> bool {
         match cut.site {
             Some(site) => (self.site == site) != (usize::from(dialer.site.0) == site),

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-/// The command's words are split at spaces. The error holds the command, and what it said.
+/// Runs a command, whose words are split at spaces. An error has the command and its standard error.
 pub fn run(command: &str) -> Result<()> {
     let words: Vec<&str> = command.split(' ').collect();
     let output = Command::new(words[0]).args(&words[1..]).output().with_context(|| format!("`{command}`"))?;

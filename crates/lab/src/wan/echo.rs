@@ -1,5 +1,5 @@
-//! A bare echo between each two sites. It crosses the links and the delay that the cluster's messages do,
-//! with no protocol behind it and no fault, so it shows how late the network itself is.
+//! A bare echo between each two sites. It crosses the same links and delays as the cluster's messages, with no
+//! protocol and no fault, so it shows how late the emulated network itself is.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -23,7 +23,7 @@ const GRACE: Duration = Duration::from_millis(500);
 
 struct Responder(Network);
 
-/// Runs this machine's ends until the measured run is over.
+/// Sends and answers the echoes of this machine's sites until the measured run is over.
 pub async fn echoes(plan: &'static Plan, clock: Clock) -> Result<Vec<Echo>> {
     let sites = (0..plan.setup.sites()).filter(|site| plan.echo(*site).machine == plan.setup.me);
     let ends = sites.map(|site| at_site(plan, site, move || one_end(plan, site, clock)));
@@ -59,7 +59,7 @@ fn answer(plan: &Plan, site: usize) -> Result<()> {
 
 fn dial(plan: &'static Plan, from: usize, to: usize, clock: Clock, heard: mpsc::Sender<Echo>) -> Dialled {
     let endpoint = Endpoint::client(plan.directory.cluster, &keel_net::random_key(), SiteId(from as u16));
-    // What is sent before the first answer comes has waited for the handshake.
+    // Echoes that were sent before the first answer came have waited for the handshake, and are left out.
     let mut open_since = None;
     endpoint.link(&plan.echo(to).record(&plan.setup), Lane::Votes, move |event| match event {
         LinkEvent::Message(Message::Reply(Tag(sent), _)) => {

@@ -1,4 +1,5 @@
-//! The wide area between the sites, in each of the ways that `--wan` offers, and an echo that measures it.
+//! The emulated wide-area network between the sites, in each form that `--wan` offers, and an echo that measures
+//! it.
 
 mod builtin;
 mod command;
@@ -69,7 +70,7 @@ impl WideArea {
         if let Self::Builtin(file) = self { Some(file.path()) } else { None }
     }
 
-    /// Has the `degrade` faults take effect by this clock, and notes what the shaper does in the measured run.
+    /// Makes the `degrade` faults take effect by this clock, and records what the shaper does in the measured run.
     pub async fn follow(&mut self, plan: &Plan, clock: Clock) -> Result<()> {
         match self {
             Self::Elsewhere | Self::Builtin(_) => {}
@@ -116,7 +117,7 @@ pub fn namespace(node: Node) -> Option<PathBuf> {
     NAMESPACES.get().map(|namespaces| namespaces[&node].path())
 }
 
-/// Puts the sockets that this thread opens from now on at this host.
+/// Moves this thread into the host's network namespace, so that the sockets which it opens from now on are there.
 pub fn enter_node(node: Node) -> Result<()> {
     namespace(node).as_deref().map_or(Ok(()), enter)
 }

@@ -15,7 +15,7 @@ use super::command::run;
 pub struct Namespace(File);
 
 impl Namespace {
-    /// With its loopback device up.
+    /// Makes a namespace with its loopback device up.
     pub fn new() -> Result<Self> {
         static MADE: AtomicUsize = AtomicUsize::new(0);
         let name = format!("keel-lab-{}-{}", process::id(), MADE.fetch_add(1, Ordering::Relaxed));

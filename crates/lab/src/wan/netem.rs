@@ -25,7 +25,7 @@ const BUCKET_S: f64 = 0.001;
 
 pub struct Netem<'a> {
     hosts: &'a Namespaces,
-    /// By site.
+    /// The namespace of each site's router.
     routers: Vec<Namespace>,
     topology: Topology,
     links: Links,
@@ -36,7 +36,7 @@ struct End<'a> {
     namespace: &'a Namespace,
     device: String,
     address: Ipv4Addr,
-    /// What is routed through this end.
+    /// The addresses that are routed through this end.
     reaches: String,
 }
 
@@ -49,7 +49,7 @@ impl<'a> Netem<'a> {
         Ok(netem)
     }
 
-    /// Returns after the last change to a link.
+    /// Applies each change to a link when it is due, and returns after the last.
     pub async fn follow(&self, clock: Clock) -> Result<()> {
         for at_us in self.links.changes_us() {
             clock.reach(at_us).await;
@@ -127,7 +127,7 @@ impl<'a> Netem<'a> {
         Ok(())
     }
 
-    /// The command for the router of site `from`.
+    /// The `tc` command that makes the router of site `from` delay and lose its packets to site `to`.
     pub(super) fn delay_and_loss(&self, from: usize, to: usize, at_us: i64) -> String {
         let delay_us = (self.topology.delay_ms(from, to) * 1e3).round();
         let percent = 100.0 * self.links.loss([from, to], at_us);
@@ -143,7 +143,7 @@ impl<'a> Netem<'a> {
     }
 }
 
-/// No [`Node`] has it.
+/// The address of a site's router, which no [`Node`] has.
 fn router_address(site: usize) -> Ipv4Addr {
     Ipv4Addr::new(10, site as u8, 0, 2)
 }

@@ -1,5 +1,5 @@
-//! Plain TCP streams to and from a server's host: what the path carries when Keel is not in the way.
-//! `--wan builtin` does not touch them.
+//! Plain TCP streams to and from a server's host, which measure what the path carries without Keel. `--wan
+//! builtin` does not delay or limit them.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ pub async fn listen(plan: &'static Plan) -> Result<()> {
     Ok(())
 }
 
-/// Bytes a second, over this many streams between a user at `site` and the host of `server`.
+/// Measures the bytes a second over this many streams, between a user at `site` and the host of `server`.
 pub async fn rate(
     plan: &'static Plan,
     (site, server): (usize, &PlannedServer),

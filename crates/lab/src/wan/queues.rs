@@ -1,7 +1,8 @@
 //! The queues of the limited links under `--wan builtin`.
 //!
-//! A link carries the frames of many processes, so its state is in memory that they share: one number, the time
-//! at which the link will have sent all that it has been given. It takes no lock, so a paused server holds up nobody.
+//! A link carries the frames of many processes, so its state is in shared memory. The state is one number: the
+//! time at which the link will have sent all that it has been given. There is no lock, so a paused server blocks
+//! no other.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -18,13 +19,13 @@ use crate::plan::{Link, Plan};
 
 const SLOT_BYTES: usize = size_of::<AtomicU64>();
 
-/// The variants of [`Link`].
+/// The number of variants of [`Link`].
 const KINDS: usize = 4;
 
-/// The lab's hold on the shared memory.
+/// The file of the shared memory, which the lab keeps open.
 pub struct QueuesFile(File);
 
-/// A server's view of it.
+/// A server's mapping of the shared memory.
 pub struct Queues(MmapRegion);
 
 impl QueuesFile {
@@ -54,7 +55,7 @@ impl Queues {
         map().map(Self).context("cannot share the links' queues")
     }
 
-    /// Gives a link something that takes this long to send. Returns how long it is from `now` until that is sent.
+    /// Queues data that takes this long to send on a link. Returns the time from `now` until it has been sent.
     pub fn push(&self, link: Link, now: Duration, takes: Duration) -> Duration {
         let slot = match link {
             Link::FromPrimary(id) => KINDS * id as usize,
@@ -69,7 +70,7 @@ impl Queues {
     }
 }
 
-/// The same in every process of a machine.
+/// The monotonic clock, which is the same in every process of a machine.
 pub fn monotonic_now() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is not negative")
 }

@@ -1,4 +1,5 @@
-//! The kernel's TCP over the links that need namespaces. A machine that cannot make them must say why.
+//! Tests of the kernel's TCP over the links that need namespaces. Where namespaces cannot be made, the error must
+//! say why.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -26,7 +27,7 @@ fn topology() -> Topology {
     Topology::parse("three.toml", text).unwrap()
 }
 
-/// `None` for a user who may not make namespaces.
+/// A namespace for each host. `None` for a user who may not make namespaces.
 fn hosts() -> Option<Namespaces> {
     let nodes = [A, B, Node::site(2), PRIMARY_AT_A, PRIMARY_AT_C];
     match nodes.into_iter().map(|node| Ok((node, Namespace::new()?))).collect::<Result<_>>() {
@@ -125,7 +126,7 @@ fn a_shaper_that_is_held_up_reports_that_it_fell_behind() {
     assert!(shaping.late_p99_ms >= 49.0 && shaping.fell_behind().is_some(), "{shaping}");
 }
 
-/// It goes as far as this machine's kernel lets it, and where it is stopped the error must say why.
+/// The test goes as far as this machine's kernel allows. Where a step fails, the error must say why.
 #[test]
 fn tc_limits_delays_and_loses_as_the_table_says() {
     let Some(hosts) = hosts() else { return };

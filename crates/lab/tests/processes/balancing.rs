@@ -48,7 +48,8 @@ fn the_rings_of_a_destroyed_site_regain_all_their_members() {
 
 #[test]
 fn a_member_of_the_catalog_that_lies_about_load_and_silence_moves_nothing() {
-    // The one project's leader sits in the catalog, and each site has a second primary that could take seats.
+    // The only project's leader is a member of the catalog, and each site has a second primary that could take its
+    // seats.
     let (balancing, info) = run(&Bench::new(&format!(
         "projects = 1\ncluster.primaries_per_site = 2\ntraffic = [{{ op = 'save', per_s = 20 }}]
         fault = [{{ at_s = 0, do = 'false_load', target = {{ role = 'leader' }} }}]

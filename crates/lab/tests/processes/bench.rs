@@ -1,4 +1,4 @@
-//! A folder with a small topology and workload, and ways to look at what the lab did there.
+//! A folder with a small topology and workload, and helpers that read what the lab wrote there.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -54,7 +54,7 @@ impl Bench {
         serde_json::from_str(&lines(&self.path(out).join("report.json"))).unwrap()
     }
 
-    /// As an outside checker would read it.
+    /// Every line of the history, as plain JSON, the way that an outside checker would read it.
     pub fn history(&self, out: &str) -> Vec<Value> {
         let files = self.path(out).read_dir().unwrap().map(|entry| entry.unwrap().path());
         let text: String = files
@@ -71,7 +71,7 @@ pub fn succeed(command: &mut Command) {
     assert!(output.status.success(), "{out}{err}");
 }
 
-/// Empty if there is no such file.
+/// A file's text, which is empty if there is no such file.
 pub fn lines(file: &Path) -> String {
     fs::read_to_string(file).unwrap_or_default()
 }
@@ -94,7 +94,7 @@ pub fn children(parent: u32) -> Vec<u32> {
     all.filter(|process| status(*process).contains(&format!("\nPPid:\t{parent}\n"))).collect()
 }
 
-/// An orphan that nobody reaps stays listed, as a zombie.
+/// Whether the process runs. A dead orphan that is not reaped stays listed as a zombie, and does not count.
 pub fn is_alive(process: u32) -> bool {
     let status = status(process);
     !status.is_empty() && !status.contains("\nState:\tZ")

@@ -1,8 +1,9 @@
-//! One attacker floods every server. How long others wait is for the benchmarks: here they must be served at all.
+//! One attacker floods every server. These tests require only that other users are served. The benchmarks measure
+//! their waits.
 
 use crate::bench::{Bench, succeed};
 
-/// With files of one large frame.
+/// The load includes files that need one large frame.
 const LOAD: &str = "duration_s = 6
     traffic = [
         { op = 'save', per_s = 20 },
@@ -18,7 +19,7 @@ fn assert_every_save_succeeded(bench: &Bench) {
     }
 }
 
-/// Returns the remarks of the run.
+/// Runs a flood, asserts that it did no harm, and returns the run's remarks.
 fn withstand(workload: &str, settings: &[&str]) -> Vec<String> {
     let bench = Bench::new(LOAD);
     let mut run = bench.run("run");

@@ -1,4 +1,4 @@
-//! One true history, and a doctored copy of it for every check.
+//! One correct history, and an altered copy of it for every check.
 
 use std::collections::BTreeSet;
 use std::fs;

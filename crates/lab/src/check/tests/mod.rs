@@ -1,4 +1,4 @@
-//! The checker must catch every wrong history, and accuse no right one.
+//! The checker must catch every wrong history, and must accept every correct one.
 
 mod doctored;
 mod model;

@@ -11,16 +11,16 @@ use crate::formats::history::{Op, Outcome, Record, ShortHash};
 const STEP_US: i64 = 10;
 const USERS: u32 = 3;
 
-/// One operation. It takes effect at its place in the list.
+/// One operation. The steps take effect in the order of the list.
 #[derive(Clone, Debug)]
 struct Step {
     op: Op,
     user: u32,
     before_us: i64,
     after_us: i64,
-    /// For a plain read or a condition: how many versions behind it is.
+    /// How many versions a plain read or a condition lags behind the latest.
     behind: usize,
-    /// So few, that different updates often send the same bytes.
+    /// There are so few contents that different updates often send the same bytes.
     content: u64,
     answer_lost: bool,
     request_lost: bool,
@@ -63,7 +63,7 @@ impl Store {
             self.versions.push(content);
         }
         if step.answer_lost || step.request_lost {
-            // Its client gave up before it applied.
+            // The client gave up before the update applied.
             (record.outcome, record.end_us) = (Outcome::Unknown, record.start_us);
         } else {
             self.floors[step.user as usize] = self.versions.len() - 1;

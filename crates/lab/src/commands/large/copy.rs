@@ -1,4 +1,5 @@
-//! The file, and the `keel` processes that move it. It is made and checked as it flows, a megabyte at a time.
+//! The large file, and the `keel` processes that move it. The file is generated and checked a megabyte at a time,
+//! so it is never held whole.
 
 use std::io::{Read, Write, pipe};
 use std::process::Stdio;
@@ -22,7 +23,7 @@ pub struct Copied {
     pub peak_memory: u64,
 }
 
-/// No two are alike.
+/// The file's megabyte with this number. No two are alike.
 pub fn megabyte(number: u64) -> ContentGenerator {
     ContentGenerator::new(0, FileId { project: 0, number: 0 }, number, MEGABYTE)
 }
@@ -54,11 +55,11 @@ pub async fn check(mut keel: Command, megabytes: u64) -> Result<Copied> {
     checked.await?.and(copied)
 }
 
-/// From the start of the process to its end.
+/// Runs the command, and measures its time and its peak memory.
 pub async fn time(mut keel: Command) -> Result<Copied> {
     let (began, mut most) = (Instant::now(), 0);
     let mut child = keel.spawn().context("cannot run `keel`; build it with `-p keel-cli`")?;
-    // It holds the other end of a pipe.
+    // The command holds the other end of a pipe, which must close when the child exits.
     drop(keel);
     loop {
         most = most.max(child.id().map_or(0, peak_memory));

@@ -1,7 +1,7 @@
-//! `keel-lab large`: one large file goes in at its home and comes out abroad, through the `keel` command.
+//! `keel-lab large`: saves one large file at its home and reads it at another site, through the `keel` command.
 //!
-//! Each rate is set beside what the disks and plain TCP carry, measured just before it. Every machine prints
-//! the figures of its own part, and knows when its turn has come from notes in the cluster itself.
+//! Each rate is printed beside the rates of the disks and of plain TCP, measured just before it. Every machine
+//! prints the figures of its own part. The machines coordinate through notes that they save in the cluster.
 
 mod copy;
 mod trial;
@@ -23,13 +23,13 @@ use trial::Trial;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// Where the file is saved, and the home of its project.
+    /// The site where the file is saved, which is the home of its project.
     #[arg(long, value_name = "NAME", default_value = "boston")]
     site: String,
-    /// Where it is read.
+    /// The site where the file is read.
     #[arg(long, value_name = "NAME", default_value = "singapore")]
     abroad: String,
-    /// Its size. Every member keeps that much, and so does a cache abroad.
+    /// The file's size. Every member stores that much, and so does a cache at the reading site.
     #[arg(long, value_name = "NUMBER", default_value_t = 2000)]
     megabytes: u64,
     /// The folder for the servers and their logs. The servers' folders are removed at the end.

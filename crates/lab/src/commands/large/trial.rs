@@ -1,4 +1,4 @@
-//! The steps, in their order: the disks, the saves, the reads, and what they cost the servers.
+//! The steps of `keel-lab large`, in order: measure the disks, save, read, and report what the servers used.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -21,7 +21,8 @@ use crate::load::new_client;
 use crate::plan::{Plan, PlannedServer, Project};
 use crate::wan::{at_site, plain};
 
-/// Long enough for TCP to fill a path of 150 ms, and about as long as the copy that it is set beside.
+/// How long plain TCP is measured. That is enough to fill a path of 150 ms, and about as long as the copy that it
+/// is compared with.
 const PLAIN_TIME: Duration = Duration::from_secs(6);
 const DISK_MEGABYTES: u64 = 1000;
 const SAVES: u64 = 15;
@@ -70,7 +71,8 @@ impl<'a> Trial<'a> {
         Ok(())
     }
 
-    /// Bytes a second, of the slowest disk in the quickest quorum. Members on one machine share its disk.
+    /// The rate, in bytes a second, of the slowest disk in the fastest quorum. Members on one machine share its
+    /// disk.
     async fn disks(&self) -> Result<f64> {
         let members = self.members_nearest(self.project.home);
         let here = members.iter().filter(|server| server.machine == self.plan.setup.me).count();
@@ -95,7 +97,7 @@ impl<'a> Trial<'a> {
         Ok(fs::remove_file(path).map(|()| rate)?)
     }
 
-    /// Small saves and saves of a megabyte take turns on one client.
+    /// Compares small saves with saves of a megabyte, alternating between them on one client.
     async fn save_megabytes(&self) -> Result<()> {
         let (plan, project) = (self.plan, self.project);
         let take_turns = async move || {
@@ -172,7 +174,7 @@ impl<'a> Trial<'a> {
         );
     }
 
-    /// As a user who has seen nothing yet.
+    /// Makes a new profile at this site, so that the user has seen nothing yet.
     fn log_in(&self, site: usize) -> Result<()> {
         fs::remove_dir_all(self.folder.profile()).ok();
         owner_profile(self.plan, self.folder, site).map(drop)
@@ -204,7 +206,7 @@ impl<'a> Trial<'a> {
     }
 }
 
-/// In milliseconds.
+/// Saves the bytes, and returns the time taken in milliseconds.
 async fn time_save(user: &User, key: &Key, bytes: bytes::Bytes) -> Result<f64> {
     let began = Instant::now();
     user.save(key, bytes, Condition::Always).await?.saved()?;

@@ -20,7 +20,7 @@ pub struct History {
     names: Vec<String>,
 }
 
-/// Whole lines of one file.
+/// A run of whole lines from one file, which one thread parses.
 struct Block {
     source: String,
     first_line: u32,
@@ -59,7 +59,7 @@ impl History {
         Ok(Self { blocks, names: names.into_iter().map(|(name, _)| name).collect() })
     }
 
-    /// In no particular order.
+    /// Every operation, in no particular order.
     pub fn operations(&self) -> impl Iterator<Item = &Operation> {
         self.blocks.iter().flatten()
     }
@@ -68,7 +68,7 @@ impl History {
         &self.names[id.0 as usize]
     }
 
-    /// Where to find an operation, and what it was.
+    /// One line of text that gives an operation's file and line, and what it did.
     pub fn describe(&self, operation: &Operation) -> String {
         let Operation { line, phase, op, outcome, start_us, end_us, .. } = operation;
         let [source, user, site, project, path] =
@@ -126,7 +126,8 @@ fn blocks(source: String, mut reader: impl BufRead) -> impl Iterator<Item = Resu
     })
 }
 
-/// Names get numbers of the block's own first, so that the shared table is locked once a block.
+/// Parses a block. Its names are numbered locally first, so that the shared table is locked only once for all of
+/// them.
 fn parse(block: &Block, names: &Names) -> Result<Vec<Operation>> {
     let source = number(&mut names.lock().expect("no parser panicked"), block.source.clone());
     let text = str::from_utf8(&block.text).with_context(|| format!("{} is not UTF-8", block.source))?;

@@ -1,4 +1,4 @@
-//! A record in memory, where there are millions: its names are numbers, and its rare fields are boxed.
+//! The compact form of a record, since millions are held in memory: names are numbers, and rare fields are boxed.
 
 use super::{Name, Op, Outcome, Phase, Record, ShortHash};
 
@@ -6,10 +6,10 @@ use super::{Name, Op, Outcome, Phase, Record, ShortHash};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NameId(pub(super) u32);
 
-/// The fields are those of [`Record`].
+/// One operation of a history. [`Record`] describes the fields.
 #[derive(Debug)]
 pub struct Operation {
-    /// The file that it was read from.
+    /// The file that the operation was read from.
     pub source: NameId,
     pub line: u32,
     pub phase: Phase,

@@ -11,10 +11,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 pub struct Record<'a> {
     pub phase: Phase,
     pub op: Op,
-    /// The index of its `[[traffic]]` table.
+    /// The index of the `[[traffic]]` table that the operation came from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stream: Option<i64>,
-    /// One client, with one memory of what it has seen.
+    /// Names one client, which has its own memory of what it has seen.
     #[serde(borrow)]
     pub user: Name<'a>,
     #[serde(borrow)]
@@ -52,7 +52,7 @@ pub struct Record<'a> {
     /// `list`: no file follows this page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub last_page: Option<bool>,
-    /// The load knows what it saved. This is how an answer differed from that.
+    /// How the answer differed from what the load had saved, if it did.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wrong: Option<String>,
     /// The client's error.
@@ -93,15 +93,15 @@ pub enum Outcome {
     Ok,
     Absent,
     Conflict,
-    /// Certainly not applied.
+    /// The update was certainly not applied.
     Refused,
-    /// May yet apply.
+    /// The update got no answer, and may yet apply.
     Unknown,
     /// A read with no answer.
     Failed,
 }
 
-/// The contract leaves it open whether users, projects and requests are numbers or text.
+/// The name of a user, project or request. `lab/README.md` allows either a number or text.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 #[serde(untagged)]
 pub enum Name<'a> {

@@ -1,4 +1,4 @@
-//! `[flood]`: one attacker who sends every server as much as it will take, up to a rate.
+//! The `[flood]` table: one attacker who sends every server as much as it will take, up to a rate.
 
 use std::fmt;
 
@@ -8,26 +8,27 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields, default)]
 pub struct Flood {
     pub by: Flooder,
-    /// The measured run is divided equally among these, in order.
+    /// The kinds of flood. The measured run is divided equally among them, in order.
     pub send: Vec<FloodKind>,
     /// Send only this, for the whole run.
     pub only: Option<FloodKind>,
-    /// To each server.
+    /// The rate to each server.
     pub megabytes_s: f64,
-    /// A client's, to each server. A server has one for each lane.
+    /// How many connections an attacking client opens to each server. An attacking server opens one.
     pub connections: usize,
-    /// A user makes so many further keys owners of its projects, and its connections use them in turn.
+    /// How many further keys an attacking user makes owners of its projects. Its connections use them in turn.
     pub guests: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Flooder {
-    /// Has a new key for each connection.
+    /// A client that the cluster does not know, with a new key for each connection.
     Stranger,
-    /// Is enrolled, and owns a project at every site.
+    /// An enrolled user who owns a project at every site.
     User,
-    /// Has the identity key of the first server that a `kill` fault takes, and speaks in its place.
+    /// An attacker with the identity key of the first server that a `kill` fault stops, who sends in that server's
+    /// name.
     KilledServer,
 }
 

@@ -1,4 +1,4 @@
-//! Merging workload files, and tracing a flaw in the result back to the file that it came from.
+//! Merges workload files, and traces an invalid value in the result back to the file that it came from.
 
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use crate::formats::document::{self, InvalidKey};
 use crate::formats::topology::Topology;
 
 impl Workload {
-    /// Each of `settings` is one more line, which comes after the files.
+    /// Reads and merges the files. Each of `settings` is one more line of TOML, which comes after the files.
     pub fn load(files: &[impl AsRef<Path>], settings: &[String], topology: &Topology) -> Result<Self> {
         let read = |file: &Path| Ok((file.display().to_string(), document::read(file)?));
         let mut texts = files.iter().map(|file| read(file.as_ref())).collect::<Result<Vec<_>>>()?;
@@ -18,7 +18,7 @@ impl Workload {
         Self::parse(texts.iter().map(|(name, text)| (name.as_str(), text.as_str())), topology)
     }
 
-    /// From the name and the text of each file.
+    /// Merges workloads, given the name and the text of each file.
     pub fn parse<'a>(
         files: impl IntoIterator<Item = (&'a str, &'a str)>,
         topology: &Topology,
@@ -56,7 +56,8 @@ fn merge(earlier: &mut Table, later: Table) {
     }
 }
 
-/// The last file that sets the key is at fault. If none does, its default will not do for any of them.
+/// Reports the error against the last file that sets the key. If none does, the default is invalid, and all are
+/// named.
 fn blame(invalid: InvalidKey, tables: &[(&str, Table)]) -> anyhow::Error {
     let sets = |table: &Table| {
         let mut parts = invalid.key.split('.');

@@ -25,7 +25,7 @@ pub struct Workload {
     pub duration_s: f64,
     pub users: u32,
     pub projects: u32,
-    /// Saved before the run starts.
+    /// The number of files that are saved before the run starts.
     pub files: u64,
     pub faults_tolerated: usize,
     pub project_zipf: f64,
@@ -51,7 +51,7 @@ pub struct Cluster {
     pub secondaries_per_site: u32,
     /// Each secondary's `memory_bytes`.
     pub secondary_memory_bytes: Option<u64>,
-    /// Each primary's.
+    /// Each primary's `memory_bytes`.
     pub primary_memory_bytes: Option<u64>,
     /// Each server's data is dropped from the page cache this often, as if the machine had little memory to spare.
     pub drop_page_cache_ms: Option<u64>,
@@ -68,7 +68,7 @@ pub struct Cluster {
 pub struct Network {
     /// The largest IP packet, in bytes.
     pub mtu: u16,
-    /// Of the packets between sites, each way.
+    /// The share of packets lost between sites, in each direction.
     pub loss_percent: f64,
     /// Each primary's own link, each way, for all of its traffic.
     pub primary_mbit_s: Option<f64>,
@@ -82,11 +82,11 @@ pub struct Network {
 #[serde(deny_unknown_fields, default)]
 pub struct Preload {
     pub size: Size,
-    /// Large projects are filled in the order of their names, which costs the servers far less.
+    /// Fills large projects in the order of the files' names, which costs the servers far less.
     pub in_order: bool,
 }
 
-/// Lognormal bytes.
+/// A lognormal distribution of sizes in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Size {
@@ -105,16 +105,16 @@ pub struct Traffic {
     pub file_zipf: f64,
     /// The share issued at the project's home site. Without it, the home is a site like any other.
     pub at_home: Option<f64>,
-    /// Of the content, or of a range.
+    /// The size of the content that is saved, or of the range that is read.
     #[serde(default)]
     pub size: Size,
-    /// Without it, the stream runs in the warm-up too.
+    /// When the stream starts. By default it runs in the warm-up too.
     pub from_s: Option<f64>,
     pub until_s: Option<f64>,
-    /// Only the busiest project whose home is at this site.
+    /// Restricts the stream to the busiest project whose home is at this site.
     pub project_at: Option<String>,
     pub users: Option<u32>,
-    /// Closes the loop: an operation that finds this many of the stream's open in its lab is left out.
+    /// Makes the stream closed-loop: an operation is skipped if this many of the stream's are open in its lab.
     pub in_flight: Option<u32>,
     #[serde(default)]
     pub recent: f64,
@@ -132,7 +132,8 @@ pub struct Fault {
     #[serde(rename = "do")]
     pub kind: FaultKind,
     pub target: Target,
-    /// Without it, a slow leader searches for the longest delay that does not get it deposed.
+    /// The delay that the attack adds. Without it, a slow leader searches for the longest delay that does not get
+    /// it deposed.
     pub delay_ms: Option<f64>,
     /// For `degrade`: the loss and the rate of the site's link, each way.
     pub loss_percent: Option<f64>,
@@ -166,13 +167,13 @@ pub enum FaultKind {
     SlowRelay,
 }
 
-/// A whole site, or servers of one role, which a site narrows.
+/// The servers that a fault hits: a whole site, or servers of one role, optionally only at one site.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Target {
     pub site: Option<String>,
     pub role: Option<TargetRole>,
-    /// Without it, one server of a role, or all of a site.
+    /// How many servers. By default, one server of a role, or all of a site.
     pub count: Option<usize>,
 }
 
@@ -261,7 +262,7 @@ impl FaultKind {
         self.changes_disk() || self == Self::Restart
     }
 
-    /// Whether an adversary inside the server carries it out.
+    /// Whether an adversary inside the server carries out the fault.
     pub fn is_attack(self) -> bool {
         self >= Self::Silent
     }

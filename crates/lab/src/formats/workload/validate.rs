@@ -5,7 +5,7 @@ use crate::formats::document::{InvalidKey, require};
 use crate::formats::topology::Topology;
 
 impl Workload {
-    /// For the merged whole, since a later file may replace a value.
+    /// Checks the single values. This is done after merging, since a later file may replace a value.
     pub(super) fn check_settings(&self, topology: &Topology) -> Result<(), InvalidKey> {
         let (f, sites) = (self.faults_tolerated, topology.sites.len());
         require((1..=3).contains(&f), "faults_tolerated", "must be 1, 2 or 3")?;
@@ -37,7 +37,8 @@ impl Workload {
         self.preload.size.check().map_err(within("preload".into()))
     }
 
-    /// For each file alone, so that an index is one that its author can find.
+    /// Checks the lists of traffic and faults. This is done for each file, so that an error gives an index in that
+    /// file.
     pub(super) fn check_lists(&self, topology: &Topology, projects: u32) -> Result<(), InvalidKey> {
         for (index, stream) in self.traffic.iter().enumerate() {
             stream.check(topology, projects).map_err(within(format!("traffic[{index}]")))?;

@@ -27,11 +27,11 @@ pub fn large_content() -> Blob {
 /// Makes the messages for the servers of one site.
 pub struct Messages {
     directory: Arc<Directory>,
-    /// Signs requests. Only an enrolled attacker's has any rights.
+    /// The key that signs requests. It has rights only if the attacker is an enrolled user.
     author: SecretKey,
-    /// Further keys with the author's rights. Each connection's guest signs in the author's place.
+    /// Further keys with the author's rights. Each connection uses one of them in place of the author's.
     guests: BTreeMap<PublicKey, SecretKey>,
-    /// The guest of the next connection is first.
+    /// The order in which new connections use the guests' keys.
     next_guests: VecDeque<PublicKey>,
     /// The attacker's project at this site, and the ring that holds it.
     project: ProjectId,
@@ -39,7 +39,8 @@ pub struct Messages {
     /// The project that the attacker may read.
     readable: ProjectId,
     large: (Blob, Hash),
-    /// Making signatures costs the attacker as much as checking them costs a server, so these are made once.
+    /// One signature that is reused in every forgery. Making a new one would cost the attacker as much as checking
+    /// it costs a server.
     batch_signature: BatchSignature,
     nonce: u64,
 }
@@ -69,7 +70,7 @@ impl Messages {
         Self { next_guests: guests.keys().copied().collect(), guests, ..self }
     }
 
-    /// For a new connection.
+    /// The delegation for a new connection.
     pub fn delegation(&mut self, link_key: &PublicKey) -> Delegation {
         let guest = self.next_guests.pop_front();
         self.next_guests.extend(guest);
@@ -77,13 +78,13 @@ impl Messages {
         Delegation::new(user, self.directory.cluster, link_key)
     }
 
-    /// As an honest client's, so that a user is not taken for a stranger.
+    /// The first message on a connection, as an honest client sends it, so that the server recognises the user.
     pub fn introduction(&mut self, delegation: Delegation) -> Message {
         let project = if self.guests.is_empty() { ProjectId::CATALOG } else { self.project };
         self.read(delegation, project, Query::Right(project, delegation.user), None)
     }
 
-    /// `me` is the server that the attacker speaks as.
+    /// Makes the next message of a flood. `me` is the server in whose name the attacker sends.
     pub fn next(&mut self, kind: FloodKind, delegation: Delegation, me: ServerId) -> Message {
         if let Some(guest) = self.guests.get(&delegation.user) {
             self.author = guest.clone();
@@ -168,7 +169,8 @@ impl Messages {
                     Evidence { ring, epoch: Epoch(0), culprit: self.ring.members[0].server, claims };
                 to_member(ring, ToMember::Evidence(Box::new(evidence)))
             }
-            // A server inquires of a primary whose heartbeats claim to be ahead, and then takes its answers.
+            // A server asks for sync info from a primary whose heartbeats claim to be ahead, and only then accepts
+            // the answers.
             FloodKind::ForgedSyncInfos if self.tag().0 % 100 < 2 => {
                 self.heartbeat(self.directory.rings.len())
             }
@@ -270,7 +272,8 @@ impl Messages {
         }
     }
 
-    /// It is refused only after a check of every member's signature, which no memory spares.
+    /// A certificate that a server refuses only after it has checked every member's signature. The header is new
+    /// each time, so no cache saves that work.
     fn forged_quorum(&mut self, committee: &Committee) -> Arc<QuorumCert> {
         let mut votes =
             Vec::from_iter(committee.servers().map(|server| (server, self.batch_signature.clone())));
@@ -285,7 +288,7 @@ impl Messages {
         self.update("", Op::FollowCatalog(vec![handover]), Blob::default())
     }
 
-    /// Claims to be far ahead in every ring.
+    /// A heartbeat that claims to be far ahead in every ring.
     fn heartbeat(&self, length: usize) -> Message {
         let (epoch, view, certified) = (Epoch(0), View(0), Height(u64::MAX / 2));
         let progress = |&ring| Progress {
@@ -303,7 +306,7 @@ impl Messages {
         Message::Consensus(ToConsensus::Heartbeat(rings, Echo::default()))
     }
 
-    /// A full block of new, well signed requests, for a view that the attacker would lead.
+    /// A proposal of a full block of new, correctly signed requests, for a view that the attacker would lead.
     fn proposal(&mut self, me: ServerId) -> Message {
         let leads = |view: &View| self.ring.leader(*view).server == me;
         let view = (1000..1100).map(View).find(leads).unwrap_or_default();

@@ -1,4 +1,4 @@
-//! Carries out `[flood]`. The attacker has a thread at every site, so no wide area slows it.
+//! Carries out a workload's `[flood]`. The attacker has a thread at every site, so no wide-area delay slows it.
 
 mod messages;
 
@@ -26,7 +26,8 @@ use crate::wan::at_site;
 /// Small messages are written this many bytes at a time.
 const WRITE_BYTES: usize = 16 * 1024;
 
-/// What a handshake counts as against the rate. It is far smaller, but costs the attacker as much as the server.
+/// How many bytes a handshake counts as against the rate. It is far smaller, but costs the attacker as much CPU
+/// time as the server.
 const HANDSHAKE_BYTES: usize = 20_000;
 /// How many connections to each server a flood of handshakes leaves open.
 const CONNECTIONS_LEFT_OPEN: usize = 1000;
@@ -40,7 +41,7 @@ struct Attacker {
     flood: &'static Flood,
     kind: FloodKind,
     site: SiteId,
-    /// The server that the attacker speaks as.
+    /// The server whose identity key the attacker has.
     stolen: Option<&'static PlannedServer>,
     messages: Messages,
 }
@@ -48,7 +49,7 @@ struct Attacker {
 struct Target {
     server: &'static Server,
     rate: RateLimit<50>,
-    /// The next to be written to is first.
+    /// The connections to the server, in the order in which they are written to.
     links: VecDeque<Connection>,
 }
 
@@ -92,7 +93,7 @@ pub async fn prepare(plan: &'static Plan) -> Result<()> {
             Ok(())
         })
     };
-    // The first enrols the owner of them all.
+    // Site 0 comes first, since it enrols the user who owns all the projects.
     if plan.setup.me == 0 {
         prepare(0).await.context("cannot enrol the attacker")?;
         try_join_all((1..plan.setup.sites()).map(prepare))
@@ -168,7 +169,8 @@ impl Attacker {
         sent.saturating_sub(unsent) as u64
     }
 
-    /// Writes to the next connection that has taken all it was given, and says how much. `None` if none has.
+    /// Writes to the next connection that has no backlog, and returns the number of bytes. `None` if all have a
+    /// backlog.
     fn write(&mut self, target: &mut Target) -> Option<usize> {
         let wanted = if self.stolen.is_some() { 1 } else { self.flood.connections };
         if self.kind == FloodKind::Handshakes || target.links.len() < wanted {
@@ -212,7 +214,8 @@ impl Attacker {
         if self.kind == FloodKind::UnfinishedFrames {
             let takes_large = self.stolen.is_some() || target.server.role == Role::Primary;
             let length = if takes_large { FRAME_BYTES } else { SECONDARY_FRAME_BYTES };
-            // Most stop early. The first and every eighth stop one byte short of the end.
+            // Most frames stop early. Those on the first and every eighth connection stop one byte short of the
+            // end.
             let sent = if target.links.len() % 8 == 1 { length - 1 } else { length / 400 };
             return [&(length as u32).to_le_bytes()[..], &vec![0; sent]].concat();
         }

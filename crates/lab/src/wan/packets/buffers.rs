@@ -1,7 +1,7 @@
-//! The memory that holds one site's packets while they are on their way.
+//! The memory that holds one site's packets while they are in transit.
 //!
-//! It is used over and over, and never returned to the allocator. In a virtual machine the first touch of
-//! fresh memory can stop a thread for several milliseconds, which would make every packet late.
+//! It is reused, and never returned to the allocator. In a virtual machine the first touch of fresh memory can
+//! stop a thread for several milliseconds, which would make every packet late.
 
 use std::collections::VecDeque;
 
@@ -11,7 +11,7 @@ use super::burst::READ_BYTES;
 
 const BLOCK_BYTES: usize = 1 << 20;
 
-/// These hold what a site sends in 250 ms at 1 Gbit/s. More are added when they do not suffice.
+/// This many blocks hold what a site sends in 250 ms at 1 Gbit/s. More are added if they do not suffice.
 const FIRST_BLOCKS: usize = 32;
 
 pub struct Buffers {
@@ -26,7 +26,7 @@ impl Buffers {
         Self { current: new_block(), others: (1..FIRST_BLOCKS).map(|_| new_block()).collect() }
     }
 
-    /// Room for the largest read.
+    /// A buffer that has room for the largest read.
     pub fn room(&mut self) -> &mut [u8] {
         if self.current.len() < READ_BYTES {
             let oldest = self.others.pop_front_if(|block| {
@@ -40,13 +40,14 @@ impl Buffers {
         &mut self.current[..READ_BYTES]
     }
 
-    /// The first bytes of the room, which a read has filled.
+    /// Takes the first bytes of [`Self::room`], which a read has filled.
     pub fn take(&mut self, bytes: usize) -> Bytes {
         self.current.split_to(bytes).freeze()
     }
 }
 
-/// It is filled with ones, since zeroed memory may not be touched until its first use.
+/// A block is filled with ones so that its pages are touched now. Zeroed memory may be mapped only at its first
+/// use.
 fn new_block() -> BytesMut {
     let mut block = BytesMut::new();
     block.resize(BLOCK_BYTES, 1);

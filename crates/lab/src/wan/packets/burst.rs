@@ -1,14 +1,16 @@
-//! Consecutive packets of one flow, as the kernel hands them over with segmentation offload: one header, and up
-//! to 64 KiB of payload that a network card would cut to the MTU.
+//! A burst is consecutive packets of one flow, as the kernel hands them over with segmentation offload: one
+//! header, and up to 64 KiB of payload that a network card would cut to the MTU.
 //!
-//! The shaper decides the fate of every packet, and yet pays one system call for each run that stays together.
+//! The shaper delays or drops each packet by itself, and yet needs only one system call for each run of packets
+//! that stays together.
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
 
 use bytes::Bytes;
 
-/// A TUN device with offload puts a `virtio_net_hdr` before each IP packet. These are offsets into the whole.
+/// A TUN device with offload puts a `virtio_net_hdr` before each IP packet. These offsets count from the start of
+/// that.
 const GSO_TYPE: usize = 1;
 const GSO_SIZE: usize = 4;
 const IP: usize = 10;
@@ -37,7 +39,7 @@ pub const READ_BYTES: usize = IP + u16::MAX as usize;
 
 #[derive(Clone, Debug)]
 pub struct Burst {
-    /// All that was read. The parts of a burst share it.
+    /// All the bytes of one read. The parts of a burst share them.
     bytes: Bytes,
     /// Where the payload begins.
     payload_at: usize,

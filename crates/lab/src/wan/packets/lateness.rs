@@ -1,4 +1,4 @@
-//! How much later than their links demand the shaper delivered packets.
+//! A histogram of how much later the shaper delivered packets than their links required.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +22,7 @@ impl Lateness {
         self.0.values().sum()
     }
 
-    /// By nearest rank. 0 if there were no packets.
+    /// A percentile by nearest rank. It is 0 if there were no packets.
     pub fn percentile_ms(&self, percent: u64) -> f64 {
         let (rank, mut seen) = ((self.packets() * percent).div_ceil(100), 0);
         let reached = self.0.iter().find(|(_, packets)| {

@@ -31,17 +31,17 @@ use lateness::Lateness;
 use site::Site;
 use worker::{Device, Shared, State, Worker};
 
-/// Each namespace has its own.
+/// The name of the TUN device in each namespace.
 const DEVICE: &str = "wan";
 
-/// The bursts that a device holds for the shaper to read. The kernel drops any more, but a shaper that is this
-/// far behind has voided its run by its lateness.
+/// How many bursts a device holds for the shaper to read. The kernel drops any more, but a shaper that is this far
+/// behind has already made its run void by being late.
 const DEVICE_QUEUE: u32 = 32_000;
 
-/// Dropping it ends its threads, and removes its devices.
+/// The running shaper. Dropping it ends its threads, and removes its devices.
 pub struct Shaper {
     shared: Arc<Shared>,
-    /// By site.
+    /// The state of each site's thread.
     states: Vec<Arc<Mutex<State>>>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -73,7 +73,7 @@ impl Shaper {
         Ok(shaper)
     }
 
-    /// The `degrade` faults go by this clock.
+    /// Sets the clock by which the `degrade` faults begin and end.
     pub fn follow(&self, clock: Clock) {
         self.shared.clock.get_or_init(|| clock);
     }
@@ -113,7 +113,7 @@ fn attach(node: Node, namespace: &Namespace, mtu: u16) -> Result<SyncDevice> {
 
 #[cfg(test)]
 impl Shaper {
-    /// Keeps a site's thread from its next round while `meanwhile` runs.
+    /// Blocks a site's thread while `meanwhile` runs.
     pub fn hold_up(&self, site: usize, meanwhile: impl FnOnce()) {
         let _state = self.states[site].lock();
         meanwhile();

@@ -20,19 +20,19 @@ const TOGETHER: Duration = Duration::from_micros(500);
 /// Where in a [route](Node::route) the packets pass from one site to another.
 const FIRST_HOP_ABROAD: usize = 2;
 
-/// Times are from the shaper's start.
+/// One site's links and the packets queued on them. Times are from the shaper's start.
 pub struct Site {
     site: usize,
     links: Links,
-    /// One way, by site.
+    /// The one-way delay to each site.
     delays: Vec<Duration>,
     rng: Rng,
     /// When each limited link will have sent all that it has queued.
     busy_until: BTreeMap<Link, Duration>,
-    /// By the time of their next hop, and then in the order in which they came.
+    /// The packets in transit, by the time of their next hop, and then in order of arrival.
     waiting: BTreeMap<(Duration, u64), Transit>,
     serial: u64,
-    /// Since it was last taken.
+    /// What each link has carried since the lab last took these counters.
     pub carried: BTreeMap<Link, LinkCounters>,
 }
 
@@ -44,15 +44,16 @@ pub struct Transit {
     pub to: Node,
     /// How long the packets may have waited for the shaper to read them.
     pub unread: Duration,
-    /// How many places of the route lie behind them.
+    /// How many hops of the route the packets have passed.
     hops: usize,
 }
 
 #[derive(Debug)]
 pub enum Output {
-    /// The packets reach their host at this time, which has come.
+    /// The packets are due at their host. The time is when they became due.
     Deliver(Duration, Transit),
-    /// The packets reach their host's site at this time, which lies ahead. That site is to [`Site::accept`] them.
+    /// The packets will reach their host's site at this future time. The caller passes them to that site's
+    /// [`Site::accept`].
     HandOver(Duration, Transit),
 }
 
@@ -72,7 +73,7 @@ impl Site {
         Self { site, links, delays, rng, busy_until, waiting, serial: 0, carried }
     }
 
-    /// Takes packets from one of this site's hosts, or from another site. Those for no site are dropped.
+    /// Takes packets from one of this site's hosts, or from another site. Packets for an unknown site are dropped.
     pub fn accept(&mut self, at: Duration, transit: Transit) {
         if transit.to.site < self.delays.len() {
             self.serial += 1;
@@ -101,7 +102,7 @@ impl Site {
         }
     }
 
-    /// Decides each packet's fate, and sends on the runs of packets that survive.
+    /// Queues, drops or loses each packet on a link, and sends on the runs of packets that survive.
     fn cross(&mut self, link: Link, at: Duration, run_us: i64, transit: &Transit) {
         let is_leaving_site = matches!(link, Link::FromSite(_));
         let loss = if is_leaving_site { self.links.loss([self.site, transit.to.site], run_us) } else { 0.0 };

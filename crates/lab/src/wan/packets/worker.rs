@@ -29,20 +29,20 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(1);
 /// A busy thread starts a round at most this often, so that a wake-up serves many packets.
 const SHORTEST_ROUND: Duration = Duration::from_micros(250);
 
-/// Of one device, so that no host's flood keeps other packets waiting.
+/// The most reads from one device in a round, so that one host's flood does not keep other packets waiting.
 const READS_PER_ROUND: usize = 256;
 
 /// What all the threads of a shaper have in common.
 pub struct Shared {
     pub started: Instant,
-    /// No fault holds until it is set.
+    /// The run's clock. No fault is in force until it is set.
     pub clock: OnceLock<Clock>,
     pub is_stopping: AtomicBool,
-    /// By site.
+    /// The channel to each site's thread.
     pub inboxes: Vec<Sender<(Duration, Transit)>>,
 }
 
-/// What the lab reads of a thread, which holds the lock for each round.
+/// The part of a thread's state that the lab reads. The thread holds the lock during each round.
 pub struct State {
     pub site: Site,
     pub lateness: Lateness,
@@ -64,8 +64,8 @@ pub struct Device {
 
 impl Worker {
     pub fn run(mut self, state: &Mutex<State>) {
-        // The shaper stands for wires, which never wait for a core. Where real-time priority is refused, the
-        // shaper runs without it, and its lateness says whether that mattered.
+        // The shaper emulates wires, which never wait for a core, so it asks for real-time priority. If that is
+        // refused, the shaper runs without it, and its lateness shows whether that mattered.
         command::run(&format!("chrt --fifo --pid 1 {}", rustix::thread::gettid().as_raw_pid())).ok();
         if let Err(failure) = self.run_until_stopped(state) {
             state.lock().failure = Some(failure);
@@ -89,7 +89,8 @@ impl Worker {
         Ok(())
     }
 
-    /// Returns for how long no device had a packet. Any time past the deadline was spent waiting for a core.
+    /// Waits for a packet or the deadline, and returns how long no device had a packet. Time past the deadline
+    /// does not count, since it was spent waiting for a core.
     fn wait_for_packets(&self, deadline: Duration) -> Result<Duration> {
         let began = self.now();
         let mut devices: Vec<_> =
