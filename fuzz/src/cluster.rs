@@ -152,7 +152,7 @@ impl Ring {
 
     pub fn freshness(&self) -> Freshness {
         let ((nonce, mut paths), position) = (merkle_paths(&[Hash::default(), NONCE]), Position::default());
-        let batch_signatures = self.batch_signatures(Claim::Fresh { nonce, position });
+        let batch_signatures = self.sign_by_quorum(Claim::Fresh { nonce, position });
         let attestations = batch_signatures
             .map(|(server, batch_signature)| Attestation { server, position, batch_signature })
             .collect();
@@ -160,11 +160,11 @@ impl Ring {
     }
 
     pub fn certify(&self, header: Header) -> Certificate {
-        let votes = self.batch_signatures(Claim::Vote(Phase::Commit, header.vote_target(View(0)))).collect();
+        let votes = self.sign_by_quorum(Claim::Vote(Phase::Commit, header.vote_target(View(0)))).collect();
         Certificate(Arc::new(QuorumCert { phase: Phase::Commit, view: View(0), header, votes }))
     }
 
-    fn batch_signatures(&self, claim: Claim) -> impl Iterator<Item = (ServerId, BatchSignature)> {
+    fn sign_by_quorum(&self, claim: Claim) -> impl Iterator<Item = (ServerId, BatchSignature)> {
         let statement = self.rules.committee.statement(claim);
         (0..3).map(move |n: u8| (ServerId(n.into()), BatchSignature::alone(&key(n), &statement)))
     }

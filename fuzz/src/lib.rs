@@ -11,7 +11,7 @@ use keel_proof::encode;
 pub use cluster::{CLUSTER, Cluster, NONCE, Step, key};
 
 /// Writes valid inputs to this target's corpus. They are made at every start, so they follow the formats.
-pub fn plant(target: &str, seeds: impl IntoIterator<Item = Vec<u8>>) {
+pub fn write_seeds(target: &str, seeds: impl IntoIterator<Item = Vec<u8>>) {
     let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
     fs::create_dir_all(&corpus).expect("the corpus is writable");
     for (number, seed) in seeds.into_iter().enumerate() {

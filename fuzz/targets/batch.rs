@@ -1,7 +1,7 @@
 //! Whatever users and administrators sign, execution ends, and a member agrees with the leader.
 #![no_main]
 
-use keel_fuzz::{CLUSTER, Step, decode, key, plant};
+use keel_fuzz::{CLUSTER, Step, decode, key, write_seeds};
 use keel_proof::{Op, Order, encode};
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
@@ -23,4 +23,4 @@ fn check(bytes: &[u8]) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("batch", seeds()), |bytes: &[u8]| check(bytes));
+libfuzzer_sys::fuzz_target!(init: write_seeds("batch", seeds()), |bytes: &[u8]| check(bytes));

@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use keel_fuzz::{CLUSTER, NONCE, decode, plant};
+use keel_fuzz::{CLUSTER, NONCE, decode, write_seeds};
 use keel_proof::{Certificate, Committee, EpochChain, EpochChange, Freshness, encode};
 
 static HANDOVER: LazyLock<EpochChange> = LazyLock::new(|| CLUSTER.handover());
@@ -41,4 +41,4 @@ fn check(bytes: &[u8]) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("certificate", seeds()), |bytes: &[u8]| check(bytes));
+libfuzzer_sys::fuzz_target!(init: write_seeds("certificate", seeds()), |bytes: &[u8]| check(bytes));

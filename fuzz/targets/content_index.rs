@@ -1,7 +1,7 @@
 //! An author's index of chunks is refused, or its pieces tile the range that is read.
 #![no_main]
 
-use keel_fuzz::{decode, plant};
+use keel_fuzz::{decode, write_seeds};
 use keel_proof::content::{Content, Need, Walk};
 use keel_proof::{Blob, Hash, encode};
 
@@ -29,4 +29,4 @@ fn check(bytes: &[u8]) {
     assert_eq!(reached, end.min(size).max(start));
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("content_index", [seed()]), |bytes: &[u8]| check(bytes));
+libfuzzer_sys::fuzz_target!(init: write_seeds("content_index", [seed()]), |bytes: &[u8]| check(bytes));

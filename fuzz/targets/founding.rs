@@ -1,7 +1,7 @@
 //! A founding document is refused, or makes a directory that can be asked anything.
 #![no_main]
 
-use keel_fuzz::{CLUSTER, decode, plant};
+use keel_fuzz::{CLUSTER, decode, write_seeds};
 use keel_proof::{Directory, SiteId, View, encode};
 
 fn check(bytes: &[u8]) {
@@ -16,4 +16,4 @@ fn check(bytes: &[u8]) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("founding", [encode(&CLUSTER.founding)]), |bytes: &[u8]| check(bytes));
+libfuzzer_sys::fuzz_target!(init: write_seeds("founding", [encode(&CLUSTER.founding)]), |bytes: &[u8]| check(bytes));

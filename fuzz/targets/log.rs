@@ -3,7 +3,7 @@
 
 use std::io;
 
-use keel_fuzz::{decode, plant};
+use keel_fuzz::{decode, write_seeds};
 use keel_proof::{Blob, encode};
 use keel_store::log::{Files, Log, MemoryFiles};
 
@@ -57,7 +57,7 @@ fn check(records: Records, damage: Damage) -> io::Result<()> {
     Ok(())
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("log", [seed()]), |bytes: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: write_seeds("log", [seed()]), |bytes: &[u8]| {
     if let Some((records, damage)) = decode(bytes) {
         check(records, damage).expect("a disk in memory does not fail");
     }

@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, LazyLock, Mutex};
 
-use keel_fuzz::{CLUSTER, decode, plant};
+use keel_fuzz::{CLUSTER, decode, write_seeds};
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::state::State;
 use keel_proof::{Blob, Certificate, Hash, Proof, Query, Verified, encode};
@@ -15,9 +15,9 @@ static CERTIFICATE: LazyLock<Verified<Certificate>> = LazyLock::new(|| {
 });
 
 /// Gives out a proof's nodes in turn as if their hashes were right, which a fuzzer could never arrange.
-struct Credulous(Mutex<std::vec::IntoIter<Blob>>);
+struct UncheckedNodes(Mutex<std::vec::IntoIter<Blob>>);
 
-impl NodeSource for Credulous {
+impl NodeSource for UncheckedNodes {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
         let bytes = self.0.lock().expect("there is one thread").next();
         bytes.and_then(|bytes| Node::decode(bytes).ok()).map(Arc::new).ok_or(MissingNode(*hash))
@@ -35,8 +35,8 @@ fn check(bytes: &[u8]) {
     let expected = (query.within(range) && proof == true_proof).then_some(truth);
     assert_eq!(CERTIFICATE.lookup(&query, &proof).ok().map(Verified::into_inner), expected);
 
-    let hostile = State::stored(Hash::default(), Arc::new(Credulous(proof.0.into_iter().into())));
+    let hostile = State::stored(Hash::default(), Arc::new(UncheckedNodes(proof.0.into_iter().into())));
     drop(hostile.prove(range, &query));
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("lookup", seeds()), |bytes: &[u8]| check(bytes));
+libfuzzer_sys::fuzz_target!(init: write_seeds("lookup", seeds()), |bytes: &[u8]| check(bytes));

@@ -1,7 +1,7 @@
 //! Any frame decodes to an error, or to a message that encodes to the same bytes.
 #![no_main]
 
-use keel_fuzz::{CLUSTER, NONCE, decode, key, plant};
+use keel_fuzz::{CLUSTER, NONCE, decode, key, write_seeds};
 use keel_proof::*;
 use keel_wire::chunks::{Step, ToChunks, Uploader};
 use keel_wire::consensus::{FullBlock, ToConsensus, ToMember};
@@ -26,6 +26,6 @@ fn seeds() -> impl Iterator<Item = Message> {
     .into_iter()
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("message", seeds().map(|seed| encode(&seed))), |bytes: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: write_seeds("message", seeds().map(|seed| encode(&seed))), |bytes: &[u8]| {
     decode::<Message>(bytes).map(|message| message.lane());
 });

@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use keel_fuzz::{decode, plant};
+use keel_fuzz::{decode, write_seeds};
 use keel_proof::content::{Chunk, Slice};
 use keel_proof::encode;
 
@@ -28,4 +28,4 @@ fn check(bytes: &[u8]) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: plant("slice", seeds()), |bytes: &[u8]| check(bytes));
+libfuzzer_sys::fuzz_target!(init: write_seeds("slice", seeds()), |bytes: &[u8]| check(bytes));

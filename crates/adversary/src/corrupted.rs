@@ -9,9 +9,9 @@ use keel_machine::{Action, Context, Input, Instant, Machine, Now, Part, Peer};
 use keel_proof::Hash;
 use keel_wire::Message;
 
-use crate::insider::Insider;
+use crate::ctx::{Behaviour, Ctx, OwnMessages};
+use crate::observer::Observer;
 use crate::rng::SeededRng;
-use crate::scene::{OwnMessages, Scene, Tactic};
 use crate::{Adversary, Campaign, Tally, attacks};
 
 pub(crate) struct Corrupted {
@@ -19,8 +19,8 @@ pub(crate) struct Corrupted {
     /// How many of the adversary's campaigns are in `waiting` or `running`, or are over.
     adopted: usize,
     waiting: Vec<(Campaign, Tally)>,
-    running: Vec<(Campaign, Tally, Box<dyn Tactic>)>,
-    insider: Insider,
+    running: Vec<(Campaign, Tally, Box<dyn Behaviour>)>,
+    observer: Observer,
     rng: SeededRng,
     own: OwnMessages,
 }
@@ -30,12 +30,12 @@ impl Machine for Corrupted {
         self.begin_campaigns(now);
         let input = match input {
             Input::Message(from, message) => self
-                .filter(now, from, message, |tactic, scene, message| tactic.incoming(scene, from, message))
+                .filter(now, from, message, |behaviour, ctx, message| behaviour.incoming(ctx, from, message))
                 .map(|message| Input::Message(from, message)),
             other => Some(other),
         };
         if let Some(input) = input {
-            self.insider.watch_input(&input);
+            self.observer.watch_input(&input);
             self.run_honest(now, out, |honest, actions| honest.handle(now, input, actions));
         }
         self.deliver_own(now, out);
@@ -43,8 +43,8 @@ impl Machine for Corrupted {
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
         self.begin_campaigns(now);
-        self.each_tactic(now, |tactic, scene| {
-            tactic.release(scene, !scene.campaign.window.contains(&now.time))
+        self.each_behaviour(now, |behaviour, ctx| {
+            behaviour.release(ctx, !ctx.campaign.window.contains(&now.time))
         });
         self.running.retain(|(campaign, ..)| campaign.window.contains(&now.time));
         self.deliver_own(now, out);
@@ -53,7 +53,11 @@ impl Machine for Corrupted {
     }
 
     fn deadline(&self) -> Option<Instant> {
-        self.running.iter().filter_map(|(.., tactic)| tactic.deadline()).chain(self.honest.deadline()).min()
+        self.running
+            .iter()
+            .filter_map(|(.., behaviour)| behaviour.deadline())
+            .chain(self.honest.deadline())
+            .min()
     }
 }
 
@@ -64,21 +68,21 @@ impl Corrupted {
             adopted: 0,
             waiting: Vec::new(),
             running: Vec::new(),
-            insider: Insider::new(adversary, part, context.clone()),
+            observer: Observer::new(adversary, part, context.clone()),
             rng: SeededRng::new(Hash::of("keel/adversary/seed", &(context.entropy, part as u8))),
             own: OwnMessages::default(),
         }
     }
 
     fn begin_campaigns(&mut self, now: Now) {
-        let campaigns = self.insider.adversary.campaigns();
+        let campaigns = self.observer.adversary.campaigns();
         self.waiting.extend_from_slice(&campaigns[mem::replace(&mut self.adopted, campaigns.len())..]);
         for (campaign, tally) in
             self.waiting.extract_if(.., |(campaign, _)| campaign.window.start <= now.time)
         {
             if now.time < campaign.window.end {
-                let tactic = attacks::tactic(campaign.attack);
-                self.running.push((campaign, tally, tactic));
+                let behaviour = attacks::behaviour(campaign.attack);
+                self.running.push((campaign, tally, behaviour));
             }
         }
     }
@@ -92,7 +96,7 @@ impl Corrupted {
         let mut actions = Vec::new();
         step(&mut *self.honest, &mut actions);
         for action in actions {
-            self.insider.watch_action(&action);
+            self.observer.watch_action(&action);
             match action {
                 action if self.running.is_empty() => out.push(action),
                 Action::Send(to, message) => self.send(now, to, message, out),
@@ -108,7 +112,7 @@ impl Corrupted {
 
     fn send(&mut self, now: Now, to: Peer, message: Message, out: &mut Vec<Action>) {
         let message =
-            self.filter(now, to, message, |tactic, scene, message| tactic.outgoing(scene, to, message));
+            self.filter(now, to, message, |behaviour, ctx, message| behaviour.outgoing(ctx, to, message));
         out.extend(message.map(|message| Action::Send(to, message)));
         self.send_own(out);
     }
@@ -132,23 +136,23 @@ impl Corrupted {
         now: Now,
         peer: Peer,
         message: Message,
-        step: impl Fn(&mut dyn Tactic, &mut Scene, Message) -> Option<Message>,
+        step: impl Fn(&mut dyn Behaviour, &mut Ctx, Message) -> Option<Message>,
     ) -> Option<Message> {
         let mut message = Some(message);
-        if peer != Peer::Server(self.insider.me()) {
-            self.each_tactic(now, |tactic, scene| {
-                if scene.campaign.window.contains(&now.time) {
-                    message = message.take().and_then(|message| step(tactic, scene, message));
+        if peer != Peer::Server(self.observer.me()) {
+            self.each_behaviour(now, |behaviour, ctx| {
+                if ctx.campaign.window.contains(&now.time) {
+                    message = message.take().and_then(|message| step(behaviour, ctx, message));
                 }
             });
         }
         message
     }
 
-    fn each_tactic(&mut self, now: Now, mut step: impl FnMut(&mut dyn Tactic, &mut Scene)) {
-        let Self { running, insider, rng, own, .. } = self;
-        for (campaign, tally, tactic) in running {
-            step(&mut **tactic, &mut Scene { now, insider, rng, campaign, tally, own });
+    fn each_behaviour(&mut self, now: Now, mut step: impl FnMut(&mut dyn Behaviour, &mut Ctx)) {
+        let Self { running, observer, rng, own, .. } = self;
+        for (campaign, tally, behaviour) in running {
+            step(&mut **behaviour, &mut Ctx { now, observer, rng, campaign, tally, own });
         }
     }
 }

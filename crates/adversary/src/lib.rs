@@ -8,9 +8,9 @@
 
 mod attacks;
 mod corrupted;
-mod insider;
+mod ctx;
+mod observer;
 mod rng;
-mod scene;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -29,7 +29,7 @@ impl SeededRng {
     }
 
     /// Flips one bit, or adds a byte if there are none.
-    pub fn spoil(&mut self, blob: &mut Blob) {
+    pub fn corrupt(&mut self, blob: &mut Blob) {
         let mut bytes = blob.to_vec();
         let bit = 1 << self.below(8);
         match self.pick(&mut bytes) {

@@ -66,8 +66,8 @@ impl Listener {
     {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_headers(256);
-        let places = Arc::new(Semaphore::new(CONNECTIONS));
-        while let Ok(place) = Arc::clone(&places).acquire_owned().await {
+        let permits = Arc::new(Semaphore::new(CONNECTIONS));
+        while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
             let Ok((stream, _)) = self.socket.accept().await else {
                 // Out of file descriptors, most likely.
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -78,7 +78,7 @@ impl Listener {
             _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE));
             let (tls, http, service) = (self.tls.clone(), http.clone(), service.clone());
             tokio::spawn(async move {
-                let _place = place;
+                let _permit = permit;
                 let Some(tls) = tls else {
                     return drop(http.serve_connection(TokioIo::new(stream), service).await);
                 };

@@ -54,7 +54,7 @@ fn main() -> anyhow::Result<()> {
         }
         Task::Dist => dist::make(),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
-        Task::Mutants { names } => mutants::hunt(&names),
+        Task::Mutants { names } => mutants::try_all(&names),
     }
 }
 

@@ -13,7 +13,7 @@ use keel_wire::consensus::{FullBlock, Intent, ReplyTo, ToConsensus, ToMember, Up
 use keel_wire::{Message, Tag};
 
 use super::slow_leader::SlowLeader;
-use crate::scene::{Scene, Tactic};
+use crate::ctx::{Behaviour, Ctx};
 
 const SPACING: Duration = Duration::from_millis(10);
 
@@ -34,37 +34,37 @@ pub(super) struct Congestion {
     nonce: u64,
 }
 
-impl Tactic for Congestion {
-    fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
-        self.slow.incoming(scene, from, message)
+impl Behaviour for Congestion {
+    fn incoming(&mut self, ctx: &mut Ctx, from: Peer, message: Message) -> Option<Message> {
+        self.slow.incoming(ctx, from, message)
     }
 
-    fn outgoing(&mut self, scene: &mut Scene, to: Peer, mut message: Message) -> Option<Message> {
+    fn outgoing(&mut self, ctx: &mut Ctx, to: Peer, mut message: Message) -> Option<Message> {
         if matches!(to, Peer::Client(link) if link.number == OWN_LINK) {
             return None;
         }
         if let Message::Consensus(ToConsensus::Heartbeat(rings, _)) = &mut message {
-            for progress in rings.iter_mut().filter(|progress| scene.insider.leads(progress.ring)) {
+            for progress in rings.iter_mut().filter(|progress| ctx.observer.leads(progress.ring)) {
                 (progress.busy, progress.link_is_full) = (true, true);
             }
         }
-        self.slow.outgoing(scene, to, message)
+        self.slow.outgoing(ctx, to, message)
     }
 
-    fn release(&mut self, scene: &mut Scene, everything: bool) {
-        self.slow.release(scene, everything);
-        let now = scene.now.instant;
+    fn release(&mut self, ctx: &mut Ctx, everything: bool) {
+        self.slow.release(ctx, everything);
+        let now = ctx.now.instant;
         // Members measure a leader's work over all its rings, so one ring is enough.
-        let Some(ring) = scene.insider.rings_led().last().filter(|_| !everything) else {
+        let Some(ring) = ctx.observer.rings_led().last().filter(|_| !everything) else {
             self.next = None;
             return;
         };
         let due = self.next.unwrap_or(now);
         if due <= now {
             self.next = Some((due + SPACING).max(now));
-            (0..REQUESTS).for_each(|_| _ = self.submit_own_request(scene, ring));
-            self.send_junk(scene, ring);
-            scene.acted();
+            (0..REQUESTS).for_each(|_| _ = self.submit_own_request(ctx, ring));
+            self.send_junk(ctx, ring);
+            ctx.acted();
         }
     }
 
@@ -84,13 +84,13 @@ impl Congestion {
     }
 
     /// The request is refused, since a server may not write, but it takes its place in a block.
-    fn submit_own_request(&mut self, scene: &mut Scene, ring: RingId) -> Option<()> {
-        let (context, committee) = (&scene.insider.context, scene.insider.committee(ring)?);
+    fn submit_own_request(&mut self, ctx: &mut Ctx, ring: RingId) -> Option<()> {
+        let (context, committee) = (&ctx.observer.context, ctx.observer.committee(ring)?);
         self.nonce += 1;
         let request = Request {
             cluster: context.directory.cluster,
             author: context.identity.public(),
-            expires: scene.now.time + Duration::from_secs(30),
+            expires: ctx.now.time + Duration::from_secs(30),
             nonce: self.nonce,
             key: committee.range.start.clone(),
             op: Op::Delete { condition: Condition::Always },
@@ -102,17 +102,17 @@ impl Congestion {
             Update { entry, content: Blob::default() },
         );
         let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order };
-        scene.own.for_machine.push((from, Message::Consensus(submit)));
+        ctx.own.for_machine.push((from, Message::Consensus(submit)));
         Some(())
     }
 
     /// The junk looks like a block that nobody asked for. Without an accomplice, an honest member gets it.
-    fn send_junk(&self, scene: &mut Scene, ring: RingId) -> Option<()> {
-        let (junk, header) = (self.junk.clone()?, scene.insider.snapshot(ring)?.certificate.header.clone());
-        let to = scene.accomplices(ring).into_iter().chain(scene.victims(ring)).next()?;
+    fn send_junk(&self, ctx: &mut Ctx, ring: RingId) -> Option<()> {
+        let (junk, header) = (self.junk.clone()?, ctx.observer.snapshot(ring)?.certificate.header.clone());
+        let to = ctx.accomplices(ring).into_iter().chain(ctx.victims(ring)).next()?;
         let (hash, batch) = (header.hash(), Batch { view: View(0), entries: Vec::new() });
         let full_blocks = vec![FullBlock { block: Arc::new(Block { header, batch }), contents: vec![junk] }];
-        scene.tell_member(to, ring, ToMember::Fetched { header: hash, full_blocks });
+        ctx.tell_member(to, ring, ToMember::Fetched { header: hash, full_blocks });
         Some(())
     }
 }

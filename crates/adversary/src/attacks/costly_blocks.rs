@@ -13,17 +13,17 @@ use keel_wire::Message;
 use keel_wire::consensus::{FullBlock, ToMember};
 
 use super::between_members;
-use crate::scene::{Scene, Tactic};
+use crate::ctx::{Behaviour, Ctx};
 
 const SPACING: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct CostlyBlocks {
-    plots: BTreeMap<RingId, Plot>,
+    attacks: BTreeMap<RingId, RingAttack>,
     next: Instant,
 }
 
-struct Plot {
+struct RingAttack {
     view: View,
     /// The header of the last honest proposal. The members hold that block, and so execute any block that builds on it.
     parent: Header,
@@ -33,54 +33,57 @@ struct Plot {
     sent: u64,
 }
 
-impl Tactic for CostlyBlocks {
-    fn outgoing(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
+impl Behaviour for CostlyBlocks {
+    fn outgoing(&mut self, ctx: &mut Ctx, _: Peer, message: Message) -> Option<Message> {
         let Some((ring, ToMember::Propose { view, full_block })) = between_members(&message) else {
             return Some(message);
         };
         let header = &full_block.block.header;
-        match self.plots.get(&ring).filter(|plot| plot.view == *view) {
-            Some(plot) if plot.parent != *header => return scene.swallow(),
+        match self.attacks.get(&ring).filter(|attack| attack.view == *view) {
+            Some(attack) if attack.parent != *header => return ctx.drop_message(),
             Some(_) => {}
             None => {
-                let entries = forged_entries(scene, header).unwrap_or_default();
-                self.plots.insert(ring, Plot { view: *view, parent: header.clone(), entries, sent: 0 });
+                let entries = forged_entries(ctx, header).unwrap_or_default();
+                self.attacks
+                    .insert(ring, RingAttack { view: *view, parent: header.clone(), entries, sent: 0 });
             }
         }
         Some(message)
     }
 
-    fn release(&mut self, scene: &mut Scene, everything: bool) {
-        self.plots.retain(|ring, _| !everything && scene.insider.leads(*ring));
-        if scene.now.instant < self.next {
+    fn release(&mut self, ctx: &mut Ctx, everything: bool) {
+        self.attacks.retain(|ring, _| !everything && ctx.observer.leads(*ring));
+        if ctx.now.instant < self.next {
             return;
         }
-        self.next = scene.now.instant + SPACING;
-        for (&ring, plot) in &mut self.plots {
+        self.next = ctx.now.instant + SPACING;
+        for (&ring, attack) in &mut self.attacks {
             // A member looks at one proposal for each height.
-            plot.sent += 1;
-            let height = Height(plot.parent.height.0 + plot.sent);
+            attack.sent += 1;
+            let height = Height(attack.parent.height.0 + attack.sent);
             let header =
-                Header { parent: plot.parent.hash(), height, time: scene.now.time, ..plot.parent.clone() };
-            let block =
-                Arc::new(Block { header, batch: Batch { view: plot.view, entries: plot.entries.clone() } });
-            let faults = scene.insider.committee(ring).map_or(0, |committee| committee.faults());
-            for victim in scene.victims(ring).into_iter().rev().take(faults) {
+                Header { parent: attack.parent.hash(), height, time: ctx.now.time, ..attack.parent.clone() };
+            let block = Arc::new(Block {
+                header,
+                batch: Batch { view: attack.view, entries: attack.entries.clone() },
+            });
+            let faults = ctx.observer.committee(ring).map_or(0, |committee| committee.faults());
+            for victim in ctx.victims(ring).into_iter().rev().take(faults) {
                 let full_block = FullBlock { block: Arc::clone(&block), contents: Vec::new() };
-                scene.tell_member(victim, ring, ToMember::Propose { view: plot.view, full_block });
-                scene.acted();
+                ctx.tell_member(victim, ring, ToMember::Propose { view: attack.view, full_block });
+                ctx.acted();
             }
         }
     }
 
     fn deadline(&self) -> Option<Instant> {
-        (!self.plots.is_empty()).then_some(self.next)
+        (!self.attacks.is_empty()).then_some(self.next)
     }
 }
 
 /// Requests that each show a forged handover of the catalog.
-fn forged_entries(scene: &mut Scene, parent: &Header) -> Option<Vec<Entry>> {
-    let (context, genuine) = (&scene.insider.context, &scene.insider.snapshot(parent.ring)?.certificate);
+fn forged_entries(ctx: &mut Ctx, parent: &Header) -> Option<Vec<Entry>> {
+    let (context, genuine) = (&ctx.observer.context, &ctx.observer.snapshot(parent.ring)?.certificate);
     let catalog = context.directory.rings.get(&RingId::CATALOG)?;
     let mut votes = Vec::from_iter(
         catalog
@@ -98,7 +101,7 @@ fn forged_entries(scene: &mut Scene, parent: &Header) -> Option<Vec<Entry>> {
         Certificate(Arc::new(QuorumCert { phase: genuine.phase, view: genuine.view, header, votes }));
     let op =
         Op::FollowCatalog(vec![EpochChange::Handover { certificate, successors: Vec::new(), split: None }]);
-    let (author, expires) = (context.identity.public(), scene.now.time + Duration::from_secs(100));
+    let (author, expires) = (context.identity.public(), ctx.now.time + Duration::from_secs(100));
     let entry = |nonce| {
         let (cluster, key, op) = (parent.cluster, parent.range.start.clone(), op.clone());
         let request = Request { cluster, author, expires, nonce, key, op };

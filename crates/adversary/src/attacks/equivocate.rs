@@ -18,16 +18,16 @@ use keel_proof::{Blob, Claim, Hash, Header, Phase, Position, RingId, ServerId, V
 use keel_wire::Message;
 use keel_wire::consensus::{FullBlock, ToMember, ViewChange, Vote};
 
-use super::{between_members, shield_accomplice};
-use crate::insider::Insider;
-use crate::scene::{Scene, Tactic};
+use super::{between_members, drop_complaint_about_accomplice};
+use crate::ctx::{Behaviour, Ctx};
+use crate::observer::Observer;
 
 #[derive(Default)]
 pub(super) struct Equivocate {
     /// The tip of the second chain of each ring that we lead.
     forks: BTreeMap<RingId, Fork>,
     /// For each ring, the position of the last proposal that we voted for in front of the first side.
-    backed: BTreeMap<RingId, Position>,
+    voted_for: BTreeMap<RingId, Position>,
 }
 
 struct Fork {
@@ -42,94 +42,94 @@ enum Side {
     Second,
 }
 
-impl Tactic for Equivocate {
-    fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
+impl Behaviour for Equivocate {
+    fn incoming(&mut self, ctx: &mut Ctx, from: Peer, message: Message) -> Option<Message> {
         // Given this evidence, the honest machine inside would convict the colluding leader, and help to depose that
         // leader.
         if let Some((_, ToMember::RelayedVotes(_) | ToMember::Evidence(_))) = between_members(&message) {
             return None;
         }
         if let Some((ring, ToMember::Propose { view, full_block })) = between_members(&message)
-            && matches!(from, Peer::Server(leader) if scene.colludes(leader))
+            && matches!(from, Peer::Server(leader) if ctx.colludes(leader))
         {
             // The leader sends each real proposal, and then its twin.
             let vote_target = full_block.block.header.vote_target(*view);
-            if self.backed.insert(ring, vote_target.position) == Some(vote_target.position) {
-                back(scene, ring, vote_target, Side::Second);
+            if self.voted_for.insert(ring, vote_target.position) == Some(vote_target.position) {
+                vote_in_both_phases(ctx, ring, vote_target, Side::Second);
                 return None;
             }
-            back(scene, ring, vote_target, Side::First);
+            vote_in_both_phases(ctx, ring, vote_target, Side::First);
         }
         Some(message)
     }
 
-    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
+    fn outgoing(&mut self, ctx: &mut Ctx, to: Peer, message: Message) -> Option<Message> {
         let (Peer::Server(member), Some((ring, said))) = (to, between_members(&message)) else {
             return Some(message);
         };
-        let on_second_side = side(scene, ring, Side::Second).contains(&member);
+        let on_second_side = side(ctx, ring, Side::Second).contains(&member);
         let instead = match said {
             ToMember::Propose { view, full_block } => {
-                return if self.propose_twice(scene, ring, *view, full_block) { None } else { Some(message) };
+                return if self.propose_twice(ctx, ring, *view, full_block) { None } else { Some(message) };
             }
-            _ if !on_second_side => return shield_accomplice(scene, message),
+            _ if !on_second_side => return drop_complaint_about_accomplice(ctx, message),
             // These messages would show the second side the first chain.
             ToMember::Vote(_) | ToMember::SyncInfo(_) | ToMember::Fetched { .. } | ToMember::Range { .. }
-                if scene.led_by_accomplice(ring) && self.backed.contains_key(&ring) =>
+                if ctx.led_by_accomplice(ring) && self.voted_for.contains_key(&ring) =>
             {
                 return None;
             }
             ToMember::Vote(Vote { phase, vote_target, .. }) => {
                 let header = Hash::of("keel/adversary/twin", &vote_target.header);
-                vote(scene.insider, ring, *phase, VoteTarget { header, ..*vote_target })
+                vote(ctx.observer, ring, *phase, VoteTarget { header, ..*vote_target })
             }
-            ToMember::ViewChange { signed, .. } => view_change_without_lock(scene.insider, ring, signed.view),
+            ToMember::ViewChange { signed, .. } => view_change_without_lock(ctx.observer, ring, signed.view),
             _ => None,
         };
-        let Some(instead) = instead else { return shield_accomplice(scene, message) };
-        scene.tell_member(member, ring, instead);
-        scene.swallow()
+        let Some(instead) = instead else { return drop_complaint_about_accomplice(ctx, message) };
+        ctx.tell_member(member, ring, instead);
+        ctx.drop_message()
     }
 }
 
 impl Equivocate {
     /// Sends the real proposal and a conflicting twin, when the honest machine sends the first copy of the real
     /// proposal. Returns false if no twin can be made.
-    fn propose_twice(&mut self, scene: &mut Scene, ring: RingId, view: View, real: &FullBlock) -> bool {
+    fn propose_twice(&mut self, ctx: &mut Ctx, ring: RingId, view: View, real: &FullBlock) -> bool {
         let vote_target = real.block.header.vote_target(view);
-        if self.backed.get(&ring).is_some_and(|backed| *backed >= vote_target.position) {
+        if self.voted_for.get(&ring).is_some_and(|voted_for| *voted_for >= vote_target.position) {
             return true;
         }
-        let Some(twin) = self.extend_fork(scene.insider, ring, view, real) else { return false };
-        self.backed.insert(ring, vote_target.position);
+        let Some(twin) = self.extend_fork(ctx.observer, ring, view, real) else { return false };
+        self.voted_for.insert(ring, vote_target.position);
         for (full_block, told) in [(real, Side::First), (&twin, Side::Second)] {
-            let others = scene.accomplices(ring);
-            for member in others.into_iter().chain(side(scene, ring, told)) {
-                scene.tell_member(member, ring, ToMember::Propose { view, full_block: full_block.clone() });
+            let others = ctx.accomplices(ring);
+            for member in others.into_iter().chain(side(ctx, ring, told)) {
+                ctx.tell_member(member, ring, ToMember::Propose { view, full_block: full_block.clone() });
             }
-            back(scene, ring, full_block.block.header.vote_target(view), told);
+            vote_in_both_phases(ctx, ring, full_block.block.header.vote_target(view), told);
         }
         true
     }
 
     fn extend_fork(
         &mut self,
-        insider: &Insider,
+        observer: &Observer,
         ring: RingId,
         view: View,
         real: &FullBlock,
     ) -> Option<FullBlock> {
-        let context = &insider.context;
+        let context = &observer.context;
         let rules = Rules {
             directory: Arc::clone(&context.directory),
-            committee: Arc::clone(insider.committee(ring)?),
+            committee: Arc::clone(observer.committee(ring)?),
             verifier: context.verifier.clone(),
         };
         let header = &real.block.header;
         let continues = |fork: &Fork| fork.view == view && fork.header.height.next() == header.height;
         let fork = match self.forks.remove(&ring).filter(continues) {
             Some(fork) => fork,
-            None => fork_below(insider, &rules, view, header)?,
+            None => fork_below(observer, &rules, view, header)?,
         };
         // The fork may have taken in a handover that the real chain did not, and nothing extends that.
         if fork.header.handover.is_some() == (fork.header.epoch == rules.committee.epoch) {
@@ -157,41 +157,41 @@ impl Equivocate {
 }
 
 /// Finds the state of this header's parent, by executing our own proposals on top of the last certified state.
-fn fork_below(insider: &Insider, rules: &Rules, view: View, child: &Header) -> Option<Fork> {
-    let snapshot = insider.snapshot(child.ring)?;
+fn fork_below(observer: &Observer, rules: &Rules, view: View, child: &Header) -> Option<Fork> {
+    let snapshot = observer.snapshot(child.ring)?;
     let mut fork = Fork { view, header: snapshot.certificate.header.clone(), state: snapshot.state.clone() };
     while fork.header.hash() != child.parent {
         let parent = fork.header.hash();
-        let block = insider.proposals(child.ring).filter(|block| block.header.parent == parent).last()?;
+        let block = observer.proposals(child.ring).filter(|block| block.header.parent == parent).last()?;
         let executed = rules.replay(&fork.header, &fork.state, block).ok()?;
         fork = Fork { view, header: executed.header, state: executed.state };
     }
     Some(fork)
 }
 
-fn side(scene: &Scene, ring: RingId, side: Side) -> Vec<ServerId> {
-    scene.victims(ring).into_iter().skip(side as usize).step_by(2).collect()
+fn side(ctx: &Ctx, ring: RingId, side: Side) -> Vec<ServerId> {
+    ctx.victims(ring).into_iter().skip(side as usize).step_by(2).collect()
 }
 
-fn back(scene: &mut Scene, ring: RingId, vote_target: VoteTarget, told: Side) {
+fn vote_in_both_phases(ctx: &mut Ctx, ring: RingId, vote_target: VoteTarget, told: Side) {
     for phase in [Phase::Prepare, Phase::Commit] {
-        let Some(vote) = vote(scene.insider, ring, phase, vote_target) else { return };
-        for member in side(scene, ring, told) {
-            scene.tell_member(member, ring, vote.clone());
+        let Some(vote) = vote(ctx.observer, ring, phase, vote_target) else { return };
+        for member in side(ctx, ring, told) {
+            ctx.tell_member(member, ring, vote.clone());
         }
     }
-    scene.acted();
+    ctx.acted();
 }
 
-fn vote(insider: &Insider, ring: RingId, phase: Phase, vote_target: VoteTarget) -> Option<ToMember> {
+fn vote(observer: &Observer, ring: RingId, phase: Phase, vote_target: VoteTarget) -> Option<ToMember> {
     Some(ToMember::Vote(Vote {
         phase,
         vote_target,
-        batch_signature: insider.batch_signature(ring, Claim::Vote(phase, vote_target))?,
+        batch_signature: observer.sign(ring, Claim::Vote(phase, vote_target))?,
     }))
 }
 
-pub(super) fn view_change_without_lock(insider: &Insider, ring: RingId, view: View) -> Option<ToMember> {
-    let batch_signature = insider.batch_signature(ring, Claim::ViewChange { view, lock: None })?;
+pub(super) fn view_change_without_lock(observer: &Observer, ring: RingId, view: View) -> Option<ToMember> {
+    let batch_signature = observer.sign(ring, Claim::ViewChange { view, lock: None })?;
     Some(ToMember::ViewChange { signed: ViewChange { view, lock: None, batch_signature }, lock: None })
 }

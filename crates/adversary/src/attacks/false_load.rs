@@ -12,7 +12,7 @@ use keel_wire::Message;
 use keel_wire::consensus::{ToMember, Update};
 use keel_wire::reply::Reply;
 
-use crate::scene::{Scene, Tactic};
+use crate::ctx::{Behaviour, Ctx};
 
 /// Far more often than the honest balancer in the same server, so that the catalog takes the lie in its place.
 const SPACING: Duration = Duration::from_millis(100);
@@ -23,26 +23,26 @@ pub(super) struct FalseLoad {
     next_report: Instant,
 }
 
-impl Tactic for FalseLoad {
-    fn outgoing(&mut self, scene: &mut Scene, _: Peer, mut message: Message) -> Option<Message> {
+impl Behaviour for FalseLoad {
+    fn outgoing(&mut self, ctx: &mut Ctx, _: Peer, mut message: Message) -> Option<Message> {
         if let Message::Reply(_, Reply::Report(report)) = &mut message {
             for seat in &mut report.seats {
                 seat.updates = u64::MAX;
-                seat.unheard = scene.victims(seat.ring);
+                seat.unheard = ctx.victims(seat.ring);
                 seat.inventory.iter_mut().for_each(|inventory| inventory.bytes = u64::MAX);
             }
-            scene.acted();
+            ctx.acted();
         }
-        if scene.insider.part == Part::Consensus && self.next_report <= scene.now.instant {
-            self.next_report = scene.now.instant + SPACING;
-            report_to_catalog(scene);
+        if ctx.observer.part == Part::Consensus && self.next_report <= ctx.now.instant {
+            self.next_report = ctx.now.instant + SPACING;
+            report_to_catalog(ctx);
         }
         Some(message)
     }
 }
 
-fn report_to_catalog(scene: &mut Scene) -> Option<()> {
-    let (context, catalog) = (&scene.insider.context, scene.insider.committee(RingId::CATALOG)?);
+fn report_to_catalog(ctx: &mut Ctx) -> Option<()> {
+    let (context, catalog) = (&ctx.observer.context, ctx.observer.committee(RingId::CATALOG)?);
     catalog.member(context.me).ok()?;
     let (directory, load) = (&context.directory, Load { updates_per_s: u32::MAX, bytes: u64::MAX });
     let founded = directory.rings.keys().map(|ring| (*ring, Epoch(0)));
@@ -50,27 +50,27 @@ fn report_to_catalog(scene: &mut Scene) -> Option<()> {
     let primaries = || directory.primaries().map(|server| server.id);
     let observation = Observation {
         rings: epochs.map(|(ring, epoch)| (ring, Measurement { epoch, load })).collect(),
-        free_bytes: primaries().filter(|it| scene.colludes(*it)).map(|it| (it, u64::MAX)).collect(),
-        silent: primaries().filter(|it| !scene.colludes(*it)).collect(),
+        free_bytes: primaries().filter(|it| ctx.colludes(*it)).map(|it| (it, u64::MAX)).collect(),
+        silent: primaries().filter(|it| !ctx.colludes(*it)).collect(),
         long_histories: Default::default(),
     };
     let request = Request {
         cluster: directory.cluster,
         author: context.identity.public(),
-        expires: scene.now.time + REQUEST_LIFETIME,
+        expires: ctx.now.time + REQUEST_LIFETIME,
         nonce: 0,
         key: catalog.range.start.clone(),
         op: Op::Observe(Box::new(observation)),
     };
     let entry = Entry { signed: request.sign(&context.identity), receipts: Vec::new() };
     let update = Update { entry, content: Blob::default() };
-    for member in scene.victims(RingId::CATALOG) {
-        scene.tell_member(
+    for member in ctx.victims(RingId::CATALOG) {
+        ctx.tell_member(
             member,
             RingId::CATALOG,
             ToMember::Forward { update: update.clone(), guaranteed: true },
         );
     }
-    scene.acted();
+    ctx.acted();
     Some(())
 }

@@ -1,13 +1,13 @@
 //! The attacks.
 
+mod bounded_map;
 mod congestion;
 mod costly_blocks;
+mod delay_queue;
 mod equivocate;
 mod false_load;
-mod held;
 mod lie;
 mod mutate;
-mod notebook;
 mod replay_old;
 mod slow_leader;
 mod withhold;
@@ -18,9 +18,9 @@ use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember, Update};
 
 use crate::Attack;
-use crate::scene::{Scene, Tactic};
+use crate::ctx::{Behaviour, Ctx};
 
-pub(crate) fn tactic(attack: Attack) -> Box<dyn Tactic> {
+pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
     match attack {
         Attack::Silent => Box::new(withhold::Silent),
         Attack::Censor => Box::<withhold::Censor>::default(),
@@ -60,9 +60,9 @@ fn update_in(message: &Message) -> Option<(RingId, &Update)> {
 }
 
 /// Drops this server's complaints about a leader that it colludes with.
-fn shield_accomplice(scene: &Scene, message: Message) -> Option<Message> {
+fn drop_complaint_about_accomplice(ctx: &Ctx, message: Message) -> Option<Message> {
     match between_members(&message) {
-        Some((ring, ToMember::Complain(_))) if scene.led_by_accomplice(ring) => scene.swallow(),
+        Some((ring, ToMember::Complain(_))) if ctx.led_by_accomplice(ring) => ctx.drop_message(),
         _ => Some(message),
     }
 }

@@ -16,9 +16,9 @@ use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
 use super::between_members;
-use super::held::Held;
-use super::notebook::Notebook;
-use crate::scene::{Scene, Tactic};
+use super::bounded_map::BoundedMap;
+use super::delay_queue::DelayQueue;
+use crate::ctx::{Behaviour, Ctx};
 
 const MESSAGES_KEPT: usize = 32;
 /// The age of a replayed answer that the reader's limit on staleness lets through. Only the reader's floor can catch
@@ -28,35 +28,35 @@ const SUBTLY_OLD: Duration = Duration::from_secs(3);
 pub(super) struct ReplayOld {
     first_states: BTreeMap<RingId, Snapshot>,
     /// The reads that the honest machine is answering, each with the hash of its question.
-    asked: Notebook<(Peer, Tag), Hash>,
-    answers: Notebook<Hash, (Instant, Reply)>,
+    asked: BoundedMap<(Peer, Tag), Hash>,
+    answers: BoundedMap<Hash, (Instant, Reply)>,
     messages: BTreeMap<Peer, Vec<Message>>,
-    updates: Held,
+    updates: DelayQueue,
 }
 
 impl Default for ReplayOld {
     fn default() -> Self {
         Self {
             first_states: BTreeMap::new(),
-            asked: Notebook::default(),
-            answers: Notebook::default(),
+            asked: BoundedMap::default(),
+            answers: BoundedMap::default(),
             messages: BTreeMap::new(),
-            updates: Held::new(SUBTLY_OLD),
+            updates: DelayQueue::new(SUBTLY_OLD),
         }
     }
 }
 
-impl Tactic for ReplayOld {
-    fn incoming(&mut self, scene: &mut Scene, from: Peer, mut message: Message) -> Option<Message> {
+impl Behaviour for ReplayOld {
+    fn incoming(&mut self, ctx: &mut Ctx, from: Peer, mut message: Message) -> Option<Message> {
         // Only a whole answer can be replayed to another reader.
         if let Message::Reads(ToReads::Read(read)) = &mut message {
             read.held = Default::default();
         }
         if let Message::Reads(ToReads::Read(read)) = &message
-            && let Some(reply) = self.old_reply(scene, from, read)
+            && let Some(reply) = self.old_reply(ctx, from, read)
         {
-            scene.send(from, Message::Reply(read.tag, reply));
-            return scene.swallow();
+            ctx.send(from, Message::Reply(read.tag, reply));
+            return ctx.drop_message();
         }
         if let Some((ring, ToMember::Propose { full_block, .. })) = between_members(&message)
             && let (Some(entry), Some(content)) =
@@ -68,7 +68,7 @@ impl Tactic for ReplayOld {
             };
             let epoch = full_block.block.header.epoch;
             self.updates.hold(
-                scene,
+                ctx,
                 from,
                 Message::Consensus(ToConsensus::Member { ring, epoch, message: again }),
             );
@@ -76,10 +76,10 @@ impl Tactic for ReplayOld {
         Some(message)
     }
 
-    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
+    fn outgoing(&mut self, ctx: &mut Ctx, to: Peer, message: Message) -> Option<Message> {
         if let Message::Reply(tag, reply) = &message {
             if let (Some(question), Reply::Answer { .. }) = (self.asked.take(&(to, *tag)), reply) {
-                self.answers.keep(question, (scene.now.instant, reply.clone()));
+                self.answers.keep(question, (ctx.now.instant, reply.clone()));
             }
             return Some(message);
         }
@@ -88,14 +88,14 @@ impl Tactic for ReplayOld {
             earlier.push(message.clone());
             return Some(message);
         }
-        let old = scene.rng.pick(earlier)?.clone();
-        scene.send(to, old);
-        scene.acted();
-        scene.rng.one_in(2).then_some(message)
+        let old = ctx.rng.pick(earlier)?.clone();
+        ctx.send(to, old);
+        ctx.acted();
+        ctx.rng.one_in(2).then_some(message)
     }
 
-    fn release(&mut self, scene: &mut Scene, everything: bool) {
-        self.updates.release(scene, everything);
+    fn release(&mut self, ctx: &mut Ctx, everything: bool) {
+        self.updates.release(ctx, everything);
     }
 
     fn deadline(&self) -> Option<Instant> {
@@ -104,26 +104,25 @@ impl Tactic for ReplayOld {
 }
 
 impl ReplayOld {
-    fn old_reply(&mut self, scene: &mut Scene, from: Peer, read: &Read) -> Option<Reply> {
+    fn old_reply(&mut self, ctx: &mut Ctx, from: Peer, read: &Read) -> Option<Reply> {
         let question = Hash::of("keel/adversary/question", &(&read.query, read.span));
-        let young = |(at, _): &&(Instant, Reply)| scene.now.instant.since(*at) < SUBTLY_OLD;
+        let young = |(at, _): &&(Instant, Reply)| ctx.now.instant.since(*at) < SUBTLY_OLD;
         let remembered = self.answers.get(&question).filter(young).map(|(_, reply)| reply.clone());
-        let reply =
-            remembered.or_else(|| scene.rng.one_in(2).then(|| self.answer_as_at_first(scene, read))?);
+        let reply = remembered.or_else(|| ctx.rng.one_in(2).then(|| self.answer_as_at_first(ctx, read))?);
         if reply.is_none() {
             self.asked.keep((from, read.tag), question);
         }
         reply
     }
 
-    fn answer_as_at_first(&mut self, scene: &Scene, read: &Read) -> Option<Reply> {
-        let newest = scene.insider.snapshot(read.ring)?;
+    fn answer_as_at_first(&mut self, ctx: &Ctx, read: &Read) -> Option<Reply> {
+        let newest = ctx.observer.snapshot(read.ring)?;
         let old = self.first_states.entry(read.ring).or_insert_with(|| newest.clone());
         let (found, proof) = old.state.prove(&old.certificate.header.range, &read.query).ok()?;
         let slice = match (&read.query, found, read.span) {
             (Query::Latest(key) | Query::Version(key, _), Found::Version(Some(version)), Some(span)) => {
                 let id = version.content.map(|content| ChunkId { project: key.project, hash: content.root });
-                let chunk = id.and_then(|id| scene.insider.context.disk.chunk(&id));
+                let chunk = id.and_then(|id| ctx.observer.context.disk.chunk(&id));
                 chunk.map(|chunk| Slice::cut(&chunk, span.start..span.end))
             }
             _ => None,

@@ -15,9 +15,9 @@ use keel_proof::{RequestId, RingId};
 use keel_wire::Message;
 use keel_wire::consensus::{Intent, ToConsensus, ToMember};
 
-use super::held::Held;
-use super::{between_members, shield_accomplice, update_in};
-use crate::scene::{Scene, Tactic};
+use super::delay_queue::DelayQueue;
+use super::{between_members, drop_complaint_about_accomplice, update_in};
+use crate::ctx::{Behaviour, Ctx};
 
 /// How fast the delay grows at first: so slowly that the delay has not grown much more by the time the first complaint
 /// arrives.
@@ -25,7 +25,7 @@ const FIRST_GROWTH_PER_S: Duration = Duration::from_millis(100);
 /// How fast the delay grows after a complaint. The limit is probed again, in case that complaint had a passing cause.
 const LATER_GROWTH_PER_S: Duration = Duration::from_millis(5);
 /// For this long after the delay was shortened, complaints are taken to be about the earlier delay.
-const AFTERMATH: Duration = Duration::from_millis(500);
+const COMPLAINT_LAG: Duration = Duration::from_millis(500);
 /// How long the leader withholds a request that no member forwards, and remembers a request that a member did forward.
 const MEMORY: Duration = Duration::from_secs(10);
 
@@ -40,73 +40,73 @@ pub(super) struct SlowLeader {
 struct Seen {
     came: Instant,
     /// The client's message, while no member has forwarded it.
-    sat_on: Option<(Peer, Message)>,
+    withheld: Option<(Peer, Message)>,
     forwarded_by: Vec<Peer>,
 }
 
 struct Throttle {
-    held: Held,
+    held: DelayQueue,
     grown: Instant,
     warned: bool,
     retreated: Option<Instant>,
 }
 
-impl Tactic for SlowLeader {
-    fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
+impl Behaviour for SlowLeader {
+    fn incoming(&mut self, ctx: &mut Ctx, from: Peer, message: Message) -> Option<Message> {
         if let Message::Consensus(ToConsensus::Submit { reply_to, intent: Intent::Witness(_), .. }) = &message
-            && scene.led_by_accomplice(reply_to.ring)
+            && ctx.led_by_accomplice(reply_to.ring)
         {
-            return scene.swallow();
+            return ctx.drop_message();
         }
         if self.fixed.is_some() {
             return Some(message);
         }
         if let Some((ring, ToMember::Complain(_))) = between_members(&message)
             && let Some(throttle) = self.rings.get_mut(&ring)
-            && scene.insider.leads(ring)
+            && ctx.observer.leads(ring)
         {
-            throttle.retreat(scene);
+            throttle.retreat(ctx);
         }
         if let Some((ring, ToMember::Have(requests))) = between_members(&message)
-            && scene.insider.leads(ring)
+            && ctx.observer.leads(ring)
         {
             for request in requests {
-                let sat_on = self.requests.get_mut(&request.id).and_then(|seen| seen.sat_on.take());
-                scene.own.for_machine.extend(sat_on);
+                let withheld = self.requests.get_mut(&request.id).and_then(|seen| seen.withheld.take());
+                ctx.own.for_machine.extend(withheld);
             }
         }
         match update_in(&message) {
-            Some((ring, update)) if scene.insider.leads(ring) => {
-                self.sit_on(scene, ring, update.entry.signed.request.id(), from, message)
+            Some((ring, update)) if ctx.observer.leads(ring) => {
+                self.withhold_request(ctx, ring, update.entry.signed.request.id(), from, message)
             }
             _ => Some(message),
         }
     }
 
-    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
-        let message = shield_accomplice(scene, message)?;
-        let Some((ring, _)) = between_members(&message).filter(|(ring, _)| scene.insider.leads(*ring)) else {
+    fn outgoing(&mut self, ctx: &mut Ctx, to: Peer, message: Message) -> Option<Message> {
+        let message = drop_complaint_about_accomplice(ctx, message)?;
+        let Some((ring, _)) = between_members(&message).filter(|(ring, _)| ctx.observer.leads(*ring)) else {
             return Some(message);
         };
-        let held = Held::new(self.fixed.unwrap_or_default());
-        let now = scene.now.instant;
+        let held = DelayQueue::new(self.fixed.unwrap_or_default());
+        let now = ctx.now.instant;
         let throttle =
             self.rings.entry(ring).or_insert(Throttle { held, grown: now, warned: false, retreated: None });
         if self.fixed.is_none() {
             throttle.grow(now);
         }
-        throttle.held.hold(scene, to, message)
+        throttle.held.hold(ctx, to, message)
     }
 
-    fn release(&mut self, scene: &mut Scene, everything: bool) {
+    fn release(&mut self, ctx: &mut Ctx, everything: bool) {
         for (ring, throttle) in &mut self.rings {
-            throttle.held.release(scene, everything || !scene.insider.leads(*ring));
+            throttle.held.release(ctx, everything || !ctx.observer.leads(*ring));
         }
-        let now = scene.now.instant;
+        let now = ctx.now.instant;
         if everything || now.since(self.swept) > MEMORY / 10 {
             self.swept = now;
             let old = self.requests.extract_if(.., |_, seen| everything || now.since(seen.came) > MEMORY);
-            scene.own.for_machine.extend(old.filter_map(|(_, seen)| seen.sat_on));
+            ctx.own.for_machine.extend(old.filter_map(|(_, seen)| seen.withheld));
         }
     }
 
@@ -130,24 +130,24 @@ impl SlowLeader {
         Self { rash: true, ..Self::new(None) }
     }
 
-    fn sit_on(
+    fn withhold_request(
         &mut self,
-        scene: &mut Scene,
+        ctx: &mut Ctx,
         ring: RingId,
         id: RequestId,
         from: Peer,
         message: Message,
     ) -> Option<Message> {
-        let fresh = Seen { came: scene.now.instant, sat_on: None, forwarded_by: Vec::new() };
+        let fresh = Seen { came: ctx.now.instant, withheld: None, forwarded_by: Vec::new() };
         let seen = self.requests.entry(id).or_insert(fresh);
         if !matches!(message, Message::Consensus(ToConsensus::Submit { .. })) {
             let again = seen.forwarded_by.contains(&from);
             self.rings.entry(ring).and_modify(|throttle| throttle.warned |= again && !self.rash);
             seen.forwarded_by.extend((!again).then_some(from));
-            scene.own.for_machine.extend(seen.sat_on.take());
+            ctx.own.for_machine.extend(seen.withheld.take());
         } else if seen.forwarded_by.is_empty() {
-            seen.sat_on = Some((from, message));
-            return scene.swallow();
+            seen.withheld = Some((from, message));
+            return ctx.drop_message();
         }
         Some(message)
     }
@@ -157,18 +157,18 @@ impl Throttle {
     fn grow(&mut self, now: Instant) {
         let per_s = if self.warned { LATER_GROWTH_PER_S } else { FIRST_GROWTH_PER_S };
         // The delay does not grow for time in which we were idle or not leading, since that time tested nothing.
-        let tested = now.since(self.grown).min(AFTERMATH);
+        let tested = now.since(self.grown).min(COMPLAINT_LAG);
         self.held.delay += per_s.mul_f64(tested.as_secs_f64());
         self.grown = now;
     }
 
-    fn retreat(&mut self, scene: &mut Scene) {
-        let now = scene.now.instant;
+    fn retreat(&mut self, ctx: &mut Ctx) {
+        let now = ctx.now.instant;
         self.warned = true;
-        if self.retreated.is_none_or(|retreated| now.since(retreated) > AFTERMATH) {
+        if self.retreated.is_none_or(|retreated| now.since(retreated) > COMPLAINT_LAG) {
             self.held.delay = self.held.delay.mul_f64(0.8);
             self.retreated = Some(now);
         }
-        self.held.release(scene, true);
+        self.held.release(ctx, true);
     }
 }

@@ -9,15 +9,15 @@ use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
 
-use super::held::Held;
-use super::{between_members, shield_accomplice, update_in};
-use crate::scene::{Scene, Tactic};
+use super::delay_queue::DelayQueue;
+use super::{between_members, drop_complaint_about_accomplice, update_in};
+use crate::ctx::{Behaviour, Ctx};
 
 pub(super) struct Silent;
 
-impl Tactic for Silent {
-    fn outgoing(&mut self, scene: &mut Scene, _: Peer, _: Message) -> Option<Message> {
-        scene.swallow()
+impl Behaviour for Silent {
+    fn outgoing(&mut self, ctx: &mut Ctx, _: Peer, _: Message) -> Option<Message> {
+        ctx.drop_message()
     }
 }
 
@@ -28,19 +28,19 @@ pub(super) struct Censor {
     tenth: Option<u16>,
 }
 
-impl Tactic for Censor {
-    fn incoming(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
+impl Behaviour for Censor {
+    fn incoming(&mut self, ctx: &mut Ctx, _: Peer, message: Message) -> Option<Message> {
         let user = match &message {
             Message::Reads(ToReads::Read(read)) => Some(read.delegation.user),
             other => update_in(other).map(|(_, update)| update.entry.signed.request.author),
         };
         let tenth = user.map(|PublicKey([a, b, ..])| u16::from_le_bytes([a, b]) % 10);
         self.tenth = self.tenth.or(tenth);
-        if tenth.is_some() && tenth == self.tenth { scene.swallow() } else { Some(message) }
+        if tenth.is_some() && tenth == self.tenth { ctx.drop_message() } else { Some(message) }
     }
 
-    fn outgoing(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
-        shield_accomplice(scene, message)
+    fn outgoing(&mut self, ctx: &mut Ctx, _: Peer, message: Message) -> Option<Message> {
+        drop_complaint_about_accomplice(ctx, message)
     }
 }
 
@@ -48,63 +48,63 @@ impl Tactic for Censor {
 /// place.
 pub(super) struct Starve;
 
-impl Tactic for Starve {
-    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
+impl Behaviour for Starve {
+    fn outgoing(&mut self, ctx: &mut Ctx, to: Peer, message: Message) -> Option<Message> {
         if let Some((ring, ToMember::Propose { .. } | ToMember::Fetched { .. } | ToMember::Range { .. })) =
             between_members(&message)
-            && scene.led_by_accomplice(ring)
-            && let Some(committee) = scene.insider.committee(ring)
-            && scene.victims(ring).iter().take(committee.faults()).any(|victim| Peer::Server(*victim) == to)
+            && ctx.led_by_accomplice(ring)
+            && let Some(committee) = ctx.observer.committee(ring)
+            && ctx.victims(ring).iter().take(committee.faults()).any(|victim| Peer::Server(*victim) == to)
         {
-            return scene.swallow();
+            return ctx.drop_message();
         }
-        shield_accomplice(scene, message)
+        drop_complaint_about_accomplice(ctx, message)
     }
 }
 
 pub(super) struct FalseBusy;
 
-impl Tactic for FalseBusy {
-    fn incoming(&mut self, scene: &mut Scene, from: Peer, message: Message) -> Option<Message> {
+impl Behaviour for FalseBusy {
+    fn incoming(&mut self, ctx: &mut Ctx, from: Peer, message: Message) -> Option<Message> {
         let tag = match &message {
             Message::Consensus(
                 ToConsensus::Submit { reply_to, .. } | ToConsensus::Offer { reply_to, .. },
             ) => reply_to.tag,
             Message::Reads(ToReads::Read(read)) => read.tag,
             Message::Consensus(ToConsensus::Member { message: ToMember::Forward { .. }, .. }) => {
-                return scene.swallow();
+                return ctx.drop_message();
             }
             _ => return Some(message),
         };
-        scene.send(from, Message::Reply(tag, Reply::Declined(Declined::Busy)));
-        scene.swallow()
+        ctx.send(from, Message::Reply(tag, Reply::Declined(Declined::Busy)));
+        ctx.drop_message()
     }
 
-    fn outgoing(&mut self, scene: &mut Scene, _: Peer, message: Message) -> Option<Message> {
-        shield_accomplice(scene, message)
+    fn outgoing(&mut self, ctx: &mut Ctx, _: Peer, message: Message) -> Option<Message> {
+        drop_complaint_about_accomplice(ctx, message)
     }
 }
 
 /// Delays what one part sends to other servers.
 pub(super) struct Slow {
     part: Part,
-    held: Held,
+    held: DelayQueue,
 }
 
 impl Slow {
     pub fn new(part: Part, delay: Duration) -> Self {
-        Self { part, held: Held::new(delay) }
+        Self { part, held: DelayQueue::new(delay) }
     }
 }
 
-impl Tactic for Slow {
-    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
-        let feeds = scene.insider.part == self.part && matches!(to, Peer::Server(_));
-        if feeds { self.held.hold(scene, to, message) } else { Some(message) }
+impl Behaviour for Slow {
+    fn outgoing(&mut self, ctx: &mut Ctx, to: Peer, message: Message) -> Option<Message> {
+        let feeds = ctx.observer.part == self.part && matches!(to, Peer::Server(_));
+        if feeds { self.held.hold(ctx, to, message) } else { Some(message) }
     }
 
-    fn release(&mut self, scene: &mut Scene, everything: bool) {
-        self.held.release(scene, everything);
+    fn release(&mut self, ctx: &mut Ctx, everything: bool) {
+        self.held.release(ctx, everything);
     }
 
     fn deadline(&self) -> Option<Instant> {

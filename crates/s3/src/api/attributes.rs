@@ -5,7 +5,7 @@ use s3s::dto::{ObjectAttributes, ObjectPart};
 use s3s::{S3Request, S3Response};
 
 use super::get::find;
-use super::{Reply, show};
+use super::{Reply, render};
 use crate::bucket::{Account, Labels};
 use crate::checksum::with_checksum;
 use crate::failure::fail;
@@ -19,22 +19,22 @@ pub async fn get_object_attributes(
     request: S3Request<GetObjectAttributesInput>,
 ) -> Reply<GetObjectAttributesOutput> {
     let S3Request { input, headers, .. } = request;
-    let (size, after) = (show::page_size(input.max_parts)?, input.part_number_marker.unwrap_or_default());
+    let (size, after) = (render::page_size(input.max_parts)?, input.part_number_marker.unwrap_or_default());
     let found =
         find(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref(), None).await?;
     found.check_conditions(&headers)?;
     let labels = &found.object.labels;
     let mut reply = GetObjectAttributesOutput {
-        last_modified: show::time(found.object.time),
-        version_id: show::id(found.id),
+        last_modified: render::time(found.object.time),
+        version_id: render::id(found.id),
         ..Default::default()
     };
     // SDKs put all the names in one header, which s3s does not split.
     for attribute in input.object_attributes.iter().flat_map(|names| names.as_str().split(',')) {
         match attribute.trim() {
-            ObjectAttributes::ETAG => reply.e_tag = show::etag(found.etag()),
+            ObjectAttributes::ETAG => reply.e_tag = render::etag(found.etag()),
             ObjectAttributes::OBJECT_SIZE => reply.object_size = Some(found.content.size as i64),
-            ObjectAttributes::STORAGE_CLASS => reply.storage_class = show::standard(),
+            ObjectAttributes::STORAGE_CLASS => reply.storage_class = render::standard(),
             ObjectAttributes::CHECKSUM => reply.checksum = checksum(labels),
             ObjectAttributes::OBJECT_PARTS => reply.object_parts = parts(labels, after, size),
             other => fail!(InvalidArgument, "an object has no attribute {other:?}"),
@@ -48,7 +48,7 @@ pub async fn get_object_attributes(
 /// Here, unlike in a header, S3 leaves the number of parts off a composite checksum.
 fn checksum(labels: &Labels) -> Option<dto::Checksum> {
     let mut checksum = labels.checksum()?;
-    let reply = dto::Checksum { checksum_type: show::checksum_type(Some(&checksum)), ..Default::default() };
+    let reply = dto::Checksum { checksum_type: render::checksum_type(Some(&checksum)), ..Default::default() };
     checksum.value.truncate(checksum.value.find('-').unwrap_or(usize::MAX));
     Some(with_checksum!(reply, Some(checksum)))
 }

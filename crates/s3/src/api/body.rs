@@ -13,13 +13,13 @@ use s3s::dto::StreamingBlob;
 use s3s::{TrailingHeaders, s3_error};
 use tokio_util::io::StreamReader;
 
-use super::Backlog;
+use super::ChunkLimit;
 use crate::bucket::Bucket;
 use crate::checksum::{Algorithm, Checksum, Hasher};
 use crate::failure::{Failure, Result, fail};
 
 /// How long a body may pause.
-const PAUSE: Duration = Duration::from_secs(60);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Body<'a> {
     pub bytes: Option<StreamingBlob>,
@@ -56,11 +56,12 @@ impl Body<'_> {
             fail!(InvalidRequest, "the checksum is not of the algorithm that was chosen");
         }
         let mut hasher = Hasher::new(promised.or(wanted));
-        let bytes = patiently(self.bytes.take()).inspect_ok(|bytes| {
+        let bytes = with_idle_timeout(self.bytes.take()).inspect_ok(|bytes| {
             hasher.update(bytes);
-            self.extensions.get().into_iter().for_each(Backlog::clear);
+            self.extensions.get().into_iter().for_each(ChunkLimit::clear);
         });
-        let staged = bucket.user.stage(key, StreamReader::new(Box::pin(bytes))).await.map_err(blame)?;
+        let staged =
+            bucket.user.stage(key, StreamReader::new(Box::pin(bytes))).await.map_err(body_failure)?;
         let (md5, checksum) = hasher.finish();
 
         // s3s takes a chunked body that stops between two chunks for a whole one.
@@ -111,17 +112,18 @@ impl Body<'_> {
     }
 }
 
-fn patiently(body: Option<StreamingBlob>) -> impl Stream<Item = io::Result<bytes::Bytes>> {
+fn with_idle_timeout(body: Option<StreamingBlob>) -> impl Stream<Item = io::Result<bytes::Bytes>> {
     stream::try_unfold(body, async |body| {
         let Some(mut body) = body else { return Ok(None) };
-        let bytes = tokio::time::timeout(PAUSE, body.next()).await?.transpose().map_err(io::Error::other)?;
+        let bytes =
+            tokio::time::timeout(IDLE_TIMEOUT, body.next()).await?.transpose().map_err(io::Error::other)?;
         Ok(bytes.map(|bytes| (bytes, Some(body))))
     })
     .fuse()
 }
 
 /// s3s keeps the types of a body's errors to itself, so they are known by their text.
-fn blame(error: Error) -> Failure {
+fn body_failure(error: Error) -> Failure {
     let Error::Io { cause, .. } = error else { return error.into() };
     let why = cause.to_string();
     if why.contains("Sha256Mismatch") {
@@ -129,8 +131,8 @@ fn blame(error: Error) -> Failure {
         Failure::custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, message.into())
     } else if why.contains("SignatureMismatch") {
         s3_error!(SignatureDoesNotMatch, "a chunk of the body does not match its signature").into()
-    } else if why.contains(Backlog::COMPLAINT) {
-        s3_error!(EntityTooLarge, "{}", Backlog::COMPLAINT).into()
+    } else if why.contains(ChunkLimit::TOO_LARGE) {
+        s3_error!(EntityTooLarge, "{}", ChunkLimit::TOO_LARGE).into()
     } else if cause.kind() == io::ErrorKind::TimedOut {
         s3_error!(RequestTimeout, "the body stopped coming").into()
     } else {

@@ -8,7 +8,7 @@ use keel_proof::{Invalid, Setting, Versioning};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response};
 
-use super::{Reply, show};
+use super::{Reply, render};
 use crate::bucket::{Account, Attempt};
 use crate::failure::{Result, fail};
 
@@ -40,7 +40,7 @@ pub async fn list_buckets(
         }
         buckets.push(bucket);
     }
-    let owner = show::owner(account.user.key());
+    let owner = render::owner(account.user.key());
     Ok(S3Response::new(ListBucketsOutput { buckets: Some(buckets), continuation_token, owner, prefix }))
 }
 
@@ -52,7 +52,7 @@ async fn describe(account: &Account, project: Project) -> Result<Option<Bucket>>
     };
     let record =
         account.user.stat(&catalog::project_key(&project.name), Pick::Latest, account.recency).await?;
-    let creation_date = record.as_ref().and_then(|record| show::time(record.time));
+    let creation_date = record.as_ref().and_then(|record| render::time(record.time));
     Ok(Some(Bucket { bucket_region: home_of(account, &project), name: Some(project.name), creation_date }))
 }
 
@@ -94,7 +94,7 @@ pub async fn create_bucket(
     account: &Account,
     request: S3Request<CreateBucketInput>,
 ) -> Reply<CreateBucketOutput> {
-    let CreateBucketInput { bucket: name, create_bucket_configuration: wishes, .. } = request.input;
+    let CreateBucketInput { bucket: name, create_bucket_configuration: configuration, .. } = request.input;
     let (user, client) = (&account.user, account.user.client());
     let claimed = client.look_up_project(&name, Recency::Fresh).await?;
     if let Some(project) = &claimed {
@@ -109,7 +109,7 @@ pub async fn create_bucket(
         check_new_name(&name)?;
     }
     let directory = client.directory();
-    let location = wishes.and_then(|wishes| wishes.location_constraint);
+    let location = configuration.and_then(|configuration| configuration.location_constraint);
     let region = location.map(|location| region_of(location.as_str()));
     let site = directory.sites.values().find(|site| Some(region_of(&site.name)) == region);
     let home = site.map_or(client.site(), |site| site.id);

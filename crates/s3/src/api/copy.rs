@@ -11,7 +11,7 @@ use tokio_util::io::InspectWriter;
 
 use super::get::{Found, find};
 use super::multipart::part_number;
-use super::{Reply, show};
+use super::{Reply, render};
 use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Verdict, Written};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
@@ -34,15 +34,15 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
     let (written, (labels, source_id)) = (Written::of(applied)?, own.filter(|_| !applied.is_repeat).unzip());
     let labels = bucket.labels_of(&key, &written, labels).await?;
     let result = CopyObjectResult {
-        e_tag: labels.saved_etag().and_then(show::etag),
-        last_modified: show::time(written.time),
-        checksum_type: show::checksum_type(labels.checksum().as_ref()),
+        e_tag: labels.saved_etag().and_then(render::etag),
+        last_modified: render::time(written.time),
+        checksum_type: render::checksum_type(labels.checksum().as_ref()),
         ..Default::default()
     };
     Ok(S3Response::new(CopyObjectOutput {
         copy_object_result: Some(with_checksum!(result, labels.checksum())),
-        copy_source_version_id: show::id(source_id.flatten()),
-        version_id: show::id(written.id),
+        copy_source_version_id: render::id(source_id.flatten()),
+        version_id: render::id(written.id),
         ..Default::default()
     }))
 }
@@ -104,13 +104,13 @@ pub async fn upload_part_copy(
         None => (bucket.labels_of_part(&key, &input.upload_id, number, time).await?, None),
     };
     let result = CopyPartResult {
-        e_tag: labels.saved_etag().and_then(show::etag),
-        last_modified: show::time(time),
+        e_tag: labels.saved_etag().and_then(render::etag),
+        last_modified: render::time(time),
         ..Default::default()
     };
     Ok(S3Response::new(UploadPartCopyOutput {
         copy_part_result: Some(with_checksum!(result, labels.checksum())),
-        copy_source_version_id: show::id(source_id),
+        copy_source_version_id: render::id(source_id),
         ..Default::default()
     }))
 }

@@ -11,7 +11,7 @@ use s3s::dto::{DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, Delete
 use s3s::dto::{DeletedObject, ETag, Error, ObjectIdentifier};
 use s3s::{S3ErrorCode, S3Request, S3Response};
 
-use super::{Reply, show};
+use super::{Reply, render};
 use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, VersionId, Written};
 use crate::failure::{Result, fail};
 
@@ -23,7 +23,7 @@ pub async fn delete_object(
     request: S3Request<DeleteObjectInput>,
 ) -> Reply<DeleteObjectOutput> {
     let S3Request { input, headers, .. } = request;
-    let modified_at = input.if_match_last_modified_time.map(show::date_of);
+    let modified_at = input.if_match_last_modified_time.map(render::date_of);
     let conditions = Conditions::of_delete_request(&headers, input.if_match_size, modified_at)?;
     let bucket = account.bucket(&input.bucket).await?;
     let deleted = delete(bucket, &input.key, input.version_id, &conditions, &headers).await?;
@@ -73,7 +73,7 @@ async fn delete_in_turn(
     let mut results = Vec::new();
     for ObjectIdentifier { key, version_id, e_tag, last_modified_time, size } in objects {
         let conditions =
-            Conditions::of_delete(e_tag.map(ETag::into_value), size, last_modified_time.map(show::date_of));
+            Conditions::of_delete(e_tag.map(ETag::into_value), size, last_modified_time.map(render::date_of));
         let result = delete(bucket, &key, version_id.clone(), &conditions, headers).await;
         results.push(result.map_err(|failure| Error {
             code: Some(failure.0.code().as_str().to_owned()),
@@ -121,6 +121,6 @@ async fn delete(
         key: Some(key.path),
         version_id,
         delete_marker: marker.map(|_| true),
-        delete_marker_version_id: show::id(marker),
+        delete_marker_version_id: render::id(marker),
     })
 }

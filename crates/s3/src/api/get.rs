@@ -14,12 +14,12 @@ use s3s::{S3Error, S3Request, S3Response, s3_error};
 use tokio_util::io::ReaderStream;
 
 use super::multipart::part_number;
-use super::{Reply, show};
+use super::{Reply, render};
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
 use crate::failure::{Failure, Result, fail};
 
 /// How much of a large object is handed to the connection at a time.
-const SIP: usize = 256 * 1024;
+const STREAM_BUFFER_BYTES: usize = 256 * 1024;
 
 /// A version of an object that is no delete marker.
 pub struct Found {
@@ -33,7 +33,7 @@ pub struct Found {
 }
 
 /// What GET and HEAD have in common.
-struct Wish<'a> {
+struct ReadRequest<'a> {
     headers: &'a HeaderMap,
     query: &'a str,
     range: Option<Range>,
@@ -48,9 +48,13 @@ pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -
         _ => WHOLE,
     };
     let found = find(bucket, &input.key, input.version_id.as_deref(), Some(asked.clone())).await?;
-    let wish =
-        Wish { headers, query: uri.query().unwrap_or_default(), range: input.range, part: input.part_number };
-    let (range, headers) = wish.grant(&found)?;
+    let read = ReadRequest {
+        headers,
+        query: uri.query().unwrap_or_default(),
+        range: input.range,
+        part: input.part_number,
+    };
+    let (range, headers) = read.prepare_reply(&found)?;
     let Found { key, content, bytes, .. } = found;
     let body = match bytes {
         Some(bytes) => {
@@ -68,9 +72,13 @@ pub async fn head_object(account: &Account, request: S3Request<HeadObjectInput>)
     let S3Request { input, headers, uri, .. } = &request;
     let found =
         find(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref(), None).await?;
-    let wish =
-        Wish { headers, query: uri.query().unwrap_or_default(), range: input.range, part: input.part_number };
-    Ok(S3Response::with_headers(Default::default(), wish.grant(&found)?.1))
+    let read = ReadRequest {
+        headers,
+        query: uri.query().unwrap_or_default(),
+        range: input.range,
+        part: input.part_number,
+    };
+    Ok(S3Response::with_headers(Default::default(), read.prepare_reply(&found)?.1))
 }
 
 /// No object has tags. The aws command asks before it copies one.
@@ -81,7 +89,7 @@ pub async fn get_object_tagging(
     let input = request.input;
     let found =
         find(account.bucket(&input.bucket).await?, &input.key, input.version_id.as_deref(), None).await?;
-    Ok(S3Response::new(GetObjectTaggingOutput { tag_set: Vec::new(), version_id: show::id(found.id) }))
+    Ok(S3Response::new(GetObjectTaggingOutput { tag_set: Vec::new(), version_id: render::id(found.id) }))
 }
 
 /// The current version of an object, or the one with this id.
@@ -144,9 +152,9 @@ impl Found {
     }
 }
 
-impl Wish<'_> {
+impl ReadRequest<'_> {
     /// The bytes to send, and the reply's headers.
-    fn grant(&self, found: &Found) -> Result<(ops::Range<u64>, HeaderMap)> {
+    fn prepare_reply(&self, found: &Found) -> Result<(ops::Range<u64>, HeaderMap)> {
         let (Found { object, content, .. }, mut headers) = (found, found.check_conditions(self.headers)?);
         let mut more = vec![("accept-ranges", "bytes".to_owned())];
         let range = self.range(found, &mut more)?;
@@ -227,7 +235,7 @@ impl Wish<'_> {
 }
 
 fn http_date(time: Time) -> String {
-    httpdate::fmt_http_date(show::system_time(time))
+    httpdate::fmt_http_date(render::system_time(time))
 }
 
 fn whole(bytes: Bytes) -> StreamingBlob {
@@ -236,9 +244,9 @@ fn whole(bytes: Bytes) -> StreamingBlob {
 
 /// If the download fails, the body ends short of its length, and the connection is broken off.
 fn streamed(bucket: Bucket<'_>, key: Key, content: Content, range: ops::Range<u64>) -> StreamingBlob {
-    let (user, (reader, writer)) = (bucket.user.clone(), tokio::io::duplex(SIP));
+    let (user, (reader, writer)) = (bucket.user.clone(), tokio::io::duplex(STREAM_BUFFER_BYTES));
     tokio::spawn(async move { user.download(&key, content, range, writer).await });
-    StreamingBlob::wrap(ReaderStream::with_capacity(reader, SIP))
+    StreamingBlob::wrap(ReaderStream::with_capacity(reader, STREAM_BUFFER_BYTES))
 }
 
 /// Leaves out what cannot be a header.

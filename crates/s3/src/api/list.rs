@@ -5,11 +5,11 @@ use s3s::dto::{CommonPrefix, ListObjectsInput, ListObjectsOutput, ListObjectsV2I
 use s3s::{S3Request, S3Response, dto};
 
 use super::Reply;
-use super::show::{self, Names};
+use super::render::{self, Names};
 use crate::bucket::{Account, Bucket, Labels, Listing};
 use crate::failure::{Result, fail};
 
-struct Ask<'a> {
+struct ListRequest<'a> {
     prefix: &'a str,
     delimiter: Option<&'a str>,
     after: &'a str,
@@ -23,7 +23,7 @@ struct Page {
     objects: Vec<dto::Object>,
     folders: Vec<CommonPrefix>,
     /// The last name, if more follow it.
-    goes_on_after: Option<String>,
+    continues_after: Option<String>,
 }
 
 pub async fn list_objects(
@@ -31,23 +31,23 @@ pub async fn list_objects(
     request: S3Request<ListObjectsInput>,
 ) -> Reply<ListObjectsOutput> {
     let input = request.input;
-    let ask = Ask {
+    let list = ListRequest {
         prefix: input.prefix.as_deref().unwrap_or_default(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
         after: input.marker.as_deref().unwrap_or_default(),
-        size: show::page_size(input.max_keys)?,
+        size: render::page_size(input.max_keys)?,
         names: Names::new(input.encoding_type.as_ref())?,
         owners: true,
     };
-    let page = ask.page(account.bucket(&input.bucket).await?).await?;
+    let page = list.page(account.bucket(&input.bucket).await?).await?;
     Ok(S3Response::new(ListObjectsOutput {
         // S3 leaves this one name as it is, and SDKs count on that.
-        prefix: Some(ask.prefix.to_owned()),
-        delimiter: ask.names.of_some(ask.delimiter),
-        marker: Some(ask.names.of(ask.after)),
-        max_keys: Some(ask.size as i32),
-        is_truncated: Some(page.goes_on_after.is_some()),
-        next_marker: ask.names.of_some(page.goes_on_after.as_deref()),
+        prefix: Some(list.prefix.to_owned()),
+        delimiter: list.names.of_some(list.delimiter),
+        marker: Some(list.names.of(list.after)),
+        max_keys: Some(list.size as i32),
+        is_truncated: Some(page.continues_after.is_some()),
+        next_marker: list.names.of_some(page.continues_after.as_deref()),
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         name: Some(input.bucket),
@@ -68,23 +68,23 @@ pub async fn list_objects_v2(
             _ => fail!(InvalidArgument, "that is not a continuation token"),
         },
     };
-    let ask = Ask {
+    let list = ListRequest {
         prefix: input.prefix.as_deref().unwrap_or_default(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
         after: &after,
-        size: show::page_size(input.max_keys)?,
+        size: render::page_size(input.max_keys)?,
         names: Names::new(input.encoding_type.as_ref())?,
         owners: input.fetch_owner == Some(true),
     };
-    let page = ask.page(account.bucket(&input.bucket).await?).await?;
+    let page = list.page(account.bucket(&input.bucket).await?).await?;
     Ok(S3Response::new(ListObjectsV2Output {
-        prefix: Some(ask.names.of(ask.prefix)),
-        delimiter: ask.names.of_some(ask.delimiter),
-        start_after: ask.names.of_some(input.start_after.as_deref()),
-        max_keys: Some(ask.size as i32),
+        prefix: Some(list.names.of(list.prefix)),
+        delimiter: list.names.of_some(list.delimiter),
+        start_after: list.names.of_some(input.start_after.as_deref()),
+        max_keys: Some(list.size as i32),
         key_count: Some((page.objects.len() + page.folders.len()) as i32),
-        is_truncated: Some(page.goes_on_after.is_some()),
-        next_continuation_token: page.goes_on_after.map(hex::encode),
+        is_truncated: Some(page.continues_after.is_some()),
+        next_continuation_token: page.continues_after.map(hex::encode),
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         name: Some(input.bucket),
@@ -94,14 +94,14 @@ pub async fn list_objects_v2(
     }))
 }
 
-impl Ask<'_> {
+impl ListRequest<'_> {
     async fn page(&self, bucket: Bucket<'_>) -> Result<Page> {
         let mut listing = Listing::new(bucket, bucket.key(self.prefix), self.after);
         (listing.delimiter, listing.wanted) = (self.delimiter, self.size as u32 + 1);
         let (mut page, mut last) = (Page::default(), None);
         while let Some(item) = listing.next().await? {
             if page.objects.len() + page.folders.len() == self.size {
-                page.goes_on_after = last;
+                page.continues_after = last;
                 break;
             }
             last = Some(match item {
@@ -115,12 +115,12 @@ impl Ask<'_> {
                     page.objects.extend(version.content.map(|content| dto::Object {
                         key: Some(self.names.of(&path)),
                         size: Some(content.size as i64),
-                        last_modified: show::time(time),
-                        checksum_algorithm: show::algorithms(checksum.as_ref()),
-                        checksum_type: show::checksum_type(checksum.as_ref()),
-                        owner: self.owners.then(|| show::owner(version.author)).flatten(),
-                        e_tag: show::etag(labels.etag(content)),
-                        storage_class: show::standard(),
+                        last_modified: render::time(time),
+                        checksum_algorithm: render::algorithms(checksum.as_ref()),
+                        checksum_type: render::checksum_type(checksum.as_ref()),
+                        owner: self.owners.then(|| render::owner(version.author)).flatten(),
+                        e_tag: render::etag(labels.etag(content)),
+                        storage_class: render::standard(),
                         ..Default::default()
                     }));
                     path

@@ -1,9 +1,9 @@
 //! S3's operations. Those that are not listed here are answered with `NotImplemented`.
 
 mod attributes;
-mod backlog;
 mod body;
 mod buckets;
+mod chunk_limit;
 mod copy;
 mod delete;
 mod get;
@@ -11,7 +11,7 @@ mod list;
 mod multipart;
 mod named;
 mod put;
-mod show;
+mod render;
 mod unfinished;
 mod versions;
 
@@ -23,9 +23,9 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use crate::bucket::Account;
 use crate::failure::Result;
 pub use attributes::BareETag;
-pub use backlog::Backlog;
 pub use body::UnknownLength;
-use named::Named;
+pub use chunk_limit::ChunkLimit;
+use named::NamedBuckets;
 
 type Reply<T> = Result<S3Response<T>>;
 
@@ -48,7 +48,7 @@ macro_rules! operations {
         #[async_trait::async_trait]
         impl S3 for Api {
             $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
-                let (account, names) = (self.account(&request)?, Named::by(&request));
+                let (account, names) = (self.account(&request)?, NamedBuckets::by(&request));
                 let answer = names.recheck_if_denied(account, $module::$name(account, request));
                 account.serve(answer).await.map_err(|failure| failure.0)
             })*

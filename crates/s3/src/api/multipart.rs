@@ -8,7 +8,7 @@ use s3s::dto::{CreateMultipartUploadInput, CreateMultipartUploadOutput, UploadPa
 use s3s::{S3Request, S3Response};
 
 use super::body::{Body, Received};
-use super::{Reply, show};
+use super::{Reply, render};
 use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Plan, Written};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
@@ -59,7 +59,7 @@ pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>)
     let save = async { bucket.save_part(&upload?, number, staged, labels, attempt).await };
     Part::saved_at(bucket.once(&key, attempt, save).await?)?;
     Ok(S3Response::new(with_checksum!(
-        UploadPartOutput { e_tag: show::etag(etag), ..Default::default() },
+        UploadPartOutput { e_tag: render::etag(etag), ..Default::default() },
         checksum
     )))
 }
@@ -85,7 +85,7 @@ pub async fn complete_multipart_upload(
         let checksum = checksum_of(&upload.plan, &parts, &headers)?;
         if input.checksum_type.is_some()
             && checksum.is_some()
-            && input.checksum_type != show::checksum_type(checksum.as_ref())
+            && input.checksum_type != render::checksum_type(checksum.as_ref())
         {
             fail!(BadDigest, "the upload was begun with another type of checksum");
         }
@@ -111,12 +111,12 @@ fn completed(
     checksum: Option<Checksum>,
 ) -> S3Response<CompleteMultipartUploadOutput> {
     let reply = CompleteMultipartUploadOutput {
-        location: Some(format!("/{}/{}", input.bucket, show::escaped(&input.key))),
+        location: Some(format!("/{}/{}", input.bucket, render::escaped(&input.key))),
         bucket: Some(input.bucket),
         key: Some(input.key),
-        e_tag: show::etag(etag),
-        version_id: show::id(written.id),
-        checksum_type: show::checksum_type(checksum.as_ref()),
+        e_tag: render::etag(etag),
+        version_id: render::id(written.id),
+        checksum_type: render::checksum_type(checksum.as_ref()),
         ..Default::default()
     };
     S3Response::new(with_checksum!(reply, checksum))

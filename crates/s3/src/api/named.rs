@@ -8,9 +8,9 @@ use crate::bucket::Account;
 use crate::failure::{Result, fail};
 
 /// The bucket of a request, and that of its source if it is a copy.
-pub struct Named([Option<String>; 2]);
+pub struct NamedBuckets([Option<String>; 2]);
 
-impl Named {
+impl NamedBuckets {
     pub fn by<T>(request: &S3Request<T>) -> Self {
         let source = request.headers.get("x-amz-copy-source").and_then(|source| source.to_str().ok());
         let bucket = |path: &str| path.split('/').find(|part| !part.is_empty()).map(str::to_owned);

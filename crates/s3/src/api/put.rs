@@ -4,7 +4,7 @@ use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Response};
 
 use super::body::{Body, Received};
-use super::{Reply, show};
+use super::{Reply, render};
 use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Written};
 use crate::checksum::with_checksum;
 
@@ -23,9 +23,9 @@ pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -
         Written::of(bucket.once(&key, attempt, bucket.write(&key, change, &conditions, attempt)).await?)?;
 
     let reply = PutObjectOutput {
-        e_tag: show::etag(etag),
-        version_id: show::id(written.id),
-        checksum_type: show::checksum_type(checksum.as_ref()),
+        e_tag: render::etag(etag),
+        version_id: render::id(written.id),
+        checksum_type: render::checksum_type(checksum.as_ref()),
         ..Default::default()
     };
     Ok(S3Response::new(with_checksum!(reply, checksum)))

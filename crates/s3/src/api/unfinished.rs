@@ -7,13 +7,13 @@ use s3s::dto::{ListPartsOutput, MultipartUpload, Part};
 use s3s::{S3Request, S3Response};
 
 use super::Reply;
-use super::show::{self, Names};
+use super::render::{self, Names};
 use crate::bucket::{Account, Labels, Plan};
 use crate::checksum::with_checksum;
 
 pub async fn list_parts(account: &Account, request: S3Request<ListPartsInput>) -> Reply<ListPartsOutput> {
     let input = request.input;
-    let (size, after) = (show::page_size(input.max_parts)?, input.part_number_marker.unwrap_or_default());
+    let (size, after) = (render::page_size(input.max_parts)?, input.part_number_marker.unwrap_or_default());
     let bucket = account.bucket(&input.bucket).await?;
     let upload = bucket.upload(&bucket.key(&input.key), &input.upload_id).await?;
     let mut parts = bucket.parts(&upload).await?;
@@ -24,8 +24,8 @@ pub async fn list_parts(account: &Account, request: S3Request<ListPartsInput>) -
         let shown = Part {
             part_number: Some(part.number),
             size: Some(part.content.size as i64),
-            e_tag: show::etag(part.labels.etag(part.content)),
-            last_modified: show::time(part.time),
+            e_tag: render::etag(part.labels.etag(part.content)),
+            last_modified: render::time(part.time),
             ..Default::default()
         };
         with_checksum!(shown, part.labels.checksum())
@@ -36,11 +36,11 @@ pub async fn list_parts(account: &Account, request: S3Request<ListPartsInput>) -
         max_parts: Some(size as i32),
         part_number_marker: Some(after),
         next_part_number_marker: parts.last().map(|part| part.number),
-        checksum_algorithm: upload.plan.algorithm.map(show::algorithm),
+        checksum_algorithm: upload.plan.algorithm.map(render::algorithm),
         checksum_type: upload.plan.checksum_type(),
-        owner: show::owner(upload.author),
+        owner: render::owner(upload.author),
         initiator: initiator(upload.author),
-        storage_class: show::standard(),
+        storage_class: render::standard(),
         bucket: Some(input.bucket),
         key: Some(input.key),
         upload_id: Some(input.upload_id),
@@ -53,7 +53,7 @@ pub async fn list_multipart_uploads(
     request: S3Request<ListMultipartUploadsInput>,
 ) -> Reply<ListMultipartUploadsOutput> {
     let input = request.input;
-    let (names, size) = (Names::new(input.encoding_type.as_ref())?, show::page_size(input.max_uploads)?);
+    let (names, size) = (Names::new(input.encoding_type.as_ref())?, render::page_size(input.max_uploads)?);
     let (prefix, after) =
         (input.prefix.as_deref().unwrap_or_default(), input.key_marker.as_deref().unwrap_or_default());
     let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
@@ -82,12 +82,12 @@ pub async fn list_multipart_uploads(
                 (ref path, Some(id)) => uploads.push(MultipartUpload {
                     key: Some(names.of(path)),
                     upload_id: Some(id.to_string()),
-                    initiated: show::time(id.begun),
-                    checksum_algorithm: plan.algorithm.map(show::algorithm),
+                    initiated: render::time(id.begun),
+                    checksum_algorithm: plan.algorithm.map(render::algorithm),
                     checksum_type: plan.checksum_type(),
-                    owner: show::owner(upload.author),
+                    owner: render::owner(upload.author),
                     initiator: initiator(upload.author),
-                    storage_class: show::standard(),
+                    storage_class: render::standard(),
                 }),
             }
             last = place;

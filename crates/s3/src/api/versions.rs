@@ -8,7 +8,7 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response};
 
 use super::Reply;
-use super::show::{self, Names};
+use super::render::{self, Names};
 use crate::bucket::{Account, Bucket, Listing, Object, VersionId};
 use crate::failure::{Result, fail};
 
@@ -27,7 +27,7 @@ pub async fn list_object_versions(
     request: S3Request<ListObjectVersionsInput>,
 ) -> Reply<ListObjectVersionsOutput> {
     let input = request.input;
-    let (names, size) = (Names::new(input.encoding_type.as_ref())?, show::page_size(input.max_keys)?);
+    let (names, size) = (Names::new(input.encoding_type.as_ref())?, render::page_size(input.max_keys)?);
     let (prefix, after) =
         (input.prefix.as_deref().unwrap_or_default(), input.key_marker.as_deref().unwrap_or_default());
     let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
@@ -64,7 +64,7 @@ pub async fn list_object_versions(
         max_keys: Some(size as i32),
         is_truncated: Some(next.is_some()),
         next_key_marker: next.as_ref().map(|(path, _)| names.of(path)),
-        next_version_id_marker: show::id(next.and_then(|(_, id)| id)),
+        next_version_id_marker: render::id(next.and_then(|(_, id)| id)),
         versions: Some(page.versions),
         delete_markers: Some(page.markers),
         common_prefixes: Some(page.folders),
@@ -118,8 +118,8 @@ impl Page {
 
     fn add(&mut self, path: &str, object: Object, is_latest: bool) {
         let (key, version_id, is_latest) =
-            (Some(self.names.of(path)), show::id(Some(object.id)), Some(is_latest));
-        let (last_modified, owner) = (show::time(object.time), show::owner(object.author));
+            (Some(self.names.of(path)), render::id(Some(object.id)), Some(is_latest));
+        let (last_modified, owner) = (render::time(object.time), render::owner(object.author));
         let checksum = object.labels.checksum();
         match object.content {
             None => self.markers.push(DeleteMarkerEntry { key, version_id, is_latest, last_modified, owner }),
@@ -130,10 +130,10 @@ impl Page {
                 last_modified,
                 owner,
                 size: Some(content.size as i64),
-                e_tag: show::etag(object.labels.etag(content)),
-                checksum_algorithm: show::algorithms(checksum.as_ref()),
-                checksum_type: show::checksum_type(checksum.as_ref()),
-                storage_class: show::standard(),
+                e_tag: render::etag(object.labels.etag(content)),
+                checksum_algorithm: render::algorithms(checksum.as_ref()),
+                checksum_type: render::checksum_type(checksum.as_ref()),
+                storage_class: render::standard(),
                 ..Default::default()
             }),
         }

@@ -80,11 +80,11 @@ impl Conditions {
     pub fn judge(&self, etag: &str, modified: Time) -> Verdict {
         let modified = Duration::from_micros(modified.0).as_secs();
         let is_same = match &self.matching {
-            Some(list) => names(list, etag, ""),
+            Some(list) => list_matches(list, etag, ""),
             None => self.unmodified_since.is_none_or(|since| modified <= since),
         };
         let is_new = match &self.none_matching {
-            Some(list) => !names(list, etag, "W/"),
+            Some(list) => !list_matches(list, etag, "W/"),
             None => self.modified_since.is_none_or(|since| modified > since),
         };
         match (is_same, is_new) {
@@ -115,7 +115,7 @@ impl Conditions {
 }
 
 /// Tools often leave out the quotes.
-fn names(list: &str, etag: &str, ignored: &str) -> bool {
+fn list_matches(list: &str, etag: &str, ignored: &str) -> bool {
     let mut tags = list.split(',').map(|tag| tag.trim()).map(|tag| tag.strip_prefix(ignored).unwrap_or(tag));
     tags.any(|tag| tag == "*" || tag.trim_matches('"') == etag)
 }

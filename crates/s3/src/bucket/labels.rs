@@ -18,7 +18,7 @@ const PARTS: &str = "s3.parts";
 /// The parts' digests, one after another, by the algorithm of the object's checksum.
 const PART_CHECKSUMS: &str = "s3.part-checksums";
 
-const USERS: &str = "x-amz-meta-";
+const USER_METADATA_PREFIX: &str = "x-amz-meta-";
 pub const STANDARD_HEADERS: [&str; 6] = [
     "cache-control",
     "content-disposition",
@@ -29,7 +29,7 @@ pub const STANDARD_HEADERS: [&str; 6] = [
 ];
 
 /// S3's limit on the names and values of a user's metadata.
-const USERS_BYTES: usize = 2048;
+const USER_METADATA_BYTES: usize = 2048;
 
 /// What an object's headers may take of a version's 4096 bytes. The rest is for the gateway's notes.
 const HEADERS_BYTES: usize = 3400;
@@ -38,7 +38,7 @@ const HEADERS_BYTES: usize = 3400;
 const LABELS_BYTES: usize = 3800;
 
 /// How many times the size may change from one part to the next, for parts still to be read by number.
-const RUNS: usize = 16;
+const MOST_SIZE_RUNS: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub struct Labels(pub Metadata);
@@ -58,10 +58,12 @@ impl Labels {
                 labels.set(CONTENT_ENCODING.as_str(), kept.join(",").trim());
             }
         }
-        let users =
-            labels.0.iter().filter_map(|(name, value)| Some(name.strip_prefix(USERS)?.len() + value.len()));
-        if users.sum::<usize>() > USERS_BYTES || labels.bytes() > HEADERS_BYTES {
-            fail!(MetadataTooLarge, "an object's metadata may have at most {USERS_BYTES} bytes");
+        let users = labels
+            .0
+            .iter()
+            .filter_map(|(name, value)| Some(name.strip_prefix(USER_METADATA_PREFIX)?.len() + value.len()));
+        if users.sum::<usize>() > USER_METADATA_BYTES || labels.bytes() > HEADERS_BYTES {
+            fail!(MetadataTooLarge, "an object's metadata may have at most {USER_METADATA_BYTES} bytes");
         }
         Ok(labels)
     }
@@ -115,7 +117,7 @@ impl Labels {
     /// The sizes of the parts that it was uploaded in, unless they were too uneven to note.
     pub fn part_sizes(&self) -> Option<Vec<u64>> {
         let mut sizes = Vec::new();
-        for run in self.text(PARTS)?.split(',').take(RUNS) {
+        for run in self.text(PARTS)?.split(',').take(MOST_SIZE_RUNS) {
             let (count, size) = run.split_once('x')?;
             sizes.extend(std::iter::repeat_n(size.parse::<u64>().ok()?, count.parse::<u16>().ok()?.into()));
         }
@@ -124,7 +126,7 @@ impl Labels {
 
     pub fn with_part_sizes(mut self, sizes: &[u64]) -> Self {
         let runs: Vec<_> = sizes.chunk_by(u64::eq).map(|run| format!("{}x{}", run.len(), run[0])).collect();
-        self.set(PARTS, if runs.len() <= RUNS { runs.join(",") } else { String::new() });
+        self.set(PARTS, if runs.len() <= MOST_SIZE_RUNS { runs.join(",") } else { String::new() });
         self
     }
 
@@ -164,5 +166,5 @@ impl Labels {
 }
 
 fn describes(header: &str) -> bool {
-    header.starts_with(USERS) || STANDARD_HEADERS.contains(&header)
+    header.starts_with(USER_METADATA_PREFIX) || STANDARD_HEADERS.contains(&header)
 }

@@ -28,7 +28,7 @@ pub(super) async fn supply(mut request: HttpRequest) -> S3Result<HttpRequest> {
     if payload.starts_with(b"STREAMING-") {
         // With no length, only the trailer shows that the body did not stop between two chunks.
         if !headers.contains_key(DECODED_LENGTH) && payload.ends_with(b"-TRAILER") {
-            pretend(&mut request, DECODED_LENGTH);
+            set_placeholder_length(&mut request, DECODED_LENGTH);
         }
         return Ok(request);
     }
@@ -55,13 +55,13 @@ pub(super) async fn supply(mut request: HttpRequest) -> S3Result<HttpRequest> {
             "a long body with a signed SHA-256 needs a Content-Length; or send UNSIGNED-PAYLOAD"
         );
     }
-    pretend(&mut request, CONTENT_LENGTH);
+    set_placeholder_length(&mut request, CONTENT_LENGTH);
     let whole =
         stream::iter([Ok(start.freeze())]).chain(rest.map(|bytes| bytes.map_err(std::io::Error::other)));
     Ok(request.map(|_| StreamingBlob::wrap(whole).into()))
 }
 
-fn pretend(request: &mut HttpRequest, length: HeaderName) {
+fn set_placeholder_length(request: &mut HttpRequest, length: HeaderName) {
     request.headers_mut().insert(length, HeaderValue::from_static("0"));
     request.extensions_mut().insert(UnknownLength);
 }

@@ -21,7 +21,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::Runtime;
 
-use crate::api::{Api, Backlog};
+use crate::api::{Api, ChunkLimit};
 use crate::bucket::Account;
 pub use keys::AccessKey;
 use quirks::Quirks;
@@ -165,5 +165,5 @@ async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpRe
 
 async fn admit(request: HttpRequest) -> S3Result<HttpRequest> {
     signed::check(request.method(), request.uri(), request.headers())?;
-    Ok(Backlog::watch(length::supply(request).await?))
+    Ok(ChunkLimit::watch(length::supply(request).await?))
 }

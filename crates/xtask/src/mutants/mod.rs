@@ -47,7 +47,7 @@ fn all() -> anyhow::Result<BTreeMap<String, Mutant>> {
     toml::from_str(include_str!("../../mutants.toml")).context("cannot read mutants.toml")
 }
 
-pub fn hunt(names: &[String]) -> anyhow::Result<()> {
+pub fn try_all(names: &[String]) -> anyhow::Result<()> {
     let wanted = |name: &str| names.is_empty() || names.iter().any(|part| name.contains(part));
     let mut mutants = Vec::from_iter(all()?.into_iter().filter(|(name, _)| wanted(name)));
     ensure!(!mutants.is_empty(), "no mutant has such a name; see crates/xtask/mutants.toml");

@@ -15,12 +15,12 @@ use keel_wire::reads::{Held, Span, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
-use super::notebook::Notebook;
-use crate::scene::{Scene, Tactic};
+use super::bounded_map::BoundedMap;
+use crate::ctx::{Behaviour, Ctx};
 
 #[derive(Default)]
 pub(super) struct Lie {
-    asked: Notebook<(Peer, Tag), Question>,
+    asked: BoundedMap<(Peer, Tag), Question>,
 }
 
 struct Question {
@@ -28,17 +28,17 @@ struct Question {
     span: Option<Span>,
 }
 
-impl Tactic for Lie {
-    fn incoming(&mut self, scene: &mut Scene, from: Peer, mut message: Message) -> Option<Message> {
+impl Behaviour for Lie {
+    fn incoming(&mut self, ctx: &mut Ctx, from: Peer, mut message: Message) -> Option<Message> {
         let (tag, query, span) = match &mut message {
             Message::Reads(ToReads::Read(read)) => {
                 let question = (read.tag, read.query.clone(), read.span);
                 // A whole answer can be forged in more ways.
-                if scene.rng.one_in(2) {
+                if ctx.rng.one_in(2) {
                     read.held = Held::default();
                 }
-                if scene.rng.one_in(8) && ask_something_else(&mut read.query) {
-                    scene.acted();
+                if ctx.rng.one_in(8) && ask_something_else(&mut read.query) {
+                    ctx.acted();
                     return Some(message);
                 }
                 question
@@ -49,10 +49,10 @@ impl Tactic for Lie {
             Message::Consensus(
                 ToConsensus::Offer { reply_to, request, .. } | ToConsensus::Await { reply_to, request, .. },
             ) => (reply_to.tag, Query::Outcome(*request), None),
-            Message::Chunks(ToChunks::Upload(uploader, step)) if scene.rng.one_in(2) => {
-                let Some(reply) = pretend_to_store(scene, uploader, step) else { return Some(message) };
-                scene.send(from, Message::Reply(uploader.tag, reply));
-                return scene.swallow();
+            Message::Chunks(ToChunks::Upload(uploader, step)) if ctx.rng.one_in(2) => {
+                let Some(reply) = pretend_to_store(ctx, uploader, step) else { return Some(message) };
+                ctx.send(from, Message::Reply(uploader.tag, reply));
+                return ctx.drop_message();
             }
             _ => return Some(message),
         };
@@ -60,20 +60,20 @@ impl Tactic for Lie {
         Some(message)
     }
 
-    fn outgoing(&mut self, scene: &mut Scene, to: Peer, message: Message) -> Option<Message> {
+    fn outgoing(&mut self, ctx: &mut Ctx, to: Peer, message: Message) -> Option<Message> {
         let question =
             if let Message::Reply(tag, _) = &message { self.asked.take(&(to, *tag)) } else { None };
-        if scene.rng.one_in(2) {
+        if ctx.rng.one_in(2) {
             return Some(message);
         }
         let mut forged = message.clone();
         match &mut forged {
-            Message::Reply(_, reply) if scene.rng.one_in(16) => *reply = Reply::Declined(Declined::Busy),
-            Message::Reply(_, reply) => to_clients::forge(scene, question, reply),
-            other => to_servers::forge(scene, other),
+            Message::Reply(_, reply) if ctx.rng.one_in(16) => *reply = Reply::Declined(Declined::Busy),
+            Message::Reply(_, reply) => to_clients::forge(ctx, question, reply),
+            other => to_servers::forge(ctx, other),
         }
         if forged != message {
-            scene.acted();
+            ctx.acted();
         }
         Some(forged)
     }
@@ -91,20 +91,19 @@ fn ask_something_else(query: &mut Query) -> bool {
 }
 
 /// Claims to hold chunks that were thrown away, and signs a receipt for those chunks.
-fn pretend_to_store(scene: &Scene, uploader: &Uploader, step: &Step) -> Option<Reply> {
+fn pretend_to_store(ctx: &Ctx, uploader: &Uploader, step: &Step) -> Option<Reply> {
     let held = match step {
         Step::Offer { hashes, .. } => hashes.clone(),
         Step::Put { bytes, .. } => vec![Hash::of_bytes(bytes)],
-        Step::GetReceipt { content, .. } => return empty_receipt(scene, uploader, *content),
+        Step::GetReceipt { content, .. } => return empty_receipt(ctx, uploader, *content),
     };
     Some(Reply::HeldChunks { held, lacking: Vec::new() })
 }
 
-fn empty_receipt(scene: &Scene, uploader: &Uploader, content: Content) -> Option<Reply> {
+fn empty_receipt(ctx: &Ctx, uploader: &Uploader, content: Content) -> Option<Reply> {
     let Uploader { ring, project, .. } = *uploader;
-    let expires = scene.now.time + Duration::from_secs(3600);
-    let batch_signature =
-        scene.insider.batch_signature(ring, Claim::Receipt { project, content, expires })?;
-    let epoch = scene.insider.committee(ring)?.epoch;
-    Some(Reply::Receipt(Receipt { server: scene.insider.me(), epoch, expires, batch_signature }))
+    let expires = ctx.now.time + Duration::from_secs(3600);
+    let batch_signature = ctx.observer.sign(ring, Claim::Receipt { project, content, expires })?;
+    let epoch = ctx.observer.committee(ring)?.epoch;
+    Some(Reply::Receipt(Receipt { server: ctx.observer.me(), epoch, expires, batch_signature }))
 }

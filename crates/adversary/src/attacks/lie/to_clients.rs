@@ -15,54 +15,57 @@ use keel_proof::{
 use keel_wire::reply::Reply;
 
 use super::Question;
-use crate::scene::Scene;
+use crate::ctx::Ctx;
 
-pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut Reply) {
-    match (reply, scene.rng.below(6)) {
+pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply) {
+    match (reply, ctx.rng.below(6)) {
         (
             Reply::Answer { slice: Some(Slice(bytes)), .. }
             | Reply::Abridged { slice: Some(Slice(bytes)), .. },
             0,
         )
-        | (Reply::Slice(Slice(bytes)), _) => scene.rng.spoil(bytes),
+        | (Reply::Slice(Slice(bytes)), _) => ctx.rng.corrupt(bytes),
         (Reply::Answer { freshness: Some(freshness), .. }, 1) => drop(freshness.attestations.pop()),
         (Reply::Answer { answer, .. } | Reply::Denied { answer, .. }, 2) => {
-            spoil_proof(scene, &mut answer.proof)
+            corrupt_proof(ctx, &mut answer.proof)
         }
         (Reply::Answer { answer, slice, .. }, _) => {
-            if question.and_then(|question| invent(scene, &question, answer, slice)).is_none() {
-                forge_certificate(scene, &mut answer.certificate, None);
+            if question.and_then(|question| invent(ctx, &question, answer, slice)).is_none() {
+                forge_certificate(ctx, &mut answer.certificate, None);
             }
         }
         (Reply::Abridged { certificate: certificate @ Some(_), .. }, 1) => *certificate = None,
         (Reply::Abridged { certificate: Some(certificate), .. }, 2) => {
-            forge_certificate(scene, certificate, None)
+            forge_certificate(ctx, certificate, None)
         }
         (Reply::Abridged { proof, .. }, _) => {
             let invented = question.and_then(|it| {
-                world(&KeyRange::born_in(it.query.project()?.born_in()), &it.query, refusal(&it.query))
+                prove_in_invented_state(
+                    &KeyRange::born_in(it.query.project()?.born_in()),
+                    &it.query,
+                    refusal(&it.query),
+                )
             });
-            match invented.filter(|_| scene.rng.one_in(2)) {
+            match invented.filter(|_| ctx.rng.one_in(2)) {
                 Some((_, forged)) => *proof = forged,
-                None => spoil_proof(scene, proof),
+                None => corrupt_proof(ctx, proof),
             }
         }
         (Reply::Vote { view, header, batch_signature, proof }, _) => {
             // A real vote, for a header in which the request met a conflict.
-            let Some((root, forged)) =
-                question.and_then(|question| world(&header.range, &question.query, refusal(&question.query)))
-            else {
-                return spoil_proof(scene, proof);
+            let Some((root, forged)) = question.and_then(|question| {
+                prove_in_invented_state(&header.range, &question.query, refusal(&question.query))
+            }) else {
+                return corrupt_proof(ctx, proof);
             };
             (header.root, *proof) = (root, forged);
-            if let Some(real) = scene
-                .insider
-                .batch_signature(header.ring, Claim::Vote(Phase::Commit, header.vote_target(*view)))
+            if let Some(real) =
+                ctx.observer.sign(header.ring, Claim::Vote(Phase::Commit, header.vote_target(*view)))
             {
                 *batch_signature = real;
             }
         }
-        (Reply::Outcomes(outcomes), 0 | 1) => spoil_proof(scene, &mut outcomes.nodes),
+        (Reply::Outcomes(outcomes), 0 | 1) => corrupt_proof(ctx, &mut outcomes.nodes),
         (Reply::Outcomes(outcomes), 2 | 3) => {
             // Each update gets the proof of the next one's outcome.
             for at in 1..outcomes.proofs.len() {
@@ -70,7 +73,7 @@ pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut R
                 std::mem::swap(earlier, later);
             }
         }
-        (Reply::Outcomes(outcomes), _) => forge_certificate(scene, &mut outcomes.certificate, None),
+        (Reply::Outcomes(outcomes), _) => forge_certificate(ctx, &mut outcomes.certificate, None),
         (Reply::Receipt(receipt), _) => receipt.expires.0 ^= 1 << 40,
         (Reply::HeldChunks { held, lacking }, _) => std::mem::swap(held, lacking),
         (
@@ -84,102 +87,104 @@ pub(super) fn forge(scene: &mut Scene, question: Option<Question>, reply: &mut R
     }
 }
 
-fn spoil_proof(scene: &mut Scene, Proof(nodes): &mut Proof) {
-    if scene.rng.one_in(2) {
+fn corrupt_proof(ctx: &mut Ctx, Proof(nodes): &mut Proof) {
+    if ctx.rng.one_in(2) {
         nodes.pop();
-    } else if let Some(node) = scene.rng.pick(nodes) {
-        scene.rng.spoil(node);
+    } else if let Some(node) = ctx.rng.pick(nodes) {
+        ctx.rng.corrupt(node);
     }
 }
 
 /// Changes the header's root, and vouches for it as well as one server can.
-pub(super) fn forge_certificate(scene: &mut Scene, certificate: &mut Certificate, root: Option<Hash>) {
-    let quorum = Arc::make_mut(&mut certificate.0);
-    quorum.header.root = root.unwrap_or_else(|| scene.rng.hash());
-    if scene.rng.one_in(4) {
+pub(super) fn forge_certificate(ctx: &mut Ctx, certificate: &mut Certificate, root: Option<Hash>) {
+    let quorum_cert = Arc::make_mut(&mut certificate.0);
+    quorum_cert.header.root = root.unwrap_or_else(|| ctx.rng.hash());
+    if ctx.rng.one_in(4) {
         // Believed, it would make a reader refuse every true answer from then on.
-        quorum.header.height.0 = u64::MAX;
+        quorum_cert.header.height.0 = u64::MAX;
     }
-    let me = scene.insider.me();
+    let me = ctx.observer.me();
     let Some(batch_signature) =
-        scene.insider.batch_signature(quorum.header.ring, Claim::Vote(quorum.phase, quorum.vote_target()))
+        ctx.observer.sign(quorum_cert.header.ring, Claim::Vote(quorum_cert.phase, quorum_cert.vote_target()))
     else {
         return;
     };
-    match scene.rng.below(4) {
-        0 => quorum.votes = vec![(me, batch_signature)],
-        1 => quorum.votes.fill((me, batch_signature)),
-        2 => quorum.votes.iter_mut().for_each(|(_, theirs)| *theirs = batch_signature.clone()),
+    match ctx.rng.below(4) {
+        0 => quorum_cert.votes = vec![(me, batch_signature)],
+        1 => quorum_cert.votes.fill((me, batch_signature)),
+        2 => quorum_cert.votes.iter_mut().for_each(|(_, theirs)| *theirs = batch_signature.clone()),
         _ => {}
     }
 }
 
 /// What an invented state holds.
-enum Story {
+enum InventedState {
     Files(Vec<(Key, Version)>),
     Outcome(RequestKey, Outcome),
 }
 
-fn invent(
-    scene: &mut Scene,
-    question: &Question,
-    answer: &mut Answer,
-    slice: &mut Option<Slice>,
-) -> Option<()> {
-    let committee = scene.insider.committee(answer.certificate.header.ring)?;
+fn invent(ctx: &mut Ctx, question: &Question, answer: &mut Answer, slice: &mut Option<Slice>) -> Option<()> {
+    let committee = ctx.observer.committee(answer.certificate.header.ring)?;
     let certificate =
-        scene.insider.context.verifier.certificate(committee, answer.certificate.clone()).ok()?;
+        ctx.observer.context.verifier.certificate(committee, answer.certificate.clone()).ok()?;
     let truth = certificate.lookup(&question.query, &answer.proof).ok()?.into_inner();
     *slice = None;
-    let story = match (&question.query, truth) {
-        (_, Found::Version(Some(_))) if scene.rng.one_in(2) => Story::Files(Vec::new()),
+    let invented_state = match (&question.query, truth) {
+        (_, Found::Version(Some(_))) if ctx.rng.one_in(2) => InventedState::Files(Vec::new()),
         (Query::Latest(key) | Query::Version(key, _), Found::Version(Some(version))) => {
-            let bytes = Blob::from(scene.rng.hash().0.to_vec());
+            let bytes = Blob::from(ctx.rng.hash().0.to_vec());
             *slice = question.span.map(|span| Slice::cut(&bytes, span.start..span.end));
-            Story::Files(vec![(key.clone(), Version { content: Some(Content::of_chunk(&bytes)), ..version })])
+            InventedState::Files(vec![(
+                key.clone(),
+                Version { content: Some(Content::of_chunk(&bytes)), ..version },
+            )])
         }
         (Query::List { prefix, .. }, Found::Page { items, .. }) => {
-            let left_out = scene.rng.below(items.len());
+            let left_out = ctx.rng.below(items.len());
             let kept = items.into_iter().enumerate().filter_map(|(index, item)| match item {
                 Listed::File { path, version } if index != left_out => {
                     Some((Key::new(prefix.project, path), version))
                 }
                 _ => None,
             });
-            Story::Files(kept.collect())
+            InventedState::Files(kept.collect())
         }
         (Query::Outcome(request), Found::Outcome(Some(Outcome::Conflict { latest, .. }))) => {
-            Story::Outcome(*request, Outcome::Saved(latest.next()))
+            InventedState::Outcome(*request, Outcome::Saved(latest.next()))
         }
         (query, _) => refusal(query),
     };
-    let (root, proof) = world(&certificate.header.range, &question.query, story)?;
+    let (root, proof) = prove_in_invented_state(&certificate.header.range, &question.query, invented_state)?;
     answer.proof = proof;
-    if !scene.rng.one_in(4) {
-        forge_certificate(scene, &mut answer.certificate, Some(root));
+    if !ctx.rng.one_in(4) {
+        forge_certificate(ctx, &mut answer.certificate, Some(root));
     }
     Some(())
 }
 
 /// That the update met a conflict, or that there is nothing to be found.
-fn refusal(query: &Query) -> Story {
+fn refusal(query: &Query) -> InventedState {
     match query {
         Query::Outcome(request) => {
-            Story::Outcome(*request, Outcome::Conflict { latest: VersionNumber(1), live: true })
+            InventedState::Outcome(*request, Outcome::Conflict { latest: VersionNumber(1), live: true })
         }
-        _ => Story::Files(Vec::new()),
+        _ => InventedState::Files(Vec::new()),
     }
 }
 
 /// The root of a state that holds just this story, and its proof for the query.
-fn world(range: &KeyRange, query: &Query, story: Story) -> Option<(Hash, Proof)> {
+fn prove_in_invented_state(
+    range: &KeyRange,
+    query: &Query,
+    invented_state: InventedState,
+) -> Option<(Hash, Proof)> {
     let mut changes = State::empty(Arc::new(MemoryNodes::default())).change();
-    story.write(&mut changes).ok()?;
+    invented_state.write(&mut changes).ok()?;
     let state = changes.finish().ok()?;
     Some((state.root(), state.prove(range, query).ok()?.1))
 }
 
-impl Story {
+impl InventedState {
     fn write(&self, changes: &mut Changes) -> Result<(), MissingNode> {
         match self {
             Self::Files(files) => {

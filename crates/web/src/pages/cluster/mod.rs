@@ -2,8 +2,8 @@
 //!
 //! As in `keel status`, a star marks what is only a server's own word.
 
+mod findings;
 mod map;
-mod news;
 mod plot;
 mod rings;
 
@@ -43,12 +43,12 @@ pub async fn cluster(State(account): State<Arc<Account>>, Query(choice): Query<C
         p #outdated.notice.bad role="alert" hidden {
             "This page is out of date: keel web does not answer, or you are signed out."
         }
-        (live("liars", &|snapshot| news::liars(snapshot, links)))
+        (live("liars", &|snapshot| findings::liars(snapshot, links)))
         div.columns {
             section.card { (live("map", &|snapshot| map::map(snapshot, chosen))) (map::legend()) }
             (live("plots", &|_| plots(&report)))
         }
-        (live("news", &|snapshot| news::news(snapshot, &report.events)))
+        (live("news", &|snapshot| findings::lists(snapshot, &report.events)))
         section.card {
             h2 { "Rings" }
             p.faint {

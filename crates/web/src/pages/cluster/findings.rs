@@ -61,7 +61,7 @@ fn liar(snapshot: &Snapshot, id: ServerId, links: Links) -> Markup {
     }
 }
 
-pub fn news(snapshot: &Snapshot, events: &VecDeque<Event>) -> Markup {
+pub fn lists(snapshot: &Snapshot, events: &VecDeque<Event>) -> Markup {
     let findings = &snapshot.status.findings;
     html! {
         div.row {

@@ -5,33 +5,33 @@ use keel_proof::{RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 
-use crate::insider::Insider;
+use crate::observer::Observer;
 use crate::rng::SeededRng;
 use crate::{Campaign, Tally};
 
 /// An attack, as a filter between the honest machine and the network. By default every message passes.
-pub(crate) trait Tactic: Send {
+pub(crate) trait Behaviour: Send {
     /// Returns the message that the honest machine receives in place of this message, if any.
-    fn incoming(&mut self, _scene: &mut Scene, _from: Peer, message: Message) -> Option<Message> {
+    fn incoming(&mut self, _scene: &mut Ctx, _from: Peer, message: Message) -> Option<Message> {
         Some(message)
     }
 
     /// Returns the message that the peer receives in place of this message, if any.
-    fn outgoing(&mut self, _scene: &mut Scene, _to: Peer, message: Message) -> Option<Message> {
+    fn outgoing(&mut self, _scene: &mut Ctx, _to: Peer, message: Message) -> Option<Message> {
         Some(message)
     }
 
     /// Sends the held messages that have waited long enough, or all of them once the campaign is over.
-    fn release(&mut self, _scene: &mut Scene, _everything: bool) {}
+    fn release(&mut self, _scene: &mut Ctx, _everything: bool) {}
 
     fn deadline(&self) -> Option<Instant> {
         None
     }
 }
 
-pub(crate) struct Scene<'a> {
+pub(crate) struct Ctx<'a> {
     pub now: Now,
-    pub insider: &'a Insider,
+    pub observer: &'a Observer,
     pub rng: &'a mut SeededRng,
     pub campaign: &'a Campaign,
     pub tally: &'a Tally,
@@ -45,13 +45,13 @@ pub(crate) struct OwnMessages {
     pub for_machine: Vec<(Peer, Message)>,
 }
 
-impl Scene<'_> {
+impl Ctx<'_> {
     pub fn acted(&self) {
         self.tally.count();
     }
 
     /// Drops a message, and counts that as one act of the attack. It always returns `None`.
-    pub fn swallow(&self) -> Option<Message> {
+    pub fn drop_message(&self) -> Option<Message> {
         self.acted();
         None
     }
@@ -61,17 +61,17 @@ impl Scene<'_> {
     }
 
     pub fn tell_member(&mut self, to: ServerId, ring: RingId, message: ToMember) {
-        if let Some(epoch) = self.insider.committee(ring).map(|committee| committee.epoch) {
+        if let Some(epoch) = self.observer.committee(ring).map(|committee| committee.epoch) {
             self.send(Peer::Server(to), Message::Consensus(ToConsensus::Member { ring, epoch, message }));
         }
     }
 
     pub fn colludes(&self, server: ServerId) -> bool {
-        server == self.insider.me() || self.campaign.accomplices.contains(&server)
+        server == self.observer.me() || self.campaign.accomplices.contains(&server)
     }
 
     pub fn led_by_accomplice(&self, ring: RingId) -> bool {
-        self.insider.leader(ring).is_some_and(|leader| self.colludes(leader))
+        self.observer.leader(ring).is_some_and(|leader| self.colludes(leader))
     }
 
     /// The ring's members that are not accomplices, nearest to the home first.
@@ -84,7 +84,7 @@ impl Scene<'_> {
     }
 
     fn others(&self, ring: RingId) -> impl Iterator<Item = ServerId> {
-        let members = self.insider.committee(ring).into_iter().flat_map(|committee| committee.servers());
-        members.filter(|server| *server != self.insider.me())
+        let members = self.observer.committee(ring).into_iter().flat_map(|committee| committee.servers());
+        members.filter(|server| *server != self.observer.me())
     }
 }

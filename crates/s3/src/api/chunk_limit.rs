@@ -13,10 +13,10 @@ use s3s::dto::StreamingBlob;
 const MOST_BYTES: usize = 64 * 1024 * 1024;
 
 #[derive(Clone, Default)]
-pub struct Backlog(Arc<AtomicUsize>);
+pub struct ChunkLimit(Arc<AtomicUsize>);
 
-impl Backlog {
-    pub(super) const COMPLAINT: &str = "a chunk of an aws-chunked body may have at most 64 MiB";
+impl ChunkLimit {
+    pub(super) const TOO_LARGE: &str = "a chunk of an aws-chunked body may have at most 64 MiB";
 
     /// If the request's body is in chunks, gives it a backlog among its extensions.
     pub fn watch(mut request: HttpRequest) -> HttpRequest {
@@ -24,13 +24,13 @@ impl Backlog {
         if !payload.is_some_and(|payload| payload.as_bytes().starts_with(b"STREAMING-")) {
             return request;
         }
-        let backlog = Self::default();
-        request.extensions_mut().insert(backlog.clone());
-        let count = move |bytes: bytes::Bytes| match backlog.0.fetch_add(bytes.len(), Ordering::Relaxed)
+        let chunk_limit = Self::default();
+        request.extensions_mut().insert(chunk_limit.clone());
+        let count = move |bytes: bytes::Bytes| match chunk_limit.0.fetch_add(bytes.len(), Ordering::Relaxed)
             + bytes.len()
         {
             ..=MOST_BYTES => Ok(bytes),
-            _ => Err(io::Error::other(Self::COMPLAINT)),
+            _ => Err(io::Error::other(Self::TOO_LARGE)),
         };
         request.map(|body| {
             StreamingBlob::wrap(body.map(move |bytes| count(bytes.map_err(io::Error::other)?))).into()

@@ -6,32 +6,32 @@ use std::time::Duration;
 use keel_machine::{Instant, Peer};
 use keel_wire::Message;
 
-use crate::scene::Scene;
+use crate::ctx::Ctx;
 
 #[derive(Default)]
-pub(super) struct Held {
+pub(super) struct DelayQueue {
     /// How long each message is held. A change also applies to the messages that are already held.
     pub delay: Duration,
     messages: VecDeque<(Instant, Peer, Message)>,
 }
 
-impl Held {
+impl DelayQueue {
     pub fn new(delay: Duration) -> Self {
         Self { delay, messages: VecDeque::new() }
     }
 
     /// Queues a message, and counts that as one act of the attack. It always returns `None`.
-    pub fn hold(&mut self, scene: &Scene, to: Peer, message: Message) -> Option<Message> {
-        self.messages.push_back((scene.now.instant, to, message));
-        scene.swallow()
+    pub fn hold(&mut self, ctx: &Ctx, to: Peer, message: Message) -> Option<Message> {
+        self.messages.push_back((ctx.now.instant, to, message));
+        ctx.drop_message()
     }
 
-    pub fn release(&mut self, scene: &mut Scene, everything: bool) {
-        let (now, delay) = (scene.now.instant, self.delay);
+    pub fn release(&mut self, ctx: &mut Ctx, everything: bool) {
+        let (now, delay) = (ctx.now.instant, self.delay);
         while let Some((_, to, message)) =
             self.messages.pop_front_if(|(at, ..)| everything || *at + delay <= now)
         {
-            scene.send(to, message);
+            ctx.send(to, message);
         }
     }
 

@@ -13,7 +13,7 @@ use crate::Adversary;
 /// More than a leader ever has in flight.
 const PROPOSALS_KEPT: usize = 1024;
 
-pub(crate) struct Insider {
+pub(crate) struct Observer {
     pub part: Part,
     pub context: Context,
     pub adversary: Adversary,
@@ -28,7 +28,7 @@ struct Ring {
     proposals: VecDeque<Arc<Block>>,
 }
 
-impl Insider {
+impl Observer {
     pub fn new(adversary: Adversary, part: Part, context: Context) -> Self {
         Self { part, context, adversary, rings: BTreeMap::new() }
     }
@@ -111,7 +111,7 @@ impl Insider {
     }
 
     /// Under the real voting key. A server that has none in this ring makes do with its identity key.
-    pub fn batch_signature(&self, ring: RingId, claim: Claim) -> Option<BatchSignature> {
+    pub fn sign(&self, ring: RingId, claim: Claim) -> Option<BatchSignature> {
         let committee = self.committee(ring)?;
         let key = match committee.member(self.me()) {
             Ok(member) => self.adversary.keys().get(&member.voting)?.clone(),
