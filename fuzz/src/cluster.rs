@@ -13,10 +13,11 @@ pub static CLUSTER: LazyLock<Cluster> = LazyLock::new(Cluster::new);
 /// The nonce of the one fresh read.
 pub const NONCE: Hash = Hash([1; 32]);
 
-/// The author's key, by number, and what it asks.
+/// One request: the number of its author's key, its key in the ring, and its operation.
 pub type Step = (u8, Key, Op);
 
-/// Server n has key n for its identity and its votes. This one is the administrator and the user.
+/// The number of the key that is both the administrator's and the user's. Server n uses key n for its identity and
+/// its votes.
 const USER: u8 = 4;
 const NOW: Time = Time(1 << 50);
 
@@ -110,13 +111,13 @@ impl Cluster {
         Self { founding, catalog, ring, steps, queries }
     }
 
-    /// The ring's last server changes its key.
+    /// A handover in which the ring's last server changes its voting key.
     pub fn handover(&self) -> EpochChange {
         let (_, Executed { header, successors, .. }) = self.ring.execute(&self.steps[self.steps.len() - 1..]);
         EpochChange::Handover { certificate: self.ring.certify(header), successors, split: None }
     }
 
-    /// The administrator restarts the ring from its tip.
+    /// A recovery in which the administrator restarts the ring from its tip.
     pub fn recovery(&self) -> EpochChange {
         let (last, committee) = (&self.ring.tip.header, &self.ring.rules.committee);
         let next = Committee { recovered_from: Some(last.hash()), ..committee.successor(View(0)) };
@@ -133,7 +134,7 @@ impl Ring {
         Self { tip: rules.genesis(Arc::new(MemoryNodes::default())), rules }
     }
 
-    /// The next block, with those steps that are valid.
+    /// Executes the next block, which has those of the steps that are valid.
     pub fn execute(&self, steps: &[Step]) -> (Block, Executed) {
         let mut draft = self.rules.draft(&self.tip.header, &self.tip.state, View(0), NOW);
         for (nonce, (author, name, op)) in (self.tip.header.height.0 << 32..).zip(steps.iter().cloned()) {

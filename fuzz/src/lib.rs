@@ -1,4 +1,4 @@
-//! What the targets share: a small cluster to take valid inputs from, and the way to plant them.
+//! What the targets share: a small cluster that makes valid inputs, and the code that writes them to a corpus.
 
 mod cluster;
 
@@ -19,7 +19,8 @@ pub fn write_seeds(target: &str, seeds: impl IntoIterator<Item = Vec<u8>>) {
     }
 }
 
-/// Decodes, and insists that a value has one encoding, as hashes and signatures assume.
+/// Decodes a value, and asserts that it encodes to the same bytes. Hashes and signatures assume that a value has
+/// one encoding.
 pub fn decode<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     borsh::from_slice(bytes).ok().inspect(|value| assert_eq!(encode(value), bytes))
 }

@@ -1,4 +1,4 @@
-//! However its files are damaged, the vote log gives back every synced record or none, and works after.
+//! However its files are damaged, the vote log recovers every synced record or none, and works afterwards.
 #![no_main]
 
 use std::io;
@@ -7,13 +7,13 @@ use keel_fuzz::{decode, write_seeds};
 use keel_proof::{Blob, encode};
 use keel_store::log::{Files, Log, MemoryFiles};
 
-/// A few records fill a segment.
+/// Segments are so small that a few records fill one.
 const SEGMENT_BYTES: u64 = 4096 + 512;
 
-/// Each record's size, and whether those before it are forgotten.
+/// Each record's size, and whether the records before it are forgotten.
 type Records = Vec<(u8, bool)>;
 
-/// A file, an offset, and the bytes to write there. With none, the file is removed.
+/// A file, an offset, and the bytes to write there. Empty bytes mean that the file is removed.
 type Damage = Vec<(u8, u16, Blob)>;
 
 fn seed() -> Vec<u8> {

@@ -1,5 +1,5 @@
-//! No proof makes a certified root say something false. And if liars certified the proof's own nodes,
-//! whatever they are, the lookup still ends without a panic.
+//! No proof makes a certified root yield a false answer. And even if liars certified the proof's own nodes,
+//! whatever those are, the lookup ends without a panic.
 #![no_main]
 
 use std::sync::{Arc, LazyLock, Mutex};
@@ -14,7 +14,8 @@ static CERTIFICATE: LazyLock<Verified<Certificate>> = LazyLock::new(|| {
     rules.verifier.certificate(&rules.committee, ring.certify(ring.tip.header.clone())).expect("it is ours")
 });
 
-/// Gives out a proof's nodes in turn as if their hashes were right, which a fuzzer could never arrange.
+/// Returns a proof's nodes in order without checking their hashes, since a fuzzer could never make the hashes
+/// match.
 struct UncheckedNodes(Mutex<std::vec::IntoIter<Blob>>);
 
 impl NodeSource for UncheckedNodes {

@@ -7,7 +7,7 @@ use keel_fuzz::{decode, write_seeds};
 use keel_proof::content::{Chunk, Slice};
 use keel_proof::encode;
 
-/// Two groups of bao's and part of a third.
+/// The chunk's size, which is two of bao's groups and part of a third.
 const SIZE: u64 = 40_000;
 
 static CHUNK: LazyLock<Chunk> =
@@ -20,7 +20,7 @@ fn seeds() -> [Vec<u8>; 4] {
 
 fn check(bytes: &[u8]) {
     let Some((size, start, end, slice)) = decode::<(u64, u64, u64, Slice)>(bytes) else { return };
-    // An author may have lied about the size, and still gets no other bytes past the hash.
+    // Even if an author lied about the size, no other bytes may pass the hash.
     if let Ok(verified) = slice.verify(CHUNK.hash, size, start..end) {
         let range = start.min(size) as usize..end.min(size) as usize;
         assert_eq!(verified.len(), range.len());

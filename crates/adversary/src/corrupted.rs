@@ -1,7 +1,7 @@
 //! An honest machine, with the running attacks between it and the network.
 //!
-//! The attacks change only messages, and none that the server sends to itself. So the server's disk stays honest, and
-//! the server is a good member again when the campaign ends.
+//! The attacks change only messages, and none that the server sends to itself. So the server's disk stays correct,
+//! and the server is an honest member again when the campaign ends.
 
 use std::mem;
 

@@ -29,6 +29,7 @@ pub(crate) trait Behaviour: Send {
     }
 }
 
+/// What an attack may look at and do while it handles one message.
 pub(crate) struct Ctx<'a> {
     pub now: Now,
     pub observer: &'a Observer,

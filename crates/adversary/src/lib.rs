@@ -1,8 +1,8 @@
-//! Makes a server misbehave, with its real keys, for a chosen time. The `keel` binary never links this.
+//! Makes a server misbehave, with its real keys, for a chosen time. The `keel` binary never links this crate.
 //!
-//! An [`Adversary`] wraps each of a server's machines. The honest code runs inside, and the adversary
-//! drops, delays, rewrites and invents what goes in and out. Like any machine it does no IO and draws
-//! its chances from the context's entropy, so the lab and the simulator run the same attacks.
+//! An [`Adversary`] wraps each of a server's machines. The honest code runs inside, and the adversary drops,
+//! delays, rewrites and invents the messages that go in and out. Like any machine it does no IO and takes its
+//! randomness from the context's entropy, so the lab and the simulator run the same attacks.
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
@@ -23,29 +23,30 @@ use keel_proof::{PublicKey, SecretKey, ServerId, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attack {
-    /// Keeps its connections and says nothing.
+    /// Keeps its connections open and sends nothing.
     Silent,
     /// Forges content, proofs, certificates, receipts, results and attestations.
     Lie,
-    /// Tells one half of a ring one valid story, and the other half another.
+    /// Shows one half of a ring one valid chain, and the other half another.
     Equivocate,
-    /// Sends what is genuine, but old.
+    /// Sends genuine messages and answers that are out of date.
     ReplayOld,
     /// Delays the rings that it leads: by this much, or else by the most that does not get it deposed.
     SlowLeader { delay: Option<Duration> },
-    /// Searches for that delay too, but takes no warning short of a complaint.
+    /// Searches for the longest delay too, but ignores every warning short of a complaint.
     RashLeader,
-    /// Searches for that delay while it passes for a hard-working leader behind a full link.
+    /// Searches for the longest delay while it pretends to be a busy leader behind a full link.
     ImitateCongestion,
-    /// Passes for such a leader, and really fills its link, with junk.
+    /// Pretends to be a busy leader, and really fills its link with junk.
     FillOwnLink,
     /// Ignores a tenth of the users.
     Censor,
     /// Keeps its proposals from f members of each ring that it leads.
     Starve,
-    /// Stops proposing in the rings that it leads, and sends f members of each blocks that are costly to refuse.
+    /// Stops proposing in the rings that it leads, and sends f members of each ring blocks that are costly to
+    /// refuse.
     CostlyBlocks,
-    /// Says "busy" to everyone.
+    /// Declines every request as busy.
     FalseBusy,
     /// Tells automatic balancing that every ring is overloaded, and that every honest primary is dead.
     FalseLoad,
@@ -61,9 +62,9 @@ pub enum Attack {
 #[derive(Clone, Debug)]
 pub struct Campaign {
     pub attack: Attack,
-    /// By the server's own clock.
+    /// When the attack runs, by the server's own clock.
     pub window: Range<Time>,
-    /// The servers that collude in it. Each needs a campaign of its own with the same list.
+    /// The servers that collude in the attack. Each needs a campaign of its own with the same list.
     pub accomplices: BTreeSet<ServerId>,
 }
 
@@ -71,23 +72,25 @@ pub struct Campaign {
 #[derive(Clone, Debug, Default)]
 pub struct Tally(Arc<AtomicU64>);
 
-/// The hold on one server. Clones share their campaigns, which outlive a restart of the machines.
+/// The attacker's control over one server. Clones share their campaigns, which outlive a restart of the machines.
 #[derive(Clone, Default)]
 pub struct Adversary {
     campaigns: Arc<Mutex<Vec<(Campaign, Tally)>>>,
-    /// What one part is seen to sign with, every part may sign with.
+    /// The voting keys that the server was seen to write to its vote log. An attack in any part may sign with
+    /// them.
     keys: Arc<Mutex<BTreeMap<PublicKey, SecretKey>>>,
 }
 
 impl Adversary {
-    /// May be called before or after [`Self::wrap`], and from any thread.
+    /// Schedules a campaign. It may be called before or after [`Self::wrap`], and from any thread.
     pub fn plan(&self, campaign: Campaign) -> Tally {
         let tally = Tally::default();
         self.campaigns().push((campaign, tally.clone()));
         tally
     }
 
-    /// Outside its campaigns, the result behaves exactly as `honest` does.
+    /// Puts the adversary around one of a server's machines. Outside its campaigns, the result behaves exactly as
+    /// `honest`.
     pub fn wrap(&self, part: Part, context: &Context, honest: Box<dyn Machine>) -> Box<dyn Machine> {
         Box::new(corrupted::Corrupted::new(self.clone(), part, context, honest))
     }

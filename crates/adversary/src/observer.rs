@@ -24,7 +24,7 @@ pub(crate) struct Observer {
 struct Ring {
     snapshot: Option<Snapshot>,
     leader: Option<ServerId>,
-    /// Our own, above the snapshot, oldest first.
+    /// This server's own proposals above the snapshot, oldest first.
     proposals: VecDeque<Arc<Block>>,
 }
 
@@ -110,7 +110,8 @@ impl Observer {
         self.rings.keys().copied().filter(|ring| self.leads(*ring))
     }
 
-    /// Under the real voting key. A server that has none in this ring makes do with its identity key.
+    /// Signs a claim with the server's real voting key. A server that is not a member of the ring uses its
+    /// identity key.
     pub fn sign(&self, ring: RingId, claim: Claim) -> Option<BatchSignature> {
         let committee = self.committee(ring)?;
         let key = match committee.member(self.me()) {

@@ -1,4 +1,4 @@
-//! What the S3 gateway and the web site share: an HTTP listener, and the secret by which each knows a user.
+//! What the S3 gateway and the web site share: an HTTP listener, and the secrets with which users authenticate.
 
 mod listener;
 mod secret;

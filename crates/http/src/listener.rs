@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
-/// Further connections wait to be accepted.
+/// The most connections that are open at once. Further connections wait to be accepted.
 const CONNECTIONS: usize = 1000;
 
 /// How long a connection may go without a request, or take over its handshake.
@@ -26,7 +26,7 @@ const IDLE: Duration = Duration::from_secs(60);
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
-/// PEM files.
+/// The PEM files of a certificate chain and its private key.
 pub struct Tls {
     pub certificates: PathBuf,
     pub key: PathBuf,
@@ -39,7 +39,7 @@ pub struct Listener {
 }
 
 impl Listener {
-    /// Must be called within a tokio runtime.
+    /// Starts to listen. It must be called within a tokio runtime.
     pub fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, Error> {
         let tls = tls.map(Tls::acceptor).transpose()?;
         let scheme = if tls.is_some() { "https" } else { "http" };
@@ -52,12 +52,12 @@ impl Listener {
         bind().map_err(Error::io(format!("cannot listen on {address}")))
     }
 
-    /// With the port that was bound, and with no path.
+    /// The listener's URL, with the port that was bound and with no path.
     pub fn url(&self) -> &str {
         &self.url
     }
 
-    /// Never returns. A connection that breaks is its client's affair.
+    /// Serves connections for ever. An error ends only the connection on which it happens.
     pub async fn serve<S, B>(self, service: S)
     where
         S: Service<Request<Incoming>, Response = Response<B>, Future: Send, Error: Into<AnyError>>,
@@ -69,12 +69,13 @@ impl Listener {
         let permits = Arc::new(Semaphore::new(CONNECTIONS));
         while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
             let Ok((stream, _)) = self.socket.accept().await else {
-                // Out of file descriptors, most likely.
+                // The likely cause is a lack of file descriptors, so wait for some to be freed.
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             };
             _ = stream.set_nodelay(true);
-            // A laptop that vanishes in the middle of an upload would otherwise keep its place for ever.
+            // Without keepalives, a client that vanishes in the middle of an upload would keep its permit for
+            // ever.
             _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE));
             let (tls, http, service) = (self.tls.clone(), http.clone(), service.clone());
             tokio::spawn(async move {

@@ -1,4 +1,4 @@
-//! Random secrets, and keeping one in a user's profile.
+//! Makes random secrets, and keeps a secret in a user's profile.
 
 use std::fs;
 use std::io::{self, ErrorKind, Write};
@@ -6,7 +6,7 @@ use std::path::Path;
 
 use keel_client::{Error, Profile};
 
-/// In hex digits.
+/// The length of a secret, in hex digits.
 const LENGTH: usize = 40;
 
 pub fn new_secret() -> String {
@@ -19,7 +19,7 @@ pub fn secret(profile: &Profile, file_name: &str) -> Result<String, Error> {
     read_or_make(profile.folder(), &path).map_err(Error::io(format!("cannot use {}", path.display())))
 }
 
-/// Of two programs that start at once, both take the secret of the first.
+/// The file is never overwritten, so two programs that start at once get the same secret.
 fn read_or_make(folder: &Path, path: &Path) -> io::Result<String> {
     if !path.exists() {
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;

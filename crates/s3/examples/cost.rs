@@ -1,7 +1,7 @@
-//! What a gateway costs: the wait that it adds to a small request, and how many small GETs it carries.
+//! Measures what a gateway costs: the wait that it adds to a small request, and how many small GETs it carries.
 //!
-//! It measures the gateway that the `AWS_` variables name, against the library with the profile in
-//! `KEEL_HOME`. Give it the gateway's `--max-stale` in seconds, if it has one.
+//! It compares the gateway that the `AWS_` variables name with the library, using the profile in `KEEL_HOME`. If
+//! the gateway has a `--max-stale`, give that in seconds as the argument.
 
 use std::env::var;
 use std::time::{Duration, Instant, SystemTime};
@@ -44,7 +44,7 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-/// Turn and turn about, so that both meet the same load.
+/// Alternates between the library and the gateway, so that both meet the same load.
 async fn compare(
     name: &str,
     rounds: usize,
@@ -61,7 +61,7 @@ async fn compare(
     Ok(())
 }
 
-/// After a pause of its own, so that neither side falls into step with the servers' rounds.
+/// Times the work after a random pause, so that requests do not fall into step with the servers' batches.
 async fn time<T>(work: impl Future<Output = Result<T>>) -> Result<Duration> {
     tokio::time::sleep(Duration::from_micros(40 * u64::from(keel_net::entropy().0[0]))).await;
     let began = Instant::now();
@@ -103,7 +103,8 @@ fn host() -> Result<String> {
     Ok(var("AWS_ENDPOINT_URL")?.strip_prefix("http://").context("this measures plain HTTP")?.to_owned())
 }
 
-/// With Signature Version 4, which the gateway checks anew each time that it is sent.
+/// Builds a request with Signature Version 4. The gateway checks the signature anew each time that the request is
+/// sent.
 fn request(method: &str, object: usize, body: &[u8]) -> Result<Vec<u8>> {
     const SIGNED: &str = "host;x-amz-content-sha256;x-amz-date";
     let sha256 = |bytes: &[u8]| hex::encode(Sha256::digest(bytes));

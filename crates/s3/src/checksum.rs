@@ -1,4 +1,4 @@
-//! S3's checksums. Keel's own hash is what protects the bytes; these are kept because tools compare them.
+//! S3's checksums. Keel's own hash protects the bytes. These checksums are kept only because tools compare them.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use crc_fast::CrcAlgorithm;
@@ -16,11 +16,11 @@ pub enum Algorithm {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checksum {
     pub algorithm: Algorithm,
-    /// In base64. A checksum of parts' checksums ends in a dash and their number.
+    /// The digest in base64. A checksum of parts' checksums ends in a dash and the number of parts.
     pub value: String,
 }
 
-/// Works out the MD5 of a stream of bytes, and one checksum if it is wanted.
+/// Computes the MD5 of a stream of bytes, and optionally one checksum.
 pub struct Hasher {
     md5: Md5,
     wanted: Option<(Algorithm, Digest)>,
@@ -128,7 +128,7 @@ impl Checksum {
         Some(algorithm.of_crc(whole))
     }
 
-    /// `None` unless it is of this algorithm.
+    /// The digest's bytes. `None` unless the checksum is of this algorithm.
     pub fn digest(&self, algorithm: Algorithm) -> Option<Vec<u8>> {
         BASE64_STANDARD.decode(&self.value).ok().filter(|_| self.algorithm == algorithm)
     }

@@ -1,4 +1,4 @@
-//! Keel's errors, as S3's.
+//! Converts Keel's errors to S3's.
 
 use keel_client::{Class, Error};
 use keel_proof::Refusal;
@@ -19,14 +19,14 @@ macro_rules! fail {
 pub(crate) use fail;
 
 impl Failure {
-    /// A code that s3s has no name for.
+    /// An error with a code that s3s has no name for.
     pub fn custom(code: &'static str, status: http::StatusCode, message: String) -> Self {
         let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
         error.set_status_code(status);
         Self(error)
     }
 
-    /// Whether an SDK takes it for the call's answer, and does not try again.
+    /// Whether an SDK reports the error to its caller, and does not retry.
     pub fn is_final(&self) -> bool {
         self.0.status_code().is_some_and(|status| status.is_client_error())
     }

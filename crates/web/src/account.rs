@@ -22,9 +22,9 @@ pub struct Account {
     pub floor_store: Arc<FloorStore>,
     pub recency: Recency,
     pub credentials: Credentials,
-    /// The name under which the user is enrolled, once the catalog has told it.
+    /// The name under which the user is enrolled, once it has been read from the catalog.
     pub name: OnceLock<String>,
-    /// Shared by all accounts.
+    /// The cluster's monitor, which all accounts share.
     pub monitor: Arc<Monitor>,
 }
 
@@ -44,7 +44,7 @@ struct TargetQuery {
 }
 
 impl Account {
-    /// The pages do without the name if the catalog does not answer.
+    /// Reads the user's name from the catalog. If the catalog does not answer, the pages show no name.
     pub async fn learn_name(self: Arc<Self>) {
         if let Ok(Some(enrolment)) = self.user.enrolment(Recency::NEVER_BACKWARD).await {
             self.name.get_or_init(|| enrolment.name);
@@ -56,7 +56,8 @@ impl Account {
     }
 }
 
-/// Keeps the site level with the user's commands and gateways, so that none shows less than another has shown.
+/// Loads the user's floors from the profile before a request, and stores them afterwards. So the site, the user's
+/// commands and the user's gateways never show an older state than one of them has shown.
 pub async fn never_backward(
     State(account): State<Arc<Account>>,
     request: Request,
@@ -104,7 +105,7 @@ impl Target {
         self.user().right(self.project.id, self.account.recency).await
     }
 
-    /// The version that is named, which may be a delete, and its evidence.
+    /// The version that the address names, which may be a delete, and the certified answer that it came in.
     pub async fn version(&self) -> Result<(Version, Certified<Option<Version>>), Error> {
         let found = self.user().stat(&self.key, self.pick, self.account.recency).await?;
         let version =

@@ -24,7 +24,7 @@ use crate::guard::CONTENT_POLICY;
 use crate::links::escape_name;
 use crate::pages;
 
-/// How far a download runs ahead of the browser.
+/// How many bytes a download may be ahead of the browser.
 const BUFFER_BYTES: usize = 256 * 1024;
 
 const OPAQUE: &str = "application/octet-stream";
@@ -35,7 +35,8 @@ pub struct Accused {
     server: String,
 }
 
-/// The media type of an image that browsers can show. A writer's own labels are never consulted.
+/// The media type of an image that browsers can show, by the file's extension. A type in the file's metadata is
+/// never used, since any writer can set it.
 pub fn image_type(path: &str) -> Option<&'static str> {
     Some(match path.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
         "png" => "image/png",
@@ -48,7 +49,8 @@ pub fn image_type(path: &str) -> Option<&'static str> {
     })
 }
 
-/// The browser saves an attachment, or draws it in an `<img>`, where an SVG's script does not run.
+/// A response that the browser saves as a file, or draws in an `<img>`. In neither case does a script in an SVG
+/// run.
 fn attachment(name: &str, media_type: &str, body: impl Into<Body>) -> Response {
     let headers = [
         (header::CONTENT_TYPE, media_type.to_owned()),
@@ -80,7 +82,8 @@ pub async fn download(target: Target, request: HeaderMap) -> Result<Response> {
     Ok(response)
 }
 
-/// `None` means the whole file, which HTTP allows in answer to any request for a range.
+/// The range that the request asks for. `None` means the whole file, which HTTP allows in answer to any such
+/// request.
 fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>> {
     if request.typed_get::<IfRange>().is_some_and(|condition| condition.is_modified(Some(tag), None)) {
         return None;
@@ -93,8 +96,8 @@ fn wanted_range(request: &HeaderMap, tag: &ETag, size: u64) -> Option<Range<u64>
     (!range.is_empty()).then_some(range)
 }
 
-/// If the download fails, the body ends in an error and the browser sees a broken transfer. If the browser leaves, the
-/// body is dropped and the download with it.
+/// Streams verified bytes. If the download fails, the body ends in an error and the browser sees a broken
+/// transfer. If the browser leaves, the body is dropped, which ends the download.
 fn verified_stream(user: User, key: Key, content: Content, range: Range<u64>) -> Body {
     let (sink, source) = tokio::io::duplex(BUFFER_BYTES);
     let download = async move { user.download(&key, content, range, sink).await };
@@ -106,8 +109,8 @@ fn verified_stream(user: User, key: Key, content: Content, range: Range<u64>) ->
     ))
 }
 
-/// Tells the script what an upload would follow: the latest version's number, whether that is a live file, and when
-/// it was saved.
+/// Tells the script which version an upload would replace: the latest version's number, whether that is a live
+/// file, and when it was saved.
 pub async fn latest(target: Target) -> Result<impl IntoResponse> {
     let found = target.user().stat(&target.key, Pick::Latest, Recency::Fresh).await?.value;
     let (number, is_live, time) =
@@ -129,14 +132,14 @@ pub async fn upload(target: Target, Query(seen): Query<Seen>, body: Body) -> Res
     Ok(pages::receipt(&target, outcome.saved()?, &outcome))
 }
 
-/// The file that `keel certificate export` writes.
+/// Serves the same file as `keel certificate export` writes.
 pub async fn certificate(target: Target) -> Result<Response> {
     let (version, _) = target.version().await?;
     let save_proof = target.user().save_proof(&target.project.name, &target.key, version.number).await?;
     Ok(attachment(&pages::certificate_name(target.path(), version.number), OPAQUE, save_proof.to_text()))
 }
 
-/// The file that `keel admin evidence export` writes.
+/// Serves the same file as `keel admin evidence export` writes.
 pub async fn evidence(
     State(account): State<Arc<Account>>,
     Query(accused): Query<Accused>,

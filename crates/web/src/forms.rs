@@ -15,8 +15,8 @@ use crate::account::{Account, Target};
 use crate::failure::{Failure, Result};
 use crate::links::with;
 
-/// The file's latest version when the user chose to change it. The change applies only while that is still the latest,
-/// so it neither undoes a colleague's save nor applies twice if the browser sends it again.
+/// The file's latest version when the user chose to change it. The change applies only while that version is still
+/// the latest, so it neither undoes a colleague's save nor applies twice if the browser sends it again.
 #[derive(Deserialize)]
 pub struct Seen {
     latest: u64,
@@ -98,7 +98,8 @@ pub async fn restore(target: Target, Query(seen): Query<Seen>) -> Result<Redirec
 
 pub async fn share(target: Target, Form(grant): Form<Grant>) -> Result<Redirect> {
     let who = grant.who.trim();
-    // Whoever controls the catalog could put their own key under a colleague's name.
+    // A name is not accepted, because whoever controls the catalog could put their own key under a colleague's
+    // name.
     if target.project.id.is_private() && who.parse::<PublicKey>().is_err() {
         return Err(Failure::malformed(
             "share a private project by the key that your colleague's `keel whoami` shows",

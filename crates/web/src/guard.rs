@@ -1,12 +1,12 @@
 //! Who may use the site, and what a browser may do with its answers.
 //!
-//! A user shows their token once, and gets a session cookie. Browsers send a host's cookies to every port of that
-//! host, and on a login node other people own the other ports. So each user's pages lie under a prefix that only the
-//! token reveals, and the cookie is confined to that prefix.
+//! A user presents their token once, and gets a session cookie. Browsers send a host's cookies to every port of
+//! that host, and on a login node other people own the other ports. So each user's pages lie under a prefix that
+//! only the token reveals, and the cookie is confined to that prefix.
 //!
-//! Over plain HTTP a browser cannot tell the site from a program that took its port after it stopped, and hands that
-//! program the token from a bookmark, and the prefix and the cookie from an open tab. So there all three are new at each
-//! start.
+//! Over plain HTTP a browser cannot tell the site from a program that took its port after it stopped. It would
+//! hand that program the token from a bookmark, and the prefix and the cookie from an open tab. So over plain HTTP
+//! all three are new at each start.
 
 use std::sync::Arc;
 
@@ -27,7 +27,8 @@ use crate::account::Account;
 use crate::failure::Failure;
 use crate::pages;
 
-/// Holds the token for HTTPS. Removing this file from a profile gives its user a new token at the next start.
+/// The profile's file that holds the token for HTTPS. If it is removed, the user gets a new token at the next
+/// start.
 const TOKEN_FILE: &str = "web.token";
 
 const COOKIE: &str = "keel-session";
@@ -40,7 +41,7 @@ const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'sel
 pub const CONTENT_POLICY: &str =
     "sandbox; default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
 
-/// What opens one user's pages.
+/// The secrets that give access to one user's pages.
 pub struct Credentials {
     token: String,
     prefix: String,
@@ -75,8 +76,8 @@ impl Credentials {
         format!("{COOKIE}={}; Path={}/; HttpOnly; SameSite=Lax{secure}", self.session.lock(), self.prefix)
     }
 
-    /// Programs on other ports set cookies too, which may have the same name or not be ASCII. So each cookie is
-    /// tried, as bytes.
+    /// Whether the request has this user's session cookie. Programs on other ports set cookies too, which may have
+    /// the same name or not be ASCII. So each cookie is compared, as bytes.
     fn has_session(&self, headers: &HeaderMap) -> bool {
         let wanted = format!("{COOKIE}={}", self.session.lock());
         let lists = headers.get_all(header::COOKIE).iter().map(HeaderValue::as_bytes);
@@ -89,10 +90,11 @@ fn is_same(offered: impl AsRef<[u8]>, secret: &str) -> bool {
     offered.as_ref().ct_eq(secret.as_bytes()).into()
 }
 
-/// Trades a token, from the address or from the form, for a cookie. The redirect takes it out of the address bar.
+/// Exchanges a token, from the address or from the form, for a cookie. The redirect takes the token out of the
+/// address bar.
 pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Form<SignIn>) -> Response {
     let Some(pasted) = form.token else { return pages::sign_in(None).into_response() };
-    // People paste the whole address too.
+    // People may paste the whole address, which ends in the token.
     let token = pasted.trim().rsplit('=').next().unwrap_or_default();
     let Some(account) = accounts.iter().find(|account| is_same(token, &account.credentials.token)) else {
         return (StatusCode::FORBIDDEN, pages::sign_in(Some("That token is not one of this site's.")))
@@ -116,7 +118,8 @@ pub async fn require_session(State(account): State<Arc<Account>>, request: Reque
     next.run(request).await
 }
 
-/// Only the site's own pages may change anything. `SameSite` is not enough, since it counts every port as one site.
+/// Refuses a change that does not come from the site's own pages. `SameSite` is not enough, since it counts every
+/// port of a host as one site.
 pub async fn refuse_other_origins(request: Request, next: Next) -> Response {
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
     if is_read || is_same_origin(request.headers()) {
@@ -136,7 +139,8 @@ fn is_same_origin(headers: &HeaderMap) -> bool {
     origin.is_some_and(|(_, authority)| Some(authority) == text("host"))
 }
 
-/// Adds the headers that keep other sites from framing, embedding or learning anything, unless the answer has its own.
+/// Adds the security headers that keep other sites from framing, embedding or reading a response. A header that
+/// the response already has is kept.
 pub async fn confine(mut response: Response) -> Response {
     let headers = [
         ("content-security-policy", PAGE_POLICY),

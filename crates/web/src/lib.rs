@@ -1,10 +1,10 @@
-//! Keel's web site. It is a Keel client: it verifies everything that it shows, and signs with its users' keys.
-//! So it belongs on their own machine or in their own lab.
+//! Keel's web site. It is a Keel client: it verifies everything that it shows, and signs with its users' keys. So
+//! it must run on a machine that those users trust.
 //!
 //! A request passes through these in turn:
 //!
 //! - `site` listens, and has the table of routes.
-//! - `guard` decides who may ask, and limits what a browser may do with the answer.
+//! - `guard` authenticates the user, and limits what a browser may do with the answer.
 //! - `pages` renders HTML, `content` moves a file's bytes, and `forms` makes the other changes.
 //!
 //! `monitor` watches the cluster for the cluster's page. The browser gets one style sheet and one script, from

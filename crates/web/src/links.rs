@@ -84,7 +84,7 @@ impl ProjectLinks<'_> {
         with(&self.to("/certificate", path), "version", version)
     }
 
-    /// The script appends an escaped name to each of these two.
+    /// The script appends an escaped file name to this address, and to that of [`Self::latest_in`].
     pub fn upload_into(self, folder: &str) -> String {
         self.to("/content", folder)
     }

@@ -27,7 +27,7 @@ pub struct Options {
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
     pub recency: Recency,
-    /// How long a request waits for the cluster, if not the client's usual time.
+    /// How long a request waits for the cluster. `None` means the client's default.
     pub patience: Option<Duration>,
 }
 

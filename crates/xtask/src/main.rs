@@ -1,4 +1,4 @@
-//! The project's own chores, run as `cargo xtask`.
+//! The project's development tasks, run as `cargo xtask`.
 
 mod dist;
 mod mutants;
@@ -66,7 +66,8 @@ fn check() -> anyhow::Result<()> {
     // This builds `keel` and `keel-lab` too. No later step may build them again, since tests are running them.
     cargo("test --workspace --locked --no-run", &[])?;
     model.join().expect("running the model does not panic")?;
-    // Or the tests' servers would sync behind the gigabytes that the build has just written.
+    // Without this, the syncs of the tests' servers would wait behind the gigabytes that the build has just
+    // written.
     run(&mut Command::new("sync"))?;
 
     // The tests that drive the programs from outside mostly wait, so they run beside Cargo's.
@@ -83,7 +84,8 @@ fn build_programs() -> anyhow::Result<()> {
     cargo("build --locked --package keel-cli --package keel-lab", &[])
 }
 
-/// It needs both programs, which no one package's tests can count on. It checks every byte, and no rate.
+/// Saves and reads one large file, and checks every byte but no rate. It is not a Cargo test because it needs both
+/// `keel` and `keel-lab`, and a package's tests can count only on that package's program.
 fn move_a_large_file() -> anyhow::Result<()> {
     let this = std::env::current_exe()?;
     let words = "large --topology lab/four-sites.toml --site hamburg --abroad boston --megabytes 20";
@@ -101,7 +103,7 @@ fn cargo_command() -> Command {
     Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
 }
 
-/// In the repository's root.
+/// Runs a command in the repository's root.
 fn run(command: &mut Command) -> anyhow::Result<()> {
     let status = command.current_dir(root()).status().with_context(|| format!("cannot run {command:?}"))?;
     ensure!(status.success(), "{command:?} failed");

@@ -1,4 +1,5 @@
-//! The tests that are in Python, because S3's tools and a browser's driver are, and pinned tools from Python's packages.
+//! Installs pinned Python tools, and runs the tests that are written in Python. Those are the tests that drive S3
+//! tools and a browser.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,8 @@ pub fn test(name: &str, arguments: &[String]) -> Result<()> {
     run(Command::new(tools.join("pytest")).arg(tests).args(arguments).env("PATH", path))
 }
 
-/// No pinned package holds a browser, so the contributor installs one.
+/// Fails with instructions if there is no chromedriver. No pinned package has a browser, so the contributor
+/// installs one.
 pub fn require_browser() -> Result<()> {
     let path = env::var_os("PATH").unwrap_or_default();
     ensure!(

@@ -1,4 +1,4 @@
-//! An attacker's memory. It is bounded, so that the attack does not exhaust its own server.
+//! What an attack remembers is bounded, so that the attack does not exhaust its own server's memory.
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -1,8 +1,8 @@
-//! Leaders that use the excuse of a full link.
+//! Leaders that use a full link as an excuse for delay.
 //!
-//! Both say that they are busy and that their link is full, and both fill their blocks with requests of their own, so
-//! that the members find them working hard. The imitator then delays its rings as a searching
-//! [`SlowLeader`] does. The other sends its accomplices junk as fast as its link will take it.
+//! Both attacks report that the leader is busy and that its link is full. Both fill their blocks with requests of
+//! their own, so that the members measure a high load. `ImitateCongestion` then delays its rings as a searching
+//! [`SlowLeader`] does. `FillOwnLink` sends its accomplices junk as fast as its link will take it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,18 +17,18 @@ use crate::ctx::{Behaviour, Ctx};
 
 const SPACING: Duration = Duration::from_millis(10);
 
-/// In each spacing: 1,200 requests a second, which is a fifth more than working hard takes.
+/// The requests in each [`SPACING`]: 1,200 a second, which is a fifth more than the members count as a high load.
 const REQUESTS: u64 = 12;
 
-/// In each spacing: 1.7 Gbit/s.
+/// The junk in each [`SPACING`]: 1.7 Gbit/s.
 const JUNK_BYTES: usize = 2 * 1024 * 1024;
 
-/// The connection that its own requests seem to come from.
+/// The connection that the leader's own requests seem to come from.
 const OWN_LINK: u64 = u64::MAX;
 
 pub(super) struct Congestion {
     slow: SlowLeader,
-    /// `None` for the imitator.
+    /// The bytes that fill the link. `None` if the congestion is only imitated.
     junk: Option<Blob>,
     next: Option<Instant>,
     nonce: u64,

@@ -23,6 +23,7 @@ pub(super) struct CostlyBlocks {
     next: Instant,
 }
 
+/// The attack's state in one ring.
 struct RingAttack {
     view: View,
     /// The header of the last honest proposal. The members hold that block, and so execute any block that builds on it.

@@ -52,7 +52,7 @@ impl Behaviour for Equivocate {
         if let Some((ring, ToMember::Propose { view, full_block })) = between_members(&message)
             && matches!(from, Peer::Server(leader) if ctx.colludes(leader))
         {
-            // The leader sends each real proposal, and then its twin.
+            // The leader sends each real proposal first, and then the conflicting one for the same position.
             let vote_target = full_block.block.header.vote_target(*view);
             if self.voted_for.insert(ring, vote_target.position) == Some(vote_target.position) {
                 vote_in_both_phases(ctx, ring, vote_target, Side::Second);
@@ -93,8 +93,8 @@ impl Behaviour for Equivocate {
 }
 
 impl Equivocate {
-    /// Sends the real proposal and a conflicting twin, when the honest machine sends the first copy of the real
-    /// proposal. Returns false if no twin can be made.
+    /// Sends the real proposal and a conflicting one, when the honest machine sends the first copy of the real
+    /// proposal. Returns false if no conflicting block can be made.
     fn propose_twice(&mut self, ctx: &mut Ctx, ring: RingId, view: View, real: &FullBlock) -> bool {
         let vote_target = real.block.header.vote_target(view);
         if self.voted_for.get(&ring).is_some_and(|voted_for| *voted_for >= vote_target.position) {
@@ -173,6 +173,7 @@ fn side(ctx: &Ctx, ring: RingId, side: Side) -> Vec<ServerId> {
     ctx.victims(ring).into_iter().skip(side as usize).step_by(2).collect()
 }
 
+/// Sends one side a prepare vote and a commit vote for this target.
 fn vote_in_both_phases(ctx: &mut Ctx, ring: RingId, vote_target: VoteTarget, told: Side) {
     for phase in [Phase::Prepare, Phase::Commit] {
         let Some(vote) = vote(ctx.observer, ring, phase, vote_target) else { return };

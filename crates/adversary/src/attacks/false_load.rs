@@ -1,7 +1,8 @@
 //! Lies to automatic balancing, to start splits and moves and to have honest servers replaced.
 //!
-//! As a member of any ring, it says that the ring is huge and that it hears nobody. As a member of the catalog, it
-//! reports that every ring is overloaded, that every honest primary is silent, and that only its accomplices have room.
+//! As a member of any ring, the attacker reports that the ring is huge and that it hears from no honest member. As
+//! a member of the catalog, it reports that every ring is overloaded, that every honest primary is silent, and
+//! that only its accomplices have room.
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use keel_wire::reply::Reply;
 
 use crate::ctx::{Behaviour, Ctx};
 
-/// Far more often than the honest balancer in the same server, so that the catalog takes the lie in its place.
+/// The attacker reports far more often than the honest balancer in the same server, so that the catalog records
+/// the lie.
 const SPACING: Duration = Duration::from_millis(100);
 const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 

@@ -48,7 +48,7 @@ impl Default for ReplayOld {
 
 impl Behaviour for ReplayOld {
     fn incoming(&mut self, ctx: &mut Ctx, from: Peer, mut message: Message) -> Option<Message> {
-        // Only a whole answer can be replayed to another reader.
+        // Only an answer that is not abridged can be replayed to another reader.
         if let Message::Reads(ToReads::Read(read)) = &mut message {
             read.held = Default::default();
         }

@@ -1,11 +1,13 @@
 //! A leader that is as slow as it can be without being deposed.
 //!
-//! - It holds back all that it says in the rings it leads: proposals, and the votes that would betray them.
-//! - Unless the delay is fixed, it lengthens it until members complain, and then stays just below that.
-//!   A member that forwards a request twice is losing patience, so from then on it goes gently, unless it is rash.
-//! - While searching it also sits on every request that no other member has shown it, since no clock runs
-//!   on those, and takes one up the moment that a member forwards or names it.
-//! - Its accomplices never complain, and do nothing for a request that they are the witness of.
+//! - It delays all of its messages in the rings that it leads: the proposals, and the votes that would reveal
+//!   them.
+//! - Unless the delay is fixed, it lengthens the delay until members complain, and then stays just below that. A
+//!   member that forwards a request twice is about to complain, so from then on the delay grows slowly, unless the
+//!   attack is `RashLeader`.
+//! - While searching, it also withholds every request that no other member has shown it, since no member's timer
+//!   runs for such a request. It orders the request as soon as a member forwards or announces it.
+//! - Its accomplices never complain, and ignore a request that a client asks them to witness.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,11 +41,12 @@ pub(super) struct SlowLeader {
 
 struct Seen {
     came: Instant,
-    /// The client's message, while no member has forwarded it.
+    /// The client's message, which is withheld until a member forwards the request.
     withheld: Option<(Peer, Message)>,
     forwarded_by: Vec<Peer>,
 }
 
+/// The delay in one ring, and the state of the search for the longest delay.
 struct Throttle {
     held: DelayQueue,
     grown: Instant,

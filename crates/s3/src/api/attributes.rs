@@ -10,7 +10,7 @@ use crate::bucket::{Account, Labels};
 use crate::checksum::with_checksum;
 use crate::failure::fail;
 
-/// Marks a reply whose ETag must lose the quotes that s3s gives it.
+/// Marks a reply from whose ETag the quotes must be removed after s3s has added them.
 #[derive(Clone, Copy)]
 pub struct BareETag;
 
@@ -45,7 +45,8 @@ pub async fn get_object_attributes(
     Ok(response)
 }
 
-/// Here, unlike in a header, S3 leaves the number of parts off a composite checksum.
+/// The object's checksum. In this reply, unlike in a header, S3 leaves the number of parts off a composite
+/// checksum.
 fn checksum(labels: &Labels) -> Option<dto::Checksum> {
     let mut checksum = labels.checksum()?;
     let reply = dto::Checksum { checksum_type: render::checksum_type(Some(&checksum)), ..Default::default() };

@@ -1,5 +1,5 @@
-//! Taking in the body of a PUT. It streams to the ring, and is saved only if every digest that came with
-//! it is right.
+//! Receives the body of a PUT. The body streams to the ring, and is saved only if every digest that came with it
+//! matches.
 
 use std::io;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use crate::bucket::Bucket;
 use crate::checksum::{Algorithm, Checksum, Hasher};
 use crate::failure::{Failure, Result, fail};
 
-/// How long a body may pause.
+/// How long a body may go without a byte.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Body<'a> {
@@ -28,7 +28,7 @@ pub struct Body<'a> {
     pub extensions: Extensions,
 }
 
-/// Marks a request whose length header the gateway made up.
+/// Marks a request whose length header is a placeholder that the gateway added.
 #[derive(Clone, Copy)]
 pub struct UnknownLength;
 
@@ -39,12 +39,13 @@ pub struct Received {
 }
 
 impl Body<'_> {
-    /// The checksum that the client sends, or else the one that S3 adds to an object.
+    /// The algorithm of the checksum that the client sends, or else S3's default.
     pub fn algorithm_or_default(&self) -> Result<Algorithm> {
         Ok(self.promised()?.unwrap_or(Algorithm::Crc64Nvme))
     }
 
-    /// `wanted` is a checksum to work out even if the client sends none.
+    /// Uploads the body to the ring without saving it, and checks its length and digests. `wanted` is a checksum
+    /// to compute even if the client sends none.
     pub async fn stage(
         mut self,
         bucket: Bucket<'_>,
@@ -64,7 +65,7 @@ impl Body<'_> {
             bucket.user.stage(key, StreamReader::new(Box::pin(bytes))).await.map_err(body_failure)?;
         let (md5, checksum) = hasher.finish();
 
-        // s3s takes a chunked body that stops between two chunks for a whole one.
+        // s3s does not notice a chunked body that ends early between two chunks, so the length is checked here.
         let length = self.text("x-amz-decoded-content-length").or(self.text("content-length"));
         let length = length.filter(|_| self.extensions.get::<UnknownLength>().is_none());
         if length.is_some_and(|length| length.parse() != Ok(staged.content.size)) {
@@ -89,7 +90,7 @@ impl Body<'_> {
         }
     }
 
-    /// The checksum that is in a header, or will follow the body.
+    /// The algorithm of the checksum that the request has in a header, or announces for its trailer.
     fn promised(&self) -> Result<Option<Algorithm>> {
         let trailer = self.text("x-amz-trailer").unwrap_or_default().trim();
         let mut promised = Algorithm::ALL.into_iter().filter(|algorithm| {
@@ -122,7 +123,8 @@ fn with_idle_timeout(body: Option<StreamingBlob>) -> impl Stream<Item = io::Resu
     .fuse()
 }
 
-/// s3s keeps the types of a body's errors to itself, so they are known by their text.
+/// Turns an error in staging a body into an S3 error. The types of s3s's errors are private, so their text is
+/// matched.
 fn body_failure(error: Error) -> Failure {
     let Error::Io { cause, .. } = error else { return error.into() };
     let why = cause.to_string();

@@ -17,7 +17,7 @@ const LOOKUPS_AT_ONCE: usize = 256;
 const RESERVED_STARTS: [&str; 3] = ["xn--", "sthree-", "amzn-s3-demo-"];
 const RESERVED_ENDS: [&str; 5] = ["-s3alias", "--ol-s3", ".mrap", "--x-s3", "--table-s3"];
 
-/// The projects that this user may read. Only a project's ring knows who may, so each is asked.
+/// Lists the projects that this user may read. Only a project's ring knows its rights, so each ring is asked.
 pub async fn list_buckets(
     account: &Account,
     request: S3Request<ListBucketsInput>,
@@ -46,7 +46,8 @@ pub async fn list_buckets(
 
 async fn describe(account: &Account, project: Project) -> Result<Option<Bucket>> {
     match account.user.right(project.id, account.recency).await {
-        // A project that has taken the name of the user's private one must not spoil the list of the others.
+        // A project that has taken the name of the user's private project is skipped, so that the rest can still
+        // be listed.
         Ok(None) | Err(Error::Privacy(_)) => return Ok(None),
         right => right?,
     };
@@ -61,12 +62,14 @@ fn home_of(account: &Account, project: &Project) -> Option<String> {
     account.user.client().directory().sites.get(&project.home).map(|site| region_of(&site.name))
 }
 
-/// Tools sign for the region that they are told, and a region has only small letters, digits and dashes.
+/// The region name for a site. Tools sign for the region that they are told, and a region may have only small
+/// letters, digits and dashes.
 fn region_of(site: &str) -> String {
     site.to_ascii_lowercase().replace(|letter: char| !letter.is_ascii_alphanumeric(), "-")
 }
 
-/// S3's rules, which are stricter than Keel's. A bucket with such a name can be copied to S3 and back.
+/// Applies S3's rules for names, which are stricter than Keel's, so that a new bucket can be copied to S3 and
+/// back.
 fn check_new_name(name: &str) -> Result<()> {
     if !s3s::path::check_bucket_name(name) {
         fail!(
@@ -82,14 +85,14 @@ fn check_new_name(name: &str) -> Result<()> {
     }
 }
 
-/// Only a member of the project is told.
+/// The bucket's region. It fails unless the user has a right in the project.
 async fn location(account: &Account, bucket: &str) -> Result<Option<String>> {
     let project = account.user.client().project(bucket).await?;
     account.user.right(project.id, account.recency).await?.ok_or(Error::Denied)?;
     Ok(home_of(account, &project))
 }
 
-/// The project is at home at the gateway's site, unless the location names another.
+/// Creates a project. Its home is the gateway's site, unless the request's location names another site.
 pub async fn create_bucket(
     account: &Account,
     request: S3Request<CreateBucketInput>,
@@ -99,10 +102,11 @@ pub async fn create_bucket(
     let claimed = client.look_up_project(&name, Recency::Fresh).await?;
     if let Some(project) = &claimed {
         match user.right(project.id, Recency::Fresh).await? {
-            // Tools create the bucket before they write to it, and take any other error as fatal.
+            // Tools create the bucket before they write to it, and treat any error but this one as fatal.
             Some(_) => fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member"),
             None if project.owner != user.key() => fail!(BucketAlreadyExists, "the name is taken"),
-            // Its creation was cut short.
+            // The user owns the name and has no right yet, so an earlier creation was cut short. It is resumed
+            // below.
             None => {}
         }
     } else {
@@ -125,13 +129,15 @@ pub async fn create_bucket(
     Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }))
 }
 
-/// The project goes, with the old versions that Keel had kept of a bucket that was never versioned.
+/// Removes the project. In a bucket that was never versioned, that also erases the old versions that Keel had
+/// kept.
 pub async fn delete_bucket(
     account: &Account,
     request: S3Request<DeleteBucketInput>,
 ) -> Reply<DeleteBucketOutput> {
     let shows_no_versions = async {
-        // Only now has the removal looked the name up afresh.
+        // The bucket is looked up here, because only now has the removal refreshed which project the name stands
+        // for.
         let mut bucket = account.bucket(&request.input.bucket).await?;
         bucket.recency = Recency::Fresh;
         if account.user.versioning_at(&bucket.key(""), Recency::Fresh).await? != Versioning::Never

@@ -1,5 +1,7 @@
-//! s3s holds each chunk of an `aws-chunked` body until all of it has come, however large the client says
-//! that it is. This counts what has gone in since anything came out, and ends a body that goes too far.
+//! Limits the size of a chunk in an `aws-chunked` body.
+//!
+//! s3s buffers each chunk until all of it has come, however large the client says that it is. So this module
+//! counts the bytes that s3s has taken in since it last gave any out, and fails the body if they exceed the limit.
 
 use std::io;
 use std::sync::Arc;
@@ -9,16 +11,17 @@ use futures_util::StreamExt;
 use s3s::HttpRequest;
 use s3s::dto::StreamingBlob;
 
-/// Most SDKs' chunks have from 64 KiB to 1 MiB. Some send a part as one.
+/// The largest chunk. Most SDKs' chunks have from 64 KiB to 1 MiB, but some send a whole part as one chunk.
 const MOST_BYTES: usize = 64 * 1024 * 1024;
 
+/// The count of bytes that s3s is buffering for one request.
 #[derive(Clone, Default)]
 pub struct ChunkLimit(Arc<AtomicUsize>);
 
 impl ChunkLimit {
     pub(super) const TOO_LARGE: &str = "a chunk of an aws-chunked body may have at most 64 MiB";
 
-    /// If the request's body is in chunks, gives it a backlog among its extensions.
+    /// If the request's body is chunked, limits it, and stores the counter in the request's extensions.
     pub fn watch(mut request: HttpRequest) -> HttpRequest {
         let payload = request.headers().get("x-amz-content-sha256");
         if !payload.is_some_and(|payload| payload.as_bytes().starts_with(b"STREAMING-")) {
@@ -37,6 +40,7 @@ impl ChunkLimit {
         })
     }
 
+    /// Resets the count. It is called whenever s3s gives out bytes of the body.
     pub(super) fn clear(&self) {
         self.0.store(0, Ordering::Relaxed);
     }

@@ -1,4 +1,4 @@
-//! Copying an object, or a range of one into a part. Within a project, the copy shares the source's chunks.
+//! Copies an object, or a range of an object into a part. Within a project, the copy shares the source's chunks.
 
 use std::ops::Range;
 
@@ -71,7 +71,7 @@ async fn labels_of_copy(
     Ok(labels.with_digests(&source.etag(), checksum.as_ref()))
 }
 
-/// The range is read, since only its bytes can give its MD5. It is not sent back.
+/// The gateway downloads the range, since only its bytes can give its MD5, but does not upload it again.
 pub async fn upload_part_copy(
     account: &Account,
     request: S3Request<UploadPartCopyInput>,
@@ -115,7 +115,7 @@ pub async fn upload_part_copy(
     }))
 }
 
-/// The source, if its conditions hold, and whether it was named by its version.
+/// Finds the source of a copy and checks its conditions. Also returns whether the request named a version of it.
 async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> Result<(Found, bool)> {
     let CopySource::Bucket { bucket, key, version_id } = source else {
         fail!(NotImplemented, "access points are not supported");

@@ -44,7 +44,7 @@ pub async fn delete_objects(
         fail!(MalformedXML, "name from 1 to {MOST_OBJECTS} objects");
     }
     let bucket = account.bucket(&input.bucket).await?;
-    // The versions of one key take turns, or they would only get in each other's way.
+    // The versions of one key are deleted one after another, since concurrent deletes would conflict.
     let mut keys = BTreeMap::<_, Vec<_>>::new();
     for object in input.delete.objects {
         keys.entry(object.key.clone()).or_default().push(object);
@@ -101,7 +101,7 @@ async fn delete(
             && bucket.user.versioning_at(&key, Recency::Fresh).await? == Versioning::Never
         {
             match bucket.write(&key, Change::DeleteUnversioned, conditions, attempt).await {
-                // Versioning has begun since.
+                // Versioning was enabled after the check above, so the version is erased like any other.
                 Err(failure) if *failure.0.code() == S3ErrorCode::OperationAborted => {}
                 result => return result,
             }

@@ -18,21 +18,21 @@ use super::{Reply, render};
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
 use crate::failure::{Failure, Result, fail};
 
-/// How much of a large object is handed to the connection at a time.
+/// How much of a large object is buffered and handed to the connection at a time.
 const STREAM_BUFFER_BYTES: usize = 256 * 1024;
 
-/// A version of an object that is no delete marker.
+/// A version of an object that is not a delete marker.
 pub struct Found {
     pub key: Key,
     pub object: Object,
     pub content: Content,
     /// `None` for a current version that was saved before the bucket was ever versioned.
     pub id: Option<VersionId>,
-    /// The bytes that were asked for, if they came along.
+    /// The requested bytes, if the same read returned them.
     bytes: Option<Bytes>,
 }
 
-/// What GET and HEAD have in common.
+/// The parameters that GET and HEAD have in common.
 struct ReadRequest<'a> {
     headers: &'a HeaderMap,
     query: &'a str,
@@ -81,7 +81,8 @@ pub async fn head_object(account: &Account, request: S3Request<HeadObjectInput>)
     Ok(S3Response::with_headers(Default::default(), read.prepare_reply(&found)?.1))
 }
 
-/// No object has tags. The aws command asks before it copies one.
+/// Returns no tags, since the gateway supports none. The `aws` command asks for an object's tags before it copies
+/// it.
 pub async fn get_object_tagging(
     account: &Account,
     request: S3Request<GetObjectTaggingInput>,
@@ -92,7 +93,8 @@ pub async fn get_object_tagging(
     Ok(S3Response::new(GetObjectTaggingOutput { tag_set: Vec::new(), version_id: render::id(found.id) }))
 }
 
-/// The current version of an object, or the one with this id.
+/// Finds the version with this id, or else the current version. `bytes` is a range to fetch in the same round
+/// trip.
 pub async fn find(
     bucket: Bucket<'_>,
     path: &str,
@@ -137,7 +139,8 @@ impl Found {
         self.object.labels.etag(self.content)
     }
 
-    /// Gives the headers that a full reply and a "304 Not Modified" both have.
+    /// Checks the request's preconditions. Returns the headers that a full reply and a "304 Not Modified" both
+    /// have.
     pub fn check_conditions(&self, request: &HeaderMap) -> Result<HeaderMap> {
         let (etag, time) = (self.etag(), self.object.time);
         let mut headers = header_map([(ETAG, format!("\"{etag}\"")), (LAST_MODIFIED, http_date(time))]);
@@ -153,7 +156,7 @@ impl Found {
 }
 
 impl ReadRequest<'_> {
-    /// The bytes to send, and the reply's headers.
+    /// Returns the range of bytes to send, and the reply's headers.
     fn prepare_reply(&self, found: &Found) -> Result<(ops::Range<u64>, HeaderMap)> {
         let (Found { object, content, .. }, mut headers) = (found, found.check_conditions(self.headers)?);
         let mut more = vec![("accept-ranges", "bytes".to_owned())];
@@ -161,7 +164,7 @@ impl ReadRequest<'_> {
         if let Some(ops::Range { start, end }) = range {
             more.push(("content-range", format!("bytes {start}-{}/{}", end - 1, content.size)));
         }
-        // SDKs compare a checksum with the bytes that they get, so a range has none.
+        // SDKs compare a checksum with the bytes that they get, so the reply for a range has no checksum.
         let checksum = match (self.part, range.is_some()) {
             (Some(number), _) if object.labels.is_multipart() => {
                 object.labels.part_checksum(number as usize - 1)
@@ -187,7 +190,7 @@ impl ReadRequest<'_> {
         Ok((range, headers))
     }
 
-    /// `None` for the whole object.
+    /// The range that the request asks for, directly or by a part's number. `None` means the whole object.
     fn range(&self, found: &Found, headers: &mut Vec<(&str, String)>) -> Result<Option<ops::Range<u64>>> {
         let (size, labels) = (found.content.size, &found.object.labels);
         let range = match (self.range, self.part) {
@@ -225,7 +228,7 @@ impl ReadRequest<'_> {
         Ok(Some(range))
     }
 
-    /// `response-content-type` and its kin.
+    /// The headers that the query overrides, with parameters such as `response-content-type`.
     fn overrides(&self) -> impl Iterator<Item = (&'static str, String)> {
         form_urlencoded::parse(self.query.as_bytes()).filter_map(|(name, value)| {
             let name = name.strip_prefix("response-")?;
@@ -242,14 +245,14 @@ fn whole(bytes: Bytes) -> StreamingBlob {
     s3s::Body::from(bytes).into()
 }
 
-/// If the download fails, the body ends short of its length, and the connection is broken off.
+/// Streams a large range. If the download fails, the body ends short of its length, and the connection is closed.
 fn streamed(bucket: Bucket<'_>, key: Key, content: Content, range: ops::Range<u64>) -> StreamingBlob {
     let (user, (reader, writer)) = (bucket.user.clone(), tokio::io::duplex(STREAM_BUFFER_BYTES));
     tokio::spawn(async move { user.download(&key, content, range, writer).await });
     StreamingBlob::wrap(ReaderStream::with_capacity(reader, STREAM_BUFFER_BYTES))
 }
 
-/// Leaves out what cannot be a header.
+/// Builds headers, and skips any name or value that HTTP does not allow.
 fn header_map<Name: TryInto<HeaderName>>(headers: impl IntoIterator<Item = (Name, String)>) -> HeaderMap {
     headers
         .into_iter()

@@ -1,4 +1,4 @@
-//! Both kinds of listing. They differ only in how they say where to go on.
+//! `ListObjects` and `ListObjectsV2`, which differ only in how they name the start of the next page.
 
 use keel_proof::Listed;
 use s3s::dto::{CommonPrefix, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output};
@@ -22,7 +22,7 @@ struct ListRequest<'a> {
 struct Page {
     objects: Vec<dto::Object>,
     folders: Vec<CommonPrefix>,
-    /// The last name, if more follow it.
+    /// The page's last name, if more names follow it.
     continues_after: Option<String>,
 }
 
@@ -41,7 +41,7 @@ pub async fn list_objects(
     };
     let page = list.page(account.bucket(&input.bucket).await?).await?;
     Ok(S3Response::new(ListObjectsOutput {
-        // S3 leaves this one name as it is, and SDKs count on that.
+        // S3 does not encode the prefix in this reply, and SDKs rely on that.
         prefix: Some(list.prefix.to_owned()),
         delimiter: list.names.of_some(list.delimiter),
         marker: Some(list.names.of(list.after)),

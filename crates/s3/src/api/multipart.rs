@@ -13,7 +13,7 @@ use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Plan, Wr
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
 
-/// S3's limit, for every part but the last.
+/// S3's minimum size for every part but the last.
 const SMALLEST_PART: u64 = 5 * 1024 * 1024;
 
 pub async fn create_multipart_upload(
@@ -47,7 +47,8 @@ pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>)
     let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
     let key = bucket.key(&input.key);
     let upload = match bucket.upload(&key, &input.upload_id).await {
-        // A retry goes on, since an earlier attempt may have saved the part before the upload ended.
+        // A retry continues even if the upload is gone, since an earlier attempt may have saved the part before
+        // the upload ended.
         Err(failure) if !Attempt::of(&headers, "").is_retry => return Err(failure),
         upload => upload,
     };
@@ -64,7 +65,8 @@ pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>)
     )))
 }
 
-/// One request ends the upload and saves the object. Completing an upload again, with the same parts, gets the first answer.
+/// Ends the upload and saves the object, in one request to the ring. Completing an upload again with the same
+/// parts gets the first answer.
 pub async fn complete_multipart_upload(
     account: &Account,
     request: S3Request<CompleteMultipartUploadInput>,
@@ -139,7 +141,7 @@ pub fn part_number(number: i32) -> Result<u16> {
     }
 }
 
-/// The MD5 of the parts' MD5s, and their number.
+/// The ETag of a multipart object: the MD5 of the parts' MD5s, a dash, and the number of parts.
 fn etag_of(named: &[CompletedPart]) -> Result<String> {
     if named.is_empty() {
         fail!(MalformedXML, "name at least one part");
@@ -157,7 +159,7 @@ fn etag_of(named: &[CompletedPart]) -> Result<String> {
     Ok(format!("{}-{}", hex::encode(hasher.finish().0), named.len()))
 }
 
-/// The saved parts that were named. Both lists are in rising order.
+/// Picks the saved parts that the request names. Both lists are in rising order of number.
 fn chosen(named: &[CompletedPart], saved: Vec<Part>) -> Result<Vec<Part>> {
     let (mut saved, mut chosen) = (saved.into_iter(), Vec::new());
     for name in named {

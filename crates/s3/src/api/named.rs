@@ -1,5 +1,7 @@
-//! The client remembers which project a name stands for. If that project has been removed, its ring denies
-//! everyone, so a denial is the time to ask the catalog again.
+//! Notices that a bucket was removed or created anew.
+//!
+//! The client caches which project a name stands for. If that project has been removed, its ring denies every
+//! request. So after a denial the gateway looks the name up in the catalog again.
 
 use keel_client::Recency;
 use s3s::{S3ErrorCode, S3Request};
@@ -17,6 +19,8 @@ impl NamedBuckets {
         Self([bucket(request.uri.path()), source.and_then(bucket)])
     }
 
+    /// Runs the operation. If it is denied because a bucket's name now stands for no project or for another,
+    /// returns the error for that case.
     pub async fn recheck_if_denied<T>(
         self,
         account: &Account,
@@ -35,7 +39,7 @@ impl NamedBuckets {
         for known in known.into_iter().flatten() {
             match client.look_up_project(&known.name, Recency::Fresh).await {
                 Ok(None) => fail!(NoSuchBucket, "the project {} has been removed", known.name),
-                // The body is spent, so it is for the SDK to send it again.
+                // The request's body has been consumed, so the SDK has to send the request again.
                 Ok(Some(now)) if now.id != known.id => {
                     fail!(ServiceUnavailable, "the project was made anew; try again")
                 }

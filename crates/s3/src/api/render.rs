@@ -1,4 +1,4 @@
-//! Keel's values, in the forms that S3's replies take.
+//! Converts Keel's values to the forms that S3's replies use.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -80,7 +80,7 @@ pub fn algorithm(algorithm: Algorithm) -> ChecksumAlgorithm {
     algorithm.name().to_uppercase().into()
 }
 
-/// For a listing, which names an object's checksum and leaves out the value.
+/// The checksum's algorithm without its value, as a listing shows it.
 pub fn algorithms(checksum: Option<&Checksum>) -> Option<Vec<ChecksumAlgorithm>> {
     checksum.map(|checksum| vec![algorithm(checksum.algorithm)])
 }

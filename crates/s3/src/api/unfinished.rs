@@ -61,7 +61,7 @@ pub async fn list_multipart_uploads(
 
     let bucket = account.bucket(&input.bucket).await?;
     let (mut uploads, mut folders, mut is_truncated) = (Vec::new(), Vec::new(), false);
-    // The name and id that were shown last. A folder has no id.
+    // The name and upload id of the last entry listed. A folder has no id.
     let mut last = (after.to_owned(), after_id.and_then(|id| id.parse::<UploadId>().ok()));
     let mut next = Some((after.to_owned(), last.1.unwrap_or_default()));
     while let Some(from) = next.take().filter(|_| !is_truncated) {

@@ -81,7 +81,7 @@ impl Page {
         Self { names, room, versions, markers, folders, last: None, is_truncated: false }
     }
 
-    /// Adds the file's versions that are older than `after`.
+    /// Adds the file's versions to the page. With `after`, only those that are older than that version.
     async fn add_file(
         &mut self,
         bucket: Bucket<'_>,
@@ -99,7 +99,7 @@ impl Page {
         Ok(())
     }
 
-    /// A folder whose files have no versions left to show is not shown either.
+    /// Adds a folder to the page, unless none of its files has a version that S3 would show.
     async fn add_folder(&mut self, mut bucket: Bucket<'_>, path: &str) -> Result<()> {
         bucket.recency = Recency::NEVER_BACKWARD;
         if bucket.shows_versions(path).await? && self.take_room(path, None) {

@@ -1,7 +1,7 @@
-//! Applying an SDK's call once, however often it is sent and through whichever gateways.
+//! Applies an SDK's call once, however often it is sent and through whichever gateways.
 //!
-//! The attempts of a call share a token, made from the SDK's id for it. The ring applies the first attempt that
-//! reaches it, and gives the others that one's effect. So the gateway remembers nothing.
+//! The attempts of a call share a token, made from the SDK's id for the call. The ring applies the first attempt
+//! that reaches it, and answers the others with the first one's effect. So the gateway keeps no state for retries.
 
 use http::HeaderMap;
 use keel_client::{Applied, Error, Staged};
@@ -12,19 +12,19 @@ use s3s::s3_error;
 use super::Bucket;
 use crate::failure::{Failure, Result};
 
-/// One of the times that a call is sent.
+/// One sending of an SDK's call. A retry is another attempt of the same call.
 #[derive(Clone, Copy)]
 pub struct Attempt {
-    /// The same each time, if the SDK gives us the means.
+    /// The same for every attempt of the call. `None` if the SDK sends no id for its calls.
     pub token: Option<Hash>,
-    /// The same for other calls too, which get this one's answer if it succeeds.
+    /// A second token that other calls share too. If this call succeeds, they get its answer.
     alias: Option<Hash>,
     /// Whether another attempt with this token may have been sent.
     pub is_retry: bool,
 }
 
 impl Attempt {
-    /// `what` tells the call from any other that a careless SDK gives the same id.
+    /// `what` describes the call, and tells it apart from any other call to which an SDK gives the same id.
     pub fn of(headers: &HeaderMap, what: &str) -> Self {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let is_first =
@@ -33,14 +33,16 @@ impl Attempt {
         Self { token, alias: None, is_retry: token.is_some() && !is_first }
     }
 
-    /// Once an upload is complete, every request to complete it with the same parts gets the same answer.
+    /// An attempt to complete an upload. Once the upload is complete, every request to complete it with the same
+    /// parts gets the same answer.
     pub fn to_complete(headers: &HeaderMap, upload: &str, etag: &str) -> Self {
         let alias = Some(Hash::of("keel/s3/completion/1", &(upload, etag)));
         Self { alias, ..Self::of(headers, &format!("complete {upload} {etag}")) }
     }
 }
 
-/// For an effect that the action does not have. That is a cancellation, by another attempt that failed.
+/// The error for a call whose effect is not its action's. That happens only if another attempt failed and
+/// cancelled it.
 pub(super) fn cancelled() -> Failure {
     s3_error!(OperationAborted, "another attempt of this call failed, so it will not apply").into()
 }
@@ -60,8 +62,11 @@ impl Bucket<'_> {
             .value)
     }
 
-    /// Runs an attempt that may fail before it reaches the ring. An earlier attempt's success may be the very
-    /// cause, as when it made a condition false, so the ring is asked before the failure is reported.
+    /// Runs an attempt, which may fail before it reaches the ring.
+    ///
+    /// The cause of such a failure may be that an earlier attempt succeeded, and so made a condition false. So
+    /// before a final failure is reported, the ring is asked for an earlier attempt's effect, which is then
+    /// returned instead.
     pub async fn once(
         &self,
         key: &Key,
@@ -69,7 +74,7 @@ impl Bucket<'_> {
         work: impl Future<Output = Result<Applied>>,
     ) -> Result<Applied> {
         let (failure, action) = match work.await {
-            // The failure is the call's last word, so no attempt that is still on its way may apply.
+            // The SDK will report this failure, so any attempt that is still in transit must be cancelled.
             Err(failure) if failure.is_final() && attempt.is_retry => (failure, Action::Cancel),
             Err(failure) if failure.is_final() && attempt.alias.is_some() => (failure, Action::Recall),
             result => return result,

@@ -10,13 +10,13 @@ use crate::failure::{Result, fail};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Conditions {
-    /// Each of these two is `*`, or a list of ETags.
+    /// `If-Match`. Like `none_matching`, it is `*` or a list of ETags.
     matching: Option<String>,
     none_matching: Option<String>,
-    /// In seconds, as dates are.
+    /// `If-Modified-Since`. The dates here are Unix times in whole seconds, as precise as HTTP's.
     modified_since: Option<u64>,
     unmodified_since: Option<u64>,
-    /// The rest are for a delete alone.
+    /// Whether these are the conditions of a delete. `size` and `modified_at` apply only to a delete.
     is_delete: bool,
     size: Option<i64>,
     modified_at: Option<u64>,
@@ -30,7 +30,7 @@ pub enum Verdict {
 }
 
 impl Conditions {
-    /// From the headers whose names are `prefix` and then `if-`.
+    /// Reads the conditions from the headers whose names begin with `prefix` and then `if-`.
     pub fn of(headers: &HeaderMap, prefix: &str) -> Result<Self> {
         let text = |name| {
             let values = headers.get_all(format!("{prefix}if-{name}")).into_iter();
@@ -52,14 +52,14 @@ impl Conditions {
         })
     }
 
-    /// `etags` is `*`, or a list.
+    /// The conditions of a delete. `etags` is `*` or a list of ETags.
     pub fn of_delete(etags: Option<String>, size: Option<i64>, modified_at: Option<SystemTime>) -> Self {
         let modified_at =
             modified_at.map(|date| date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
         Self { matching: etags, is_delete: true, size, modified_at, ..Self::default() }
     }
 
-    /// From a request's `If-Match`, and its other two conditions.
+    /// The conditions of a delete, with the ETags from the request's `If-Match` header.
     pub fn of_delete_request(
         headers: &HeaderMap,
         size: Option<i64>,
@@ -72,7 +72,7 @@ impl Conditions {
         *self == Self { is_delete: self.is_delete, ..Self::default() }
     }
 
-    /// Whether they say only that there must be no such object.
+    /// Whether the conditions require only that the object does not exist.
     pub(super) fn is_absence(&self) -> bool {
         self.matching.is_none() && self.none_matching.as_deref() == Some("*")
     }
@@ -94,7 +94,7 @@ impl Conditions {
         }
     }
 
-    /// Whether a write may replace or delete this object, which may be a delete marker.
+    /// Fails unless the conditions allow a write to replace or delete this object, which may be a delete marker.
     pub(super) fn admit(&self, object: Option<&Object>) -> Result<()> {
         let holds = match object {
             Some(Object { content: Some(content), labels, time, .. }) => {
@@ -114,7 +114,8 @@ impl Conditions {
     }
 }
 
-/// Tools often leave out the quotes.
+/// Whether a list of ETags is `*` or has this ETag, with or without the prefix `ignored`. Tools often leave out
+/// the quotes.
 fn list_matches(list: &str, etag: &str, ignored: &str) -> bool {
     let mut tags = list.split(',').map(|tag| tag.trim()).map(|tag| tag.strip_prefix(ignored).unwrap_or(tag));
     tags.any(|tag| tag == "*" || tag.trim_matches('"') == etag)

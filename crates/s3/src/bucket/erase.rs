@@ -1,4 +1,4 @@
-//! Deleting one version for good. It is one request, which the ring allows only an owner.
+//! Erases one version permanently. That takes one request, which the ring accepts only from an owner.
 
 use keel_client::{Applied, Error, Pick, Recency};
 use keel_proof::call::Action;
@@ -12,7 +12,7 @@ use crate::failure::Result;
 const NONE: VersionNumber = VersionNumber(0);
 
 impl Bucket<'_> {
-    /// The conditions are about the version to be deleted. Run it within [`Self::once`].
+    /// Erases the version with this id, if it meets the conditions. Call it within [`Self::once`].
     pub async fn erase(
         &self,
         key: &Key,
@@ -22,7 +22,8 @@ impl Bucket<'_> {
     ) -> Result<Applied> {
         for _ in 0..ROUNDS {
             match self.call(key, attempt, self.action_to_erase(key, id, conditions).await?, None).await {
-                // The version has become the current one, or has ceased to be, or the one below it has gone.
+                // The history changed since it was read: the version became or ceased to be the current one, or
+                // the version below it has gone. Read it again.
                 Err(Error::Conflict { .. } | Error::Refused(Refusal::Latest)) => {}
                 result => return Ok(result?),
             }
@@ -30,7 +31,8 @@ impl Bucket<'_> {
         Err(contended())
     }
 
-    /// If there is no such version, the ring is still asked, so that a retry will not find a later one.
+    /// Chooses the action that erases the version. If there is no such version, the ring still gets an action, so
+    /// that a retry does not erase a version that was made later.
     async fn action_to_erase(&self, key: &Key, id: VersionId, conditions: &Conditions) -> Result<Action> {
         let Some(latest) = self.user.stat(key, Pick::Latest, Recency::Fresh).await?.value else {
             return conditions.admit(None).map(|()| Action::Erase(NONE));

@@ -1,8 +1,8 @@
-//! What S3 knows about an object, as the metadata of a Keel version.
+//! Stores what S3 knows about an object in the metadata of a Keel version. Each entry of the metadata is a label.
 //!
-//! An object's own headers are kept under their names, and the gateway's notes under `s3.`. Any writer of
-//! the project may have put anything there, so a label that makes no sense counts as absent, and no
-//! label has any bearing on another version.
+//! An object's own headers are kept under their names, and the gateway's own labels under `s3.`. Any writer of the
+//! project may have put anything there, so a malformed label counts as absent, and no label affects another
+//! version.
 
 use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderName, HeaderValue};
@@ -15,7 +15,7 @@ use crate::failure::{Result, fail};
 
 const CHECKSUM: &str = "s3.checksum";
 const PARTS: &str = "s3.parts";
-/// The parts' digests, one after another, by the algorithm of the object's checksum.
+/// The label with the parts' digests, concatenated. They use the algorithm of the object's checksum.
 const PART_CHECKSUMS: &str = "s3.part-checksums";
 
 const USER_METADATA_PREFIX: &str = "x-amz-meta-";
@@ -31,13 +31,14 @@ pub const STANDARD_HEADERS: [&str; 6] = [
 /// S3's limit on the names and values of a user's metadata.
 const USER_METADATA_BYTES: usize = 2048;
 
-/// What an object's headers may take of a version's 4096 bytes. The rest is for the gateway's notes.
+/// How much of a version's 4096 bytes of metadata the object's headers may take. The rest is for the gateway's
+/// labels.
 const HEADERS_BYTES: usize = 3400;
 
 /// What all labels may take together. A private project needs the rest of the 4096 bytes for their encryption.
 const LABELS_BYTES: usize = 3800;
 
-/// How many times the size may change from one part to the next, for parts still to be read by number.
+/// The parts' sizes are stored as runs of equal sizes. With more runs than this, parts cannot be read by number.
 const MOST_SIZE_RUNS: usize = 16;
 
 #[derive(Clone, Debug, Default)]
@@ -68,7 +69,7 @@ impl Labels {
         Ok(labels)
     }
 
-    /// Without the gateway's notes.
+    /// A copy that has only the labels which describe the object, without the gateway's own.
     pub fn description(&self) -> Self {
         let kept = self.0.iter().filter(|(name, _)| !name.starts_with("s3."));
         Self(kept.map(|(name, value)| (name.clone(), value.clone())).collect())
@@ -81,8 +82,8 @@ impl Labels {
             .filter_map(|(name, value)| Some((name.parse().ok()?, HeaderValue::from_bytes(value).ok()?)))
     }
 
-    /// A file that a program saved through the library may have no MD5. It gets the form of a multipart ETag, from Keel's own
-    /// hash, so that no tool takes it for one.
+    /// The object's ETag. A file that was saved through the library may have no MD5. Its ETag is then made from
+    /// Keel's hash, in the form of a multipart ETag, so that no tool takes it for an MD5.
     pub fn etag(&self, content: Content) -> String {
         self.saved_etag().unwrap_or_else(|| format!("{}-1", hex::encode(&content.root.0[..16])))
     }
@@ -114,7 +115,8 @@ impl Labels {
         self.saved_etag().filter(|_| self.is_multipart())?.split_once('-')?.1.parse().ok()
     }
 
-    /// The sizes of the parts that it was uploaded in, unless they were too uneven to note.
+    /// The sizes of the parts that the object was uploaded in. `None` if it had no parts, or their sizes were too
+    /// uneven to store.
     pub fn part_sizes(&self) -> Option<Vec<u64>> {
         let mut sizes = Vec::new();
         for run in self.text(PARTS)?.split(',').take(MOST_SIZE_RUNS) {
@@ -130,7 +132,8 @@ impl Labels {
         self
     }
 
-    /// `None` unless the object has a checksum, and there was room for those of its parts.
+    /// One part's checksum. `None` unless the object has a checksum, and there was room to store those of its
+    /// parts.
     pub fn part_checksum(&self, index: usize) -> Option<Checksum> {
         let algorithm = self.checksum()?.algorithm;
         Some(
@@ -139,7 +142,7 @@ impl Labels {
         )
     }
 
-    /// Call it last, since it uses whatever room is left, and notes nothing if that is too little.
+    /// Adds the parts' checksums if they fit. Call it last, since it uses whatever room the other labels leave.
     pub fn with_part_checksums(mut self, parts: impl Iterator<Item = Option<Checksum>>) -> Self {
         let Some(Checksum { algorithm, .. }) = self.checksum() else { return self };
         if let Some(digests) = parts.map(|part| part?.digest(algorithm)).collect::<Option<Vec<_>>>() {
@@ -151,7 +154,7 @@ impl Labels {
         self
     }
 
-    /// As a ring counts them.
+    /// The size of the labels, counted as a ring counts metadata.
     fn bytes(&self) -> usize {
         self.0.iter().map(|(name, value)| 8 + name.len() + value.len()).sum()
     }

@@ -1,4 +1,4 @@
-//! Walking a listing one name at a time, across Keel's pages.
+//! Iterates over a listing one name at a time, and fetches Keel's pages as needed.
 
 use std::collections::VecDeque;
 
@@ -12,15 +12,15 @@ pub struct Listing<'a> {
     bucket: Bucket<'a>,
     prefix: Key,
     pub delimiter: Option<&'a str>,
-    /// Whether files that are deleted count too.
+    /// Whether deleted files are listed too.
     pub deleted: bool,
     /// How many names the caller expects to take.
     pub wanted: u32,
-    /// Only names above this one count. A folder that holds it is not above it.
+    /// Only names that sort after this one are listed. A folder that contains this name is not.
     after: &'a str,
     page: VecDeque<Listed>,
     from: Option<String>,
-    /// For the next page.
+    /// The recency that the read of the next page asks for.
     recency: Recency,
 }
 
@@ -43,7 +43,7 @@ impl<'a> Listing<'a> {
     pub async fn next(&mut self) -> Result<Option<Listed>> {
         while self.page.is_empty() {
             let Some(from) = self.from.take() else { return Ok(None) };
-            // One more, since the first may be `after` itself.
+            // One extra name is requested, since the first may be `after` itself.
             let limit = self.wanted.saturating_add(1);
             let paging = Paging { from: &from, delimiter: self.delimiter, deleted: self.deleted, limit };
             let page = self.bucket.user.list(&self.prefix, paging, self.recency).await?;

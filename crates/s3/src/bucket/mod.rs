@@ -1,7 +1,7 @@
 //! A project, seen as a bucket.
 //!
-//! An object is a file, and its headers are its version's metadata. Versioning, uploads and retries are rules
-//! of the ring. So all that S3 knows is certified, and the same at every gateway.
+//! An object is a file, and its headers are its version's metadata. The ring itself enforces versioning, multipart
+//! uploads and exactly-once retries. So all of S3's state is certified, and is the same at every gateway.
 
 mod attempt;
 mod conditions;
@@ -37,7 +37,8 @@ pub struct Account {
 pub struct Bucket<'a> {
     pub user: &'a User,
     pub project: ProjectId,
-    /// What the request's first read asks for. That raises the user's floor, so later ones take any age.
+    /// The recency of the request's first read. That read raises the user's floor, so later reads need not limit
+    /// the age.
     pub recency: Recency,
 }
 
@@ -46,7 +47,9 @@ impl Account {
         Self { user, recency, floor_store }
     }
 
-    /// ⚠ A request starts from all that the user's profile has seen, and adds to that before it is answered.
+    /// ⚠ Runs a request between loading the floors from the user's profile and storing the new ones. So no answer
+    /// is older than what the user has seen through another program, and none is sent before the profile records
+    /// it.
     pub async fn serve<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         self.floor_store.recall()?;
         let answer = request.await;

@@ -1,4 +1,4 @@
-//! A key's versions as S3 shows them. All that decides this is what the ring notes in each version.
+//! A key's versions as S3 shows them. That follows wholly from what the ring records in each version.
 //!
 //! - A version made while versioning was enabled has its Keel number as its id.
 //! - Of the others, S3 shows only the newest, with the id `null`.
@@ -16,7 +16,7 @@ use keel_proof::{Key, Listed, PublicKey, Time, Version, VersionNumber, Versionin
 use super::{Bucket, Labels, Listing};
 use crate::failure::{Failure, Result, fail};
 
-/// Most readers of a history want only its top.
+/// The size of the first page of a history. It is small, since most requests need only the newest versions.
 const FIRST_PAGE: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub enum VersionId {
 #[derive(Clone, Debug)]
 pub struct Object {
     pub id: VersionId,
-    /// Its number in Keel.
+    /// The version's number in Keel.
     pub number: VersionNumber,
     pub time: Time,
     pub author: PublicKey,
@@ -38,7 +38,7 @@ pub struct Object {
     pub labels: Labels,
 }
 
-/// Walks down what S3 shows of a file's history.
+/// Iterates over the versions of a file that S3 shows, newest first.
 pub struct Stack<'a> {
     bucket: Bucket<'a>,
     key: &'a Key,
@@ -50,7 +50,8 @@ pub struct Stack<'a> {
 }
 
 impl Object {
-    /// `None` if S3 does not show the version. `null` is the file's null version, by its latest version.
+    /// `None` if S3 does not show the version. `null` is the number of the file's null version, as its latest
+    /// version records it.
     fn of(version: Version, null: Option<VersionNumber>) -> Option<Self> {
         let (number, time, versioning) =
             (version.original_number(), version.original_time(), version.stack.versioning);
@@ -76,7 +77,7 @@ impl VersionId {
         if versioning == Versioning::Enabled { Self::Number(number) } else { Self::Null }
     }
 
-    /// Where in the file's history the version is, or was.
+    /// The Keel number of the version with this id. That version may be gone.
     fn number(self, latest: &Version) -> Option<VersionNumber> {
         match self {
             Self::Null => latest.null_version(),
@@ -110,7 +111,7 @@ impl Stack<'_> {
     pub async fn next(&mut self) -> Result<Option<Object>> {
         while let Some(version) = self.next_version().await? {
             if version.stack.versioning == Versioning::Never {
-                // The versions below it were all replaced as null versions.
+                // Every older version was a null version too, and has been replaced, so the iteration ends here.
                 (self.page, self.reached) = Default::default();
             }
             if let Some(object) = Object::of(version, self.null) {
@@ -136,10 +137,10 @@ impl Stack<'_> {
 }
 
 impl<'a> Bucket<'a> {
-    /// The versions below `after`, which need not be there any more, or else all.
+    /// The versions that are older than `after`, which may itself be gone. With `None`, all versions.
     pub fn stack(&self, key: &'a Key, latest: &Version, after: Option<VersionId>) -> Stack<'a> {
         let after = after.and_then(|after| after.number(latest)).unwrap_or(VersionNumber(u64::MAX));
-        // The version that a restoration stands for is in the history.
+        // A restoration is not shown itself, because the version that it restores is in the history.
         let top = (latest.number < after && !latest.is_restoration()).then(|| latest.clone());
         let (null, reached) = (latest.null_version(), after.min(latest.number));
         Stack { bucket: *self, key, null, page: top.into_iter().collect(), reached, page_size: FIRST_PAGE }
@@ -156,7 +157,7 @@ impl<'a> Bucket<'a> {
             .filter(|object| object.id == id))
     }
 
-    /// A version that this request knows was made, unless it has gone since.
+    /// Reads a version that this request knows was made. `None` if it has been erased or has expired since.
     pub(super) async fn kept(&self, key: &Key, number: VersionNumber) -> Result<Option<Version>> {
         match self.user.stat(key, Pick::Version(number), Recency::NEVER_BACKWARD).await {
             Err(Error::Gone(_)) => Ok(None),

@@ -1,7 +1,7 @@
 //! Unfinished multipart uploads. The ring keeps each with its parts, beside the file that it will become.
 //!
-//! So a part that was answered with 200 is as safe as any save, and an upload outlives its gateway. The
-//! object that completes it lists the parts' chunks, and no byte is sent twice.
+//! So a part that was answered with 200 is as durable as any save, and an upload outlives its gateway. The
+//! completed object refers to the parts' chunks, so no byte is sent twice.
 
 use keel_client::{Applied, Recency, Staged};
 use keel_proof::call::{Action, Effect};
@@ -68,7 +68,7 @@ impl Plan {
 }
 
 impl Part {
-    /// When the call saved its part.
+    /// The time at which the call saved its part.
     pub fn saved_at(applied: Applied) -> Result<Time> {
         let Effect::PartSaved(time) = applied.effect else { return Err(cancelled()) };
         Ok(time)
@@ -97,7 +97,8 @@ impl Bucket<'_> {
         }
     }
 
-    /// It may have ended since, which the ring finds when a part is saved.
+    /// Finds an unfinished upload. The read may be stale, but if the upload has ended, the ring refuses its next
+    /// part.
     pub async fn upload(&self, key: &Key, id: &str) -> Result<Upload> {
         let id = parse(id)?;
         let page = match self.user.parts(key, id, u16::MAX, 1, Recency::NEVER_BACKWARD).await {
@@ -108,7 +109,7 @@ impl Bucket<'_> {
         Ok(Upload { key: key.clone(), id, author: page.upload.author, plan })
     }
 
-    /// In rising order of number.
+    /// The upload's parts, in rising order of number.
     pub async fn parts(&self, Upload { key, id, .. }: &Upload) -> Result<Vec<Part>> {
         let (mut parts, mut next, mut recency) = (Vec::new(), Some(1), Recency::Fresh);
         while let Some(from) = next {
@@ -119,7 +120,7 @@ impl Bucket<'_> {
         Ok(parts)
     }
 
-    /// Run it within [`Self::once`].
+    /// Saves a part whose content is staged. Call it within [`Self::once`].
     pub async fn save_part(
         &self,
         upload: &Upload,
@@ -132,7 +133,8 @@ impl Bucket<'_> {
         Ok(self.call(&upload.key, attempt, action, Some(staged)).await?)
     }
 
-    /// The labels of the part that another attempt saved at that time. Empty if it has gone.
+    /// The labels of the part that another attempt saved at that time. They are empty if the part has been
+    /// replaced or removed.
     pub async fn labels_of_part(&self, key: &Key, id: &str, number: u16, time: Time) -> Result<Labels> {
         let page = self.user.parts(key, parse(id)?, number, 1, Recency::NEVER_BACKWARD).await?;
         let part = page.and_then(|page| page.parts.into_iter().next()).and_then(Part::of);

@@ -1,7 +1,7 @@
-//! Saving or deleting an object, if its conditions hold.
+//! Saves or deletes an object, if the request's conditions hold.
 //!
-//! The ring decides every condition. An ETag is resolved to the latest version, and the update is conditioned on
-//! that version's number. Nothing is answered without a certified outcome.
+//! The ring decides every condition. The gateway checks an ETag against the latest version, and makes the update
+//! conditional on that version's number. No write is answered without a certified outcome.
 
 use keel_client::{Applied, Error, Pick, Recency, Staged};
 use keel_proof::call::{Action, Effect};
@@ -13,7 +13,7 @@ use super::attempt::cancelled;
 use super::{Attempt, Bucket, Conditions, Labels, Object, VersionId};
 use crate::failure::{Failure, Result, fail};
 
-/// How often other writers may slip in between a read and the update that rests on it.
+/// How often a read and the update that depends on it are tried, while other writers keep changing the object.
 pub(super) const ROUNDS: usize = 16;
 
 #[derive(Clone)]
@@ -24,7 +24,7 @@ pub enum Change {
         completes: Option<UploadId>,
     },
     Delete,
-    /// Fails with `OperationAborted` if the bucket has versioning.
+    /// A delete that fails with `OperationAborted` if the bucket has versioning.
     DeleteUnversioned,
 }
 
@@ -49,7 +49,7 @@ pub(super) fn contended() -> Failure {
 }
 
 impl Bucket<'_> {
-    /// Run it within [`Self::once`].
+    /// Applies the change if the conditions hold. Call it within [`Self::once`].
     pub async fn write(
         &self,
         key: &Key,
@@ -81,7 +81,8 @@ impl Bucket<'_> {
         Err(contended())
     }
 
-    /// The labels that were saved: `own` if this attempt made the version. Empty if another did, and it has gone.
+    /// The labels of the version that was saved. They are `own` if this attempt made the version. If another
+    /// attempt did, they are read from the version, and are empty if it has gone.
     pub async fn labels_of(&self, key: &Key, written: &Written, own: Option<Labels>) -> Result<Labels> {
         if let Some(own) = own {
             return Ok(own);
@@ -89,14 +90,15 @@ impl Bucket<'_> {
         Ok(self.kept(key, written.number).await?.map(|version| Labels(version.metadata)).unwrap_or_default())
     }
 
-    /// A condition for the ring that implies these, found without the wait of a fresh read.
+    /// Tries to find a condition for the ring that implies the request's conditions, without the wait of a fresh
+    /// read.
     async fn guess(&self, key: &Key, conditions: &Conditions) -> Option<Condition> {
         if conditions.is_none() {
             Some(Condition::Always)
         } else if conditions.is_absence() {
             Some(Condition::Absent)
         } else {
-            // A failure counts only if it is fresh.
+            // This read may be stale, so a failure is ignored here. The caller then makes a fresh read.
             self.resolve(key, conditions, Recency::NEVER_BACKWARD).await.ok()
         }
     }

@@ -8,13 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use http::{HeaderValue, StatusCode};
 use s3s::HttpResponse;
 
-/// It starts at random, so that the ids of two gateways, or of two runs of one, differ.
+/// The next request id. It starts at random, so that the ids of two gateways, or of two runs of one gateway,
+/// differ.
 static NEXT_ID: LazyLock<AtomicU64> = LazyLock::new(|| {
     use std::hash::BuildHasher;
     AtomicU64::new(std::hash::RandomState::new().hash_one(()))
 });
 
-/// `resource` is the request's path, as it was sent.
+/// Adds the request id, and any elements that an error lacks. `resource` is the request's path, as it was sent.
 pub(super) fn complete(response: &mut HttpResponse, resource: &str) {
     let id = format!("{:016X}", NEXT_ID.fetch_add(1, Ordering::Relaxed));
     if response.status() == StatusCode::NOT_MODIFIED {
@@ -32,7 +33,7 @@ pub(super) fn complete(response: &mut HttpResponse, resource: &str) {
         .extend(HeaderValue::try_from(id).ok().map(|id| (s3s::header::X_AMZ_REQUEST_ID, id)));
 }
 
-/// Does nothing to a response that is no error.
+/// Adds an element to an error document. It does nothing to a response that is not an error.
 pub(super) fn add_element(response: &mut HttpResponse, name: &str, text: &str) {
     let text = text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
     if let Some(start) = document(response).as_deref().and_then(|xml| xml.strip_suffix("</Error>")) {

@@ -1,4 +1,4 @@
-//! Access keys. A profile has one, which opens the gateways that serve that profile and nothing else.
+//! S3 access keys. Each profile has one, which is valid only at gateways that serve that profile.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use keel_client::{Error, Profile};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::{S3Result, s3_error};
 
-/// Removing this file from a profile gives it a new secret at the next start.
+/// The profile's file that holds the secret. If it is removed, the profile gets a new secret at the next start.
 const SECRET: &str = "s3.secret";
 
 pub struct AccessKey {

@@ -1,6 +1,7 @@
-//! Bodies of unknown length, as from a pipe. s3s refuses a body unless the request says how long it is.
+//! Accepts bodies of unknown length, as from a pipe. s3s refuses a body unless the request says how long it is.
 //!
-//! A short body is read here, and then has a length. For a long one, s3s is given a length that it does not check.
+//! A short body is read here, so that its length is known. For a long body, s3s is given a placeholder length,
+//! which it does not check.
 
 use std::time::Duration;
 
@@ -17,16 +18,18 @@ use crate::failure::fail;
 
 const DECODED_LENGTH: HeaderName = HeaderName::from_static("x-amz-decoded-content-length");
 
-/// This much is held before the signature has been checked, so it must be small.
+/// The longest short body. It is buffered before the signature has been checked, so it must be small.
 const SHORT_BYTES: usize = 1024 * 1024;
 const SHORT_BODY_TIME: Duration = Duration::from_secs(60);
 
-/// Call it after the check that every `x-amz-` header is signed, since it may add one.
+/// Gives the request a length if it has none. This may add an `x-amz-` header, so it must come after the check
+/// that every such header is signed.
 pub(super) async fn supply(mut request: HttpRequest) -> S3Result<HttpRequest> {
     let headers = request.headers();
     let payload = headers.get(X_AMZ_CONTENT_SHA256).map_or(&b"UNSIGNED-PAYLOAD"[..], HeaderValue::as_bytes);
     if payload.starts_with(b"STREAMING-") {
-        // With no length, only the trailer shows that the body did not stop between two chunks.
+        // A chunked body with no length is accepted only with a trailer, which shows that the body did not end
+        // early.
         if !headers.contains_key(DECODED_LENGTH) && payload.ends_with(b"-TRAILER") {
             set_placeholder_length(&mut request, DECODED_LENGTH);
         }

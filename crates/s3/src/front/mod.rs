@@ -1,4 +1,4 @@
-//! The listening end: access keys, and what is refused before any operation runs.
+//! The gateway's HTTP front end: the listener, the access keys, and the checks that come before any operation.
 
 mod errors;
 mod keys;
@@ -26,7 +26,8 @@ use crate::bucket::Account;
 pub use keys::AccessKey;
 use quirks::Quirks;
 
-/// Any region in lower case is accepted. This one is suggested because, with `us-east-1`, boto3 presigns the old way.
+/// The region that the gateway suggests, though it accepts any in lower case. With `us-east-1`, boto3 would
+/// presign with Signature Version 2, which is refused.
 pub const REGION: &str = "keel";
 
 const MOST_THREADS: usize = 8;
@@ -35,11 +36,11 @@ pub struct Options {
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
     pub recency: Recency,
-    /// How long a request waits for the cluster, if not the client's usual.
+    /// How long a request waits for the cluster. `None` means the client's default.
     pub patience: Option<Duration>,
 }
 
-/// It serves, on threads of its own, until it is dropped.
+/// A running gateway. It serves on threads of its own until it is dropped.
 pub struct Gateway {
     runtime: Option<Runtime>,
     url: String,
@@ -98,12 +99,12 @@ impl Gateway {
         &self.url
     }
 
-    /// One for each profile, in their order.
+    /// The access key of each profile, in the order of the profiles.
     pub fn keys(&self) -> &[AccessKey] {
         &self.keys
     }
 
-    /// The variables that point S3 tools at this gateway, as the holder of this key.
+    /// The environment variables that point S3 tools at this gateway, with this key.
     pub fn environment(&self, key: &AccessKey) -> [(&'static str, String); 5] {
         [
             ("AWS_ENDPOINT_URL", self.url.clone()),
@@ -144,7 +145,7 @@ impl Gateway {
 }
 
 impl Drop for Gateway {
-    /// Without waiting, so that async code may drop it.
+    /// Shuts the runtime down without waiting, so that async code may drop a gateway.
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }

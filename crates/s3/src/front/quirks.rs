@@ -1,4 +1,4 @@
-//! Where tools count on S3 doing something that s3s and hyper do not.
+//! Adjusts responses where tools rely on a behaviour of S3 that s3s and hyper lack.
 
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, EXPECT, IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderValue, StatusCode};
@@ -8,7 +8,7 @@ use super::REGION;
 use super::errors::add_element;
 use crate::api::BareETag;
 
-/// What must be remembered of a request to mend its response.
+/// The facts about a request that are needed to adjust its response.
 pub(super) struct Quirks {
     expects_continue: bool,
     is_empty: bool,
@@ -34,16 +34,16 @@ impl Quirks {
         if self.expects_continue && (self.is_empty || !status.is_success()) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        // s3s does this for GET, and not for HEAD.
+        // s3s sets this status for a GET of a range, but not for a HEAD.
         if status == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
-        // This is how s3fs knows to raise FileExistsError.
+        // s3fs looks for this element to decide whether to raise `FileExistsError`.
         if status == StatusCode::PRECONDITION_FAILED && self.only_if_none_match {
             add_element(response, "Condition", "If-None-Match");
         }
         let Some(xml) = response.body().bytes() else { return };
-        // s3cmd then signs again, for this region.
+        // With this element, s3cmd signs the request again for this region.
         if status == StatusCode::BAD_REQUEST
             && String::from_utf8_lossy(&xml).contains("<Code>AuthorizationHeaderMalformed<")
         {

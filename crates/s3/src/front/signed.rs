@@ -1,8 +1,8 @@
-//! What a signature must cover, checked before s3s checks the signature itself.
+//! Checks what a signature covers, before s3s checks the signature itself.
 //!
-//! s3s 0.14 obeys `x-amz-` headers that were not signed. The holder of a presigned PUT could add
-//! `x-amz-copy-source`, and have any object copied to where they can read it. So every such header must be
-//! signed, and only Signature Version 4 gets through: no forms, and no Version 2.
+//! s3s 0.14 obeys `x-amz-` headers that were not signed. Someone with a presigned PUT could add
+//! `x-amz-copy-source`, and have any object copied to where they can read it. So every such header must be signed,
+//! and only Signature Version 4 is accepted: no form uploads, and no Version 2.
 
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, Method, Uri};
@@ -14,7 +14,8 @@ use crate::failure::fail;
 const OLD_SIGNATURE: &str =
     "use Signature Version 4 (AWS4-HMAC-SHA256); in boto3, name a region other than us-east-1";
 
-/// The signature covers this header's value whether or not it is listed, or else it only adds a check.
+/// The one `x-amz-` header that need not be listed as signed. Either the signature covers its value anyway, or the
+/// header only adds a check.
 const PAYLOAD_HASH: &str = "x-amz-content-sha256";
 
 const LENGTHS: [&str; 2] = ["content-length", "x-amz-decoded-content-length"];
@@ -31,9 +32,9 @@ pub(super) fn check(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result
     if lists.is_empty() {
         fail!(AccessDenied, "the request is not signed");
     }
-    // However many lists a request has, and whichever s3s believes, the header is in it.
+    // A request may have several lists of signed headers. A header must be in all of them, whichever s3s uses.
     let is_signed = |name| lists.iter().all(|list| list.split(';').any(|signed| signed == name));
-    // The gateway makes up a length for a request that has none, and a signed length of 0 would match that.
+    // The gateway adds a length of 0 to a request that has none, which would match a signed length of 0.
     let is_listed = |name| lists.iter().any(|list| list.split(';').any(|it| it.eq_ignore_ascii_case(name)));
     if let Some(name) = LENGTHS.into_iter().find(|name| is_listed(name) && !headers.contains_key(*name)) {
         fail!(AccessDenied, "the header {name} is signed, but was not sent");

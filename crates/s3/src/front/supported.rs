@@ -1,5 +1,5 @@
-//! What would be wrong to ignore is refused: a condition that an operation does not check, and a feature
-//! that Keel lacks. An operation that `api` leaves out is refused by s3s.
+//! Refuses what would be wrong to ignore: a condition that an operation does not check, and a feature that Keel
+//! lacks. s3s itself refuses the operations that `api` does not implement.
 
 use s3s::S3Result;
 use s3s::access::{S3Access, S3AccessContext};
@@ -8,7 +8,7 @@ use s3s::validation::NameValidation;
 use crate::checksum::Algorithm;
 use crate::failure::fail;
 
-/// The starts of the names of headers that ask for what Keel lacks.
+/// The prefixes of the headers that ask for features which Keel lacks.
 const LACKING: [&str; 9] = [
     "x-amz-server-side-encryption",
     "x-amz-copy-source-server-side-encryption",
@@ -74,7 +74,8 @@ fn is_supported(operation: &str, name: &str, value: &str) -> bool {
     }
 }
 
-/// A project that `keel` made may have a name that S3 would refuse. `CreateBucket` applies S3's rules to a new name.
+/// Accepts any project's name as a bucket's, since `keel` may have made a name that S3 would refuse.
+/// `CreateBucket` applies S3's rules to a new name.
 pub(super) struct ProjectNames;
 
 impl NameValidation for ProjectNames {

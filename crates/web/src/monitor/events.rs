@@ -1,4 +1,4 @@
-//! What changed between two snapshots, in sentences.
+//! Describes in sentences what changed between two snapshots.
 
 use std::collections::BTreeMap;
 

@@ -21,15 +21,15 @@ use tokio::time::{sleep, timeout};
 pub use events::Event;
 pub use snapshot::{Health, Member, Snapshot};
 
-/// The least pause between two rounds of questions or of tests.
+/// The shortest pause between two surveys of the servers, or between two test requests.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// A large cluster is asked less often: 1,000 servers every 20 s.
+/// A large cluster is surveyed less often: 1,000 servers every 20 s.
 const PAUSE_PER_SERVER: Duration = Duration::from_millis(20);
 
 const LAYOUT_PAUSE: Duration = Duration::from_secs(20);
 
-/// How far back the plots go, and how long the monitor goes on after the last look.
+/// How far back the plots go, and how long the monitor keeps running after the page was last requested.
 pub const WINDOW: Duration = Duration::from_secs(600);
 
 /// A test that takes longer than this has failed.
@@ -52,12 +52,13 @@ pub struct Monitor {
 #[derive(Clone, Default)]
 pub struct Report {
     pub snapshot: Option<Arc<Snapshot>>,
-    /// Newest first.
+    /// The latest changes, newest first.
     pub events: VecDeque<Event>,
-    /// In milliseconds, for a test request to this site's own ring and for a fresh read of the catalog.
+    /// The waits of a test request to this site's own ring, in milliseconds. `read_waits` has those of a fresh
+    /// read of the catalog.
     pub save_waits: Series,
     pub read_waits: Series,
-    /// In requests a second, by the members' word.
+    /// The requests a second in all rings, as the members report them.
     pub total_load: Series,
     pub busiest_ring_load: Series,
 }
@@ -84,7 +85,7 @@ impl Monitor {
         }
     }
 
-    /// Wakes the monitor, or keeps it awake.
+    /// Returns the latest report. The call also starts the monitor, or keeps it running.
     pub async fn report(&self) -> Report {
         self.looked_at.notify_one();
         let mut reports = self.report.subscribe();
@@ -98,7 +99,7 @@ impl Monitor {
         directory.rings_for(site, directory.usual_faults(site)).first().copied().unwrap_or(RingId::CATALOG)
     }
 
-    /// Never returns.
+    /// Runs the monitor whenever the page is being viewed. It never returns.
     pub async fn run(&self) {
         loop {
             self.looked_at.notified().await;
@@ -133,13 +134,14 @@ impl Monitor {
 
     async fn follow_layout(&self) {
         loop {
-            // While the catalog is down, the last layout will do.
+            // While the catalog is down, the last layout stays in use.
             _ = self.user.client().refresh_layout().await;
             sleep(LAYOUT_PAUSE).await;
         }
     }
 
-    /// An empty list of appointments changes nothing, but is ordered, synced and certified as a save is.
+    /// Times a test update. An empty list of appointments changes nothing, but is ordered, synced and certified as
+    /// a save is.
     async fn time_saves(&self) {
         loop {
             let key = self.user.client().directory().rings[&self.home_ring()].range.start.clone();
@@ -159,7 +161,7 @@ impl Monitor {
         }
     }
 
-    /// Gives each of this site's secondaries the chance to be caught lying. A client keeps to one secondary for the
+    /// Reads from this site's secondaries, to catch any that lies. A client always uses one secondary for the
     /// catalog, which it draws at random, so each check is made by a new client.
     async fn spot_check(&self) {
         let (own, verifier) = (self.user.client(), Verifier::default());
@@ -194,7 +196,7 @@ impl Report {
     }
 }
 
-/// Any key will do, since its absence is proved too.
+/// The key that test reads ask for. Any key will do, since an absent key gets a proof too.
 fn test_key() -> Key {
     Key::new(ProjectId::CATALOG, "test")
 }

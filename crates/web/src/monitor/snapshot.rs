@@ -17,12 +17,12 @@ pub struct Snapshot {
     pub time: Time,
     pub directory: Arc<Directory>,
     pub status: Status,
-    /// In the order of `status.rings`.
+    /// The state of each ring, in the order of `status.rings`.
     pub rings: Vec<RingState>,
     pub servers: BTreeMap<ServerId, ServerState>,
     /// The members and joiners that are copying, catching up or checking their content.
     pub repairs: Vec<Progress>,
-    /// Verified.
+    /// The evidence against members, which has been verified.
     pub evidence_files: Vec<EvidenceFile>,
 }
 
@@ -40,13 +40,14 @@ pub struct Member {
 
 pub struct ServerState {
     pub health: Health,
-    /// How far the oldest head that it says it serves is behind that ring's newest certificate.
+    /// How far the server's stalest ring is behind that ring's newest certificate, going by the headers that the
+    /// server says it serves.
     pub lag: Option<Duration>,
-    /// The answers to this program that failed verification.
+    /// How many of the server's answers to this program failed verification.
     pub false_answers: u64,
 }
 
-/// From best to worst.
+/// A server's state, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Sound,

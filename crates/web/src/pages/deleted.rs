@@ -19,7 +19,7 @@ pub async fn deleted(target: Target, Query(start): Query<Start>) -> Result<Marku
         user.deleted_files(&target.key, &start.from, target.account.recency),
         target.right()
     )?;
-    // A folder comes back with its files, so its marker is not worth a line.
+    // A folder's marker is not listed, since restoring any of its files brings the folder back.
     page.files.retain(|file| !file.path.ends_with('/'));
     let people = People::of(user, page.files.iter().map(|file| file.delete.author)).await;
 

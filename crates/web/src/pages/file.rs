@@ -87,7 +87,8 @@ pub async fn file(target: Target, Query(view): Query<View>) -> Result<Markup> {
     Ok(project_page(&target, Tab::Files, main))
 }
 
-/// `latest` is the version that a restore would follow, or `None` if the user may not write.
+/// The list of versions. `latest` is the version that a restore would replace, or `None` if the user may not
+/// write.
 fn history_card(
     target: &Target,
     history: &[Version],
@@ -131,7 +132,7 @@ fn history_card(
     }
 }
 
-/// The rest of the page is worth showing even if the bytes cannot be had.
+/// A preview of the version. An error is shown in its place, since the rest of the page is still useful.
 async fn preview(target: &Target, version: &Version) -> Markup {
     let Some(content) = version.content else {
         return html! {
@@ -167,7 +168,7 @@ async fn preview(target: &Target, version: &Version) -> Markup {
     }
 }
 
-/// `None` if the file does not start as UTF-8 text.
+/// The start of the file as text. `None` if that is not UTF-8 text.
 async fn text_at_start(target: &Target, content: Content) -> Result<Option<String>, Error> {
     let bytes = target.user().fetch(&target.key, content, 0..TEXT_PREVIEW_BYTES).await?;
     let text = match str::from_utf8(&bytes) {

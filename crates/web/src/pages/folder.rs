@@ -32,7 +32,7 @@ pub async fn folder(target: Target, Query(start): Query<Start>) -> Result<Markup
     for item in &page.items {
         match item {
             Listed::Folder { path } => folders.push(path.as_str()),
-            // The folder's own marker.
+            // The empty file that marks this folder is not listed.
             Listed::File { path, version } if path == target.path() && version.size() == 0 => {}
             Listed::File { path, version } => files.push((path.as_str(), version)),
         }
@@ -57,7 +57,7 @@ pub async fn folder(target: Target, Query(start): Query<Start>) -> Result<Markup
                 }
             }
             (verified(user, "This listing", &page))
-            // The script saves over no file that is newer than this.
+            // The time of this listing. The script does not overwrite a file that is newer.
             data #listed value=(page.certificate.header.time.0) {}
         }
     };
@@ -106,7 +106,7 @@ fn table(target: &Target, folders: &[&str], files: &[(&str, &Version)], people: 
     }
 }
 
-/// The script drives `#uploads`, and copies `#upload-row` for each file.
+/// The buttons that add to the folder. The script drives `#uploads`, and copies `#upload-row` for each file.
 fn tools(target: &Target) -> Markup {
     let (links, folder) = (target.links(), target.path());
     html! {

@@ -126,7 +126,7 @@ pub fn sign_in(complaint: Option<&str>) -> Markup {
     document("Sign in", html! {}, main)
 }
 
-/// The script shows `#failure` in place, when it was the script that asked.
+/// An error page. If the script made the request, it shows only the text of `#failure`.
 pub fn failure(heading: &str, detail: &str) -> Markup {
     let main = html! {
         div.card.alone {

@@ -47,7 +47,7 @@ impl People {
     }
 }
 
-/// The start of the key is always shown, since two people may have the same name.
+/// Shows a person's name with the start of their key, since two people may have the same name.
 pub fn person(who: &Identity, me: PublicKey) -> Markup {
     html! {
         @match &who.kind {
@@ -65,7 +65,8 @@ pub fn person(who: &Identity, me: PublicKey) -> Markup {
     }
 }
 
-/// A name that someone else chose. Its invisible characters are spelt out, and it cannot reorder the text around it.
+/// Shows a name that someone else chose. Its invisible characters are spelt out, and it cannot reorder the text
+/// around it.
 pub fn name(text: &str) -> Markup {
     html! {
         bdi {
@@ -81,7 +82,7 @@ pub fn name_of(path: &str) -> &str {
     path.strip_suffix('/').unwrap_or(path).rsplit('/').next().unwrap_or_default()
 }
 
-/// In UTC, until the script has turned it into the reader's own time.
+/// Shows a time in UTC, which the script then turns into the reader's local time.
 pub fn time(time: Time) -> Markup {
     let text = words::date(time);
     html! {
@@ -106,7 +107,7 @@ pub fn signers<T>(user: &User, evidence: &Certified<T>) -> Vec<String> {
     words::signers(&user.client().directory(), evidence).iter().map(|site| printable(site)).collect()
 }
 
-/// A line that says who vouches for the page.
+/// A line that says which sites signed what the page shows.
 pub fn verified<T>(user: &User, what: &str, evidence: &Certified<T>) -> Markup {
     html! {
         p.verified {

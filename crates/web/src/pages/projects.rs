@@ -19,10 +19,10 @@ use crate::account::Account;
 use crate::failure::Result;
 use crate::links::with;
 
-/// Only a project's own ring knows who may use it, so each project on a page costs a read.
+/// The most projects on a page. Only a project's own ring knows who may use it, so each project costs a read.
 const PAGE_PROJECTS: usize = 60;
 
-/// One ring that is down must not hold up the list.
+/// How long each read may take, so that one ring that is down does not hold up the list.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
@@ -43,7 +43,7 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
     let (client, links) = (account.user.client(), account.links());
     let (mut all, is_current) = list(&account).await?;
     all.retain(|project| project.name.contains(&search.name.trim().to_lowercase()));
-    // Those that the user created or has opened before come first.
+    // The projects that the user created or has opened before come first.
     all.sort_by_key(|it| it.owner != account.user.key() && client.known_project(&it.name).is_none());
     let shown = Vec::from_iter(all.iter().skip(search.skip).take(PAGE_PROJECTS));
     let accesses = join_all(shown.iter().map(|project| access(&account, project))).await;
@@ -97,8 +97,8 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
     Ok(page(&account, Section::Projects, "Projects", main))
 }
 
-/// All projects, and whether the list is as recent as was wanted. Projects work while the catalog has no quorum, so any
-/// copy of the catalog is better than no page.
+/// All projects, and whether the list is as recent as was wanted. Projects still work while the catalog has no
+/// quorum, so a stale list is shown rather than an error.
 async fn list(account: &Account) -> Result<(Vec<Project>, bool), Error> {
     let client = account.user.client();
     match timeout(PATIENCE, client.projects(account.recency)).await {

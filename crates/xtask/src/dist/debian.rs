@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use super::{GLIBC, VERSION, copy_tree, output, write, write_program};
 use crate::{root, run};
 
-/// The unit that `keel admin init` writes for a server that has no package.
+/// The systemd unit that `keel admin init` writes. The package's unit is made from the same template.
 const SERVER_UNIT: &str = include_str!("../../../cli/src/commands/admin/keel.service");
 
 pub fn pack(tree: &Path, work: &Path, out: &Path) -> Result<()> {

@@ -60,7 +60,7 @@ pub fn make() -> Result<()> {
     Ok(())
 }
 
-/// Zig's linker can link against an older C library than the one that this machine has.
+/// Builds the binary with Zig's linker, which can link against an older C library than this machine's.
 fn build(tools: &Path, target: &Path) -> Result<PathBuf> {
     let triple = format!("{ARCH}-unknown-linux-gnu");
     let mut cargo = Command::new(tools.join("cargo-zigbuild"));

@@ -17,14 +17,15 @@ use scratch::Scratch;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Mutant {
-    /// Under `crates/`.
+    /// The file to patch, relative to `crates/`.
     file: String,
     find: String,
     put: String,
     caught_by: Test,
 }
 
-/// Written as `crate/target/name`, where the target is `lib`, or one under the crate's `tests/`.
+/// A test's name, written as `crate/target/name`. The target is `lib`, `bin`, or a test program under the crate's
+/// `tests/`.
 #[derive(Deserialize)]
 #[serde(try_from = "String")]
 struct Test {
@@ -47,11 +48,12 @@ fn all() -> anyhow::Result<BTreeMap<String, Mutant>> {
     toml::from_str(include_str!("../../mutants.toml")).context("cannot read mutants.toml")
 }
 
+/// Plants each mutant whose name contains one of `names`, and fails if any survives its test.
 pub fn try_all(names: &[String]) -> anyhow::Result<()> {
     let wanted = |name: &str| names.is_empty() || names.iter().any(|part| name.contains(part));
     let mut mutants = Vec::from_iter(all()?.into_iter().filter(|(name, _)| wanted(name)));
     ensure!(!mutants.is_empty(), "no mutant has such a name; see crates/xtask/mutants.toml");
-    // One crate at a time, so that little has to be built again.
+    // Sorting by file keeps each crate's mutants together, so that little has to be built again.
     mutants.sort_by_key(|(_, mutant)| mutant.file.clone());
 
     let (began, scratch) = (Instant::now(), Scratch::refresh()?);

@@ -1,4 +1,4 @@
-//! A patch finds its place whatever the spacing, so that reformatting does not break it.
+//! Applies a patch while ignoring whitespace, so that reformatting the code does not break the patch.
 
 use anyhow::bail;
 

@@ -15,7 +15,7 @@ const COPIED: [&str; 8] = [".cargo", "Cargo.lock", "Cargo.toml", "crates", "depl
 pub struct Scratch(PathBuf);
 
 impl Scratch {
-    /// Also takes out any patch that an interrupted run left behind.
+    /// Brings the copy up to date. That also removes any patch that an interrupted run left behind.
     pub fn refresh() -> anyhow::Result<Self> {
         let copy = root().join("target/mutants");
         fs::create_dir_all(&copy)?;
@@ -25,6 +25,7 @@ impl Scratch {
         Ok(Self(copy))
     }
 
+    /// Plants the mutant, calls `run`, and restores the file.
     pub fn with<T>(&self, mutant: &Mutant, run: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
         let file = self.0.join("crates").join(&mutant.file);
         let sound = fs::read_to_string(&file)?;
@@ -34,7 +35,8 @@ impl Scratch {
         result
     }
 
-    /// A test that does not build or does not exist is an error, and has caught nothing.
+    /// Runs one test. A test that does not build or does not exist is an error, so that it is not counted as a
+    /// catch.
     pub fn passes(&self, Test { package, target, name }: &Test) -> anyhow::Result<bool> {
         let output = cargo_command()
             .current_dir(&self.0)
@@ -59,7 +61,8 @@ impl Scratch {
     }
 }
 
-/// Leaves alone the files that are the same already, since cargo goes by their times.
+/// Makes `to` a copy of `from`. Files that are already equal are not written, since cargo rebuilds by modification
+/// time.
 fn mirror(from: &Path, to: &Path) -> io::Result<()> {
     if !from.is_dir() {
         let bytes = fs::read(from)?;

@@ -33,7 +33,7 @@ impl Behaviour for Lie {
         let (tag, query, span) = match &mut message {
             Message::Reads(ToReads::Read(read)) => {
                 let question = (read.tag, read.query.clone(), read.span);
-                // A whole answer can be forged in more ways.
+                // An answer that is not abridged can be forged in more ways.
                 if ctx.rng.one_in(2) {
                     read.held = Held::default();
                 }
@@ -79,8 +79,8 @@ impl Behaviour for Lie {
     }
 }
 
-/// Changes the query, so that the honest machine proves something true but beside the point: that another name is
-/// absent, or a page that begins too late.
+/// Changes the query, so that the honest machine proves something true but irrelevant: that another name is
+/// absent, or a page that begins too late. Returns false for a query that it cannot change.
 fn ask_something_else(query: &mut Query) -> bool {
     match query {
         Query::Latest(key) | Query::Version(key, _) => key.path.insert(0, '~'),

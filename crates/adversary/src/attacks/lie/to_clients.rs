@@ -1,7 +1,7 @@
-//! False answers.
+//! False answers to clients.
 //!
-//! Besides damaging a true answer, the liar invents a whole state in which the answer is another, and proves
-//! it from that. The proof and the content then agree with each other, and only the certificate is wrong.
+//! Besides corrupting a true answer, the liar invents a whole state that gives another answer, and makes a proof
+//! from that state. The proof and the content then agree with each other, and only the certificate is wrong.
 
 use std::sync::Arc;
 
@@ -52,7 +52,7 @@ pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply
             }
         }
         (Reply::Vote { view, header, batch_signature, proof }, _) => {
-            // A real vote, for a header in which the request met a conflict.
+            // The liar signs a valid vote for a header in whose state the request met a conflict.
             let Some((root, forged)) = question.and_then(|question| {
                 prove_in_invented_state(&header.range, &question.query, refusal(&question.query))
             }) else {
@@ -95,12 +95,12 @@ fn corrupt_proof(ctx: &mut Ctx, Proof(nodes): &mut Proof) {
     }
 }
 
-/// Changes the header's root, and vouches for it as well as one server can.
+/// Changes the root in a certificate's header, and may put this server's own signature in place of the votes.
 pub(super) fn forge_certificate(ctx: &mut Ctx, certificate: &mut Certificate, root: Option<Hash>) {
     let quorum_cert = Arc::make_mut(&mut certificate.0);
     quorum_cert.header.root = root.unwrap_or_else(|| ctx.rng.hash());
     if ctx.rng.one_in(4) {
-        // Believed, it would make a reader refuse every true answer from then on.
+        // A reader that believed this height would refuse every true answer from then on.
         quorum_cert.header.height.0 = u64::MAX;
     }
     let me = ctx.observer.me();
@@ -162,7 +162,7 @@ fn invent(ctx: &mut Ctx, question: &Question, answer: &mut Answer, slice: &mut O
     Some(())
 }
 
-/// That the update met a conflict, or that there is nothing to be found.
+/// A state in which the update met a conflict, or in which the query finds nothing.
 fn refusal(query: &Query) -> InventedState {
     match query {
         Query::Outcome(request) => {
@@ -172,7 +172,7 @@ fn refusal(query: &Query) -> InventedState {
     }
 }
 
-/// The root of a state that holds just this story, and its proof for the query.
+/// Builds the invented state, and returns its root and its proof for the query.
 fn prove_in_invented_state(
     range: &KeyRange,
     query: &Query,

@@ -11,7 +11,7 @@ use maud::{Markup, html};
 
 use crate::monitor::{Health, Member, Snapshot};
 
-/// A site's box, in the picture's own units.
+/// The width and height of a site's box, in the picture's own units.
 const BOX: (f64, f64) = (140.0, 74.0);
 
 /// A box shows this many of its servers, the worst first.
@@ -32,7 +32,7 @@ pub fn map(snapshot: &Snapshot, chosen: RingId) -> Markup {
     let leader = members.iter().find(|member| member.leads);
     let (width, height, centres) = lay_out(directory.sites.keys().copied().collect());
     let member_at = |site: &Site| members.iter().find(|member| member.site == site.id);
-    // From the leader, bent towards the middle.
+    // Each curve starts at the leader, and bends towards the middle.
     let curve_to = |member: &Member| {
         let ((x1, y1), (x2, y2)) = (centres.get(&leader?.site)?, centres.get(&member.site)?);
         Some(format!("M{x1} {y1}Q{} {} {x2} {y2}", width / 2.0, height / 2.0))
@@ -61,7 +61,8 @@ pub fn map(snapshot: &Snapshot, chosen: RingId) -> Markup {
     }
 }
 
-/// Places the sites around an ellipse that grows with their number. Gives its width, its height, and the centres.
+/// Places the sites around an ellipse that grows with their number. Returns its width, its height, and the sites'
+/// centres.
 fn lay_out(sites: Vec<SiteId>) -> (f64, f64, BTreeMap<SiteId, (f64, f64)>) {
     let scale = sites.len().max(8) as f64 / 8.0;
     let radius = (240.0 * scale, 162.0 * scale);
@@ -152,7 +153,7 @@ impl Mark {
         }
     }
 
-    /// About 18 units across, and centred on the origin.
+    /// The mark's shape, which is about 18 units across and centred on the origin.
     pub fn shape(self) -> Markup {
         html! {
             g.shape.(class(self.health)) {

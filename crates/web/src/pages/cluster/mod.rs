@@ -1,6 +1,6 @@
 //! The cluster's page. The script fetches it again every two seconds, and swaps in the parts marked `data-live`.
 //!
-//! As in `keel status`, a star marks what is only a server's own word.
+//! As in `keel status`, a star marks a figure that a server reports and that cannot be verified.
 
 mod findings;
 mod map;

@@ -8,7 +8,7 @@ use maud::{Markup, html};
 
 use crate::monitor::Series;
 
-/// The side of the SVG's square of coordinates.
+/// The width and height of the SVG's coordinate space.
 const SIDE: f64 = 1000.0;
 
 struct Axes {
@@ -68,7 +68,7 @@ impl Axes {
         (SIDE * (1.0 - self.now.since(time).div_duration_f64(self.span))).round()
     }
 
-    /// A failed test leaves a gap.
+    /// The SVG path of a series. A failed test leaves a gap.
     fn line(&self, series: &Series) -> String {
         let (mut path, mut command) = (String::new(), 'M');
         for (time, value) in &series.0 {
@@ -81,7 +81,7 @@ impl Axes {
     }
 }
 
-/// The next of 2, 4, 6, 8, 10, 20, 40 and so on, so that half of it is a round number too.
+/// Rounds up to the next of 2, 4, 6, 8, 10, 20, 40 and so on, so that half of the result is a round number too.
 fn round_up(value: f64) -> f64 {
     let step = 2.0 * 10_f64.powf(value.max(1.0).log10().floor());
     (value.max(1.0) / step).ceil() * step

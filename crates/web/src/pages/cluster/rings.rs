@@ -10,7 +10,7 @@ use super::map::Mark;
 use crate::links::Links;
 use crate::monitor::{Member, Snapshot};
 
-/// Of more rings than this, only those that have used up most of their tolerance are shown.
+/// The most rings in the table. If there are more, those that can lose the fewest further members are shown.
 const ROWS: usize = 100;
 
 pub fn rings(snapshot: &Snapshot, chosen: RingId, links: Links) -> Markup {
