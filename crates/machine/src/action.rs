@@ -1,7 +1,7 @@
 //! What a machine asks its driver to do. Actions are started in order, and the machine never blocks on one.
 
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
+use keel_proof::{Blob, EpochChain, Hash, KeyRange, RingId, SecretKey, ServerId, Time};
 use keel_wire::Message;
 
 use crate::{Event, Job, Lease, Lookup, Notice, Peer, Snapshot};
@@ -66,6 +66,9 @@ pub enum Write {
     Discard(ChunkId, Time),
     /// Puts a chunk in the cache, from which it may be evicted. The sender of the action has checked the hash.
     Cache(ChunkId, Blob),
+    /// A copy of a state of this epoch chain begins, and counts on the nodes that it finds on the disk. From now on no node is
+    /// freed because the ring was abandoned, or because a state that a recovery has dropped lacks it.
+    BeginCopy(EpochChain),
     /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.
     Nodes(RingId, Vec<(Hash, Blob)>),
     /// For a ring that this server has left. Releases the ring's pins, and deletes its checkpoint and all its nodes

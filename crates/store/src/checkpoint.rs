@@ -162,7 +162,7 @@ impl Checkpointer {
         for (ring, written) in std::mem::take(&mut self.written) {
             if let Some(header) = self.latest.get(&ring).filter(|_| !self.inherited_nodes.may_need(ring)) {
                 let collector = self.collectors.entry(ring).or_default().clone();
-                collections.push(Collection { collector, ring, root: header.root, written });
+                collections.push(Collection { collector, ring, header: header.clone(), written });
             }
         }
         // If the collecting thread has stopped, it has reported why.

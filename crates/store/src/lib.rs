@@ -182,14 +182,8 @@ impl Store {
                 }
                 return;
             }
-            Write::Pin(ring, time, pinned) => {
-                // A state transfer begins with a pin, and relies on the nodes that it finds here. So they must not
-                // be deleted.
-                if part == Part::Reads {
-                    self.shared.nodes.keep(*ring);
-                }
-                return kept.with_pins(|pins| pins.pin(*ring, *time, pinned));
-            }
+            Write::BeginCopy(epoch_chain) => return self.shared.nodes.begin_copy(epoch_chain),
+            Write::Pin(ring, time, pinned) => return kept.with_pins(|pins| pins.pin(*ring, *time, pinned)),
             Write::Unpin(ring, before) => return kept.with_pins(|pins| pins.release(*ring, *before)),
             Write::Abandon(ring) => {
                 self.shared.nodes.leave(*ring);

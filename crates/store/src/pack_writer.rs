@@ -131,7 +131,7 @@ impl PackWriter {
             }
             Write::Chunk(id, bytes) => self.packer.append(id, &bytes)?,
             Write::Lease(id, _) | Write::Adopt(id) => self.packer.adopt(id)?,
-            Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) => {}
+            Write::Pin(..) | Write::Unpin(..) | Write::Discard(..) | Write::BeginCopy(_) => {}
             Write::Abandon(ring) => self.checkpoints.push(Chore::Abandon(ring)),
             Write::Scrubbed(note) => {
                 let mut batch = self.shared.index.batch();

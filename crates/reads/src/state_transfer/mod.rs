@@ -233,6 +233,7 @@ impl Transfer {
                     self.base = None;
                 }
                 (self.floor, self.epoch_chain) = (progress(header), snapshot.epoch_chain.clone());
+                ctx.out.push(Action::Write(Write::BeginCopy(self.epoch_chain.clone())));
                 if self.refill.is_some() {
                     // ⚠ Pin the content. The garbage collector knows only our older state, which refers to none of
                     // the content that is about to arrive.

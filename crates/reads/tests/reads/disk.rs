@@ -41,7 +41,7 @@ impl MemoryDisk {
                     map.insert(Arc::new(node));
                 }
             }
-            Write::Pin(..) | Write::Adopt(_) => {}
+            Write::Pin(..) | Write::Adopt(_) | Write::BeginCopy(_) => {}
             other => panic!("the tree has no business with {other:?}"),
         }
     }

@@ -166,6 +166,7 @@ impl SimulatedDisk {
                 contents.cache.truncate(CACHED_CHUNKS - 1);
                 contents.cache.push_front((*id, bytes.clone()));
             }
+            Write::BeginCopy(_) => {}
             Write::Scrubbed(note) => contents.scrubbed = Some(note.clone()),
             Write::Abandon(ring) => {
                 contents.nodes.retain(|(of, _), _| of != ring);

@@ -11,7 +11,8 @@
 //!
 //! ⚠ A node that is younger than the root may belong to a later state, or to a state transfer that is under way. So
 //! a segment that has such a node is not retired. An older node that the root does not use is never used again,
-//! unless a recovery goes back to an earlier state.
+//! unless a recovery goes back to an earlier state. So nothing is deleted for a checkpoint that a recovery has
+//! dropped: see `Nodes::delete_segments`.
 
 use std::collections::VecDeque;
 use std::io;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keel_proof::map::{self, MissingNode, Node, NodeSource};
-use keel_proof::{Hash, RingId};
+use keel_proof::{Hash, Header, RingId};
 use parking_lot::Mutex;
 
 use super::archive::{Archive, LEAST_SEGMENT_BYTES, Segment};
@@ -47,11 +48,11 @@ const STRETCH_BYTES: u32 = 256 << 10;
 #[derive(Clone, Default)]
 pub struct Collector(Arc<Mutex<Progress>>);
 
-/// One step of a collector, to be run once the checkpoint with this root is durable.
+/// One step of a collector, to be run once the checkpoint with this header is durable.
 pub struct Collection {
     pub collector: Collector,
     pub ring: RingId,
-    pub root: Hash,
+    pub header: Header,
     /// The size of the checkpoint's new nodes.
     pub written: usize,
 }
@@ -94,7 +95,7 @@ impl Collection {
         if progress.is_cancelled {
             Ok(())
         } else {
-            progress.step(nodes, (self.ring, self.root), self.written, grace)
+            progress.step(nodes, (self.ring, &self.header), self.written, grace)
         }
     }
 }
@@ -103,11 +104,11 @@ impl Progress {
     fn step(
         &mut self,
         nodes: &Nodes,
-        (ring, root): (RingId, Hash),
+        (ring, header): (RingId, &Header),
         written: usize,
         grace: Duration,
     ) -> io::Result<()> {
-        let archive = &*nodes.archive(ring);
+        let (archive, root) = (&*nodes.archive(ring), header.root);
         self.checkpoints += 1;
         if self.is_due(archive, root) {
             self.round = (root, self.checkpoints);
@@ -130,17 +131,11 @@ impl Progress {
             let is_crowded = archive.retired_bytes() > (archive.bytes() / 4).max(GRACE_BYTES);
             (since.elapsed() >= grace || is_crowded) && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
         };
-        let mut deleted = Vec::new();
-        while let Some((number, ..)) = self.retired.pop_front_if(is_spent) {
-            deleted.extend(archive.delete(number)?);
-        }
-        // ⚠ Evict the deleted nodes. A reader of an older state may have cached them again, and a state transfer
-        // assumes that any node it can read is stored.
-        if !deleted.is_empty() {
-            deleted.sort_unstable();
-            nodes.evict(ring, |node| deleted.binary_search(&Tag::of(&node.hash())).is_ok());
-        }
-        Ok(())
+        nodes.delete_segments(
+            ring,
+            header,
+            std::iter::from_fn(|| Some(self.retired.pop_front_if(is_spent)?.0)),
+        )
     }
 
     fn is_due(&self, archive: &Archive, root: Hash) -> bool {

@@ -12,13 +12,14 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use keel_proof::map::{MissingNode, Node, NodeSource};
-use keel_proof::{Blob, Hash, RingId};
+use keel_proof::{Blob, EpochChain, Hash, Header, RingId};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
 use crate::device::{self, Device};
 use crate::page_cache::PageCache;
 use archive::{Archive, Files};
+use segment::Tag;
 
 pub use collector::{Collection, Collector};
 
@@ -49,6 +50,8 @@ pub struct Nodes {
     /// another may start to copy it again, before the first part's pack writer has reached the deletion.
     left: Mutex<HashSet<RingId>>,
     deleting: Mutex<()>,
+    /// The epoch chain of each ring's latest copy, which tells whether a recovery has dropped a checkpoint.
+    copied: Mutex<HashMap<RingId, EpochChain>>,
 }
 
 #[derive(Clone)]
@@ -87,8 +90,8 @@ impl Nodes {
         options.weight_capacity(memory_bytes).estimated_items_capacity((memory_bytes >> 11) as usize);
         let options = options.hot_allocation(crate::HOT_SHARE).build().expect("both capacities are given");
         let decoded = Cache::with_options(options, BySize, Default::default(), Default::default());
-        let (queued, ancestors, left, deleting) = Default::default();
-        Ok(Self { folder, files, archives, decoded, queued, ancestors, left, deleting })
+        let (queued, ancestors, left, deleting, copied) = Default::default();
+        Ok(Self { folder, files, archives, decoded, queued, ancestors, left, deleting, copied })
     }
 
     pub fn source(self: &Arc<Self>, ring: RingId) -> Arc<dyn NodeSource> {
@@ -158,6 +161,36 @@ impl Nodes {
         if was_left {
             drop(self.deleting.lock());
         }
+    }
+
+    /// See [`keel_machine::Write::BeginCopy`]. It waits for the collector only while that deletes segments.
+    pub fn begin_copy(&self, epoch_chain: &EpochChain) {
+        self.keep(epoch_chain.ring());
+        self.copied.lock().insert(epoch_chain.ring(), epoch_chain.clone());
+    }
+
+    /// Deletes segments that the state at `header` does not need, unless a copy knows that a recovery has dropped that state.
+    /// The copy may count on any node in them, and its checkpoint will reinstate them.
+    fn delete_segments(
+        &self,
+        ring: RingId,
+        header: &Header,
+        numbers: impl Iterator<Item = u32>,
+    ) -> io::Result<()> {
+        let copied = self.copied.lock();
+        if copied.get(&ring).is_some_and(|epoch_chain| epoch_chain.has_lost(header.epoch, header.height)) {
+            return Ok(());
+        }
+        let mut deleted = Vec::new();
+        for number in numbers {
+            deleted.extend(self.archive(ring).delete(number)?);
+        }
+        // ⚠ A reader of an older state may have cached them again, and a copy takes any node that it can read for stored.
+        if !deleted.is_empty() {
+            deleted.sort_unstable();
+            self.evict(ring, |node| deleted.binary_search(&Tag::of(&node.hash())).is_ok());
+        }
+        Ok(())
     }
 
     pub fn is_left(&self, ring: RingId) -> bool {

@@ -130,6 +130,29 @@ fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
 }
 
 #[test]
+fn a_state_that_a_recovery_dropped_frees_no_node_under_a_copy() {
+    let server = server_with(Duration::ZERO);
+    let running = server.start();
+    let kept = saved(&State::empty(running.store.disk().nodes(RING)), 0..4 * FILES);
+    let last = server.certify(1, &kept);
+    running.checkpoint(last.clone());
+    let lost = saved(&kept, 0..4 * FILES);
+    running.checkpoint(server.certify(100, &lost));
+    wait_for_the_collector(&running);
+
+    // The copy finds every node on the disk, and so fetches none. Meanwhile the dropped state is checkpointed again.
+    let (epoch_chain, root) = (server.recover(&last), kept.root());
+    running.store.write(Part::Reads, Write::BeginCopy(epoch_chain.clone()));
+    assert!(size_of_state(&running, root).is_some());
+    (0..3).for_each(|_| running.checkpoint(server.certify(100, &lost)));
+    wait_for_the_collector(&running);
+    let copied = State::stored(root, running.store.disk().nodes(RING));
+    running.checkpoint(certify(epoch_chain, 2, &copied, None));
+    drop((running, kept, last, lost, copied));
+    assert!(size_of_state(&server.start(), root).is_some());
+}
+
+#[test]
 fn a_ring_that_is_joined_again_at_once_is_not_deleted_for_having_been_left() {
     // The ring's lane may get to the leaving in the middle of the copy, or after it.
     for is_copied in [false, true] {
