@@ -340,18 +340,18 @@ fn relays_that_are_slow_but_never_silent_are_gone_round() {
     assert_eq!(sim.check(), Ok(()));
 }
 
-/// Puts 2 MB of chunks on every member. They make up a well-formed file that mentions 37,000 chunks.
-fn upload_a_repetitive_file(sim: &mut Sim) -> Content {
-    let mut chunks = Vec::from_iter((0..192).map(|seed| Chunk::new(noise(seed, 32))));
+/// Puts a well-formed file on every member: `width` indexes, which each mention the same `width` chunks.
+fn upload_a_repetitive_file(sim: &mut Sim, width: u64) -> Content {
+    let mut chunks = Vec::from_iter((0..width as usize).map(|seed| Chunk::new(noise(seed, 32))));
     let (mut pieces, mut parts) =
         (Vec::from_iter(chunks.iter().map(|chunk| (chunk.hash, 32u64))), Vec::new());
-    for _ in 0..192 {
+    for _ in 0..width {
         pieces.rotate_left(1);
         chunks.push(Chunk::new(encode(&pieces).into()));
-        parts.push((chunks[chunks.len() - 1].hash, 192 * 32u64));
+        parts.push((chunks[chunks.len() - 1].hash, width * 32));
     }
     let root = Chunk::new(encode(&parts).into());
-    let content = Content { size: 192 * 192 * 32, root: root.hash, depth: 2 };
+    let content = Content { size: width * width * 32, root: root.hash, depth: 2 };
     let delegation =
         Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
     let uploader =
@@ -368,7 +368,7 @@ fn upload_a_repetitive_file(sim: &mut Sim) -> Content {
 #[test]
 fn a_repetitive_file_under_many_names_delays_neither_backfill_nor_reconciliation() {
     let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });
-    let (content, left_out) = (upload_a_repetitive_file(&mut sim), ServerId(3));
+    let (content, left_out) = (upload_a_repetitive_file(&mut sim, 192), ServerId(3));
     for name in 0..40 {
         let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
         let call = sim.ask(USER, Ask::Administer(sim.file(&format!("copy {name}")), op));
@@ -383,6 +383,24 @@ fn a_repetitive_file_under_many_names_delays_neither_backfill_nor_reconciliation
 
     sim.drop_chunks(left_out);
     assert!(sim.run_until(secs(35), |sim| sim.holds_all(left_out)), "reconciliation is held up");
+}
+
+/// The fill works on 128 saves at a time, so these would take all its places for over 20 s.
+#[test]
+fn a_repetitive_file_under_more_names_than_the_fill_has_places_does_not_delay_it() {
+    let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });
+    let (content, left_out) = (upload_a_repetitive_file(&mut sim, 96), ServerId(3));
+    let begin_save = |name| {
+        let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+        sim.ask(USER, Ask::Administer(sim.file(&format!("copy {name}")), op))
+    };
+    Vec::from_iter((0..140).map(begin_save)).into_iter().for_each(|call| saved(&mut sim, call));
+    // The other members would relay the upload, so the member hears nothing of it from them either.
+    sim.lose(move |_, to, message| to == Node::Server(left_out) && matches!(message, Message::Chunks(_)));
+    save(&mut sim, &noise(1000, MANY_CHUNKS));
+    assert!(!sim.holds_all(left_out));
+    sim.reconnect();
+    assert!(sim.run_until(secs(8), |sim| sim.holds_all(left_out)), "the fill is held up");
 }
 
 #[test]

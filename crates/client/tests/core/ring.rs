@@ -154,18 +154,23 @@ impl Ring {
 
     /// Gives the ring that splits off, and begins with this path.
     pub fn split(&mut self, at: &str) -> Self {
+        self.split_and_certify(at).0
+    }
+
+    /// Also gives the last header of the undivided ring.
+    pub fn split_and_certify(&mut self, at: &str) -> (Self, Moment) {
         let Committee { cluster, ring, epoch, range, .. } = (**self.epoch_chain.committee()).clone();
         let split = Command::Split(Split { ring, range, at: Some(self.key(at)), expires: START });
         let (founding_summary, order) = (
             self.directory.founding.founding_summary(),
             Order::new(cluster, split).signed_by(&secret("admin", 0)),
         );
-        self.apply(
+        let last = self.apply(
             &secret("identity", 10),
             "",
             Op::Split(Box::new(ProvenOrder::new(founding_summary, Vec::new(), order))),
         );
-        Self { epoch_chain: self.epoch_chain.child_rings(epoch).next().unwrap(), ..self.fork() }
+        (Self { epoch_chain: self.epoch_chain.child_rings(epoch).next().unwrap(), ..self.fork() }, last)
     }
 
     /// Ends the epoch, and certifies the first header of the next.

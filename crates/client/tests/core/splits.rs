@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keel_client::core::{Done, Floor, Output};
+use keel_client::core::{Done, Floor, Operation, Output};
 use keel_client::{Error, Recency};
 use keel_proof::catalog::{Announcement, Record};
 use keel_proof::*;
@@ -80,4 +80,30 @@ fn a_user_is_told_in_the_child_ring_of_what_its_parent_lost() {
     let (server, read) = stage.read(&ring, PLAIN);
     stage.reply(server, honest(&kept, &read, b"one"));
     assert!(matches!(stage.result(), Some(Err(Error::Rewound { .. }))));
+}
+
+/// The user's floor in the lower half is no higher than the split, so only the header's range gives the answer away.
+#[test]
+fn a_listing_from_before_a_split_is_refused_once_the_upper_half_is_known() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    ring.save("a", b"one");
+    let (mut child_ring, undivided) = ring.split_and_certify("a");
+    stage.core.cluster_view().follow(ring.epoch_chain.ring(), &epoch_changes(&ring)).unwrap();
+    let newer = child_ring.save("a", b"two");
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&newer, &read, b"two"));
+    assert!(matches!(stage.result(), Some(Ok(_))));
+
+    let query =
+        Query::List { prefix: ring.key(""), from: String::new(), delimiter: None, deleted: false, limit: 9 };
+    stage.start(Operation::Read { query, span: None, recency: PLAIN });
+    let (server, read) = stage.asked();
+    stage
+        .reply(server, Reply::Answer { answer: undivided.answer(&read.query), freshness: None, slice: None });
+    assert!(stage.result().is_none(), "it lists the first version of the file");
+    let (server, read) = stage.asked();
+    let answer = ring.certify(START, None).answer(&read.query);
+    stage.reply(server, Reply::Answer { answer, freshness: None, slice: None });
+    assert!(matches!(stage.result(), Some(Ok(_))));
 }

@@ -363,3 +363,32 @@ fn the_followers_of_an_idle_ring_ask_seldom_and_still_leave_a_parent_that_hides_
     world.run(ms(2500));
     assert!(world.is_current(child));
 }
+
+/// The follower's first two candidates are at its own site, a millisecond away.
+#[test]
+fn a_follower_that_leaves_two_parents_in_a_row_asks_the_third_at_once() {
+    let mut world = World::new(2);
+    let follower = world.ranked(HOME)[1];
+    heat(&mut world, &[follower]);
+    world.run_busy(ms(3000));
+    world.meddler = Box::new(move |_, to, message| {
+        if let Some(push @ ToMirror::Push(_)) = between_mirrors(message).filter(|_| to == follower) {
+            *push = ToMirror::Farewell;
+        }
+        Some(ms(0))
+    });
+    let asked = |world: &World| {
+        let is_ask = |sent: &ToMirror| matches!(sent, ToMirror::Follow { mend: true, .. });
+        let asks = world.traffic().filter(|(from, _, sent)| *from == follower && is_ask(sent));
+        BTreeSet::from_iter(asks.map(|(_, to, _)| to)).len()
+    };
+    world.sent.clear();
+    world.save("file", b"new");
+    for _ in 0..1000 {
+        if asked(&world) == 0 {
+            world.run(ms(1));
+        }
+    }
+    world.run(ms(20));
+    assert_eq!(asked(&world), 2);
+}
