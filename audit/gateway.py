@@ -68,12 +68,14 @@ class Gateway:
 
         self.s3.meta.events.register("before-sign.s3", redirect)
 
-    def after_attempt(self, attempts, **_):
+    def after_attempt(self, attempts, caught_exception, **_):
         """To lose a reply, it has the SDK try again after a pause, in which others may write.
 
-        The SDK's own pauses add up to 0.75 s at most, so it could spend all its attempts on one restart.
+        The SDK's own pauses add up to 0.75 s at most, so it could spend all its attempts on one restart. An attempt that
+        was answered does not wait: the call would be recorded as ending later, and the checker would allow it more orders.
         """
-        self.serving.wait(RESTART_S)
+        if caught_exception:
+            self.serving.wait(RESTART_S)
         self.call.attempts = attempts
         return 0.5 if attempts == 1 and getattr(self.call, "loses_reply", False) else None
 
