@@ -106,6 +106,20 @@ impl<'a> Planner<'a> {
         next_members.truncate(next_members.len().saturating_sub(1) / 3 * 3 + 1);
     }
 
+    /// Brings the ring back to its surveyed size. A seat that no other server can take goes back to its
+    /// former member. Returns those former members.
+    pub fn restore(&mut self, ring: RingId) -> Vec<ServerId> {
+        let mut former = next_members_of(&self.survey.rings[&ring]);
+        let size = former.len();
+        while self.rings[&ring].len() < size && self.fill(ring, None).is_some() {}
+        let next_members = self.rings.entry(ring).or_default();
+        former.retain(|gone| next_members.iter().all(|next_member| next_member.site != gone.site));
+        former.sort_by_key(|gone| self.barred.contains(&gone.server));
+        former.truncate(size - next_members.len());
+        next_members.extend(&former);
+        former.iter().map(|next_member| next_member.server).collect()
+    }
+
     /// Adds the best server from a site where the ring has no member. Within a site, a server that is already
     /// copying the ring is preferred.
     fn fill(&mut self, ring: RingId, wanted: Option<SiteId>) -> Option<()> {

@@ -11,6 +11,9 @@
 //!
 //! Rule F4: an epoch must have one successor, or clients would part ways for good. So a recovery that was signed
 //! before is used again, and one that goes on from a handover skips the epoch that the handover named.
+//!
+//! Rule F5: if the header is a split, someone may be in both halves already. So the first order only completes that split,
+//! and each half is then recovered as a ring that has certified nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,7 +47,23 @@ pub struct Recovery {
     pub keyless: Vec<ServerId>,
     /// The servers that are copying the ring's data to join it, which a handover may have named as members.
     pub joiners: Vec<ServerId>,
+    /// The missing members that keep their seats, because nobody can take them and the ring is not to shrink.
+    pub absentees: Vec<ServerId>,
     pub next: Committee,
+}
+
+/// The header that a fenced epoch ends in.
+struct Chosen {
+    last: Header,
+    /// The committees that the header names, if it is a handover of that epoch.
+    successors: Vec<Committee>,
+}
+
+/// What became of a fenced epoch.
+enum Ended {
+    Recovered(Box<Header>, Goal),
+    /// Both halves are still to be recovered.
+    Split(Vec<Recovery>),
 }
 
 impl Recovery {
@@ -118,33 +137,64 @@ impl<L: Transport> Operator<L> {
         old.servers()
             .filter(|server| !survivors.contains(server) && !keyless.contains(server))
             .for_each(|gone| planner.unseat(ring, gone));
-        // With too few sites left, the ring goes on with a smaller f.
+        // With too few sites left, the ring goes on with a smaller f. But a ring in which a quorum answers may only be
+        // stalled, and if it is not, a smaller ring could not withstand the liars that stopped it.
+        let is_present = |server: &ServerId| !lost.contains(server) && !silent.contains(server);
+        let may_shrink = old.servers().filter(is_present).count() < old.quorum();
+        let absentees = if may_shrink { Vec::new() } else { planner.restore(ring) };
         planner.grow(ring, old.members.len());
-        let members = planner
-            .next_members(ring)
-            .into_iter()
-            .map(|it| it.voting_with(survey.voting[&it.server].of(ring)));
-        let next = Committee {
+        let members =
+            planner.next_members(ring).into_iter().map(|next_member| match old.member(next_member.server) {
+                Ok(member) if absentees.contains(&next_member.server) => *member,
+                _ => next_member.voting_with(survey.voting[&next_member.server].of(ring)),
+            });
+        let mut next = Committee {
             members: members.collect(),
             appointment: self.directory.appointment().or(old.appointment),
             ..old.successor(View(0))
         };
         next.check_shape().map_err(|_| Error::TooFewSites(ring))?;
+        next.first_view = first_view(found, &survivors, &next);
         let is_joining = |server: &ServerId| {
             old.member(*server).is_err() && !lost.contains(server) && !found.is(*server, Activity::Retired)
         };
         let joiners = found.seats.keys().copied().filter(is_joining).collect();
-        Ok(Recovery { found: found.clone(), survivors, keyless, joiners, next })
+        Ok(Recovery { found: found.clone(), survivors, keyless, joiners, absentees, next })
     }
 
     /// Runs until the rings save again and their new members hold all their content. One ring's failure does
-    /// not hold up the others. Gives the header that each goes on from.
+    /// not hold up the others. Gives the header that each goes on from, twice for a ring that was found to be splitting.
     pub async fn recover(
         &self,
         authority: &dyn Authority,
         plans: &[Recovery],
         progress: impl FnMut(&[Progress]),
     ) -> Result<Vec<Result<Header, Error>>, Error> {
+        let (mut plans, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
+        while !plans.is_empty() {
+            for ended in self.end_epochs(authority, &std::mem::take(&mut plans)).await? {
+                match ended {
+                    Ok(Ended::Recovered(header, goal)) => {
+                        results.push(Ok(*header));
+                        goals.push(goal);
+                    }
+                    Ok(Ended::Split(halves)) => plans.extend(halves),
+                    Err(error) => results.push(Err(error)),
+                }
+            }
+        }
+        if !goals.is_empty() {
+            self.see_through(&goals, progress).await?;
+        }
+        Ok(results)
+    }
+
+    /// Steps 1 to 4, for all the rings at once, so that the administrators sign only twice.
+    async fn end_epochs(
+        &self,
+        authority: &dyn Authority,
+        plans: &[Recovery],
+    ) -> Result<Vec<Result<Ended, Error>>, Error> {
         let fence =
             |plan: &Recovery| Command::Fence { ring: plan.next.ring, epoch: plan.found.committee().epoch };
         let fences = self.proven_orders(authority, plans.iter().map(fence))?;
@@ -159,25 +209,20 @@ impl<L: Transport> Operator<L> {
             chosen.flat_map(|(plan, last)| last.iter().flat_map(|it| commands(plan, it))).collect();
         signed.extend(self.proven_orders(authority, commands)?);
 
-        let begin = async |(plan, header): (&Recovery, Result<Header, Error>)| {
+        let end = async |(plan, header): (&Recovery, Result<Chosen, Error>)| {
             header?;
-            self.begin_epoch(plan, epoch_changes_for(plan, &signed)).await
+            let mut proven_orders = epoch_changes_for(plan, &signed);
+            if EpochChange::Recovery(Box::new(proven_orders[0].clone())).child_ring().is_some() {
+                self.complete_split(plan, proven_orders.remove(0)).await
+            } else {
+                self.begin_epoch(plan, proven_orders).await
+            }
         };
-        let (mut results, mut goals) = (Vec::new(), Vec::new());
-        for begun in join_all(plans.iter().zip(headers).map(begin)).await {
-            results.push(begun.map(|(header, goal)| {
-                goals.push(goal);
-                header
-            }));
-        }
-        if !goals.is_empty() {
-            self.see_through(&goals, progress).await?;
-        }
-        Ok(results)
+        Ok(join_all(plans.iter().zip(headers).map(end)).await)
     }
 
     /// Steps 1 to 3.
-    async fn choose_header(&self, plan: &Recovery, proven_order: ProvenOrder) -> Result<Header, Error> {
+    async fn choose_header(&self, plan: &Recovery, proven_order: ProvenOrder) -> Result<Chosen, Error> {
         let (Recovery { found, survivors, .. }, holders) = (plan, &plan.holders());
         let committee @ &Committee { ring, epoch, .. } = found.committee();
         let mut instruction =
@@ -192,29 +237,64 @@ impl<L: Transport> Operator<L> {
         let what = "to be fenced (name with --lost any that is faulty)";
         let fenced = self.insist(found, holders, &instruction, what, is_fenced, suffice).await?;
 
-        let Some(highest) = highest_kept(&fenced, holders) else { return Ok(self.start_of_epoch(found)) };
+        let Some(highest) = highest_kept(&fenced, holders) else {
+            return Ok(Chosen { last: self.start_of_epoch(found), successors: Vec::new() });
+        };
         // Rule F2. Someone may hold this handover's certificate, so no quorum of the next epoch may be left to vote.
         if highest.header.handover.is_some() {
             let everyone = [&holders[..], &plan.joiners].concat();
             self.insist(found, &everyone, &instruction, what, is_fenced, |done| done == everyone).await?;
         }
         instruction.prepared = Some(Arc::clone(&highest));
+        let are_named = |successors: &[Committee]| {
+            highest.header.handover
+                == (!successors.is_empty()).then(|| Header::digest_of_successors(successors))
+        };
         let holds = |now: &RingSurvey, server| {
             highest_kept(now, &[server]).is_some_and(|kept| kept.position() >= highest.position())
+                && (highest.header.handover.is_none() || are_named(&now.seats[&server].successors))
         };
         let sources = self.directory.server_names(holders.iter().copied().filter(|it| holds(&fenced, *it)));
         let what = format!("to fetch the highest head from {sources} (name with --lost any that is faulty)");
         let needed = holders.len().min(committee.faults() + 1);
-        self.insist(found, holders, &instruction, &what, holds, |done| done.len() >= needed).await?;
-        Ok(highest.header.clone())
+        let held =
+            self.insist(found, holders, &instruction, &what, holds, |done| done.len() >= needed).await?;
+        let successors = held.seats.into_values().map(|seat| seat.successors).find(|it| are_named(it));
+        Ok(Chosen { last: highest.header.clone(), successors: successors.unwrap_or_default() })
+    }
+
+    /// Rule F5. Gives a plan for each half, with the members that were planned for the whole.
+    async fn complete_split(&self, plan: &Recovery, proven_order: ProvenOrder) -> Result<Ended, Error> {
+        let (Recovery { found, next, .. }, holders) = (plan, plan.holders());
+        let child_ring = next.ring.child_ring(&next.range);
+        let instruction = Instruction {
+            ring: next.ring,
+            proven_order,
+            epoch_changes: found.epoch_changes(),
+            prepared: None,
+        };
+        let follows =
+            |now: &RingSurvey, server| now.seats.get(&server).is_some_and(|seat| seat.epoch >= next.epoch);
+        let what = "to complete a split (name with --lost any that is faulty)";
+        self.insist(found, &holders, &instruction, what, follows, |done| done == holders).await?;
+        let mut survey = self.survey().await;
+        let half = |ring| {
+            let found = survey.rings.remove(&ring).filter(|it| it.committee().epoch == next.epoch);
+            let found =
+                found.ok_or_else(|| Error::Stuck { ring, what: "its members to report a split".into() })?;
+            let (members, appointment) = (next.members.clone(), next.appointment);
+            let next = Committee { members, appointment, ..found.committee().successor(next.first_view) };
+            Ok(Recovery { found, next, ..plan.clone() })
+        };
+        [next.ring, child_ring].into_iter().map(half).collect::<Result<_, _>>().map(Ended::Split)
     }
 
     async fn begin_epoch(
         &self,
         plan: &Recovery,
         mut proven_orders: Vec<ProvenOrder>,
-    ) -> Result<(Header, Goal), Error> {
-        let Recovery { found, survivors, .. } = plan;
+    ) -> Result<Ended, Error> {
+        let Recovery { found, survivors, absentees, .. } = plan;
         let proven_order = proven_orders.pop().expect("it has been signed");
         let Command::Recover { last, next } = proven_order.order.command.clone() else {
             unreachable!("it is a recovery")
@@ -232,9 +312,10 @@ impl<L: Transport> Operator<L> {
         };
         let suffice = |entered: &[ServerId]| entered.len() >= next.quorum();
         self.insist(found, &told, &instruction, "to enter the new epoch", follows, suffice).await?;
-        let joiners = next.servers().filter(|server| !survivors.contains(server)).collect();
+        let joiners =
+            next.servers().filter(|it| !survivors.contains(it) && !absentees.contains(it)).collect();
         let means = Means::Recovery(next.epoch);
-        Ok((*last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means }))
+        Ok(Ended::Recovered(last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means }))
     }
 
     /// Repeats an instruction until enough of the servers report what `wanted` looks for.
@@ -282,11 +363,27 @@ impl<L: Transport> Operator<L> {
     }
 }
 
+/// The view of the survivor that is nearest to the home, since a new member must first copy the ring. If a quorum
+/// survives and still saved nothing, the leader that most of the survivors follow is passed over.
+fn first_view(found: &RingSurvey, survivors: &[ServerId], next: &Committee) -> View {
+    let old = found.committee();
+    let followers = |leader: &ServerId| {
+        survivors.iter().filter(|it| old.leader(found.seats[it].view).server == *leader).count()
+    };
+    let failed = old.servers().max_by_key(followers).filter(|_| survivors.len() >= old.quorum());
+    let first = next.servers().position(|server| survivors.contains(&server) && Some(server) != failed);
+    View(first.unwrap_or(0) as u64)
+}
+
 /// The orders that take a ring from its fenced epoch to its next members.
 ///
 /// If `last` is a handover, someone may hold its certificate, and so be in the next epoch already. That epoch
 /// then goes to members who do not exist, and a second order, which both sides can follow, ends it.
-fn commands(plan: &Recovery, last: &Header) -> Vec<Command> {
+/// A split is only completed.
+fn commands(plan: &Recovery, Chosen { last, successors }: &Chosen) -> Vec<Command> {
+    if let [lower, _] = &successors[..] {
+        return vec![Command::Recover { last: Box::new(last.clone()), next: Box::new(lower.clone()) }];
+    }
     let mut epochs = vec![Committee { recovered_from: Some(last.hash()), ..plan.next.clone() }];
     if last.handover.is_some() && last.epoch == plan.found.committee().epoch {
         epochs.push(Committee { epoch: plan.next.epoch.next(), ..epochs[0].clone() });

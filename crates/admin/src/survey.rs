@@ -40,6 +40,7 @@ pub struct Seat {
     /// The server's held lock (rule F3), if that is of the ring's newest epoch.
     pub kept: Option<Verified<Arc<QuorumCert>>>,
     /// This field and those below are the server's own claims.
+    pub successors: Vec<Committee>,
     pub voting: PublicKey,
     pub epoch: Epoch,
     pub view: View,
@@ -270,6 +271,7 @@ impl Seat {
         Self {
             certificate: report.certificate.clone().and_then(certificate),
             kept: report.kept.clone().and_then(|kept| verifier.quorum(epoch_chain.committee(), kept).ok()),
+            successors: report.successors.clone(),
             voting: report.voting,
             epoch: Epoch(report.epoch_changes.len() as u64),
             view: report.view,

@@ -21,13 +21,11 @@ impl Fences {
         self.0.is_empty()
     }
 
-    /// Whether the epoch chain's newest epoch began with a handover from an epoch in which this server was fenced.
+    /// Whether the epoch chain's newest epoch began with a handover from an epoch in which this server was fenced. The
+    /// handover may be certified, or a split that the administrators have completed (rule F5).
     pub fn carry_into(&self, epoch_chain: &EpochChain) -> bool {
-        match epoch_chain.since(Epoch(0)).last() {
-            Some(EpochChange::Handover { certificate, .. }) => {
-                self.0.contains(&(certificate.header.ring, certificate.header.epoch))
-            }
-            _ => false,
-        }
+        let ended = epoch_chain.since(Epoch(0)).last().map(EpochChange::last_header);
+        epoch_chain.committee().recovered_from.is_none()
+            && ended.is_some_and(|header| self.0.contains(&(header.ring, header.epoch)))
     }
 }

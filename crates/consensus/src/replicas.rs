@@ -109,6 +109,9 @@ impl Replicas {
                         self.0.insert(replica.ring(), replica);
                     }
                     ChildStart::EpochChain { .. } => {}
+                    ChildStart::Blocks(ring, full_blocks) => {
+                        self.visit(ring, |replica| replica.inherit_blocks(full_blocks))
+                    }
                     ChildStart::State(snapshot) => {
                         if self
                             .get_mut(snapshot.ring())

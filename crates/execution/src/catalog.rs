@@ -120,7 +120,7 @@ impl Execution {
             if let Some(next) = next.map_err(|_| Refusal::Invalid)? {
                 // Announce the child ring too, so that a reader who sees the range shrink can find the rest of it.
                 if let Some(committee) = epoch_change.child_ring() {
-                    child_rings.push(Announcement { committee: committee.clone(), cuts: known.cuts.clone() });
+                    child_rings.push(Announcement { committee, cuts: known.cuts.clone() });
                 }
                 known.committee = next.into_inner();
                 known.cuts.extend(epoch_change.cut());

@@ -10,7 +10,7 @@ use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
-use keel_proof::{Hash, Op, Setting, encode};
+use keel_proof::{Hash, Op, Phase, Setting, encode};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
@@ -431,4 +431,31 @@ fn a_member_that_has_not_seen_the_parent_split_keeps_what_the_child_ring_saves()
     write(&mut sim, "t", "upper");
     assert!(sim.run_until(JOB, |sim| holds(sim, 2, "upper")));
     keeps_for(&mut sim, secs(120), 2, &["upper"]);
+}
+
+/// The next epoch's first view is that of the handover's proposal, so its leader is the one that was deposed meanwhile.
+#[test]
+fn a_leader_that_was_deposed_during_a_handover_does_not_keep_the_next_epoch() {
+    let mut sim = cluster(1, []);
+    let (deposed, mut handover) = (sim.leader(RING), None);
+    sim.lose(move |_, _, message| match message {
+        Message::Consensus(ToConsensus::Member {
+            message: ToMember::Propose { view, full_block }, ..
+        }) if full_block.block.header.handover.is_some() => {
+            handover.get_or_insert(full_block.block.header.vote_target(*view));
+            false
+        }
+        Message::Consensus(ToConsensus::Member { message: ToMember::Vote(vote), .. }) => {
+            vote.phase == Phase::Commit && Some(vote.vote_target) == handover
+        }
+        _ => false,
+    });
+    begin_split(&mut sim, RING, Some("m"));
+    assert!(sim.run_until(JOB, |sim| sim.rings().len() == 3));
+    assert!(sim.rare.contains_key(&RareEvent::DeposedLeader));
+    sim.run_for(Duration::from_millis(500));
+    let halves = Vec::from_iter(sim.rings().into_iter().filter(|ring| *ring != RingId::CATALOG));
+    assert!(halves.into_iter().all(|ring| sim.leader(ring) != deposed));
+    FILES.iter().for_each(|path| _ = save(&mut sim, 1, path, 100));
+    audit(&mut sim, 0);
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
-    Certificate, Epoch, EpochChange, Evidence, Height, OfferedKey, ProvenOrder, PublicKey, QuorumCert,
-    RingId, ServerId, Time, View, VotingKeys,
+    Certificate, Committee, Epoch, EpochChange, Evidence, Height, OfferedKey, ProvenOrder, PublicKey,
+    QuorumCert, RingId, ServerId, Time, View, VotingKeys,
 };
 
 /// An order of the administrators for one ring, with what the server may need to learn before it can obey.
@@ -52,6 +52,8 @@ pub struct SeatReport {
     /// The server's held lock: the highest prepared header of this epoch that it also holds. A recovery chooses
     /// among these (rule F3).
     pub kept: Option<Arc<QuorumCert>>,
+    /// The committees that `kept` names, if it is a handover. The header has only their hash.
+    pub successors: Vec<Committee>,
     pub evidence: Vec<Evidence>,
     pub view: View,
     pub activity: Activity,

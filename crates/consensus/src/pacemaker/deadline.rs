@@ -144,6 +144,10 @@ impl Clocks {
         }
     }
 
+    pub fn look_now(&mut self, now: Instant) {
+        self.next_look = Some(now);
+    }
+
     pub fn on_caught_up(&mut self, now: Instant) {
         self.restarted = now + START_GRACE;
     }
@@ -250,7 +254,9 @@ impl Pacemaker {
                 ctx.effects.push(Effect::Rare(grievance));
             }
             self.complain(ctx, self.next_good_view(ctx));
-        } else if let Some(view) = self.view_for_strays(ctx).into_iter().chain(self.home_view(ctx)).min() {
+        } else if let Some(view) =
+            [self.view_for_strays(ctx), self.home_view(ctx), self.carried_view].into_iter().flatten().min()
+        {
             self.complain(ctx, view);
         }
     }

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use keel_machine::flow::BanList;
 use keel_machine::{Context, Instant, RareEvent};
-use keel_proof::{Committee, Height, RequestKey, ServerId, View};
+use keel_proof::{Committee, Epoch, Height, RequestKey, ServerId, View};
 use keel_wire::consensus::Progress;
 
 use self::deadline::Clocks;
@@ -61,6 +61,8 @@ pub(crate) struct Pacemaker {
     /// The leaders that were replaced, and should be skipped for a while. The list is our own opinion, and only
     /// affects which view we ask for. So members need not agree on it, and it outlives the epoch.
     deposed: BanList,
+    /// The view to ask for at the start of an epoch whose first leader was replaced during the handover.
+    carried_view: Option<View>,
     leader_resigned: bool,
     /// Whether the present leader has proposed an invalid block.
     leader_cheated: bool,
@@ -119,6 +121,7 @@ impl Pacemaker {
             rate: Rate::default(),
             view_sync: ViewSync::default(),
             deposed: BanList::default(),
+            carried_view: None,
             leader_resigned: false,
             leader_cheated: false,
         }
@@ -139,6 +142,7 @@ impl Pacemaker {
         }
         self.view = committee.first_view;
         self.committee = committee;
+        self.carried_view = None;
         self.leader_resigned = false;
         self.view_sync.on_epoch();
         // The epoch may begin under a leader that was deposed. That leader must not get the extra grace that was
@@ -149,6 +153,7 @@ impl Pacemaker {
     /// Sets the view that the vote log held at a restart.
     pub fn on_restored(&mut self, view: View, is_changing_view: bool) {
         self.view = view;
+        self.carried_view = None;
         self.is_changing_view = is_changing_view;
     }
 
@@ -165,6 +170,7 @@ impl Pacemaker {
         }
         self.judge_outgoing_leader(ctx, view);
         self.view = view;
+        self.carried_view = None;
         self.is_changing_view = true;
         // The new leader's link may be narrower, so the guaranteed shares start small.
         self.rate = Rate::default();
@@ -179,8 +185,9 @@ impl Pacemaker {
         self.clocks.forget_requests();
     }
 
-    /// Called when blocks of this total weight have become final.
-    pub fn on_finalized(&mut self, now: Instant, weight: usize) {
+    /// Called when blocks of this total weight have become final. The last of them is of `epoch`.
+    pub fn on_finalized(&mut self, now: Instant, epoch: Epoch, weight: usize) {
+        self.carried_view.take_if(|_| epoch == self.committee.epoch);
         self.clocks.on_finalized(now);
         self.rate.add(now, weight);
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use keel_machine::RareEvent;
+use keel_machine::{Instant, RareEvent};
 use keel_proof::{ServerId, View};
 
 use super::{Ctx, Effect, Pacemaker};
@@ -49,7 +49,19 @@ impl Pacemaker {
         if !is_fit || !is_settled || self.is_barred(ctx, home) {
             return None;
         }
-        self.coming_views().find(|view| self.committee.leader(*view).server == home)
+        self.next_view_of(home)
+    }
+
+    /// `None` if this server leads now, or is no member.
+    fn next_view_of(&self, server: ServerId) -> Option<View> {
+        self.coming_views().find(|view| self.committee.leader(*view).server == server)
+    }
+
+    /// An epoch's first view is fixed when its handover is proposed. If the handover was certified under another `leader`,
+    /// the members ask for that leader at once, and do not wait for the first to fail again.
+    pub fn on_handover_certified_under(&mut self, now: Instant, leader: ServerId) {
+        self.carried_view = self.next_view_of(leader);
+        self.clocks.look_now(now);
     }
 
     /// Whether this server should be skipped as leader: it was deposed lately, or is proven to have lied.

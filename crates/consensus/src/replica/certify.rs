@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Part, RareEvent};
 use keel_proof::{
-    Answer, Block, Certificate, EpochChange, Header, Height, Invalid, Proof, Query, RequestKey, Time,
+    Answer, Block, Certificate, Epoch, EpochChange, Header, Height, Invalid, Proof, Query, RequestKey, Time,
     Verified,
 };
 use keel_wire::consensus::Vote;
@@ -88,7 +88,7 @@ impl Replica {
     pub(super) fn moved_on(&mut self, ctx: &mut Ctx, weight: usize) {
         let height = self.chain.height();
         self.pbft.on_finalized(height);
-        self.pacemaker.on_finalized(ctx.instant(), weight);
+        self.pacemaker.on_finalized(ctx.instant(), self.chain.last().header.epoch, weight);
         self.on_proposals_certified(ctx, height);
     }
 
@@ -173,6 +173,15 @@ impl Replica {
         }
     }
 
+    /// For an epoch that has just begun.
+    pub(super) fn carry_leader_over(&mut self, ctx: &Ctx) {
+        if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(Epoch(0)).last()
+            && let Some(ended) = self.epoch_chain.committee_at(certificate.header.epoch)
+        {
+            self.pacemaker.on_handover_certified_under(ctx.instant(), ended.leader(certificate.view).server);
+        }
+    }
+
     /// Enters the newest epoch that these epoch changes prove.
     pub(super) fn follow(&mut self, ctx: &mut Ctx, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
         let old = self.pbft.committee().epoch;
@@ -189,9 +198,11 @@ impl Replica {
         self.lead = None;
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), Tip::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
+        self.carry_leader_over(ctx);
         let early = std::mem::take(&mut self.early);
         if committee.range != ended.range {
             self.announce_child_rings(old);
+            self.bequeath_uncertified_splits(ctx);
             self.send_on_the_disowned(ctx);
         }
         if let Some(cut) = last.cut() {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 use keel_machine::{Action, Peer, Pinned, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Blob, Block, Entry, Hash, Invalid};
+use keel_proof::{Blob, Block, Entry, Hash, Invalid, RingId};
 use keel_wire::consensus::FullBlock;
 
 use super::{Output, Replica, rules};
@@ -159,7 +159,7 @@ impl Replica {
         vouched: bool,
     ) {
         let FullBlock { block, contents } = full_block;
-        pin(ctx, &block, &executed);
+        pin(ctx, self.ring(), &block, &executed);
         self.prefetch_upkeep(ctx, &executed);
         for (index, chunk, _) in saved_inline(&block, &executed) {
             ctx.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
@@ -203,10 +203,11 @@ pub(super) fn saved_inline<'a>(
 }
 
 /// ⚠ Before the content is written: the disk may have the same bytes already, on their way to being collected.
-pub(super) fn pin(ctx: &mut Ctx, block: &Block, executed: &Executed) {
+/// The `ring` is the replica's, which may be executing a block of its parent.
+pub(super) fn pin(ctx: &mut Ctx, ring: RingId, block: &Block, executed: &Executed) {
     let chunks: Vec<_> = saved_inline(block, executed).map(|(_, chunk, _)| chunk).collect();
     if !chunks.is_empty() {
-        ctx.out.push(Action::Write(Write::Pin(block.header.ring, block.header.time, Pinned::Chunks(chunks))));
+        ctx.out.push(Action::Write(Write::Pin(ring, block.header.time, Pinned::Chunks(chunks))));
     }
 }
 

@@ -112,12 +112,14 @@ impl Replica {
             Activity::Rejoining
         };
         let keys = &ctx.batch_signer.keys;
+        let kept = self.pbft.held_lock().and_then(|kept| self.chain.executed(&kept.header.hash()));
         SeatReport {
             ring: self.ring(),
             voting: keys.key_in(self.ring()).unwrap_or(keys.offer(self.ring())).public(),
             epoch_changes: self.epoch_chain.since(Epoch(0)).to_vec(),
             certificate: self.chain.certificate().cloned().map(Verified::into_inner),
             kept: self.pbft.held_lock().cloned().map(Verified::into_inner),
+            successors: kept.map_or(Vec::new(), |kept| kept.successors.clone()),
             evidence: self.evidence.values().cloned().map(Verified::into_inner).collect(),
             view: self.pbft.view(),
             activity,

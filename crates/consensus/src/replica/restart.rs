@@ -135,6 +135,7 @@ impl Replica {
                 ReplicaRecord::Joining(proven_order) => self.membership.joining = Some(*proven_order),
             }
         }
+        self.bequeath_uncertified_splits(ctx);
         let epoch = self.pbft.committee().epoch;
         assert!(
             promised.is_none_or(|promise| promise.epoch <= epoch),
@@ -159,7 +160,7 @@ impl Replica {
             && let Ok(executed) = rules.replay(&parent.header, &parent.state, &block)
             && saved_inline(&block, &executed).all(|(_, chunk, _)| ctx.context.disk.keeps(&chunk))
         {
-            pin(ctx, &block, &executed);
+            pin(ctx, self.ring(), &block, &executed);
             let tip = Tip { height: block.header.height, hash };
             self.chain.hold(hash, Held::new(block, executed, None));
             self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));

@@ -9,13 +9,16 @@
 //!   the depot knows its versions.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 
 use keel_machine::{Action, Pinned, RareEvent, Snapshot, Write};
 use keel_proof::{Epoch, EpochChain, EpochChange, RingId, Time};
+use keel_wire::consensus::FullBlock;
 use keel_wire::reply::{Declined, Reply};
 
 use super::Replica;
 use crate::blocks::block_tree::Held;
+use crate::blocks::orphans::Origin;
 use crate::ctx::Ctx;
 use crate::pool::waiters::Waiter;
 
@@ -27,6 +30,8 @@ pub(crate) enum ChildStart {
         in_touch: bool,
     },
     State(Snapshot),
+    /// For rule F5: those that lead from that state to a split which has no certificate.
+    Blocks(RingId, Vec<FullBlock>),
 }
 
 impl Replica {
@@ -52,6 +57,30 @@ impl Replica {
         self.child_starts.extend(snapshot.map(ChildStart::State));
     }
 
+    /// Rule F5. A split that the administrators have completed never becomes final by itself. So its child ring gets our final
+    /// state, and executes the blocks from there to the split again.
+    pub(super) fn bequeath_uncertified_splits(&mut self, ctx: &Ctx) {
+        let last = self.chain.last();
+        for epoch_chain in self.epoch_chain.child_rings(last.header.epoch) {
+            let Some(split @ EpochChange::Recovery(_)) = epoch_chain.since(Epoch(0)).last() else { continue };
+            let held =
+                |hash| self.chain.block(&hash).filter(|block| block.header.height > last.header.height);
+            let blocks = successors(held(split.last_header().hash()), |block| held(block.header.parent));
+            let (ring, full_blocks) =
+                (epoch_chain.ring(), blocks.map(|block| self.full_block(ctx, block)).collect());
+            let state = last.state.branch(ctx.context.disk.nodes(ring));
+            let snapshot = self.snapshot().map(|ours| Snapshot { epoch_chain, state, ..ours });
+            self.child_starts.extend(snapshot.map(ChildStart::State));
+            self.child_starts.push(ChildStart::Blocks(ring, full_blocks));
+        }
+    }
+
+    pub fn inherit_blocks(&mut self, full_blocks: Vec<FullBlock>) {
+        for full_block in full_blocks {
+            self.receive(full_block.block.header.hash(), full_block, Origin::ProvenSave);
+        }
+    }
+
     /// For a replica that was just opened or recovered. Rule S4.
     pub fn introduce(&self, ctx: &mut Ctx) {
         self.log_epoch_chain(ctx);
@@ -65,6 +94,7 @@ impl Replica {
     pub fn begin_child_ring(&mut self, ctx: &mut Ctx, parent: &Self, in_touch: bool) {
         self.introduce(ctx);
         self.pacemaker.inherit(&parent.pacemaker);
+        self.carry_leader_over(ctx);
         self.membership.stopping = parent.membership.stopping;
         if in_touch {
             ctx.rare(self.ring(), RareEvent::SplitOff);

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::RingId;
 use crate::{
     Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, Verified, Verifier,
 };
+use crate::{KeyRange, RingId};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,7 +22,8 @@ pub enum EpochChange {
         /// For a split, the administrators' order.
         split: Option<Box<ProvenOrder>>,
     },
-    /// The ring had no quorum, and the administrators named its last header and next members.
+    /// The ring had no quorum, and the administrators named its last header and next members. If that header is a split, their
+    /// order stands in for its certificate, and names the lower half just as the header does.
     Recovery(Box<ProvenOrder>),
 }
 
@@ -72,8 +73,18 @@ impl EpochChange {
     }
 
     /// The first committee of the child ring, if this epoch change claims to be a split.
-    pub fn child_ring(&self) -> Option<&Committee> {
-        if let Self::Handover { successors, .. } = self { successors.get(1) } else { None }
+    pub fn child_ring(&self) -> Option<Committee> {
+        match self {
+            Self::Handover { successors, .. } => successors.get(1).cloned(),
+            Self::Recovery(proven_order) => {
+                let (last, lower) = recovery(&proven_order.order.command).ok()?;
+                lower.recovered_from.is_none().then(|| Committee {
+                    ring: last.ring.child_ring(&last.range),
+                    range: KeyRange { start: lower.range.end.clone(), end: last.range.end.clone() },
+                    ..lower.clone()
+                })
+            }
+        }
     }
 
     /// The epoch that this epoch change claims to end.
@@ -92,6 +103,22 @@ fn recovery(command: &Command) -> Result<(&Header, &Committee), Invalid> {
         Command::Recover { last, next } => Ok((last, next)),
         _ => Err(Invalid::Malformed("a recovery rests on some other order")),
     }
+}
+
+/// Whether `next` is all of the `current` ring, recovered from `last`.
+fn goes_on_from(last: &Header, current: &Committee, next: &Committee) -> bool {
+    // A child ring that has certified nothing goes on from a header of its parent.
+    (last.ring.founded(), next.cluster, &next.range)
+        == (current.ring.founded(), current.cluster, &current.range)
+        && last.epoch <= current.epoch
+        && next.recovered_from == Some(last.hash())
+}
+
+/// Rule F5. Whether these are the halves of the `current` ring, and the very ones that `last` names.
+fn is_split_by(last: &Header, current: &Committee, halves: [Committee; 2]) -> bool {
+    (last.ring, last.epoch) == (current.ring, current.epoch)
+        && last.handover == Some(Header::digest_of_successors(&halves))
+        && current.halves(&halves[0].range.end, halves[0].first_view) == Some(halves)
 }
 
 impl EpochChain {
@@ -119,7 +146,7 @@ impl EpochChain {
         let first = self.epoch_changes.len() - self.since(since).len();
         (first..self.epoch_changes.len()).filter(|at| self.committees[*at].ring == self.ring()).filter_map(
             |at| {
-                let founders = Arc::new(self.epoch_changes[at].child_ring()?.clone());
+                let founders = Arc::new(self.epoch_changes[at].child_ring()?);
                 let committees = self.committees[..=at].iter().cloned().chain([founders]).collect();
                 Some(Self {
                     committees: Arc::new(committees),
@@ -219,12 +246,11 @@ impl Verifier {
                 let (last, next) = recovery(
                     self.proven_order(current.cluster, current.appointment, proven_order)?.into_inner(),
                 )?;
-                // A child ring that has certified nothing goes on from a header of its parent.
-                if (last.ring.founded(), next.cluster, &next.range)
-                    != (current.ring.founded(), current.cluster, &current.range)
-                    || last.epoch > current.epoch
-                    || next.recovered_from != Some(last.hash())
-                {
+                let fits = match epoch_change.child_ring() {
+                    Some(upper) => is_split_by(last, current, [next.clone(), upper]),
+                    None => goes_on_from(last, current, next),
+                };
+                if !fits {
                     return Err(Invalid::Malformed("a recovery does not fit its ring"));
                 }
                 std::slice::from_ref(next)

@@ -13,8 +13,8 @@ use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Command, Hash, Header, Op, Order, Phase, RingId, ServerId, VersionNumber};
-use keel_sim::{Damage, Job, Node, Sim, key};
+use keel_proof::{Command, Condition, Hash, Header, Op, Order, Phase, RingId, ServerId, VersionNumber};
+use keel_sim::{Ask, CallId, Damage, Job, Node, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::admin::HeldRing;
 use keel_wire::consensus::{ToConsensus, ToMember};
@@ -530,6 +530,141 @@ fn a_handover_that_is_revealed_after_the_fence_saves_nothing_for_the_recovery_to
     assert_eq!(saved(&mut sim, during), VersionNumber(2));
     assert_eq!(save(&mut sim, 3, 100), VersionNumber(3));
     audit(&mut sim, VersionNumber(3));
+}
+
+/// Server 1 is the liar. It alone gets the certificate of a split at "g", and of the saves just before, and keeps them to
+/// itself until the flag is set. Server 2 is then lost. Gives the saves, which alternate between the two halves.
+fn withhold_a_split(sim: &mut Sim) -> (Rc<Cell<bool>>, Vec<CallId>) {
+    let liar = Node::Server(ServerId(1));
+    let (mut is_proposed, is_revealed) = (false, Rc::new(Cell::new(false)));
+    let revealed = Rc::clone(&is_revealed);
+    sim.lose(move |from, to, message| match between_members(message) {
+        _ if revealed.get() => false,
+        Some(ToMember::Propose { full_block, .. }) => {
+            is_proposed |= full_block.block.header.handover.is_some();
+            false
+        }
+        Some(ToMember::Vote(vote)) => is_proposed && vote.phase == Phase::Commit && to != liar,
+        _ => is_proposed && from == liar,
+    });
+    let mut calls = Vec::new();
+    let mut save_next = |sim: &mut Sim, size| {
+        let (key, bytes) = (sim.file(HALVES[calls.len() % 2]), sim.rng.bytes(size).into());
+        calls.push(sim.ask(0, Ask::Save(key, bytes, Condition::Always)));
+        sim.run_for(Duration::from_millis(20));
+    };
+    (0..2).for_each(|_| save_next(sim, LARGE));
+    // Long enough that new members cannot catch up by blocks.
+    (0..1000).for_each(|_| save_next(sim, 100));
+    let at = sim.file("g");
+    sim.operate(async move |operator| {
+        let split = operator.plan_split(&operator.survey().await, RING, Some(at))?;
+        operator.split(&vec![key("administrator", 0)], &[split]).await
+    });
+    while sim.rings().len() < 3 {
+        assert!(sim.now() < JOB);
+        save_next(sim, 100);
+    }
+    sim.cut_power(ServerId(2));
+    (is_revealed, calls)
+}
+
+const HALVES: [&str; 2] = ["file", "upper"];
+
+#[test]
+fn a_recovery_from_a_split_brings_back_both_halves_whoever_has_seen_its_certificate() {
+    for (is_shown, has_power_cut) in [(true, false), (false, false), (false, true)] {
+        let (mut sim, archive) = (cluster(1, [1, 2]), Archive::default());
+        let (is_revealed, calls) = withhold_a_split(&mut sim);
+        let is_held_up = Rc::new(Cell::new(true));
+        let held_up = Rc::clone(&is_held_up);
+        sim.lose(move |_, _, message| {
+            held_up.get()
+                && matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it)) if matches!(it.proven_order.order.command, Command::Recover { .. }))
+        });
+        let signer = archive.clone();
+        let job = sim.operate(async move |operator| {
+            let plans = operator.plan_recovery(&operator.survey().await, &servers([1, 2])).await;
+            operator.recover(&signer, &Vec::from_iter(plans.into_values().flatten()), |_| {}).await
+        });
+        assert!(sim.run_until(JOB, |_| !archive.recoveries().is_empty()));
+        is_revealed.set(is_shown);
+        sim.run_for(secs(2));
+        sim.cut_power(ServerId(1));
+        is_revealed.set(true);
+        is_held_up.set(false);
+        if has_power_cut {
+            let signed = archive.recoveries().len();
+            assert!(sim.run_until(JOB, |_| archive.recoveries().len() > signed));
+            for survivor in servers([0, 3]) {
+                sim.cut_power(survivor);
+                sim.start(survivor);
+            }
+        }
+        let headers = sim.finish(&job, JOB).expect("the job ends").unwrap();
+        assert!(headers.iter().all(Result::is_ok), "{headers:?}");
+
+        // Long enough for every member to have collected what it takes for unneeded.
+        sim.run_for(secs(60));
+        let has_outcome = |call: &CallId| sim.history.call(*call).outcome().is_some();
+        let confirmed = calls.iter().take_while(|call| has_outcome(call)).count() as u64;
+        let mut rings = Vec::new();
+        for (user, path) in HALVES.into_iter().enumerate() {
+            let call = sim.ask(user, Ask::Save(sim.file(path), vec![1].into(), Condition::Always));
+            let latest = saved(&mut sim, call);
+            assert!(latest.0 > confirmed / 2);
+            for number in (1..3).chain(latest.0 - 20..=latest.0) {
+                let (key, version) = (sim.file(path), Some(VersionNumber(number)));
+                let ask = Ask::Read { key, version, range: 0..u64::MAX, recency: Recency::Fresh };
+                let read = sim.call(sim.auditor(), ask);
+                let Some(Told::Found(found, bytes)) = read.told() else { panic!("{read:?}") };
+                assert!(!bytes.is_empty());
+                rings.push(found.certificate.header.ring);
+            }
+        }
+        assert_ne!(rings.first(), rings.last());
+        assert!([ServerId(0), sim.shape.spare(0)].into_iter().all(|server| sim.holds_all(server)));
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+/// The ring is only stalled, as on a starved machine, and no site can take the lost member's seat.
+#[test]
+fn a_recovery_does_not_shrink_a_ring_in_which_a_quorum_answers() {
+    let mut sim = cluster(2, []);
+    let (lost, number) = (servers([0]), save(&mut sim, 0, 100));
+    sim.cut_power(lost[0]);
+    sim.lose(|_, _, message| between_members(message).is_some());
+    let job =
+        sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &lost).await);
+    let plans = Vec::from_iter(sim.finish(&job, JOB).unwrap().into_values().map(Result::unwrap));
+    sim.reconnect();
+    let job = sim.operate(async move |operator| {
+        operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await
+    });
+    assert!(matches!(sim.finish(&job, JOB).expect("the job ends").unwrap()[..], [Ok(_)]));
+    assert_eq!(sim.committee(RING).faults(), 2);
+    assert_eq!(save(&mut sim, 1, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+#[test]
+fn a_recovered_ring_begins_under_a_survivor_that_did_not_stall_it() {
+    let mut sim = cluster(2, [2, 3]);
+    let (lost, liar) = (servers([2, 3]), sim.leader(RING));
+    save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.attack(&[liar], Attack::FalseBusy);
+    recover(&mut sim, &lost).unwrap();
+    let first_leader = |sim: &Sim| sim.committee(RING).leader(sim.committee(RING).first_view).server;
+    assert_ne!(first_leader(&sim), liar);
+
+    // The new member at home has yet to copy the ring.
+    let mut sim = cluster(1, [0, 1]);
+    save(&mut sim, 0, 100);
+    servers([0, 1]).iter().for_each(|server| sim.cut_power(*server));
+    recover(&mut sim, &servers([0, 1])).unwrap();
+    assert!(servers([2, 3]).contains(&first_leader(&sim)));
 }
 
 #[test]

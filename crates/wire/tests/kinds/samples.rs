@@ -229,6 +229,7 @@ pub fn report() -> Report {
         epoch_changes: epoch_changes(),
         certificate: Some(certificate()),
         kept: None,
+        successors: Vec::new(),
         evidence: vec![evidence()],
         view: VIEW,
         activity: Activity::Copying,

@@ -35,24 +35,26 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
             Err(error) => eprintln!("keel: {error}"),
         }
     }
-    let mut recovered = 0;
+    let mut failed = stopped - plans.len();
     if !plans.is_empty() {
         admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
         for outcome in operator.recover(&admin_ctx.keyring, &plans, seats::ticker(directory)).await? {
             match outcome {
                 Ok(header) => {
-                    recovered += 1;
                     say!(
                         "{} saves again, from height {}.",
                         words::ring(directory, header.ring),
                         header.height
                     );
                 }
-                Err(error) => eprintln!("keel: {error}"),
+                Err(error) => {
+                    failed += 1;
+                    eprintln!("keel: {error}");
+                }
             }
         }
     }
-    ensure!(recovered == stopped, "{} of {stopped} rings still have no quorum", stopped - recovered);
+    ensure!(failed == 0, "{failed} of {} rings still have no quorum", stopped.max(failed));
     Ok(())
 }
 
@@ -84,6 +86,10 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         format!("  at risk    {risk}"),
         format!("  next       {}", directory.server_names(next.servers())),
     ];
+    if !plan.absentees.is_empty() {
+        let absentees = names(&plan.absentees);
+        lines.push(format!("  absent     {absentees}, kept because no other site is free; `keel admin replace` mends that later"));
+    }
     if next.faults() < old.faults() {
         lines.push(format!(
             "  smaller    too few sites are left, so f falls from {} to {}; `keel admin rebalance` undoes that later",
