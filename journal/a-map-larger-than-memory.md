@@ -93,5 +93,5 @@ Someone else then read the change for loss of data: the collector's thread, the 
   can read for stored, so after a recovery that went back it could have checkpointed a state with holes. Deleting a segment now evicts its nodes
   (`a_node_that_was_read_in_its_grace_leaves_the_cache_with_its_segment`).
 - **Two tests had become races.** They checked what the collector spares without waiting for its thread. They now wait.
-- **Not mended.** The collector may be eight checkpoints behind, and is called off only when the first state after such a recovery is checkpointed. Until then it may delete a node that the copy
-  has just found on disk. The member would then find its state damaged, and copy it again. This is by reading, and was not reproduced.
+- **Mended later.** The collector may be eight checkpoints behind, and was called off only when the first state after such a recovery was checkpointed. Until then it could delete a node that the copy
+  had just found on disk. A copy now gives the store its epoch chain first, and the collector deletes nothing for a checkpoint that this chain has dropped (`a_state_that_a_recovery_dropped_frees_no_node_under_a_copy`).

@@ -1,7 +1,7 @@
 # Moving seats, and recovering a ring
 
 **Decided:** the administrators' orders carry their own proof of authority, a joiner asks for its own seat, and a recovery takes the highest prepared header that a survivor holds.
-**Status:** holds, as rules M1 to M5 and F1 to F4 of [the protocol](../docs/protocol.md#epochs). The fence had a hole: see [writing the protocol down](writing-the-protocol-down.md). **Code:** `consensus/src/replica/membership.rs`, `admin/src/recover.rs`, `proof/src/cluster/proven_order.rs`.
+**Status:** holds, as rules M1 to M5 and F1 to F5 of [the protocol](../docs/protocol.md#epochs). The fence had a hole: see [writing the protocol down](writing-the-protocol-down.md). **Code:** `consensus/src/replica/membership.rs`, `admin/src/recover.rs`, `proof/src/cluster/proven_order.rs`.
 
 **The problem.** A ring's members must change when a server is lost, and a ring that has lost f members and a
 site has no quorum left to agree on that. Both need the administrators' authority, in a form that a ring's
@@ -63,6 +63,29 @@ each of which now has a scenario in `crates/sim/tests/seats/`:
 
 The jobs are ordinary async functions over a four-method `Line`. The simulator polls them, so the code that
 `keel admin` runs is what a quarter of the storms run.
+
+## A recovery whose header is a split
+
+Whoever held the split's certificate was in two halves, and could not follow an order for the undivided range. In the simulator, a liar that showed the certificate after the order was signed left the ring stopped.
+
+| option | verdict |
+|---|---|
+| Let the second order widen the lower half again | Those who saw the split keep a child ring that never runs, pins its chunks, and has the number that the next split needs. The split's batch has also halved the project's quota. |
+| Go on from the header before the split | The split's batch may hold saves, and the certificate's holders still part ways. |
+| The administrators complete the split, and then recover each half | Chosen, as rule F5. Both sides have the same committees, and a child ring that has certified nothing could be recovered already. |
+
+The cost is a child ring whose first state has no certificate, so it starts from its parent's last final state and executes the rest again. Reports carry the successors, of which the header has only a hash.
+
+## After the starved storm
+
+[A storm on a starved machine](the-independent-check.md) showed two weaknesses. Both were reproduced in the simulator. The storm itself was not run again on a starved machine.
+
+**`recover` shrank rings that were only stalled.** Now a ring in which a quorum answers keeps its size, and a missing member keeps its seat if nobody can take it. If liars have stopped the ring, shrinking was worse than useless, since two
+of them could end up in a ring of four. The operator who knows the liars names them, and the ring may then shrink. We did not simply refuse, because filling even some seats can outvote a liar.
+
+**A new epoch began under the leader that had just been deposed.** We first blamed view 0, but views carry on across a handover. The cause is that the first view is in the handover's hash, so it is fixed when the handover is *proposed*, and rule E2 certifies
+that same header under a later leader. The members cannot start in the certificate's view, because a header may have certificates from several views. So they start as before, and at once ask for the certificate's leader, by ordinary complaints.
+They stop asking when the epoch certifies a block. It needs no timer, and costs one change of view. A recovery did start in view 0. It now starts under the survivor nearest the home, and passes over the leader under which a quorum saved nothing.
 
 ## How a retired ring is kept from passing as current
 

@@ -347,13 +347,14 @@ and 37 restored folders. It searched 14.6 GB. In the last run, the primaries' wo
 
 **The one unanswered update** was an S3 put, which was saved once. The storm had just killed its gateway, and boto3 gave up after five attempts in 1.4 s: the pinned
 version pauses for 0.75 s at most in all. The recorder now lets each retry wait up to 1 s for a gateway that it is restarting. The checker and the number of attempts are unchanged.
+A second person found that change a little less strict than before: an attempt that had been answered waited too, so a call could be recorded as ending up to 1 s late. Only a failed attempt waits now.
 
 **The 111** were traced in the logs, and not reproduced. Nearly all began between 107 and 123 s. After the power cut at 108 s the primaries took up to 7 s to listen, and about 10 s to vote.
 At 120 s a site was lost and a liar fell silent, so every step in a ring of seven needed all five of its honest members, on a starved machine. One ring then took 20 s to get from view 31 to view 37,
-in which it finished a handover. Both rings that we traced began their new epoch under the leader that they had just deposed, and needed another 4 and 10 s to depose it again. That is still open.
+in which it finished a handover. Both rings that we traced began their new epoch under the leader that they had just deposed, and needed another 4 and 10 s to depose it again. That is [mended since](seats-and-recovery.md#after-the-starved-storm).
 
 **In that run `recover` shrank 22 rings from f = 2 to f = 1,** although those that we read had five honest members. It had watched them while one of the five was paused, and two others were then killed.
-It said what it would do, and the storm's operator answers yes to everything. A person should not recover a ring "though 5 members say that they can vote" while servers are restarting.
+It said what it would do, and the storm's operator answers yes to everything. A recovery [no longer shrinks such a ring](seats-and-recovery.md#after-the-starved-storm).
 
 **The two bugs** are in [bugs-found.md](bugs-found.md): "A power cut kept a pack from being rewritten", which showed only as a warning in a log, and "A recovery waited for members that
 balancing had replaced". Also, `rebalance` failed four times running because the policy had moved a ring first. [balancing.md](../docs/balancing.md) now says to pause the policy.

@@ -385,9 +385,9 @@ fn a_repetitive_file_under_many_names_delays_neither_backfill_nor_reconciliation
     assert!(sim.run_until(secs(35), |sim| sim.holds_all(left_out)), "reconciliation is held up");
 }
 
-/// The fill works on 128 saves at a time, so these would take all its places for over 20 s.
+/// Backfill works on 128 saves at a time, so walking each of these would take all its places for over 20 s.
 #[test]
-fn a_repetitive_file_under_more_names_than_the_fill_has_places_does_not_delay_it() {
+fn a_repetitive_file_under_more_names_than_backfill_has_places_does_not_delay_it() {
     let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });
     let (content, left_out) = (upload_a_repetitive_file(&mut sim, 96), ServerId(3));
     let begin_save = |name| {
@@ -447,7 +447,7 @@ fn a_long_reconciliation_of_one_ring_holds_up_no_other() {
     // At this pace, a pass over the repetitive file takes more than a minute.
     shape.periods.tick = Duration::from_millis(500);
     let mut sim = cluster(shape);
-    let content = upload_a_repetitive_file(&mut sim);
+    let content = upload_a_repetitive_file(&mut sim, 192);
     let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
     let (other, bytes) = (sim.projects[1], noise(0, 4096));
     let small = Ask::Save(Key::new(other, "small"), bytes.clone(), Condition::Always);

@@ -142,14 +142,18 @@ impl Ring {
 
     /// The administrators end the epoch at this ring's last header.
     pub fn recover(&mut self) {
-        let (old, last) = (self.epoch_chain.committee(), Box::new(self.last.header.clone()));
+        let (old, last) = (self.epoch_chain.committee(), self.last.header.clone());
         let next =
             Committee { epoch: old.epoch.next(), recovered_from: Some(last.hash()), ..(**old).clone() };
-        let order = Order::new(old.cluster, Command::Recover { last, next: Box::new(next) });
+        self.follow_recovery(last, next).unwrap();
+    }
+
+    pub fn follow_recovery(&mut self, last: Header, next: Committee) -> Result<(), Invalid> {
+        let order = Order::new(next.cluster, Command::Recover { last: last.into(), next: next.into() });
         let (founding_summary, order) =
             (self.directory.founding.founding_summary(), order.signed_by(&secret("admin", 0)));
         let recovery = EpochChange::Recovery(Box::new(ProvenOrder::new(founding_summary, Vec::new(), order)));
-        self.epoch_chain.extend(&Verifier::default(), &[recovery]).unwrap();
+        self.epoch_chain.extend(&Verifier::default(), &[recovery])
     }
 
     /// Gives the ring that splits off, and begins with this path.

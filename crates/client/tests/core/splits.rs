@@ -107,3 +107,20 @@ fn a_listing_from_before_a_split_is_refused_once_the_upper_half_is_known() {
     stage.reply(server, Reply::Answer { answer, freshness: None, slice: None });
     assert!(matches!(stage.result(), Some(Ok(_))));
 }
+
+/// Rule F5. Those who hold the split's certificate and those who follow the order must be in the same two rings.
+#[test]
+fn an_order_completes_only_the_split_that_its_header_names() {
+    let mut ring = Ring::new();
+    let mut unaware = ring.fork();
+    let (child_ring, split) = ring.split_and_certify("m");
+    let (last, lower) = (&split.certificate.header, Committee::clone(ring.epoch_chain.committee()));
+    let elsewhere =
+        Committee { range: KeyRange { end: ring.key("t"), ..lower.range.clone() }, ..lower.clone() };
+    assert!(unaware.follow_recovery(last.clone(), elsewhere).is_err());
+
+    unaware.follow_recovery(last.clone(), lower).unwrap();
+    assert_eq!(unaware.epoch_chain.committee(), ring.epoch_chain.committee());
+    let ordered = unaware.epoch_chain.child_rings(Epoch(0)).next().unwrap();
+    assert_eq!(ordered.committee(), child_ring.epoch_chain.committee());
+}

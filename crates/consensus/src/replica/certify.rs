@@ -173,9 +173,10 @@ impl Replica {
         }
     }
 
-    /// For an epoch that has just begun.
+    /// Tells the pacemaker who led when the last handover was certified, if this epoch has begun in another view.
     pub(super) fn carry_leader_over(&mut self, ctx: &Ctx) {
         if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(Epoch(0)).last()
+            && certificate.view != self.pbft.committee().first_view
             && let Some(ended) = self.epoch_chain.committee_at(certificate.header.epoch)
         {
             self.pacemaker.on_handover_certified_under(ctx.instant(), ended.leader(certificate.view).server);

@@ -131,11 +131,8 @@ impl Progress {
             let is_crowded = archive.retired_bytes() > (archive.bytes() / 4).max(GRACE_BYTES);
             (since.elapsed() >= grace || is_crowded) && *checkpoint + GRACE_CHECKPOINTS <= self.checkpoints
         };
-        nodes.delete_segments(
-            ring,
-            header,
-            std::iter::from_fn(|| Some(self.retired.pop_front_if(is_spent)?.0)),
-        )
+        let spent = std::iter::from_fn(|| self.retired.pop_front_if(is_spent));
+        nodes.delete_segments(ring, header, spent.map(|(number, ..)| number))
     }
 
     fn is_due(&self, archive: &Archive, root: Hash) -> bool {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use keel_proof::map::{MissingNode, Node, NodeSource};
-use keel_proof::{Blob, EpochChain, Hash, Header, RingId};
+use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, RingId};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
@@ -50,7 +50,7 @@ pub struct Nodes {
     /// another may start to copy it again, before the first part's pack writer has reached the deletion.
     left: Mutex<HashSet<RingId>>,
     deleting: Mutex<()>,
-    /// The epoch chain of each ring's latest copy, which tells whether a recovery has dropped a checkpoint.
+    /// The epoch chain of each recovered ring's latest copy, which tells whether a recovery has dropped a checkpoint.
     copied: Mutex<HashMap<RingId, EpochChain>>,
 }
 
@@ -163,10 +163,12 @@ impl Nodes {
         }
     }
 
-    /// See [`keel_machine::Write::BeginCopy`]. It waits for the collector only while that deletes segments.
+    /// See [`keel_machine::Write::BeginCopy`]. For a ring that has had a recovery, it waits while the collector deletes.
     pub fn begin_copy(&self, epoch_chain: &EpochChain) {
         self.keep(epoch_chain.ring());
-        self.copied.lock().insert(epoch_chain.ring(), epoch_chain.clone());
+        if epoch_chain.since(Epoch(0)).iter().any(|change| change.cut().is_some()) {
+            self.copied.lock().insert(epoch_chain.ring(), epoch_chain.clone());
+        }
     }
 
     /// Deletes segments that the state at `header` does not need, unless a copy knows that a recovery has dropped that state.
