@@ -60,7 +60,7 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
         }
     }
     eprintln!("Serving S3 at {}. Press Ctrl-C to stop.", gateway.url());
-    // It holds nothing that a signal could lose.
+    // The gateway holds no state that a signal could lose, so it just runs until it is killed.
     loop {
         std::thread::park();
     }

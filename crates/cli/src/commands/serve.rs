@@ -21,7 +21,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         keel_server::exit_with_parent();
     }
     if args.folder.is_absolute() {
-        // The index needs a working directory, and this one may be deleted.
+        // The index needs a valid working directory, and the current one may be deleted later.
         std::env::set_current_dir("/")?;
     }
     let server = Server::start(&Folder::new(&args.folder), Hooks::default())?;

@@ -59,7 +59,7 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
             }
         }
         eprintln!("Serving the site at {}. Press Ctrl-C to stop.", site.url());
-        // It holds nothing that a signal could lose.
+        // The site holds no state that a signal could lose, so it just runs until it is killed.
         std::future::pending().await
     })
 }

@@ -1,4 +1,4 @@
-//! What an operator's command works with: the profile, a line to the cluster, and the keys at hand.
+//! What an administrator's command works with: the profile, a connection to the cluster, and the signing keys.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -15,7 +15,7 @@ use crate::commands::user::user_ctx::UserCtx;
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "Options for orders")]
 pub struct Signing {
-    /// Sign with this key file too, beside your profile's key. May be given several times.
+    /// Sign with this key file too, in addition to your profile's key. May be given several times.
     #[arg(long = "key", global = true, value_name = "FILE")]
     pub keys: Vec<PathBuf>,
     /// Go ahead without asking.
@@ -39,7 +39,7 @@ impl Signing {
 impl AdminCtx {
     pub async fn open(options: &Options, signing: &Signing) -> Result<Self> {
         let user_ctx = UserCtx::open(options)?;
-        // A recovery must work while the catalog is down too.
+        // This is only a warning, since a recovery must work while the catalog is down.
         if user_ctx.user.client().refresh_layout().await.is_err() {
             eprintln!("keel: the catalog does not answer; going on with the layout that was last read");
         }
@@ -52,7 +52,7 @@ impl AdminCtx {
         self.operator.directory()
     }
 
-    /// The key of an enrolled user's name, or a key in hex.
+    /// Resolves an enrolled user's name, or a key in hex.
     pub async fn person(&self, name: &str) -> Result<PublicKey> {
         if name.starts_with('@') {
             return usage(format!("{name} is a group; name a person"));
@@ -60,7 +60,7 @@ impl AdminCtx {
         Ok(self.user_ctx.user.key_named(name).await?)
     }
 
-    /// A site's name stands for all its servers.
+    /// Resolves the names of servers. A site's name stands for all its servers.
     pub fn servers(&self, names: &[String]) -> Result<Vec<ServerId>> {
         let (directory, mut found) = (self.directory(), Vec::new());
         for name in names {

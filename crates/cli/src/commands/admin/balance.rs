@@ -17,9 +17,9 @@ use crate::commands::user::show::date;
 /// Have Keel split busy rings, even out its primaries and replace dead ones by itself.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Sign the policy. A limit that is not named stays as it was, or at first has its default.
+    /// Sign the policy. A limit that you do not name keeps its value, which at first is the default.
     Set(Changes),
-    /// Decide and hand out nothing more. A server that is already copying a ring still takes its seat.
+    /// Order no more splits or moves. A server that is already copying a ring still takes its seat.
     Pause,
     /// Go on after a pause.
     Resume,
@@ -41,7 +41,7 @@ pub struct Changes {
     /// How many rings may be moving at one time. [default: 8]
     #[arg(long, value_name = "COUNT")]
     at_once: Option<u32>,
-    /// How long a seat that has moved stays where it is. [default: 10m]
+    /// How long a seat that has moved must stay before it moves again. [default: 10m]
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     rest: Option<u32>,
     /// Replace a primary that has been silent for this long. [default: 1h]
@@ -53,7 +53,7 @@ pub struct Changes {
     /// How often the load is measured. [default: 10s]
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     period: Option<u32>,
-    /// Servers or sites that are to gain no seat. It replaces the last list; give no names to empty that.
+    /// Servers or sites that must get no new seats. This replaces the previous list; give no names to empty it.
     #[arg(long, value_name = "NAMES", value_delimiter = ',', num_args = 0..)]
     except: Option<Vec<String>>,
 }
@@ -78,7 +78,8 @@ pub async fn run(admin_ctx: &AdminCtx, command: &Command) -> Result<()> {
     Ok(())
 }
 
-/// Keeps the catalog from giving new seats to servers that are being drained. The drain goes on even if this fails.
+/// Stops the balancer from giving new seats to servers that are being drained. The drain goes on even if this
+/// fails.
 pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
     let Some(mut policy) = admin_ctx.directory().policy_in_force().cloned() else { return };
     let primaries = admin_ctx.directory().primaries().map(|server| server.id);
@@ -97,7 +98,7 @@ pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
     }
 }
 
-/// Names the catalog's present committee, which keeps the proofs of its decisions short.
+/// Publishes a policy that names the catalog's current committee, which keeps the proofs of its decisions short.
 async fn publish(admin_ctx: &AdminCtx, policy: Policy) -> Result<()> {
     let catalog = new_policy(admin_ctx.user_ctx.user.client(), policy.limits).catalog;
     Ok(admin_ctx

@@ -1,4 +1,4 @@
-//! The one file that lists a cluster's sites and servers, and the reasons to refuse one.
+//! The cluster's file, which lists its sites and servers, and the checks that the file must pass.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -19,26 +19,27 @@ pub struct ClusterSpec {
     /// Where each server keeps its keys and data.
     #[serde(default = "usual_folder")]
     pub folder: PathBuf,
-    /// For every server's `server.toml`.
+    /// Settings for every server's `server.toml`.
     #[serde(default)]
     config: toml::Table,
-    /// Each with its round trips to others, in milliseconds.
+    /// Each site, with its round trips to other sites in milliseconds.
     sites: BTreeMap<String, BTreeMap<String, u16>>,
     servers: BTreeMap<String, Listed>,
 }
 
+/// One server in the cluster's file.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Listed {
     site: String,
     address: String,
     key: Keys,
-    /// Overrides the cluster's.
+    /// Settings that override the cluster's `config`.
     #[serde(default)]
     config: toml::Table,
 }
 
-/// The public halves of what `keel admin prepare` made. A primary has voting keys too.
+/// A server's public keys, as `keel admin prepare` printed them. A primary has voting keys too.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Keys {
@@ -46,7 +47,7 @@ pub struct Keys {
     pub voting: Option<VotingKeys>,
 }
 
-/// The file's sites and servers, with numbers.
+/// The file's sites and servers, with their ids assigned.
 pub struct Numbered {
     pub sites: Vec<Site>,
     pub servers: Vec<Server>,
@@ -82,7 +83,7 @@ impl ClusterSpec {
         table.try_into().with_context(|| format!("the config of {server} is not valid"))
     }
 
-    /// `site` and `server` give the number for a name. They are asked once for each.
+    /// Assigns ids. `site` and `server` give the id for a name, and are called once for each name.
     pub fn numbered(
         &self,
         mut site: impl FnMut(&str) -> SiteId,
@@ -181,7 +182,7 @@ pub fn administrators(keys: BTreeSet<PublicKey>, threshold: u8) -> Result<Admini
     Ok(Administrators { keys, threshold })
 }
 
-/// Names become folders' names, and are typed in lists.
+/// Names are restricted, since they are used as folders' names, and are typed in comma-separated lists.
 fn check_name(name: &str) -> Result<()> {
     let plain = |letter: char| letter.is_ascii_alphanumeric();
     let sound =

@@ -1,4 +1,4 @@
-//! `keel doctor`: whether this machine, and its way to every server, are fit for Keel.
+//! `keel doctor`: whether this machine, and its network path to every server, are fit for Keel.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -22,11 +22,12 @@ use super::{link, words};
 use crate::commands::user::Options;
 use crate::commands::user::user_ctx::UserCtx;
 
-/// The first also pays for the connection. The quickest counts.
+/// How often each server is pinged. The quickest ping counts, since the first includes connecting.
 const PINGS: usize = 4;
 const SYNCS: usize = 9;
 
-/// A leader has about 100 ms of slack for a save, which takes three one-way trips and two syncs.
+/// The delays that count as a problem. A leader has about 100 ms of slack for a save, which takes three one-way
+/// trips and two syncs.
 const SLOW_NETWORK: Duration = Duration::from_millis(30);
 const SLOW_SYNC: Duration = Duration::from_millis(20);
 
@@ -97,7 +98,7 @@ fn at_server(folder: &Folder) -> Result<(User, Vec<Check>)> {
     let ports = [config.listen.unwrap_or(me.address)].into_iter().chain(config.metrics).map(|address| {
         let (measured, problems) = match std::net::TcpListener::bind(&address) {
             Ok(_) => ("free".into(), Vec::new()),
-            // If it is not by this server, that shows when we call it.
+            // If some other program has the port, calling this server will fail below.
             Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => ("in use".into(), Vec::new()),
             Err(error) => ("-".into(), vec![format!("cannot listen there: {error}; see server.toml")]),
         };
@@ -107,7 +108,7 @@ fn at_server(folder: &Folder) -> Result<(User, Vec<Check>)> {
     Ok((client.user(keel_net::random_key()), [disk].into_iter().chain(ports).collect()))
 }
 
-/// The median, for a page.
+/// The median time to write and sync one page.
 fn sync_time(folder: &Path) -> Result<Duration> {
     let (mut file, mut times) = (tempfile::tempfile_in(folder)?, Vec::new());
     for _ in 0..SYNCS {
@@ -119,6 +120,7 @@ fn sync_time(folder: &Path) -> Result<Duration> {
     Ok(times[SYNCS / 2])
 }
 
+/// Pings a server, and checks its round trip, its clock and its disk.
 async fn call(operator: &Operator<Remote>, server: &Server) -> Check {
     let mut check = Check { subject: server.name.clone(), measured: "-".into(), problems: Vec::new() };
     let mut answers = Vec::new();

@@ -14,10 +14,10 @@ use super::admin_ctx::AdminCtx;
 use super::files;
 use crate::commands::user::show::Line;
 
-/// Proof that a member signed two things that no honest member signs both of.
+/// List, export or check proofs that a member signed two conflicting statements.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show all that the members have kept.
+    /// Show all the evidence that the members have kept.
     List,
     /// Write each proof to a file in this folder.
     Export { folder: PathBuf },

@@ -1,4 +1,4 @@
-//! The files that operators pass around.
+//! Reading and writing the files that people pass to each other, such as invitations, orders and key backups.
 
 use std::fs;
 use std::io::Write;
@@ -13,7 +13,7 @@ pub fn read<T: Document>(path: &Path) -> Result<T> {
     parse().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Whole or not at all, durable, and readable by its owner alone.
+/// Writes a file atomically and durably. Only its owner can read it.
 pub fn write(path: &Path, text: &str) -> Result<()> {
     let steps = || {
         let path = std::path::absolute(path)?;

@@ -57,15 +57,16 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
         admin_ctx.confirm("Go ahead?")?;
         admin_ctx.operator.publish(&admin_ctx.keyring, vec![record]).await?;
     }
-    // A manager may have removed a member in the catalog alone. That member is listed nowhere, and keeps every right.
+    // A manager's removal of a member may have reached only the catalog. That member would be listed nowhere, and
+    // would keep every right.
     let rings = Vec::from_iter(admin_ctx.user_ctx.user.client().directory().rings.keys().copied());
     spread_memberships(admin_ctx, Some(group.key()), &rings).await?;
     say!("Done. Owners can share with @{}, and its managers use `keel group`.", args.name);
     admin_ctx.user_ctx.remember()
 }
 
-/// Brings the memberships of one group, or of all, into these founded rings. The rings need the memberships that have
-/// ended too, or a former member could show them an old proof.
+/// Imports the memberships of one group, or of all groups, into these founded rings. Memberships that have ended
+/// are imported too. Otherwise a former member could show a ring an old proof.
 pub async fn spread_memberships(
     admin_ctx: &AdminCtx,
     group: Option<PublicKey>,

@@ -1,4 +1,4 @@
-//! `keel admin prepare`, `init`, `add` and `remove`: who is in the cluster.
+//! `keel admin prepare`, `init`, `add` and `remove`: which servers are in the cluster.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,21 +17,21 @@ use super::{files, groups, users, words};
 
 const UNIT: &str = include_str!("keel.service");
 
-/// On a new server: make its private keys, and print the line that stands for it in the cluster's file.
+/// On a new server: make its private keys, and print its public keys as a line for the cluster's file.
 #[derive(clap::Args)]
 pub struct Prepare {
     /// The server's folder, such as /var/lib/keel.
     folder: PathBuf,
-    /// It only serves reads, and sits in no ring.
+    /// Make a secondary, which only serves reads and is a member of no ring.
     #[arg(long)]
     secondary: bool,
 }
 
 #[derive(clap::Args)]
 pub struct Files {
-    /// Lists the administrators, sites and servers. docs/operations.md has an example.
+    /// The cluster's file, which lists the administrators, sites and servers. docs/operations.md has an example.
     file: PathBuf,
-    /// Gets a folder for each new server, to be copied into that server's own.
+    /// Where to write a folder for each new server. Copy its files into that server's own folder.
     #[arg(long, value_name = "FOLDER", default_value = "keel-servers")]
     out: PathBuf,
 }
@@ -78,7 +78,7 @@ pub fn init(args: &Files) -> Result<()> {
     Ok(())
 }
 
-/// Writes what a server needs beside its keys.
+/// Writes the files that a server needs in addition to its keys.
 fn equip(cluster_spec: &ClusterSpec, directory: &Directory, server: &Server, out: &Path) -> Result<()> {
     let folder = Folder::new(out.join(&server.name));
     let unit =
@@ -111,14 +111,14 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
         admin_ctx.operator.publish(&admin_ctx.keyring, records).await?;
         admin_ctx.user_ctx.remember()?;
     }
-    // Also for servers that an interrupted run published.
+    // This includes servers that an interrupted run published.
     let unequipped =
         |server: &&Server| !old.founding.servers.contains(server) && !args.out.join(&server.name).exists();
     for server in wanted.servers.iter().filter(unequipped) {
         equip(&cluster_spec, &new, server, &args.out)?;
         say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
     }
-    // Also for rings that an earlier run founded, since those rings may have had no quorum then.
+    // This includes rings that an earlier run founded, since they may have had no quorum then.
     let is_added = |ring: &RingId| !old.founding.rings.iter().any(|plan| plan.ring == *ring);
     let added = Vec::from_iter(new.rings.keys().copied().filter(is_added));
     if !added.is_empty() {
@@ -135,7 +135,7 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
     Ok(())
 }
 
-/// What the cluster has keeps its number.
+/// Assigns ids to the file's sites and servers. Those that the cluster already has keep their ids.
 fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
     let mut last_site = old.sites.keys().max().copied().unwrap_or_default();
     let mut last_server = old.servers.keys().chain(&old.departed).max().copied().unwrap_or_default();
@@ -155,6 +155,7 @@ fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
     cluster_spec.numbered(site, server)
 }
 
+/// The records to publish, so that the catalog lists the sites and servers that are `wanted`.
 fn differences(old: &Directory, wanted: &Numbered) -> Result<Vec<Record>> {
     let sites = wanted.sites.iter().filter(|site| old.sites.get(&site.id) != Some(site));
     let mut records: Vec<_> = sites.cloned().map(Record::Site).collect();
@@ -173,7 +174,7 @@ fn differences(old: &Directory, wanted: &Numbered) -> Result<Vec<Record>> {
     Ok(records)
 }
 
-/// Those that founding the cluster today would make, for each home and f that has none.
+/// The rings that founding the cluster today would create, for each pair of home site and f that has no ring yet.
 fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<RingPlan> {
     let newcomers = wanted.voting.iter().filter(|(id, _)| !old.servers.contains_key(id));
     let voting: BTreeMap<_, _> = newcomers.chain(&survey.voting).map(|(id, key)| (*id, *key)).collect();

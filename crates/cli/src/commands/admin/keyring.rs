@@ -1,7 +1,7 @@
 //! Gathering a threshold of the administrators' signatures.
 //!
-//! A job's orders go into a file in the profile. If the keys at hand are too few, the job waits while that
-//! file travels to the other administrators. The file is named by its orders, so a job that is run again
+//! A job's orders are written to a file in the profile. If the available keys are too few, the job waits while that
+//! file goes to the other administrators. The file's name is the hash of its orders, so a job that is run again
 //! finds the signatures that it already has.
 
 use std::fs;
@@ -43,6 +43,7 @@ impl Document for Orders {
     const FORMAT: u32 = 1;
 }
 
+/// The administrators' keys that this command has, and the folder in which orders wait for other signatures.
 pub struct Keyring {
     keys: Vec<SecretKey>,
     directory: Arc<Directory>,
@@ -100,15 +101,16 @@ impl Keyring {
         Ok(Self { keys: keys.collect::<Result<_>>()?, directory, folder: profile.folder().join(FOLDER) })
     }
 
-    /// One of the keys at hand that is an administrator's.
+    /// One of the available keys that belongs to an administrator.
     pub fn administrator(&self) -> Option<&SecretKey> {
         self.keys.iter().find(|key| self.directory.administrators.keys.contains(&key.public()))
     }
 
+    /// Signs the orders, and waits until their file has enough signatures.
     fn gather(&self, orders: Vec<Order>) -> Result<Vec<Order>> {
         let digests: Vec<_> = orders.iter().map(Order::digest).collect();
         let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/1", &digests)));
-        // It may be half copied, or the wrong file.
+        // The file is ignored while it is half copied, or holds other orders.
         let signed =
             || files::read(&file).ok().filter(|Orders(it)| it.iter().map(Order::digest).eq(digests.clone()));
         let mut orders = signed().map_or(orders, |Orders(orders)| orders);
@@ -133,7 +135,7 @@ impl Keyring {
         Ok(orders)
     }
 
-    /// A change of administrators needs the new ones too.
+    /// The sets of administrators that must each sign an order. A change of administrators needs the new set too.
     fn signers(&self, order: &Order) -> Vec<Administrators> {
         let mut signers = vec![self.directory.administrators.clone()];
         if let Command::Publish(records) = &order.command {

@@ -13,20 +13,21 @@ use super::words;
 /// Anyone who reaches the port can fill the link, so a forgotten listener must end by itself.
 const LISTEN_FOR: Duration = Duration::from_secs(600);
 
-/// As many as Keel uses for a large file.
+/// The number of TCP streams that Keel uses for a large file.
 const STREAMS: usize = 8;
 
-/// The datagrams take at most this share of the link, so that they find no queue of their own making.
+/// The datagrams use at most this share of the link, so that they do not cause queueing themselves.
 const DATAGRAM_SHARE: f64 = 0.25;
 const MOST_DATAGRAMS_PER_S: f64 = 4000.0;
 
-/// A save of 4 KiB is four packets, so from this share on, more than one in a hundred has a packet sent again.
+/// A save of 4 KiB is four packets. So at this rate of loss, more than one save in a hundred needs a
+/// retransmission.
 const HIGH_LOSS: f64 = 0.003;
 
-/// A save of 4 KiB in a leader's proposal, with its request and signature.
+/// The size of a 4 KiB save in a leader's proposal, with its request and signature.
 const SMALL_SAVE_BYTES: f64 = 4096.0 + 400.0;
 
-/// Rates are in bytes a second.
+/// What was measured of a network path. Rates are in bytes a second.
 struct Path {
     one_stream_out: f64,
     out: f64,
@@ -67,14 +68,16 @@ impl Path {
     fn measure(address: &str, each: Duration) -> std::io::Result<Self> {
         let one_stream_out = probe::rate(address, 1, Flow::Up, each)?;
         let back = probe::rate(address, STREAMS, Flow::Down, each)?;
-        // An upload ends only when the link's queue is empty again, so it comes last before the datagrams.
+        // An upload ends only when the link's queue is empty again, so it goes right before the measurement of
+        // loss.
         let out = probe::rate(address, STREAMS, Flow::Up, each)?;
         let per_s = (DATAGRAM_SHARE * out.min(back) / DATAGRAM_BYTES as f64).min(MOST_DATAGRAMS_PER_S);
         let loss = probe::loss(address, ((per_s * each.as_secs_f64()) as u32).max(1), each)?;
         Ok(Self { one_stream_out, out, back, loss })
     }
 
-    /// A leader sends each byte of a small save to the 3f other members, over one connection to each.
+    /// The most that a leader here can save. It sends each byte of a small save to the 3f other members, over one
+    /// connection to each.
     fn saved_bytes_per_s(&self, faults: u8) -> f64 {
         (self.out / f64::from(3 * faults)).min(self.one_stream_out)
     }

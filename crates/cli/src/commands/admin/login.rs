@@ -19,7 +19,8 @@ use crate::commands::user::user_ctx::site_named;
 /// Make your key, pin the cluster, and enrol. Or use your own key again, from its backup.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file that an administrator sent you, or one from `keel back-up-key`. With a cluster's founding.keel instead, nobody is enrolled.
+    /// The file that an administrator sent you, or one from `keel back-up-key`. Given a cluster's founding.keel,
+    /// this only pins the cluster, and enrols nobody.
     #[arg(value_name = "FILE")]
     file: PathBuf,
 }
@@ -37,11 +38,11 @@ pub struct BackUp {
     file: PathBuf,
 }
 
-/// All that a profile needs in order to begin again as the same user.
+/// All that a new profile needs in order to be the same user.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct KeyBackup {
     directory_file: DirectoryFile,
-    /// So that the new profile never trusts a catalog whose members had been replaced already.
+    /// The catalog's epoch changes, so that the new profile never trusts members who had already been replaced.
     catalog: Vec<EpochChange>,
     site: SiteId,
     seed: [u8; 32],
@@ -53,7 +54,7 @@ impl Document for KeyBackup {
 }
 
 pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> {
-    // It may be the only copy of some other key.
+    // An existing file may be the only copy of some other key.
     if file.symlink_metadata().is_ok() {
         return usage(format!("{} exists already; choose another name", file.display()));
     }
@@ -69,7 +70,7 @@ pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> 
     Ok(())
 }
 
-/// It needs no network. `keel whoami` says whether the key is still enrolled.
+/// Makes a profile from a backup, without the network. `keel whoami` says whether the key is still enrolled.
 fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
     let profile =
         pin(&backup.directory_file, Some(backup.site), Some(SecretKey::from_seed(backup.seed)), options)?;
@@ -116,7 +117,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
     require_all_rings(missed)
 }
 
-/// With no `key`, the profile keeps the one that it has, or gets a new one.
+/// Writes a profile for this cluster. With no `key`, the profile keeps its existing key, or gets a new one.
 fn pin(
     directory_file: &DirectoryFile,
     suggested: Option<SiteId>,

@@ -1,6 +1,7 @@
-//! The commands that operators run. The jobs themselves are in `keel_admin`; here they meet a person.
+//! The commands that operators run. The jobs themselves are in `keel_admin`. This module parses their arguments,
+//! asks for confirmation, and prints the results.
 
-/// As `println!`, but a job goes on when nobody reads any more.
+/// As `println!`, but ignores a closed output, so that a job is not interrupted when its reader goes away.
 macro_rules! say {
     ($($words:tt)*) => {{
         use std::io::Write;
@@ -40,7 +41,7 @@ pub enum Command {
     BackUpKey(login::BackUp),
     Status(status::Args),
     Doctor(doctor::Args),
-    /// Install, change and mend a cluster.
+    /// Install, change and repair a cluster.
     Admin {
         #[command(subcommand)]
         job: Job,

@@ -33,7 +33,7 @@ pub struct SetQuota {
     size: Limit,
 }
 
-/// A project whose ring does not answer is an error, and the other projects are still listed.
+/// If a project's ring does not answer, that is an error, but the other projects are still listed.
 pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
     let (administrator, recency) = (&administrator(admin_ctx)?, admin_ctx.user_ctx.recency);
     let projects = administrator.client().projects(recency).await?;
@@ -91,7 +91,8 @@ pub async fn set_quota(admin_ctx: &AdminCtx, args: &SetQuota) -> Result<()> {
     admin_ctx.user_ctx.remember()
 }
 
-/// Servers show a project's size to its members, and to a reader who has an administrator's key.
+/// A user with an administrator's key. Servers show a project's size only to such a user, and to the project's
+/// members.
 fn administrator(admin_ctx: &AdminCtx) -> Result<User> {
     let user = &admin_ctx.user_ctx.user;
     match admin_ctx.keyring.administrator() {

@@ -11,7 +11,7 @@ use crate::commands::user::show::date;
 /// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The servers or sites that are gone for good, or are known to lie. Their word is not waited for.
+    /// The servers or sites that are gone for good, or are known to lie. Their answers are not waited for.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     lost: Vec<String>,
     /// Only these rings.

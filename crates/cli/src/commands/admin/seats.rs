@@ -11,7 +11,7 @@ use super::admin_ctx::AdminCtx;
 use super::{balance, words};
 use crate::commands::user::show::size;
 
-/// Between two lines on one copy.
+/// The least time between two lines of progress about one copy.
 const QUIET: Duration = Duration::from_secs(10);
 
 /// Move all the seats of some servers, lost or running, to other servers. Run it again to resume.
@@ -25,7 +25,7 @@ pub struct Replace {
 /// Bring rings back to full size and near their homes, and even out each site's primaries.
 #[derive(clap::Args)]
 pub struct Rebalance {
-    /// Servers or sites that are to gain no seat.
+    /// Servers or sites that must get no new seats.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     except: Vec<String>,
 }
@@ -48,7 +48,7 @@ pub async fn replace(admin_ctx: &AdminCtx, args: &Replace) -> Result<()> {
 
 async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[ServerId]) -> Result<()> {
     let (drained, mut stuck) = (survey.drained(), 0);
-    // A ring that cannot move does not keep the others from it.
+    // A ring that cannot move does not stop the other rings from moving.
     let moves = loop {
         match admin_ctx.operator.plan_replacement(&survey, leavers) {
             Err(error @ (Error::NoJoiner { ring, .. } | Error::NoQuorum(ring))) => {
@@ -94,7 +94,7 @@ pub async fn announce(admin_ctx: &AdminCtx) -> Result<()> {
     Ok(())
 }
 
-/// The servers in `drained` are to stay empty.
+/// Confirms and makes these moves. The servers in `drained` must get no new seats afterwards.
 async fn carry_out(admin_ctx: &AdminCtx, moves: &[Move], drained: &[ServerId]) -> Result<()> {
     if moves.is_empty() {
         say!("No seat has to move.");
@@ -114,14 +114,14 @@ async fn carry_out(admin_ctx: &AdminCtx, moves: &[Move], drained: &[ServerId]) -
     Ok(())
 }
 
-/// Prints a line when a joiner reaches a new stage, and now and then while it copies.
+/// Prints a line when a joining server reaches a new stage, and now and then while it copies.
 pub fn ticker(directory: &Directory) -> impl FnMut(&[Progress]) {
     let mut shown = BTreeMap::<_, (Stage, Instant)>::new();
     move |all| {
         for progress @ &Progress { ring, server, stage, .. } in all {
             let known = shown.get(&(ring, server)).is_some_and(|(before, at)| match (before, stage) {
                 (Stage::Copying(_), Stage::Copying(_)) => at.elapsed() < QUIET,
-                // It takes stock once more in its first epoch.
+                // A new member checks its content once more in its first epoch, which is not worth a line.
                 (Stage::Voting, Stage::Checking) => true,
                 _ => *before == stage,
             });

@@ -23,7 +23,7 @@ pub struct Invite {
     /// [default: NAME.invite]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// How long it can be used for.
+    /// How long the invitation can be used.
     #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
     valid: Duration,
 }
@@ -62,7 +62,7 @@ pub struct Rotate {
 pub async fn invite(admin_ctx: &AdminCtx, args: &Invite) -> Result<()> {
     let (name, expires) = (&args.name, keel_net::now() + args.valid);
     let taken = everyone(admin_ctx).await?.iter().any(|user| user.name == *name && !user.revoked);
-    // Elsewhere, such a name would be taken for a group or a key.
+    // Other commands would mistake such a name for a group or a key.
     if name.starts_with('@') || name.parse::<PublicKey>().is_ok() || printable(name) != *name {
         return usage("a user's name may not start with @, look like a key, or hold invisible characters");
     }
@@ -128,7 +128,7 @@ pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
     admin_ctx.user_ctx.remember()
 }
 
-/// For rings that were founded after the revocations.
+/// Imports every revocation into rings that were founded after it.
 pub async fn spread_all_revocations(admin_ctx: &AdminCtx, rings: &[RingId]) -> Result<()> {
     for user in everyone(admin_ctx).await?.iter().filter(|user| user.revoked) {
         if let Some((ring, error)) =
@@ -172,7 +172,7 @@ pub async fn rotate(admin_ctx: &AdminCtx, args: &Rotate) -> Result<()> {
     Ok(())
 }
 
-/// Ends each ring's epoch, if retired administrators have a say in it, and tells the catalog.
+/// Ends each ring's epoch if retired administrators still have authority in it, and tells the catalog.
 pub async fn retire_administrators(admin_ctx: &AdminCtx) -> Result<()> {
     let missed = admin_ctx.operator.spread_appointment().await?;
     for (ring, error) in &missed {

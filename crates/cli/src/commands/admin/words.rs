@@ -6,7 +6,7 @@ use keel_proof::{Command, Directory, Member, MemberChange, NextMember, Role, Set
 
 use crate::commands::user::show::{date, printable, size};
 
-/// All that an order would do, since an administrator signs on the strength of this.
+/// Describes everything that an order would do, since an administrator decides by this text whether to sign.
 pub fn command(directory: &Directory, command: &Command) -> String {
     match command {
         Command::Publish(records) => {
@@ -39,7 +39,7 @@ pub fn command(directory: &Directory, command: &Command) -> String {
             format!("{}: stop epoch {epoch} for good", ring(directory, *id))
         }
         Command::Recover { last, next } => format!(
-            "{}: begin epoch {} from height {} of {} (head {:.16}), with [{}]",
+            "{}: begin epoch {} from height {} of {} (header {:.16}), with [{}]",
             ring(directory, next.ring),
             next.epoch,
             last.height,
@@ -50,7 +50,8 @@ pub fn command(directory: &Directory, command: &Command) -> String {
     }
 }
 
-/// An order could pair one project's name with another's id.
+/// A project's name, after checking that it matches the id. An order could pair one project's name with another's
+/// id.
 fn project_named(project: &Project) -> String {
     project.check().map_or("an INVALID project".into(), |()| format!("the project {}", project.name))
 }
@@ -125,7 +126,7 @@ fn members(directory: &Directory, members: &[Member]) -> String {
     next_members(directory, members.iter().copied().map(NextMember::from))
 }
 
-/// An order could pair a known server's id with someone else's key.
+/// The members' names, after checking their keys. An order could pair a known server's id with someone else's key.
 fn next_members(directory: &Directory, next_members: impl Iterator<Item = NextMember>) -> String {
     let name = |next_member: NextMember| match directory.servers.get(&next_member.server) {
         Some(known) if (known.identity, known.site) == (next_member.identity, next_member.site) => {

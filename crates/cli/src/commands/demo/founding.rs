@@ -1,4 +1,4 @@
-//! The demo's folder, founded or found again.
+//! The demo's folder: founding a cluster in it, or reopening the cluster that is there.
 //!
 //! ```text
 //! home/           the profile of the one user, who is the administrator too
@@ -16,7 +16,7 @@ use keel_net::{entropy, random_key};
 use keel_proof::{Administrators, Layout, Role, Server, ServerId, Site, SiteId, VotingKeys};
 use keel_server::{Config, Folder};
 
-/// Where the user is.
+/// The site of the demo's user.
 const HOME_SITE: &str = "hamburg";
 
 const ROLES: [(Role, &str); 2] = [(Role::Primary, "primary"), (Role::Secondary, "secondary")];
@@ -84,7 +84,7 @@ fn config(role: Role) -> Config {
     if role == Role::Secondary { Config { memory_bytes: 256 << 20, ..usual } } else { usual }
 }
 
-/// The lab's eight sites. Their round trips choose the rings; the demo does not delay anything.
+/// The lab's eight sites. Their round trips decide each ring's members, but the demo adds no delay.
 fn sites() -> Vec<Site> {
     let topology: toml::Table =
         include_str!("../../../../../lab/tidewater.toml").parse().expect("it is TOML");
@@ -98,8 +98,8 @@ fn sites() -> Vec<Site> {
     numbered().map(site).collect()
 }
 
-/// A loopback address of the demo's own where the system has many, so that a demo which is stopped
-/// still finds its ports free later. The ports lie below those that the system hands out itself.
+/// Free loopback addresses for the servers. Where the system has many loopback addresses, the demo picks its own,
+/// so that a stopped demo finds its ports free later. The ports are below the system's ephemeral range.
 fn free_addresses(count: usize) -> Result<Vec<String>> {
     let attempt = |own_host: bool| {
         let [a, b, c, low, high, ..] = entropy().0;

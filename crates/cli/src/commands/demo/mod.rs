@@ -1,4 +1,4 @@
-//! `keel demo`: a whole cluster on this machine, with nothing left out and nothing left behind.
+//! `keel demo`: a complete cluster on this machine, which cleans up after itself.
 
 mod founding;
 mod processes;
@@ -21,10 +21,10 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use self::founding::Demo;
 use self::processes::{Scratch, Servers};
 
-/// What a shell reports for a process that a signal ended, less the signal's number.
+/// A shell reports this plus the signal's number for a process that a signal ended.
 const SIGNALLED: i32 = 128;
 
-/// Tells the demo's command the address that signs in to the web site.
+/// The variable that gives the demo's command the web site's sign-in address.
 const WEB_VARIABLE: &str = "KEEL_WEB_URL";
 
 /// Run a cluster of eight sites on this machine, until Ctrl-C.
@@ -98,7 +98,7 @@ async fn run_command(
     Ok(status.code().unwrap_or_else(|| SIGNALLED + status.signal().unwrap_or_default()))
 }
 
-/// Where this `keel` is.
+/// The folder that holds this `keel` program.
 fn own_folder() -> io::Result<PathBuf> {
     Ok(env::current_exe()?.parent().map(Path::to_owned).unwrap_or_default())
 }
@@ -114,7 +114,7 @@ impl Stop {
         Ok(Self([a?, b?, c?]))
     }
 
-    /// Gives the signal's number.
+    /// Waits for a signal, and returns its number.
     async fn signalled(&mut self) -> i32 {
         let [a, b, c] = &mut self.0;
         let which = tokio::select! { _ = a.recv() => 0, _ = b.recv() => 1, _ = c.recv() => 2 };

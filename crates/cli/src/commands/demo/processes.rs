@@ -1,5 +1,5 @@
-//! The demo's processes. They are tied to ours by pipes, so even `kill -9` of the demo ends them all and
-//! removes its temporary folder.
+//! The demo's child processes. Pipes tie them to the demo, so even `kill -9` of the demo ends them all, and removes
+//! its temporary folder.
 
 use std::fs::{self, File};
 use std::future::poll_fn;
@@ -18,7 +18,8 @@ use super::founding::Demo;
 const LOG: &str = "server.log";
 pub const PID: &str = "server.pid";
 
-/// A temporary folder, removed by a process of its own once nobody holds its lease.
+/// A temporary folder. A separate process removes it once every copy of `lease`, the write end of a pipe, is
+/// closed.
 pub struct Scratch {
     path: PathBuf,
     lease: Option<PipeWriter>,
@@ -54,7 +55,7 @@ struct Running {
     name: String,
     folder: PathBuf,
     child: Child,
-    /// The server exits when this closes.
+    /// The server exits when this pipe closes.
     _stdin: PipeWriter,
 }
 
@@ -106,10 +107,10 @@ impl Running {
         let (stdin, held) = io::pipe()?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", "--exit-with-parent"]).arg(&folder);
-        // A server writes nothing to its standard output, so that can be how it holds the lease.
+        // A server writes nothing to its standard output, so that descriptor can hold its copy of the lease.
         let stdout = lease.map(PipeWriter::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
         let log = File::options().create(true).append(true).open(folder.join(LOG))?;
-        // In a group of its own, so that Ctrl-C reaches only the demo.
+        // The server gets its own process group, so that Ctrl-C reaches only the demo.
         let child =
             command.stdin(stdin).stdout(stdout).stderr(log).process_group(0).kill_on_drop(true).spawn()?;
         fs::write(folder.join(PID), format!("{}\n", child.id().unwrap_or_default()))?;

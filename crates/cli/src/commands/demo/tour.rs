@@ -1,4 +1,4 @@
-//! The demo's first steps, through the same client that any user has. A resumed demo skips what is done.
+//! The demo's first steps, made through the ordinary client. A resumed demo skips the steps that are done.
 
 use std::path::Path;
 
@@ -18,13 +18,13 @@ const FAULTS: u8 = 2;
 const PATH: &str = "hello.txt";
 const TEXT: &str = "Hello from Keel.\n";
 
-/// Where the file is read back.
+/// The site at which the file is read back.
 const FAR_SITE: &str = "tokyo";
 
-/// Sixteen servers are founding their folders on one disk, which may be slow or busy.
+/// The timeout is long, since sixteen servers are setting up their folders on one disk, which may be slow or busy.
 const PATIENCE: Duration = Duration::from_secs(90);
 
-/// Makes the user and the project, saves a file and reads it back. Tells what happened.
+/// Enrols the user, creates the project, saves a file and reads it back. Returns a description of what happened.
 pub async fn take(demo: &Demo) -> Result<String> {
     let directory = demo.profile.directory();
     let user = demo.profile.connect()?.with_patience(PATIENCE);
@@ -103,7 +103,7 @@ pub fn what_next(demo: &Demo, gateway: &Gateway, web_address: &str, program_fold
     )
 }
 
-/// As a shell would want it typed.
+/// Quotes a path for a shell, if it needs quoting.
 fn quoted(path: &Path) -> String {
     let text = path.display().to_string();
     let plain = text.chars().all(|letter| letter.is_ascii_alphanumeric() || "/._-".contains(letter));

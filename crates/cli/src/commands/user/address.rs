@@ -9,13 +9,14 @@ use super::show::printable;
 
 const SCHEME: &str = "keel://";
 
-/// `keel://project/path`. The path is taken as it stands: nothing in it is decoded or resolved.
+/// `keel://project/path`. The path is taken literally: nothing in it is decoded or resolved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Address {
     pub project: String,
     pub path: String,
 }
 
+/// The source or the destination of a copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Place {
     Keel(Address),
@@ -33,17 +34,17 @@ impl Address {
         Self { project: self.project.clone(), path: path.into() }
     }
 
-    /// The address of `name` inside this one, taken as a folder.
+    /// The address of `name` inside this address, which is taken as a folder.
     pub fn join(&self, name: &str) -> Self {
         self.with_path(format!("{}{}{name}", self.path, if self.is_folder() { "" } else { "/" }))
     }
 
-    /// The rest of the path, after that of a folder which it is in.
+    /// The path relative to `folder`, which must contain it.
     pub fn name_in(&self, folder: &Self) -> &str {
         &self.path[folder.join("").path.len()..]
     }
 
-    /// Taken as folders, whether one is or holds the other.
+    /// Whether the two addresses, taken as folders, are the same or one contains the other.
     pub fn overlaps(&self, other: &Self) -> bool {
         let (a, b) = (self.join("").url(), other.join("").url());
         a.starts_with(&b) || b.starts_with(&a)
@@ -53,7 +54,7 @@ impl Address {
         self.path.rsplit('/').next().unwrap_or_default()
     }
 
-    /// With the path exactly as it is stored, for programs.
+    /// The address for programs, with the path exactly as it is stored. `Display` escapes it for a terminal.
     pub fn url(&self) -> String {
         format!("{SCHEME}{}/{}", self.project, self.path)
     }
@@ -100,7 +101,7 @@ impl FromStr for Place {
     }
 }
 
-/// A local path need not be UTF-8, so that one such name among many fails alone.
+/// A local path need not be UTF-8, so that one such name does not fail a command with many.
 impl ValueParserFactory for Place {
     type Parser = ValueParser;
 

@@ -1,4 +1,4 @@
-//! Runs one job for each of many files, many at a time. One that fails does not stop the others.
+//! Runs one job for each of many files, many at a time. A job that fails does not stop the others.
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
@@ -12,9 +12,9 @@ use super::user_ctx::UserCtx;
 
 /// A save takes a wide-area round trip or two, so the rate is set by how many are in flight.
 const AT_ONCE: usize = 1024;
-/// The content in flight, in KiB. A large file streams, and counts as half of it.
+/// The most content in flight, in KiB. A large file is streamed, and counts as at most half of this.
 const BUDGET: u32 = 32 * 1024;
-/// With this many requests unanswered the cluster is out of reach, and the rest would only time out too.
+/// After this many unanswered requests the cluster counts as unreachable, and the remaining jobs are not started.
 const MOST_UNANSWERED: usize = 64;
 
 /// Runs the jobs and reports on them. See [`Batch::run`] and [`Batch::summarize`].
@@ -44,7 +44,7 @@ impl<'a> Batch<'a> {
         Self { user_ctx, lines: Vec::new(), undone: 0, errors: Vec::new() }
     }
 
-    /// Each job comes with its file's size.
+    /// Runs the jobs. Each comes with its file's size.
     pub async fn run(&mut self, jobs: Vec<(u64, impl Future<Output = Result<Line>>)>) {
         let (mut left, budget) = (jobs.len(), &Semaphore::new(BUDGET as usize));
         let within_budget = |(size, job): (u64, _)| async move {

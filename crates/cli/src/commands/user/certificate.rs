@@ -81,7 +81,7 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
     show::print([describe(&save_proof, &vouched)?], options.json)
 }
 
-/// It needs no profile, unless the project is private.
+/// Whether the local file has the proven version's bytes. It needs no profile, unless the project is private.
 fn is_of_file(
     ProvenSave { project, version, .. }: &ProvenSave,
     path: &Path,

@@ -14,7 +14,7 @@ Exit codes:
   2  usage                      5  unavailable, or the outcome is unknown   8  the cluster needs attention
   3  not found                  6  denied";
 
-/// What a shell reports for a program that SIGPIPE ended, as in `keel cat ... | header`.
+/// What a shell reports for a program that SIGPIPE ended, as in `keel cat ... | head`.
 const READER_LEFT: u8 = 141;
 
 /// Arguments that parse, but make no sense together.
@@ -26,7 +26,7 @@ pub fn usage<T>(why: impl Into<String>) -> anyhow::Result<T> {
     Err(Usage(why.into()).into())
 }
 
-/// Evidence that does not show what it was meant to.
+/// Evidence that does not prove what it was meant to prove.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Mismatch(pub String);
@@ -35,7 +35,7 @@ pub fn mismatch<T>(why: impl Into<String>) -> anyhow::Result<T> {
     Err(Mismatch(why.into()).into())
 }
 
-/// A client's error, in words that suit the command better.
+/// An error of the client library, reworded to suit the command.
 #[derive(Debug, thiserror::Error)]
 #[error("{why}")]
 pub struct Reworded {

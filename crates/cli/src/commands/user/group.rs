@@ -52,7 +52,7 @@ pub struct Invitee {
     /// Where to write the invitation. By default it is `NAME@GROUP.invite`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// How long it can be used for: less than 30 days.
+    /// How long the invitation can be used: less than 30 days.
     #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
     valid: Duration,
 }
@@ -67,7 +67,7 @@ pub async fn run(user_ctx: &UserCtx, command: &Command) -> Result<()> {
     }
 }
 
-/// The `@` is optional here.
+/// Parses a group's name, with or without `@`.
 pub fn group_name(text: &str) -> Result<String, Error> {
     let group = Group { name: text.trim_start_matches('@').into(), managers: [].into(), invitations: 0 };
     group.check().map(|()| group.name).map_err(Error::Invalid)
@@ -139,7 +139,7 @@ async fn invite(user_ctx: &UserCtx, args: &Invitee) -> Result<()> {
     }])
 }
 
-/// A change of membership is complete only when every ring has it.
+/// Fails if any ring was missed. A change of membership is complete only when every ring has it.
 pub fn require_all_rings(missed: MissedRings) -> Result<()> {
     let rings = Vec::from_iter(missed.iter().map(|(ring, _)| ring.to_string())).join(", ");
     let Some((_, error)) = missed.into_iter().next() else { return Ok(()) };
@@ -148,7 +148,7 @@ pub fn require_all_rings(missed: MissedRings) -> Result<()> {
     ))
 }
 
-/// The rings' refusals are worded for projects.
+/// Rewords a refusal for groups. The usual wording is for projects.
 fn explain(error: Error, group: &str) -> anyhow::Error {
     let why = match error {
         Error::Refused(Refusal::Denied) => format!("you are not a manager of @{group}; see `keel group ls`"),

@@ -9,7 +9,7 @@ use super::address::Address;
 use super::show::{self, Line};
 use super::user_ctx::{UserCtx, not_found};
 
-/// Show a file's versions, newest first. Those that have expired or been erased are left out.
+/// Show a file's versions, newest first. Versions that have expired or been erased are left out.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   keel log keel://demo/notes.txt

@@ -47,11 +47,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
 }
 
-/// Shows what starts with `prefix`, and tells how many items there were. A folder's marker is shown only
-/// if nothing else shows that the folder is there: that is, below `prefix`, for an empty folder.
+/// Shows the items that start with `prefix`, and returns how many there were. A folder's marker is shown only for
+/// an empty folder below `prefix`, since nothing else would show that folder.
 async fn list(user_ctx: &UserCtx, args: &Args, prefix: &Address) -> Result<usize> {
     let folder_line = |path| line(prefix, &Listed::Folder { path }, args.long);
-    // The last marker, until the next item tells whether its folder is empty.
+    // The last marker is held back until the next item shows whether its folder is empty.
     let mut marker: Option<String> = None;
     let show = |items: Vec<Listed>| {
         let mut lines = Vec::new();

@@ -36,7 +36,7 @@ pub use exit::CODES;
 pub use user_ctx::Options;
 use user_ctx::UserCtx;
 
-/// More only fight over the lock of the folder that they write to.
+/// The most threads for file system calls. More would only contend for the lock of the folder that they write to.
 const DISK_THREADS: usize = 16;
 
 #[derive(clap::Subcommand)]
@@ -90,7 +90,7 @@ async fn at_an_user_ctx(command: &Command, options: &Options) -> Result<()> {
         Command::Certificate(certificate::Command::Export(args)) => {
             certificate::export(&user_ctx, args).await
         }
-        Command::Certificate(certificate::Command::Check(_)) => unreachable!("it needs no desk"),
+        Command::Certificate(certificate::Command::Check(_)) => unreachable!("it was handled above"),
         Command::Cat(args) => cat::run(&user_ctx, args).await,
         Command::Ls(args) => ls::run(&user_ctx, args).await,
         Command::Rm(args) => rm::run(&user_ctx, args).await,
@@ -102,6 +102,6 @@ async fn at_an_user_ctx(command: &Command, options: &Options) -> Result<()> {
         Command::Group(command) => group::run(&user_ctx, command).await,
         Command::Whoami => whoami::run(&user_ctx).await,
     };
-    // "No such file" and "conflict" are answers too.
+    // Remember what was seen even after an error, since "no such file" and "conflict" are verified answers too.
     result.and(user_ctx.remember())
 }

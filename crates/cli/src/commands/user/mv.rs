@@ -75,7 +75,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
                 items.iter().for_each(|item| batch.add(Ok(moved(user_ctx, item, &outcome, is_whole))))
             }
             Err(error) => {
-                // The rest stay where they are, so that running it again is all that is left to do.
+                // The other files stay where they are, so that running the command again finishes the move.
                 batch.add_error_for(
                     error,
                     requests[index..].iter().map(Vec::len).sum::<usize>() + copies.len(),
@@ -140,7 +140,7 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
         .with_context(|| to.to_string())?
         .value;
     let (replaces, live) = latest.map_or((VersionNumber(0), false), |it| (it.number, it.content.is_some()));
-    // Two folders of one name merge.
+    // Two folders of the same name are merged, so an existing marker is no conflict.
     if if_absent && live && !to.is_folder() {
         return Err(Error::Conflict { latest: replaces, live })
             .with_context(|| format!("{to} exists, so nothing was moved"));
@@ -148,7 +148,8 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
     Ok(Item { file, to, to_key, replaces })
 }
 
-/// The groups that each move in one request, and the files whose two names are in different rings or projects.
+/// Divides the files into groups that each move in one request, and files that must be copied because their two
+/// names are in different rings or projects.
 fn divide(user_ctx: &UserCtx, items: Vec<Item>) -> Result<(Vec<Vec<Item>>, Vec<Item>)> {
     let (client, mut by_ring, mut copies) =
         (user_ctx.user.client(), BTreeMap::<_, Vec<Item>>::new(), Vec::new());
@@ -204,7 +205,7 @@ async fn move_together(user_ctx: &UserCtx, items: &[Item]) -> Result<Certified<O
     Ok(outcome)
 }
 
-/// `atomic` says whether the whole command was this one request.
+/// The result line for one moved file. `atomic` says whether the whole command was a single request.
 fn moved(user_ctx: &UserCtx, item: &Item, outcome: &Certified<Outcome>, atomic: bool) -> Line {
     let (directory, Item { file, to, .. }, number) =
         (user_ctx.user.client().directory(), item, item.replaces.next());

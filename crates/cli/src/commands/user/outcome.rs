@@ -23,7 +23,7 @@ pub struct Args {
     /// The file that the update was for. For a move, the destination that the error names.
     #[arg(value_parser = Address::of_file)]
     address: Address,
-    /// As the update's error gave it.
+    /// The request, as the update's error message gave it.
     request: Ticket,
 }
 
@@ -45,7 +45,8 @@ pub async fn run(user_ctx: &UserCtx, Args { address, request }: &Args) -> Result
         .show([Line { text, json: json!({ "url": address.url(), "outcome": "saved", "version": number.0 }) }])
 }
 
-/// The ring forgets outcomes after some minutes, but a version names its request for as long as it is kept.
+/// Searches the file's history for the version that this request made. The ring forgets outcomes after some
+/// minutes, but a version names its request for as long as it is kept.
 async fn made_by(
     user_ctx: &UserCtx,
     address: &Address,

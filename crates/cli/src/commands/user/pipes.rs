@@ -12,7 +12,8 @@ pub fn output() -> Stdout {
     widened(tokio::io::stdout())
 }
 
-/// A pipe holds 64 KiB, so two threads would wake for every 64 KiB. Whatever is no pipe stays as it is.
+/// Enlarges a pipe to 1 MiB. At the default size, two threads would wake for every 64 KiB. A stream that is not a
+/// pipe is unchanged.
 fn widened<T: AsFd>(stream: T) -> T {
     #[cfg(target_os = "linux")]
     rustix::pipe::fcntl_setpipe_size(&stream, 1 << 20).ok();

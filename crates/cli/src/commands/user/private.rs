@@ -23,7 +23,8 @@ use crate::commands::admin::files;
 pub struct Accept {
     #[arg(value_parser = project_name)]
     name: String,
-    /// From a member, by some way other than Keel. `keel share` and `keel project show` print it.
+    /// The fingerprint, which a member sends you by some way other than Keel. `keel share` and `keel project show`
+    /// print it.
     #[arg(required_unless_present = "unchecked")]
     fingerprint: Option<Fingerprint>,
     /// Believe the servers instead. If more than f of them lie now, they may be able to read what you save.
@@ -101,7 +102,7 @@ pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
     user_ctx.show([Line { text, json: json!({ "name": name, "outcome": "recovered" }) }])
 }
 
-/// A file that exists may be the only copy of some other key.
+/// Refuses an existing file, which may be the only copy of some other key.
 pub fn require_unused(file: &Path) -> Result<()> {
     if file.symlink_metadata().is_ok() {
         return usage(format!("{} exists already; choose another name", file.display()));
@@ -109,7 +110,7 @@ pub fn require_unused(file: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Makes the recovery key if one was asked for, and gives what to tell the project's creator.
+/// Makes the recovery key if one was asked for, and returns the advice for the project's creator.
 pub async fn after_creation(
     user_ctx: &UserCtx,
     project: &Project,
@@ -125,7 +126,7 @@ pub async fn after_creation(
     Ok(format!("It is private: servers see its files' names and sizes, but cannot read them.\n{advice}"))
 }
 
-/// Refuses a change of rights that would rest on the catalog's word for whose key `key` is.
+/// Refuses a change of rights that would rely on the catalog to say whose key `key` is.
 pub async fn check_target(
     user_ctx: &UserCtx,
     project: &Project,
@@ -221,8 +222,8 @@ pub async fn describe(user_ctx: &UserCtx, name: &str, project: ProjectId, line: 
     Ok(())
 }
 
-/// The key is on the disk before it counts, and has the name `file` only afterwards. So a crash leaves no recovery key
-/// that nobody has, and no `file` that recovers nothing.
+/// Makes a recovery key. The key is on disk before it is added to the project, and gets the name `file` only
+/// afterwards. So a crash leaves neither a recovery key that nobody has, nor a `file` that recovers nothing.
 async fn write_recovery_key(
     user_ctx: &UserCtx,
     name: &str,
@@ -266,7 +267,7 @@ fn no_recovery_key(name: &str) -> String {
     )
 }
 
-/// Only keys are shown, since names would be the catalog's word.
+/// Lists the key's holders. It shows only their public keys, since the catalog could lie about names.
 fn holder_lines(user_ctx: &UserCtx, now: &KeyHolders) -> String {
     let who = |key: &PublicKey| if *key == user_ctx.user.key() { "you".into() } else { format!("{key:.8}") };
     let lines = now.holders.iter().map(|(user, holder)| {

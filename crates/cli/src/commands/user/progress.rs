@@ -1,4 +1,4 @@
-//! A bar on standard error, if that is a terminal and the work lasts long enough to be worth one.
+//! A progress bar on standard error, if that is a terminal and the work lasts long enough to need one.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -32,7 +32,8 @@ impl Progress {
         self.done.set(self.done.get() + 1);
     }
 
-    /// Draws until it is dropped. Large files are followed by the bytes on the wire, and small ones by count.
+    /// Draws until it is dropped. Progress is measured in bytes on the wire if the files are large, and otherwise
+    /// in files.
     pub async fn draw(&self, user_ctx: &UserCtx) -> Infallible {
         tokio::time::sleep(AFTER).await;
         let is_large = self.bytes > self.files * CHUNK_BYTES;

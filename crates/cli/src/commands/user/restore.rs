@@ -59,7 +59,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     };
     let (restores, deletes): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.old.is_some());
     carry_out(user_ctx, &restores, "restored", args.dry_run, &mut batch).await?;
-    // A file that was moved since that time may be the only copy of a file that did not come back.
+    // Delete only if every restore worked. A file that was moved since that time may be the only copy of a file
+    // that did not come back.
     if !batch.has_errors() {
         carry_out(user_ctx, &deletes, "deleted", args.dry_run, &mut batch).await?;
     } else if !deletes.is_empty() && !user_ctx.json {
@@ -135,7 +136,7 @@ async fn plan_folder(
     batch: &mut Batch<'_>,
 ) -> Result<Vec<Step>> {
     if !user_ctx.json {
-        // An age such as 2h would mean another moment in a second run.
+        // Print the exact time, since an age such as 2h would mean another moment in a second run.
         let exact = humantime::format_rfc3339_micros(UNIX_EPOCH + moment.since(Time(0)));
         eprintln!("keel: going back to {exact}");
     }
@@ -189,7 +190,8 @@ impl Step {
     }
 }
 
-/// `keel log` shows whole seconds, so a time without a fraction takes in every version that it shows with that time.
+/// Parses a time or an age. `keel log` shows whole seconds, so a time without a fraction means the end of that
+/// second.
 fn moment(text: &str) -> Result<Time, String> {
     if let Ok(ago) = humantime::parse_duration(text) {
         return Ok(keel_net::now() - ago);

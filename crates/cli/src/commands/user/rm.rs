@@ -20,7 +20,8 @@ use super::user_ctx::{UserCtx, not_found};
 pub struct Args {
     #[arg(required = true, value_name = "ADDRESS")]
     addresses: Vec<Address>,
-    /// Delete every file in these folders. One that someone saves meanwhile stays, and is reported as a conflict.
+    /// Delete every file in these folders. A file that someone saves meanwhile stays, and is reported as a
+    /// conflict.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
     /// Delete only if the latest version is this one.

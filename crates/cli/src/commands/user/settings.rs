@@ -1,4 +1,4 @@
-//! `keel project show`, `set` and `rm`: what a project keeps, and its end.
+//! `keel project show`, `set` and `rm`: a project's retention and quota, and its removal.
 
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ Example:
 pub struct Remove {
     #[arg(value_parser = project_name)]
     name: String,
-    /// Even if old versions are still kept, which go with it.
+    /// Remove it even if old versions are still kept. They are erased too.
     #[arg(long)]
     erase_history: bool,
 }
@@ -170,7 +170,8 @@ fn limit<E: ToString>(text: &str, parse: impl Fn(&str) -> Result<u64, E>) -> Res
     (text != "unlimited").then(|| parse(text)).transpose().map(Limit).map_err(|error| error.to_string())
 }
 
-/// It needs a unit, since 30 taken as seconds would delete a month's history.
+/// Parses a duration, which must have a unit. A 30 that meant days, taken as seconds, would delete a month's
+/// history.
 fn seconds(text: &str) -> Result<Limit, String> {
     limit(text, |text| humantime::parse_duration(text).map(|time| time.as_secs()))
 }

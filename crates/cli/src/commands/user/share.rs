@@ -105,7 +105,8 @@ async fn grant(user_ctx: &UserCtx, target: &Target, right: Option<Right>, effect
     user_ctx.show([line])
 }
 
-/// A request that carries a wrapped key gives it to the servers, whatever the ring then decides.
+/// Adds advice to an error. A request that carries a wrapped key gives that key to the servers, even if the ring
+/// then refuses it.
 fn explain(error: Error, carried_the_key: bool) -> anyhow::Error {
     let was_sent = matches!(error, Error::Unfinished(_) | Error::Expired | Error::Refused(_));
     let mut error = match error {

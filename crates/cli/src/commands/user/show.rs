@@ -1,4 +1,4 @@
-//! Results as a person reads them, and as a program does.
+//! Formatting results, as text for people and as JSON for programs.
 
 use std::io::{self, BufWriter, Write};
 
@@ -66,7 +66,7 @@ pub fn version(address: &Address, version: &Version) -> Value {
     })
 }
 
-/// What an update did, such as "saved". Any other outcome than that is an error.
+/// The result line for an update. `did` is its verb, such as "saved". A conflict or a refusal becomes an error.
 pub fn update(
     directory: &Directory,
     did: &str,

@@ -8,7 +8,7 @@ use super::folder::{Kind, link_target};
 use super::show::{self, Line, printable};
 use super::user_ctx::UserCtx;
 
-/// Show a file's version, size and author, and who vouches for them.
+/// Show a file's version, size and author, and which servers signed for them.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   keel stat keel://demo/notes.txt
@@ -36,7 +36,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         ("saved", show::date(version.time)),
         ("author", author.to_string()),
         ("signed by", show::signers(&directory, &found).join(", ")),
-        ("head", format!("ring {}, epoch {}, height {}", header.ring, header.epoch, header.height)),
+        ("header", format!("ring {}, epoch {}, height {}", header.ring, header.epoch, header.height)),
         (
             "answer",
             if user_ctx.recency == Recency::Fresh {

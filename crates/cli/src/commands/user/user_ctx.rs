@@ -38,7 +38,7 @@ pub struct UserCtx {
     pub json: bool,
 }
 
-/// A version that is not a delete.
+/// A file's version in Keel that is not a delete.
 #[derive(Clone)]
 pub struct Stored {
     pub address: Address,
@@ -109,7 +109,7 @@ impl UserCtx {
         Err(not_found(address, why))
     }
 
-    /// Hands over each page of a listing, and tells how many items there were.
+    /// Passes each page of a listing to `take`, and returns how many items there were.
     pub async fn list(
         &self,
         prefix: &Address,
@@ -169,7 +169,7 @@ pub fn site_named(directory: &Directory, name: &str) -> Result<SiteId> {
         .map_or_else(|| usage(format!("no site is named {name:?}; there are {}", names.join(", "))), Ok)
 }
 
-/// A bare number is seconds.
+/// Parses a duration. A bare number means seconds.
 fn duration(text: &str) -> Result<Duration, String> {
     match text.parse() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),

@@ -8,7 +8,8 @@ use serde_json::json;
 use super::show::{self, Line, printable};
 use super::user_ctx::UserCtx;
 
-/// Only the name needs the cluster, and the rest is wanted most when that is out of reach.
+/// A short timeout. Only the user's name needs the cluster, and the rest is most useful when the cluster is
+/// unreachable.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn run(user_ctx: &UserCtx) -> Result<()> {

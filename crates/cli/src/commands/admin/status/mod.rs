@@ -12,13 +12,14 @@ use super::admin_ctx::{AdminCtx, Signing};
 use crate::commands::user::Options;
 use crate::commands::user::show::Line;
 
-/// A ring is not saving, as for any command that finds the cluster unavailable.
+/// The exit code if a ring is not saving. Every command exits with it when the cluster is unavailable.
 const STOPPED: u8 = 5;
 
-/// All work is being saved, but something needs an operator.
+/// The exit code if all work is being saved, but something needs an operator.
 pub const NEEDS_ATTENTION: u8 = 8;
 
-/// In the moment when its members change, a ring looks as if it had no quorum. So we look again after this.
+/// While its members change, a ring briefly looks as if it had no quorum. So a warning is checked again after this
+/// time.
 const HANDOVER: Duration = Duration::from_millis(1500);
 
 /// Show whether everything is safe. Exits with 8 if something needs attention, and 5 if a ring is not saving.

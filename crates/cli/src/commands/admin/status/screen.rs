@@ -1,4 +1,4 @@
-//! The status as a person reads it. A star marks what is only a server's own word.
+//! The status as a person reads it. A star marks what a server claims and we could not verify.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,7 +8,7 @@ use keel_proof::RingId;
 use crate::commands::admin::words;
 use crate::commands::user::show::size;
 
-/// Of more rings than this, only those with the least to spare are shown.
+/// The most rings that are shown. Those that can spare the fewest faults are chosen.
 const RINGS: usize = 20;
 const FINDINGS: usize = 20;
 const RINGS_A_FINDING: usize = 12;

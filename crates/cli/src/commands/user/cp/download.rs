@@ -1,4 +1,4 @@
-//! Writes one file or link from Keel on this machine.
+//! Downloads one file or link from Keel to this machine.
 
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -14,8 +14,8 @@ use crate::commands::user::folder::{
 use crate::commands::user::show::{Line, printable};
 use crate::commands::user::user_ctx::{Stored, UserCtx};
 
-/// Nothing appears at `path` until all of it is verified and synced. If a large download is cut short,
-/// the next one goes on from where it stopped.
+/// Nothing appears at `path` until the whole file is verified and synced. If a large download is interrupted, the
+/// next download resumes it.
 pub async fn download(user_ctx: &UserCtx, file: &Stored, path: LocalPath, expect: Expect) -> Result<Copied> {
     let line = wrote(file, &path.to_path());
     let written = write(user_ctx, file, path.clone(), expect).await;
@@ -31,7 +31,8 @@ async fn write(user_ctx: &UserCtx, file: &Stored, path: LocalPath, expect: Expec
         let target = link_target(user_ctx, file).await?;
         return on_disk(move || path.write_link(&target, attributes, expect)).await;
     }
-    // One chunk has nothing to resume, and thousands may be on their way, so it holds no file open.
+    // A file of one chunk has nothing to resume. Thousands may be in flight, so none holds a file open while it
+    // waits.
     if file.content.depth == 0 {
         let bytes = user_ctx.user.fetch(&file.key, file.content, WHOLE).await?;
         return on_disk(move || write_whole(&path, &bytes, attributes, expect)).await;
@@ -75,7 +76,7 @@ fn wrote(file: &Stored, path: &Path) -> Line {
     }
 }
 
-/// A local change that moved no bytes. `did` is its verb, such as "deleted".
+/// The result line for a local change that moved no bytes. `did` is its verb, such as "deleted".
 pub fn local_line(did: &str, path: &LocalPath, kind: Kind) -> Line {
     let local = path.to_path().display().to_string();
     let json = json!({ "local": local, "outcome": did, "folder": kind == Kind::Folder });

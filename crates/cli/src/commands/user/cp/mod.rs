@@ -1,4 +1,4 @@
-//! `keel cp`: work out which file goes where, and then move them all.
+//! `keel cp`: works out which file goes where, and then copies them all.
 
 mod download;
 mod plan;
@@ -38,7 +38,7 @@ pub struct Args {
     /// Local paths, keel://project/path, or - for standard input.
     #[arg(required = true, value_name = "SOURCE")]
     sources: Vec<Place>,
-    /// Likewise, with - for standard output. An address that ends in / is a folder.
+    /// A local path, keel://project/path, or - for standard output. An address that ends in / is a folder.
     destination: Place,
     /// Copy what is in the source folders, and below them, with its permissions, times and links.
     #[arg(short, short_alias = 'R', long)]
@@ -109,7 +109,7 @@ impl Args {
         }
     }
 
-    /// Whether the bytes go to standard output, where a word of ours would spoil them.
+    /// Whether the bytes go to standard output, where any message of ours would corrupt them.
     fn writes_out(&self) -> bool {
         [Place::Standard, Place::Local("/dev/stdout".into())].contains(&self.destination)
     }

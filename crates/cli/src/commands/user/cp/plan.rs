@@ -17,15 +17,15 @@ use crate::commands::user::folder::{Attributes, Entry, Kind, Listing, LocalPath}
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::{Stored, UserCtx};
 
-/// The folders whose links the system makes, to a process's own streams.
+/// The folders in which the system keeps links to a process's own streams.
 const STREAM_FOLDERS: [&str; 3] = ["/dev", "/dev/fd", "/proc/self/fd"];
 
 #[derive(Default)]
 pub struct Plan {
     pub copies: Vec<Copy>,
-    /// Each comes before the folders in it.
+    /// The local folders to create, each before the folders that it contains.
     pub local_folders: Vec<(LocalPath, Attributes)>,
-    /// What cannot be copied. Everything else still is.
+    /// Why some files cannot be copied. All the other files still are.
     pub failures: Vec<anyhow::Error>,
 }
 
@@ -35,7 +35,7 @@ pub enum Copy {
     Stream(Stored, PathBuf),
 }
 
-/// What to copy, by its name in a destination that is a folder.
+/// What to copy, keyed by the name that each item gets if the destination is a folder.
 #[derive(Default)]
 struct Sources {
     files: BTreeMap<String, Source>,
@@ -79,7 +79,7 @@ impl Plan {
         let mut plan = Self { failures: std::mem::take(&mut sources.failures), ..Self::default() };
         match &args.destination {
             Place::Keel(to) => {
-                // Looked up once here, and not by a thousand copies at once.
+                // Look the project up once here, so that a thousand copies do not all do it at once.
                 user_ctx.key(to).await?;
                 plan.add_markers(sources.folders, to, args.condition());
                 for (name, source) in sources.files {
@@ -104,7 +104,7 @@ impl Plan {
         Ok(plan)
     }
 
-    /// A top folder that exists keeps its attributes.
+    /// Adds the saves of the folders' markers. If the top folder already exists, it keeps its attributes.
     fn add_markers(&mut self, folders: BTreeMap<String, Entry>, top: &Address, condition: Condition) {
         for (name, folder) in folders {
             let (to, condition) =
@@ -115,7 +115,8 @@ impl Plan {
         }
     }
 
-    /// A top folder that exists keeps its attributes, since it may be the user's home.
+    /// Adds the downloads. If the top folder already exists, it keeps its attributes, since it may be the user's
+    /// home.
     fn add_downloads(&mut self, mut sources: Sources, top: &Path) {
         if top.exists() || sources.folders.is_empty() {
             sources.folders.insert(String::new(), Entry::Implied);
@@ -197,7 +198,8 @@ fn in_keel(source: Source) -> Stored {
     file
 }
 
-/// An earlier download may have made a link at the destination, so a link alone makes no folder.
+/// Whether the destination is a folder. A link to a folder needs a final slash, since an earlier download may have
+/// made that link.
 fn names_a_folder(destination: &Place) -> Result<bool> {
     match destination {
         Place::Keel(address) => Ok(address.is_folder()),

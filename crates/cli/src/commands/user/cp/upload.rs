@@ -19,9 +19,9 @@ use crate::commands::user::user_ctx::{Stored, UserCtx};
 const CHANGED: &str = "it changed while it was being read, so it was not saved; try again";
 
 pub enum Source {
-    /// Found in a folder. A link is saved as a link.
+    /// An entry that was found in a folder. A link is saved as a link.
     Local(LocalEntry),
-    /// Named by the user, so a link is followed. A pipe or a device has no size.
+    /// A path that the user named, so a link is followed. A pipe or a device has no size.
     Typed {
         path: PathBuf,
         size: Option<u64>,
@@ -31,7 +31,7 @@ pub enum Source {
 }
 
 impl Source {
-    /// A folder without a marker has nothing to save.
+    /// `None` for a folder without a marker, which has nothing to save.
     pub fn of_entry(entry: Entry) -> Option<Self> {
         match entry {
             Entry::Local(local) => Some(Self::Local(local)),
@@ -49,7 +49,7 @@ impl Source {
         }
     }
 
-    /// Reads the source to its end, and tells what it held. Nothing is saved yet.
+    /// Reads and stages the whole source, and returns what it held. Nothing is saved yet.
     async fn stage(&self, user_ctx: &UserCtx, key: &Key, md5: &mut Md5) -> Result<(Staged, State)> {
         let (staged, attributes) = match self {
             Self::Local(listed) => return stage_local(user_ctx, key, listed, md5).await,
@@ -83,7 +83,7 @@ pub async fn save(user_ctx: &UserCtx, source: &Source, to: &Address, condition: 
     Ok(upload(user_ctx, source, to, condition).await?.line)
 }
 
-/// As [`save`], but also tells what was saved.
+/// As [`save`], but also returns what was saved.
 pub async fn upload(
     user_ctx: &UserCtx,
     source: &Source,
@@ -105,14 +105,15 @@ pub async fn upload(
     let outcome =
         user_ctx.user.submit(&user_ctx.user.prepare_staged(&key, staged, condition, metadata).await?).await?;
     Ok(copied(match outcome.value {
-        // Two writers who make one folder have nothing to disagree about.
+        // Another writer has created the same folder, which is not a real conflict.
         Outcome::Conflict { live: true, .. } if is_folder => exists(),
         _ => show::update(&user_ctx.user.client().directory(), "saved", to, &outcome)?,
     }))
 }
 
-/// The listing may be hours old, so the file is looked at again before it is read. A second look afterwards
-/// shows that the bytes go with the attributes, and were not read through a link that took the file's place.
+/// Stages a local entry. The listing may be hours old, so the file is examined again before it is read. It is
+/// examined once more afterwards, to confirm that the bytes match the attributes, and were not read through a link
+/// that took the file's place.
 async fn stage_local(
     user_ctx: &UserCtx,
     key: &Key,
@@ -141,7 +142,7 @@ async fn stage_local(
     Ok((staged, state))
 }
 
-/// A pipe or a device has none.
+/// The attributes of a regular file. A pipe or a device has none.
 fn attributes_of(path: &Path) -> Attributes {
     match fs::metadata(path) {
         Ok(file) if file.is_file() => {

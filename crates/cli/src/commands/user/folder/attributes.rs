@@ -56,8 +56,8 @@ impl Kind {
         }
     }
 
-    /// The permissions that are stored and restored. A file loses setuid and setgid, with which a writer
-    /// could run a program as whoever downloads it. The owner can always read what was downloaded.
+    /// The permissions that are stored and restored. A file loses setuid and setgid, with which a writer could run
+    /// a program as the user who downloads it. The owner can always read what was downloaded.
     fn safe_mode(self, mode: u32) -> u32 {
         match self {
             Self::File => mode & 0o777 | 0o400,
@@ -72,7 +72,7 @@ impl Attributes {
         Self { kind, mode: Some(kind.safe_mode(mode)), modified: Some(modified) }
     }
 
-    /// With no permissions and no time.
+    /// Attributes with no permissions and no time.
     pub fn bare(kind: Kind) -> Self {
         Self { kind, mode: None, modified: None }
     }

@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use super::{Attributes, Kind, LocalPath, Timestamp, on_disk};
 use crate::commands::user::user_ctx::{Stored, UserCtx};
 
-/// Linux takes no longer target for a link.
+/// The longest target of a link that Linux allows.
 const LINK_BYTES: u64 = 4095;
 
 /// The coarsest tick of a file system's clock. Two writes within one tick can leave the same stamp.
@@ -40,7 +40,8 @@ pub struct LocalEntry {
     is_settled: bool,
 }
 
-/// What `stat` tells of a local file's bytes. Every write moves `changed`, which no program can set back.
+/// The results of `stat` that change when a local file is written. Every write moves `changed`, which no program
+/// can set back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
     inode: u64,
@@ -99,7 +100,7 @@ impl Entry {
         }
     }
 
-    /// Whether the entry surely has the bytes of an earlier state, as far as can be told without reading.
+    /// Whether the entry certainly has the bytes of an earlier state, judged without reading it.
     pub fn looks_like(&self, earlier: &State) -> bool {
         self.attributes().kind == earlier.attributes.kind
             && match self {
@@ -189,8 +190,8 @@ impl LocalEntry {
         })
     }
 
-    /// For a file that a download has just written. Its change time is recent, but a later write would
-    /// move its old modification time.
+    /// Adjusts an entry that a download has just written. Its change time is recent, but its modification time is
+    /// old, and any later write would move that.
     pub(super) fn just_downloaded(self) -> Self {
         Self { is_settled: is_over_a_tick_ago(self.stamp.modified), ..self }
     }

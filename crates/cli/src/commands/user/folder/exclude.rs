@@ -24,13 +24,13 @@ impl Excludes {
         self.patterns.is_empty()
     }
 
-    /// `name` is a path from the top of the folder. The top itself is never excluded.
+    /// Whether `name`, a path from the top of the folder, is excluded. The top itself never is.
     pub fn cover(&self, name: &str) -> bool {
         !name.is_empty() && self.patterns.iter().any(|pattern| pattern.covers(name.trim_end_matches('/')))
     }
 }
 
-/// With a slash it matches a path from the top of the folder, and without, any name on the way. As in Git.
+/// A pattern as in Git. With a slash it matches a path from the top of the folder, and without one, any component.
 #[derive(Clone)]
 struct Pattern(GlobMatcher);
 

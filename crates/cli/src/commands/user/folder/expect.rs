@@ -40,7 +40,7 @@ impl Target<'_> {
         Ok(())
     }
 
-    /// Gives this name to `new`, which is in the same folder.
+    /// Renames `new`, which is in the same folder, to this path.
     pub fn replace(&self, new: &str, expect: Expect) -> Result<()> {
         self.check(expect)?;
         self.replace_checked(new, expect)
@@ -58,7 +58,8 @@ impl Target<'_> {
             }
             Expect::Nothing => self.take_name(new, RenameFlags::NOREPLACE).map(drop),
             Expect::Unchanged(stamp) => {
-                // The old file must not get the name of a draft, which the next download would open.
+                // Use a unique name, so that the old file does not end up under the draft's name, where the next
+                // download would open it.
                 let aside = self.aside();
                 renameat(self.folder, new, self.folder, &aside).map_err(io::Error::from)?;
                 let exchanged = self.take_name(&aside, RenameFlags::EXCHANGE);
@@ -86,7 +87,8 @@ impl Target<'_> {
         removed
     }
 
-    /// Tells whether the file system honoured the flags. NFS does not, and there the first check must do.
+    /// Renames `from` to this path. Returns whether the file system honoured the flags. NFS does not, and there
+    /// only the first check protects the file.
     fn take_name(&self, from: &str, flags: RenameFlags) -> Result<bool> {
         match renameat_with(self.folder, from, self.folder, self.name, flags) {
             Ok(()) => Ok(true),
@@ -127,7 +129,8 @@ mod tests {
 
     use super::*;
 
-    /// Runs `edit` on the file `a` after the first check, and then `change`. Gives every text in the folder.
+    /// Runs `edit` on the file `a` after the first check, and then runs `change`. Returns the result, and the name
+    /// and text of every file in the folder.
     fn race(edit: fn(&Path), change: fn(&Target, Expect) -> Result<()>) -> (Result<()>, Vec<String>) {
         let top = tempfile::tempdir().unwrap();
         fs::write(top.path().join("a"), "old").unwrap();

@@ -16,8 +16,8 @@ use super::{Entry, Excludes, Kind, LocalEntry, LocalPath};
 use crate::commands::user::address::Address;
 use crate::commands::user::user_ctx::UserCtx;
 
-/// A name is a path from the top of the folder. A folder's name ends in a slash, so it sorts just before
-/// all that the folder holds, and the name of the top is empty.
+/// The entries of a folder, by name. A name is a path from the top of the folder, and the top's own name is empty.
+/// A folder's name ends in a slash, so it sorts just before everything that the folder holds.
 #[derive(Default)]
 pub struct Listing {
     pub entries: BTreeMap<String, Entry>,
@@ -31,7 +31,7 @@ pub struct Listing {
 #[derive(thiserror::Error, Debug)]
 #[error("{path} cannot be stored: {why}")]
 pub struct Unstorable {
-    /// Without a slash at the end, even for a folder.
+    /// The name has no slash at the end, even for a folder.
     pub name: String,
     pub path: LocalPath,
     pub why: String,
@@ -56,7 +56,8 @@ impl Listing {
         Ok(Self { entries, excluded, ..Self::default() })
     }
 
-    /// Follows no link below `top`. `in_keel` is the folder's place in Keel, which limits its names.
+    /// Lists a local folder, and follows no link below `top`. `in_keel` is the folder's address in Keel, which
+    /// limits the length of its names.
     pub fn of_local(top: &Path, in_keel: &Address, excludes: &Excludes) -> Result<Self> {
         if !top.try_exists()? {
             return Err(Error::NotFound(format!("{}: there is no such local folder", top.display())).into());

@@ -30,7 +30,8 @@ impl LocalPath {
         Self { top: top.into(), below: PathBuf::new() }
     }
 
-    /// `name` is a name in a [`Listing`](super::Listing), which a hostile writer may have chosen.
+    /// The path of `name`, a name in a [`Listing`](super::Listing). It is checked, since a hostile writer may have
+    /// chosen it.
     pub fn below(&self, name: &str, kind: Kind) -> Result<Self> {
         let is_folder = kind == Kind::Folder;
         if is_folder && name.is_empty() {
@@ -58,12 +59,13 @@ impl LocalPath {
         self.below.as_os_str().is_empty()
     }
 
-    /// The whole path. Whoever opens it follows links, so nothing is written through it.
+    /// The whole path. Opening it follows links, so never write through it.
     pub fn to_path(&self) -> PathBuf {
         if self.is_top() { self.top.to_path_buf() } else { self.top.join(&self.below) }
     }
 
-    /// Opens the folder that holds this path, one step at a time, and gives the path's name in it.
+    /// Opens the folder that holds this path, one component at a time. Returns that folder, and the path's name in
+    /// it.
     pub(super) fn open_parent(&self) -> Result<(OwnedFd, OsString)> {
         let mut folder = rustix::fs::open(Path::new(".").join(&self.top), OPEN_FOLDER, Mode::empty())
             .map_err(io::Error::from)?;
@@ -90,7 +92,8 @@ fn open_subfolder(folder: &OwnedFd, name: &OsStr) -> Result<OwnedFd> {
     }
 }
 
-/// A file named like a download in progress could take that download's place.
+/// Whether a component of a name is safe. A draft's name is not, since such a file could replace a download in
+/// progress.
 fn is_plain(part: &str) -> bool {
     !(matches!(part, "" | "." | "..") || part.contains('\0') || Draft::is_hidden_name(part))
 }

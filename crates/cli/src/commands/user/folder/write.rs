@@ -17,8 +17,9 @@ const OWNER_ALL: u32 = 0o700;
 const OWNER_READ_WRITE: u32 = 0o600;
 
 impl LocalPath {
-    /// Opens the draft of a download to this path. The draft is private until it gets its `attributes`. If
-    /// they have no permissions, it takes those of the file that it replaces, so a private file stays so.
+    /// Opens the draft of a download to this path. Only its owner can read the draft until it gets its
+    /// `attributes`. If those have no permissions, it takes the permissions of the file that it replaces, so a
+    /// private file stays private.
     pub fn open_draft(&self, attributes: Attributes) -> Result<Draft> {
         let (folder, name) = self.open_parent()?;
         let mode = match (attributes.mode, LocalEntry::in_folder(&folder, &name, self).ok().flatten()) {
@@ -40,7 +41,7 @@ impl LocalPath {
         };
         match rename() {
             Ok(written) => {
-                // The rename moved the change time. A write since then has moved the other time too.
+                // The rename moved the change time. Any write since then has moved the modification time too.
                 let now = self.entry_of(draft.file())?;
                 Ok(if now.attributes == written.attributes { now.just_downloaded() } else { written })
             }
@@ -54,7 +55,8 @@ impl LocalPath {
     /// Puts a link at this path, in place of any file or link. The target may be anywhere.
     pub fn write_link(&self, target: &OsStr, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
         let (folder, name) = self.open_parent()?;
-        // The lock on the draft keeps other downloads of this name from the link's temporary name too.
+        // The draft is opened only for its lock, which also keeps other downloads away from the link's temporary
+        // name.
         let draft = self.open_draft(attributes)?;
         let hidden = Draft::hidden_name(OsStr::new(&Draft::hidden_name(&name)));
         let remove_hidden = || _ = rustix::fs::unlinkat(&folder, &hidden, AtFlags::empty());
@@ -148,8 +150,8 @@ fn apply(file: &File, attributes: Attributes) -> io::Result<()> {
     if_supported(rustix::fs::futimens(file, &times(attributes.modified)))
 }
 
-/// A file system with no permissions, or a folder of another owner, is no reason to withhold the bytes.
-/// `verify --local` shows what could not be set.
+/// Ignores a failure to set attributes. A file system without permissions, or another owner's folder, is no reason
+/// to fail the download. `verify --local` shows what could not be set.
 fn if_supported(result: rustix::io::Result<()>) -> io::Result<()> {
     match result {
         Err(Errno::PERM | Errno::NOTSUP | Errno::NOSYS) => Ok(()),

@@ -43,7 +43,8 @@ impl Applier<'_> {
         self.report_folders(existing.iter().chain(&new), batch);
         batch.summarize("copied")?;
 
-        // A file that failed to arrive may be one of these under a new name.
+        // Delete only if every copy worked. A file that failed to arrive may be one of these files under a new
+        // name.
         if !batch.has_failed() {
             self.remove(strays, batch).await;
             batch.summarize("deleted")?;
@@ -54,7 +55,7 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// Parts the updates into the local folders that change or hold a change, and the copies.
+    /// Splits the updates into the local folders that change or contain a change, and the copies.
     fn split_local_folders(
         &self,
         updates: Vec<Update>,
@@ -73,7 +74,7 @@ impl Applier<'_> {
         (folders, copies)
     }
 
-    /// Drops the folders that cannot be made.
+    /// Creates local folders. Any that cannot be created is reported, and removed from the list.
     fn prepare_folders(&self, folders: &mut Vec<Update>, batch: &mut Batch) {
         folders.retain(|Update { name, source, .. }| {
             let prepared =
@@ -142,14 +143,16 @@ impl Applier<'_> {
         let (Action::SetAttributes(content), Kind::File) = (action, attributes.kind) else {
             return download(self.user_ctx, file, path, expect).await;
         };
-        // Even a forced sync checks the stamp here, since the record will vouch for bytes that it has not written.
+        // Even a forced sync checks the stamp here, since the record will state what bytes the file has, and we did
+        // not write them.
         let expect = expect_as_listed(old.as_ref());
         let (line, shown) = (local_line("updated", &path, Kind::File), path.to_string());
         let updated = on_disk(move || path.set_attributes(attributes, expect)).await.context(shown)?;
         Ok(Copied { line, source: source.state(content), destination: updated.state(content) })
     }
 
-    /// Removes files before the local folders that hold them. Gives the names that are still there.
+    /// Removes these entries, files before the local folders that hold them. Returns the names that are still
+    /// there.
     async fn remove(&self, removals: Vec<Removal>, batch: &mut Batch<'_>) -> Subtrees {
         let mut left: BTreeSet<_> = removals.iter().map(|it| it.name.clone()).collect();
         let (mut folders, mut others) = (Vec::new(), Vec::new());
@@ -161,7 +164,7 @@ impl Applier<'_> {
                 entry => others.push(Removal { name, entry }),
             }
         }
-        // If a read-only folder stays so, the removals in it fail and say why.
+        // If a read-only folder cannot be made writable, the removals in it fail and say why.
         folders.iter().for_each(|(_, folder)| _ = folder.path.prepare_folder(folder.attributes));
         let removed = RefCell::new(|name: &str| {
             left.remove(name);

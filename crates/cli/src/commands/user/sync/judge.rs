@@ -1,4 +1,4 @@
-//! What a sync may do with one name. These are all the rules that protect work at the destination.
+//! Decides what a sync may do with one name. These are all the rules that protect work at the destination.
 
 use anyhow::Result;
 use keel_proof::ProjectId;
@@ -8,7 +8,7 @@ use super::record::Agreed;
 use crate::commands::user::folder::{Attributes, Conflict, Entry, Kind, State, Timestamp};
 use crate::commands::user::user_ctx::UserCtx;
 
-/// A download that is under way, or was killed, has given the owner these rights to a folder.
+/// The permission bits that a running or killed download may have added to a folder.
 const OWNER_ALL: u32 = 0o700;
 
 pub enum Action {
@@ -33,7 +33,8 @@ pub struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    /// For a name that the source has. An error is a [`Conflict`], or a failure to compare.
+    /// Decides on a name that the source has. `last` is what the record says. An error is a [`Conflict`], or a
+    /// failure to compare.
     pub async fn update(&self, source: &Entry, old: Option<&Entry>, last: Option<Agreed>) -> Result<Action> {
         let Some(old) = old else {
             self.protect(last.is_some() && self.respects_deletes, Conflict::Deleted)?;
@@ -62,7 +63,8 @@ impl Judge<'_> {
         Ok(Action::Copy)
     }
 
-    /// For a name that only the destination has. After the first sync, whatever no sync has copied is new.
+    /// Whether a name that only the destination has may be deleted. After the first sync, whatever no sync has
+    /// copied counts as new work.
     pub async fn check_delete(&self, stray: &Entry, last: Option<Agreed>) -> Result<()> {
         match last {
             _ if self.force => Ok(()),
@@ -71,7 +73,8 @@ impl Judge<'_> {
                     && !has_other_mode(stray, &destination);
                 self.protect(!is_unchanged, Conflict::Changed)
             }
-            // A folder's time is that of the last change among its names, and each of those is judged alone.
+            // A folder's time is ignored. It only reflects changes among its names, and each name is judged
+            // separately.
             None if stray.is_folder() => self.protect(self.first_sync_source_time.is_none(), Conflict::Added),
             None => self.protect(latest_time(stray) > self.first_sync_source_time, Conflict::Added),
         }
@@ -82,7 +85,7 @@ impl Judge<'_> {
     }
 }
 
-/// What to record of two entries with the same bytes, unless the destination needs the source's attributes.
+/// What to record for two entries with the same bytes. `None` if the destination needs the source's attributes.
 fn agreement(source: &Entry, old: &Entry, content: Content, last: Option<Agreed>) -> Option<Agreed> {
     let mut now = Agreed { source: source.state(content), destination: old.state(content) };
     let (wanted, found) = (source.attributes(), old.attributes());
@@ -92,7 +95,8 @@ fn agreement(source: &Entry, old: &Entry, content: Content, last: Option<Agreed>
     }
     let is_lacking = wanted.mode.is_some() && found.mode.is_none()
         || wanted.modified.is_some() && found.modified.is_none();
-    // What the source has no opinion on is not agreed, so a sync in the other direction still copies it.
+    // An attribute that the source lacks is not recorded as agreed, so a sync in the other direction still copies
+    // it.
     now.destination.attributes = Attributes {
         mode: wanted.mode.and(found.mode),
         modified: wanted.modified.and(found.modified),
@@ -107,12 +111,13 @@ fn has_other_mode(entry: &Entry, earlier: &State) -> bool {
     modes.is_some_and(|(now, then)| now | ignored != then | ignored)
 }
 
-/// A version in Keel has two times: its file's, and that of the save. A destination is as new as the later.
+/// How new a destination entry is. A version in Keel has two times, its file's and its save's, and the later
+/// counts.
 fn latest_time(entry: &Entry) -> Option<Timestamp> {
     times(entry).max()
 }
 
-/// A source is only as new as the earlier of its times, so a false label gains a writer nothing.
+/// How new a source entry is. The earlier of its times counts, so a false label gains a writer nothing.
 pub fn earliest_time(entry: &Entry) -> Option<Timestamp> {
     times(entry).min()
 }

@@ -1,5 +1,5 @@
-//! `keel sync`: `plan` lists both sides and has `judge` rule on each name, by what the `record` says of
-//! the last sync. `apply` then makes the changes.
+//! `keel sync`. `plan` lists both sides, and `judge` decides on each name by what the `record` says of the last
+//! sync. `apply` then makes the changes.
 
 mod apply;
 mod judge;
@@ -23,7 +23,7 @@ use judge::Action;
 use plan::{Plan, Update};
 use record::Record;
 
-/// A sync that is killed forgets at most the copies of this long.
+/// How often the record is written. A sync that is killed forgets at most the copies of one such period.
 const FLUSH_EVERY: Duration = Duration::from_secs(1);
 
 /// Make one folder like another, copying only what differs.
@@ -111,7 +111,7 @@ async fn carry_out(
     let keep_flushing = async {
         loop {
             tokio::time::sleep(FLUSH_EVERY).await;
-            // The last flush tries again, and reports.
+            // On failure, the final flush tries again and reports the error.
             _ = record.borrow_mut().flush();
         }
     };

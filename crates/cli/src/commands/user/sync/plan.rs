@@ -19,13 +19,13 @@ const AT_ONCE: usize = 64;
 /// Each list is in the order of the names, so a folder comes before all that it holds.
 #[derive(Default)]
 pub struct Plan {
-    /// What must go before the copies: a file where the source has a folder, or the reverse.
+    /// What must be removed before the copies: a file where the source has a folder, or the reverse.
     pub obstacles: Vec<Removal>,
     /// The source's names, less those that are left alone.
     pub updates: Vec<Update>,
-    /// What `--delete` removes after the copies.
+    /// The names that only the destination has, which `--delete` removes after the copies.
     pub strays: Vec<Removal>,
-    /// What killed downloads left of files that are no longer to be copied. `--delete` removes these too.
+    /// The drafts of killed downloads whose files are no longer to be copied. `--delete` removes these too.
     pub abandoned_drafts: Vec<LocalPath>,
     /// The names that the record no longer needs.
     pub forgotten: Vec<String>,
@@ -69,7 +69,7 @@ impl Plan {
             respects_deletes: destination.is_some() && matches!(args.destination, Place::Keel(_)),
             first_sync_source_time: source_time.filter(|_| record.is_first_sync()),
         };
-        // A destination that has gone altogether is filled afresh.
+        // A destination that is missing altogether is filled from scratch.
         let forgotten = match &destination {
             Some(destination) => on_neither_side(args, record, &source, destination),
             None => record.names().cloned().collect(),
@@ -108,8 +108,8 @@ impl Plan {
         self.obstacles.is_empty() && self.strays.is_empty() && self.updates.iter().all(is_idle)
     }
 
-    /// Keel can hold both `a` and `a/b`, as when two writers race, and a disk cannot. The folder is
-    /// copied, unless the destination has the file already.
+    /// Keel can hold both `a` and `a/b`, as when two writers race, but a disk cannot. The folder is copied, unless
+    /// the destination already has the file.
     fn keep_one_kind(&mut self, source: &mut Listing, destination: &Listing) {
         let files = source.entries.keys().filter(|name| !name.is_empty() && !name.ends_with('/'));
         let doubles: Vec<_> =
@@ -125,7 +125,8 @@ impl Plan {
         }
     }
 
-    /// Judges the names that only the destination has. Gives the source's names that they keep out.
+    /// Judges the names that only the destination has. Returns the source's names that cannot be copied, because
+    /// such a name is in the way and must stay.
     async fn add_removals(
         &mut self,
         args: &Args,
@@ -135,7 +136,7 @@ impl Plan {
         source: &Listing,
         destination: &Listing,
     ) -> Subtrees {
-        // What the source has at or below a name that could not be listed is unknown, and not deleted.
+        // If a source name could not be listed, nothing at or below it is deleted from the destination.
         let (mut unknown, mut blocked) = (Subtrees::default(), Subtrees::default());
         source.unstorable.iter().for_each(|it| unknown.insert(&it.name));
         let unlisted = destination.excluded.iter().chain(destination.unstorable.iter().map(|it| &it.name));
@@ -247,7 +248,8 @@ async fn list_destination(user_ctx: &UserCtx, args: &Args) -> Result<Option<List
     }
 }
 
-/// A top folder that exists keeps its permissions, since it may be the user's home. A project's top has none.
+/// Leaves out the top folder's attributes where they must not be copied. An existing top keeps its permissions,
+/// since it may be the user's home, and a project's top has none.
 fn leave_top_alone(args: &Args, source: &mut Listing, destination: &mut Listing) {
     let is_project = matches!(&args.destination, Place::Keel(folder) if folder.path.is_empty());
     let tops = source.entries.get("").zip(destination.entries.get(""));

@@ -17,12 +17,14 @@ use crate::commands::user::address::Place;
 use crate::commands::user::folder::{State, folders_above};
 use crate::commands::user::user_ctx::UserCtx;
 
-/// In the profile. The name of a record changes with its format, so a record in another format is not found.
+/// The records' folder in the profile. A record's name is hashed with `NAME_DOMAIN`, which changes with the format,
+/// so a record in another format is not found.
 const FOLDER: &str = "syncs";
 const NAME_DOMAIN: &str = "sync record 1";
 
 const MACHINE_ID: &str = "/etc/machine-id";
-/// What `statfs` calls ext2 to ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs. Any other may be shared.
+/// The `statfs` types of ext2 to ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs. Any other may be shared between
+/// machines.
 const LOCAL_FILE_SYSTEMS: [u32; 7] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x0102_1994, 0x794c_7630];
 
@@ -107,7 +109,7 @@ impl Record {
         self.written.keys()
     }
 
-    /// `None` forgets the name.
+    /// Notes what the two sides now hold under this name. `None` forgets the name.
     pub fn note(&mut self, name: &str, agreed: Option<Agreed>) {
         if self.get(name) != agreed || self.unwritten.contains_key(name) {
             self.unwritten.insert(name.into(), agreed.map(|it| self.orient([it.source, it.destination])));
@@ -174,7 +176,8 @@ fn ignore_unsupported(error: io::Error) -> io::Result<()> {
     }
 }
 
-/// The same for every way to spell a folder, and another for a new project with an old name.
+/// What identifies one side of a sync. It is the same however the folder is spelt, and differs for a new project
+/// with an old name.
 async fn identity(user_ctx: &UserCtx, place: &Place) -> Result<Vec<u8>> {
     Ok(match place {
         Place::Keel(folder) => encode(&("keel", user_ctx.key(&folder.join("")).await?)),

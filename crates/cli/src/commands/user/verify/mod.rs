@@ -19,7 +19,7 @@ use local::Unsaved;
 
 const AT_ONCE: usize = 32;
 
-/// Is my work safe, and where? Answers from signatures that this machine checks, and from nobody's word.
+/// Show whether your work is safe, and where. The answer rests only on signatures that this machine checks.
 #[derive(clap::Args)]
 #[command(
     after_help = "It exits with 7 if a local file is not in Keel as it is here. With -r, that goes for permissions, times, \
@@ -75,7 +75,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     if unsaved.is_empty() { Ok(()) } else { mismatch(format!("{} local files are not saved", unsaved.len())) }
 }
 
-/// A fresh header of each ring that holds some of these files, which are in order.
+/// A fresh header from each ring that holds some of these files, which must be sorted.
 async fn evidence(user_ctx: &UserCtx, files: &[Stored]) -> Result<Vec<Certified<Option<Version>>>> {
     let mut headers = Vec::<Certified<_>>::new();
     for Stored { key, .. } in files {
