@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod demo;
+mod gateway;
 pub mod s3;
 pub mod serve;
 pub mod user;

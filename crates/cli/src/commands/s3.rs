@@ -1,15 +1,14 @@
 //! `keel s3`
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use anyhow::Result;
-use keel_client::Profile;
-use keel_s3::{AccessKey, Gateway, Tls};
+use keel_s3::{AccessKey, Gateway};
 use serde_json::json;
 
+use super::gateway::GatewayArgs;
 use super::user::Options;
 
 /// Serve your projects as S3 buckets, verifying every answer for the tools that cannot.
@@ -24,28 +23,17 @@ pub struct Args {
     /// Where to listen. Port 0 is any free one.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9000")]
     listen: SocketAddr,
-    /// Speak HTTPS, with the certificate chain in this PEM file.
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
-    tls_cert: Option<PathBuf>,
-    /// The certificate's private key, in PEM.
-    #[arg(long, value_name = "FILE", requires = "tls_cert")]
-    tls_key: Option<PathBuf>,
-    /// Also serve the user of this profile, under an access key of their own. May be repeated.
-    #[arg(long = "user", value_name = "FOLDER")]
-    users: Vec<PathBuf>,
+    #[command(flatten)]
+    gateway: GatewayArgs,
 }
 
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let profile = options.profile()?;
-    let others = args.users.iter().map(Profile::open).collect::<Result<Vec<_>, _>>()?;
-    let tls =
-        args.tls_cert.clone().zip(args.tls_key.clone()).map(|(certificates, key)| Tls { certificates, key });
-    if tls.is_none() && !args.listen.ip().is_loopback() {
-        eprintln!("keel: without --tls-cert, anyone on the way to {} can read and alter files", args.listen);
-    }
-    let wishes =
+    let others = args.gateway.other_profiles()?;
+    let tls = args.gateway.tls_or_warn(args.listen, "read and alter files");
+    let settings =
         keel_s3::Options { listen: args.listen, tls, recency: options.recency(), patience: options.timeout };
-    let gateway = Gateway::start(&profile, &others, &wishes)?;
+    let gateway = Gateway::start(&profile, &others, &settings)?;
 
     for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {
         if options.json {

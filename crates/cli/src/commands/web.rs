@@ -1,15 +1,14 @@
 //! `keel web`
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use anyhow::Result;
-use keel_client::Profile;
-use keel_web::{Site, Tls};
+use keel_web::Site;
 use serde_json::json;
 
+use super::gateway::GatewayArgs;
 use super::user::Options;
 
 /// Show your files and the cluster's health in a browser. It verifies everything that it shows.
@@ -25,32 +24,18 @@ pub struct Args {
     /// Where to listen. Port 0 is any free one.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
-    /// Speak HTTPS, with the certificate chain in this PEM file.
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
-    tls_cert: Option<PathBuf>,
-    /// The certificate's private key, in PEM.
-    #[arg(long, value_name = "FILE", requires = "tls_cert")]
-    tls_key: Option<PathBuf>,
-    /// Also serve the user of this profile, under a token of their own. May be repeated.
-    #[arg(long = "user", value_name = "FOLDER")]
-    users: Vec<PathBuf>,
+    #[command(flatten)]
+    gateway: GatewayArgs,
 }
 
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let profile = options.profile()?;
-    let others = args.users.iter().map(Profile::open).collect::<Result<Vec<_>, _>>()?;
-    let tls =
-        args.tls_cert.clone().zip(args.tls_key.clone()).map(|(certificates, key)| Tls { certificates, key });
-    if tls.is_none() && !args.listen.ip().is_loopback() {
-        eprintln!(
-            "keel: without --tls-cert, anyone on the way to {} can take a token and act as its user",
-            args.listen
-        );
-    }
-    let wishes =
+    let others = args.gateway.other_profiles()?;
+    let tls = args.gateway.tls_or_warn(args.listen, "take a token and act as its user");
+    let settings =
         keel_web::Options { listen: args.listen, tls, recency: options.recency(), patience: options.timeout };
     tokio::runtime::Runtime::new()?.block_on(async {
-        let site = Site::start(&profile, &others, &wishes)?;
+        let site = Site::start(&profile, &others, &settings)?;
         for (user, url) in [&profile].into_iter().chain(&others).zip(site.sign_in_urls()) {
             if options.json {
                 println!("{}", json!({ "profile": user.folder().to_string_lossy(), "url": url }));

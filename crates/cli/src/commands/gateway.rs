@@ -1,0 +1,41 @@
+//! What `keel s3` and `keel web` share: the options for HTTPS, and for serving several users.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anstream::eprintln;
+use anyhow::Result;
+use keel_client::Profile;
+use keel_s3::Tls;
+
+#[derive(clap::Args)]
+pub struct GatewayArgs {
+    /// Speak HTTPS, with the certificate chain in this PEM file.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM.
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Also serve the user of this profile, who gets separate credentials. May be repeated.
+    #[arg(long = "user", value_name = "FOLDER")]
+    users: Vec<PathBuf>,
+}
+
+impl GatewayArgs {
+    /// The profiles that `--user` names.
+    pub fn other_profiles(&self) -> Result<Vec<Profile>> {
+        Ok(self.users.iter().map(Profile::open).collect::<Result<_, _>>()?)
+    }
+
+    /// The files for HTTPS, if they were given. If not, and other machines can reach `listen`, this warns of the
+    /// `risk`: what an eavesdropper could do.
+    pub fn tls_or_warn(&self, listen: SocketAddr, risk: &str) -> Option<Tls> {
+        if let (Some(certificates), Some(key)) = (&self.tls_cert, &self.tls_key) {
+            return Some(Tls { certificates: certificates.clone(), key: key.clone() });
+        }
+        if !listen.ip().is_loopback() {
+            eprintln!("keel: without --tls-cert, anyone on the way to {listen} can {risk}");
+        }
+        None
+    }
+}
