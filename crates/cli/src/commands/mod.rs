@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod demo;
+mod files;
 mod gateway;
 pub mod s3;
 pub mod serve;

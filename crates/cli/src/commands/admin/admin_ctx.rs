@@ -1,39 +1,20 @@
 //! What an administrator's command works with: the profile, a connection to the cluster, and the signing keys.
 
-use std::io::{self, Write};
-use std::path::PathBuf;
-
-use anyhow::{Result, bail};
+use anyhow::Result;
 use keel_admin::{Operator, Remote};
 use keel_proof::{Directory, PublicKey, ServerId};
 
 use super::keyring::Keyring;
+use super::signing::{Signing, confirm};
 use crate::commands::user::Options;
 use crate::commands::user::exit::usage;
 use crate::commands::user::user_ctx::UserCtx;
-
-#[derive(clap::Args, Default)]
-#[command(next_help_heading = "Options for orders")]
-pub struct Signing {
-    /// Sign with this key file too, in addition to your profile's key. May be given several times.
-    #[arg(long = "key", global = true, value_name = "FILE")]
-    pub keys: Vec<PathBuf>,
-    /// Go ahead without asking.
-    #[arg(long, short, global = true)]
-    pub yes: bool,
-}
 
 pub struct AdminCtx {
     pub user_ctx: UserCtx,
     pub operator: Operator<Remote>,
     pub keyring: Keyring,
     yes: bool,
-}
-
-impl Signing {
-    pub fn confirm(&self, question: &str) -> Result<()> {
-        confirm(self.yes, question)
-    }
 }
 
 impl AdminCtx {
@@ -81,18 +62,4 @@ impl AdminCtx {
     pub fn confirm(&self, question: &str) -> Result<()> {
         confirm(self.yes, question)
     }
-}
-
-fn confirm(yes: bool, question: &str) -> Result<()> {
-    if yes {
-        return Ok(());
-    }
-    print!("{question} [y/N] ");
-    io::stdout().flush()?;
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    if !matches!(answer.trim().to_lowercase().as_str(), "y" | "yes") {
-        bail!("nothing was changed; answer y, or add --yes, to go ahead");
-    }
-    Ok(())
 }

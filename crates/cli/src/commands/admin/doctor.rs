@@ -94,7 +94,7 @@ fn at_server(folder: &Folder) -> Result<(User, Vec<Check>)> {
         disk.problems
             .push("every save waits for two syncs, and leaders here may be deposed: use an SSD".into());
     }
-    disk.weigh(space_under(folder.path()));
+    disk.add_disk_usage(space_under(folder.path()));
     let ports = [config.listen.unwrap_or(me.address)].into_iter().chain(config.metrics).map(|address| {
         let (measured, problems) = match std::net::TcpListener::bind(&address) {
             Ok(_) => ("free".into(), Vec::new()),
@@ -150,12 +150,12 @@ async fn call(operator: &Operator<Remote>, server: &Server) -> Check {
             .problems
             .push(format!("set its clock or this one: members {CLOCK_TOLERANCE:?} apart stop voting"));
     }
-    check.weigh(holdings.space);
+    check.add_disk_usage(holdings.space);
     check
 }
 
 impl Check {
-    fn weigh(&mut self, space: Option<Space>) {
+    fn add_disk_usage(&mut self, space: Option<Space>) {
         let Some(used) = space.map(words::used_percent) else { return };
         self.measured += &format!(", disk {used}% used");
         self.problems.extend((used > FULL_PERCENT).then(|| "its disk is nearly full".into()));

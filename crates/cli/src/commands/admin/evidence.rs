@@ -11,7 +11,7 @@ use keel_proof::{DirectoryFile, Document, Evidence};
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
-use super::files;
+use crate::commands::files;
 use crate::commands::user::show::Line;
 
 /// List, export or check proofs that a member signed two conflicting statements.

@@ -13,7 +13,8 @@ use keel_server::Folder;
 
 use super::admin_ctx::AdminCtx;
 use super::cluster_spec::{ClusterSpec, Keys, Numbered};
-use super::{files, groups, users, words};
+use super::{groups, users, words};
+use crate::commands::files;
 
 const UNIT: &str = include_str!("keel.service");
 
@@ -64,7 +65,10 @@ pub fn init(args: &Files) -> Result<()> {
     let (name, administrators) = (cluster_spec.name.clone(), cluster_spec.administrators()?);
     let layout = Layout { name, time: keel_net::now(), administrators, sites, servers, voting };
     let directory = Directory::new(layout.found()?)?;
-    directory.servers.values().try_for_each(|server| equip(&cluster_spec, &directory, server, &args.out))?;
+    directory
+        .servers
+        .values()
+        .try_for_each(|server| write_server_files(&cluster_spec, &directory, server, &args.out))?;
     files::write(&directory_file, &directory.directory_file().to_text())?;
 
     let faults = directory.rings[&RingId::CATALOG].faults();
@@ -79,7 +83,12 @@ pub fn init(args: &Files) -> Result<()> {
 }
 
 /// Writes the files that a server needs in addition to its keys.
-fn equip(cluster_spec: &ClusterSpec, directory: &Directory, server: &Server, out: &Path) -> Result<()> {
+fn write_server_files(
+    cluster_spec: &ClusterSpec,
+    directory: &Directory,
+    server: &Server,
+    out: &Path,
+) -> Result<()> {
     let folder = Folder::new(out.join(&server.name));
     let unit =
         UNIT.replace("{name}", &server.name).replace("{folder}", &cluster_spec.folder.to_string_lossy());
@@ -112,10 +121,10 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
         admin_ctx.user_ctx.remember()?;
     }
     // This includes servers that an interrupted run published.
-    let unequipped =
+    let lacks_files =
         |server: &&Server| !old.founding.servers.contains(server) && !args.out.join(&server.name).exists();
-    for server in wanted.servers.iter().filter(unequipped) {
-        equip(&cluster_spec, &new, server, &args.out)?;
+    for server in wanted.servers.iter().filter(lacks_files) {
+        write_server_files(&cluster_spec, &new, server, &args.out)?;
         say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
     }
     // This includes rings that an earlier run founded, since they may have had no quorum then.

@@ -16,8 +16,9 @@ use keel_client::Profile;
 use keel_proof::catalog::Record;
 use keel_proof::{Administrators, Command, Directory, Document, Hash, Order, SecretKey, Verifier};
 
-use super::admin_ctx::Signing;
-use super::{files, words};
+use super::signing::Signing;
+use super::words;
+use crate::commands::files;
 
 const FOLDER: &str = "orders";
 const POLL: Duration = Duration::from_millis(200);

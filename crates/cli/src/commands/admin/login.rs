@@ -9,7 +9,7 @@ use keel_admin::Invite;
 use keel_client::{Error, Profile, Recency};
 use keel_proof::{DirectoryFile, Document, EpochChange, Refusal, RingId, SecretKey, SiteId};
 
-use super::files;
+use crate::commands::files;
 use crate::commands::user::Options;
 use crate::commands::user::exit::usage;
 use crate::commands::user::group::require_all_rings;

@@ -14,7 +14,6 @@ mod balance;
 mod cluster_spec;
 mod doctor;
 mod evidence;
-pub mod files;
 mod groups;
 mod install;
 mod keyring;
@@ -23,6 +22,7 @@ mod login;
 mod projects;
 mod recover;
 mod seats;
+mod signing;
 mod split;
 mod status;
 mod users;
@@ -33,7 +33,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 use super::user::{Options, exit};
-use admin_ctx::{AdminCtx, Signing};
+use admin_ctx::AdminCtx;
+use signing::Signing;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -10,7 +10,8 @@ use keel_proof::{Document, PublicKey, RingId};
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
-use super::{cluster_spec, files, words};
+use super::{cluster_spec, words};
+use crate::commands::files;
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::usage;
 use crate::commands::user::show::{Line, date, printable};

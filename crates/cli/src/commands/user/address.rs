@@ -4,8 +4,7 @@ use std::path::PathBuf;
 use std::{fmt, str::FromStr};
 
 use clap::builder::{OsStringValueParser, TypedValueParser, ValueParser, ValueParserFactory};
-
-use super::show::printable;
+use keel_client::printable;
 
 const SCHEME: &str = "keel://";
 

@@ -69,16 +69,16 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
     if save_proof.founding.cluster() != trusted {
         return Err(unsound(&"it is from another cluster").into());
     }
-    let vouched = Verifier::default().save_proof(&save_proof).map_err(|why| unsound(&why))?.into_inner();
+    let proven = Verifier::default().save_proof(&save_proof).map_err(|why| unsound(&why))?.into_inner();
     if let Some(path) = local
-        && !is_of_file(&vouched, path, options)?
+        && !is_of_file(&proven, path, options)?
     {
         return mismatch(format!(
             "the certificate is sound, but it is not shown to be of {}",
             path.display()
         ));
     }
-    show::print([describe(&save_proof, &vouched)?], options.json)
+    show::print([describe(&save_proof, &proven)?], options.json)
 }
 
 /// Whether the local file has the proven version's bytes. It needs no profile, unless the project is private.

@@ -13,7 +13,7 @@ use serde_json::json;
 use super::exit::{Reworded, usage};
 use super::show::{Line, date, printable};
 use super::user_ctx::UserCtx;
-use crate::commands::admin::files;
+use crate::commands::files;
 
 /// List groups, such as labs, and manage your own. The administrators create a group with `keel admin group`.
 #[derive(clap::Subcommand)]

@@ -68,13 +68,13 @@ pub enum Command {
 pub fn run(command: &Command, options: &Options) -> Result<ExitCode> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(4).max_blocking_threads(DISK_THREADS).enable_all().build()?;
-    let result = runtime.block_on(at_an_user_ctx(command, options));
+    let result = runtime.block_on(run_command(command, options));
     // A thread may still be waiting for standard input.
     runtime.shutdown_background();
     Ok(exit::report(result, options.json))
 }
 
-async fn at_an_user_ctx(command: &Command, options: &Options) -> Result<()> {
+async fn run_command(command: &Command, options: &Options) -> Result<()> {
     if let Command::Certificate(certificate::Command::Check(args)) = command {
         return certificate::check(args, options);
     }

@@ -16,7 +16,7 @@ use super::address::project_name;
 use super::exit::usage;
 use super::show::{self, Line, printable};
 use super::user_ctx::UserCtx;
-use crate::commands::admin::files;
+use crate::commands::files;
 
 /// Check that a private project is the one that its owner shared with you. You do this once on each machine.
 #[derive(clap::Args)]

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use keel_admin::status::{FULL_PERCENT, Severity, Status};
 
-use super::admin_ctx::{AdminCtx, Signing};
+use super::admin_ctx::AdminCtx;
+use super::signing::Signing;
 use crate::commands::user::Options;
 use crate::commands::user::show::Line;
 
