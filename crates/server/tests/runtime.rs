@@ -1,4 +1,5 @@
-//! What a real server does for a machine, seen by a probe that the lab's hook puts in the ring's place.
+//! What a real server does for a machine, as seen by a probe that the lab's hook puts in place of the consensus
+//! part.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, mpsc};
@@ -60,7 +61,7 @@ impl Machine for Doomed {
     }
 }
 
-/// A server hears of every panic in its process.
+/// These tests run one at a time, since a server stops on any panic in its process.
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 /// One server of a cluster whose other four never start. They are primaries.

@@ -21,7 +21,7 @@ fn unprivileged_keel() -> &'static str {
     }
 }
 
-/// Saves what no honest `keel` would.
+/// Saves files that no honest `keel` would save.
 fn plant(cluster: &Cluster, files: &[(&str, &str, &str)]) {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let user = cluster.profile().connect().unwrap().with_patience(PATIENCE);

@@ -15,10 +15,10 @@ pub const KEEL: &str = env!("CARGO_BIN_EXE_keel");
 /// The demo project's ring, in the order in which its members lead.
 pub const RING: [&str; 4] = ["hamburg-primary", "bergen-primary", "lisbon-primary", "boston-primary"];
 
-/// Only so that a test which hangs ends.
+/// A timeout whose only purpose is to end a test that hangs.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
-/// Killed when dropped.
+/// A child process, which is killed when dropped.
 pub struct Process(pub Child);
 
 pub struct Cluster {

@@ -10,7 +10,7 @@ use crate::site_by_site::Installation;
 
 const FILE: &str = "keel://notes/file";
 
-/// Enrols `una`, who saves a file too large to ride in a batch.
+/// Enrols `una`, who saves a file that is too large to travel in a batch.
 fn save_as_a_new_user(cluster: &Installation) -> String {
     succeeds(&mut cluster.order(&["invite", "una"]));
     assert!(succeeds(&mut cluster.keel("una", &["login", "una.invite"])).contains("enrolled as una"));
@@ -55,7 +55,7 @@ fn users_and_administrators_come_and_go() {
     let successors = [cluster.key_of("ann"), cluster.key_of("di")];
     succeeds(&mut cluster.keel("di", &["login", "keel-servers/founding.keel", "--site", "b"]));
     cluster.order_signed_by(&["cy", "di"], &["rotate", "--threshold", "2", &successors[0], &successors[1]]);
-    // It would say so if the retired keys still had a say in any ring.
+    // The status would warn if the retired keys still had authority in any ring.
     cluster.await_all_well();
     cluster.order_signed_by(&["bo", "di"], &["revoke", "una"]);
     fails(&mut cluster.keel("una", &["cat", FILE]), 6, "may not read");
@@ -100,7 +100,7 @@ fn a_cluster_grows_and_shrinks_until_no_founder_is_left() {
     succeeds(&mut cluster.keel("vic", &["login", "vic.invite"]));
     succeeds(&mut cluster.keel("vic", &["project", "create", "at-the-new-site"]));
 
-    // Una has slept through it all, and knows no server that is left.
+    // Una was away for all of this, and knows none of the remaining servers.
     succeeds(&mut cluster.keel("una", &["login", "keel-servers/e-1/founding.keel", "--site", "a"]));
     assert_eq!(succeeds(&mut cluster.keel("una", &["cat", FILE])), text);
 }

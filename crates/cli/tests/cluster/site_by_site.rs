@@ -129,16 +129,16 @@ impl Installation {
         self.running.insert(name.into(), Process(command.spawn().unwrap()));
     }
 
-    /// Says whether it exited of its own accord, and without complaint.
+    /// Stops a server. Returns whether it exited by itself, and successfully.
     pub fn stop(&mut self, name: &str, signal: Signal) -> bool {
         let mut server = self.running.remove(name).unwrap();
-        // Waiting would close it, and the server would exit for that.
+        // Waiting would close the server's standard input, which would make it exit.
         let _stdin = server.0.stdin.take();
         server.signal(signal);
         server.0.wait().unwrap().success()
     }
 
-    /// The whole response, or nothing if the server is not listening.
+    /// The whole HTTP response, or an empty string if the server is not listening.
     pub fn get(&self, name: &str, page: &str) -> String {
         let mut response = String::new();
         if let Ok(mut stream) = TcpStream::connect(&self.listed[name].1) {
@@ -151,7 +151,7 @@ impl Installation {
     #[track_caller]
     pub fn await_status(&self, code: i32, saying: &str) {
         eventually(&format!("the status is {code}, saying {saying:?}"), || {
-            // However full this machine's own disk is.
+            // `--full 100` ignores how full this machine's own disk is.
             let output = self.keel(ADMINISTRATORS[0], &["status", "--full", "100"]).output().unwrap();
             output.status.code() == Some(code) && String::from_utf8_lossy(&output.stdout).contains(saying)
         });

@@ -17,7 +17,7 @@ use crate::projects::Shell;
 const SEEDS: u64 = 3;
 const ROUNDS: u64 = 25;
 const PEOPLE: [&str; 2] = ["ada", "bo"];
-/// Some are the folders of others, so files and folders replace each other.
+/// Some names are the folders of other names, so files and folders replace each other.
 const NAMES: [&str; 7] = ["a", "b", "a/c", "a/d", "a/c/e", "b/f", "g"];
 
 struct SeededRng {
@@ -44,7 +44,7 @@ fn texts(path: &Path) -> BTreeSet<String> {
     }
 }
 
-/// Makes one random edit, and keeps `wanted` to the texts that nobody has meant to lose.
+/// Makes one random edit, and updates `wanted`: the texts that nobody has meant to lose.
 fn edit(top: &Path, rng: &mut SeededRng, wanted: &mut BTreeSet<String>) {
     let (name, text) = (NAMES[rng.below(NAMES.len())], format!("text{:04}", rng.throws));
     let path = top.join(name);

@@ -10,7 +10,7 @@ use crate::harness::{Process, eventually, keel, succeeds};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
-/// Says what to do about any failure while it lives.
+/// Prints advice if the test fails while this exists.
 struct Advice<'a>(&'a Path);
 
 impl Drop for Advice<'_> {

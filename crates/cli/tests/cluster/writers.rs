@@ -69,7 +69,7 @@ impl Writers {
 async fn write(user: User, project: ProjectId, writer: u64, saved: Saved) {
     for count in 0u64.. {
         let key = Key::new(project, format!("file-{}", count % FILES));
-        // Some are too large to ride in a batch.
+        // Some saves are too large to travel in a batch.
         let repeats = if (count + writer).is_multiple_of(WRITERS) { 4000 } else { 100 };
         let bytes = Blob::from(Hash::of("test", &(writer, count)).0.repeat(repeats));
         match user.save(&key, bytes.0.clone(), Condition::Always).await {

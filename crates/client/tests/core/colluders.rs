@@ -1,5 +1,5 @@
-//! Every server of a cluster in one attacker's hands. They listen on real sockets and follow the real rules, until a
-//! test rewrites a ring's state. Then they certify the forgery as they would anything else.
+//! A cluster whose servers are all controlled by one attacker. They listen on real sockets, and follow the real
+//! rules until a test rewrites a ring's state. Then they certify the forgery like any other state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -109,7 +109,7 @@ impl Colluders {
         Snapshot(self.world.lock().rings.iter().map(|(ring, (_, tip))| (*ring, tip.state.clone())).collect())
     }
 
-    /// Heights go on rising, so no client's floor shows that the state went back.
+    /// Restores an earlier state. Heights keep rising, so no client's floor reveals the rollback.
     pub fn roll_back(&self, to: &Snapshot) {
         to.0.iter().for_each(|(ring, state)| self.world.lock().set_state(*ring, state.clone()));
     }
@@ -146,7 +146,7 @@ impl World {
     fn advance(&mut self, ring: RingId, entry: Option<Entry>) -> Moment {
         let (rules, tip) = self.rings.get_mut(&ring).unwrap();
         let mut draft = rules.draft(&tip.header, &tip.state, View(0), keel_net::now());
-        // A witness is sent the same request, which has its outcome by then.
+        // The witness is sent the same request, which already has its outcome by then.
         _ = entry.map(|entry| draft.push(entry));
         *tip = draft.finish().unwrap().1;
         Moment::of(&rules.committee, View(0), tip)

@@ -73,7 +73,7 @@ async fn save(user: &User, key: &Key) -> Result<(), Error> {
     user.save(key, SECRET.into(), Condition::Always).await?.saved().map(drop)
 }
 
-/// As a command does it, with the catalog's latest word on the name.
+/// Saves as a command would, after looking the name up in the catalog.
 async fn save_by_name(user: &User) -> Result<(), Error> {
     let project = user.client().look_up_project("trial", Recency::Fresh).await?;
     save(user, &Key::new(project.ok_or(Error::NotFound(String::new()))?.id, "file")).await
@@ -120,7 +120,7 @@ async fn servers_cannot_hide_that_a_project_is_private() {
     assert_fails(colleague.accept_project("trial", &fingerprint).await, no_such_fingerprint());
     assert_fails(save_by_name(&colleague).await, name_changed());
 
-    // Nor by filing a project of another name under this one.
+    // Nor can they hide it by listing a project of another name under this name.
     let other = founder.create_project("other", HOME, 1).await.unwrap();
     let empty = Some(servers.keep(&[]));
     for disguise in [other.clone(), Project { name: "trial".into(), ..other }] {
@@ -129,14 +129,14 @@ async fn servers_cannot_hide_that_a_project_is_private() {
     }
     assert!(!servers.were_sent(SECRET));
 
-    // So the servers would have had the plain text, but for the pin.
+    // This shows that only the pin kept the plain text from the servers.
     servers.publish(&Record::Project(twin));
     colleague.forget_project("trial");
     save_by_name(&colleague).await.unwrap();
     assert!(servers.were_sent(SECRET));
 }
 
-/// Tools create the bucket before they upload.
+/// S3 tools create a bucket before they upload to it.
 #[tokio::test]
 async fn a_project_that_seems_to_be_gone_is_not_created_again_in_the_clear() {
     let scene = Scene::new().await;
@@ -197,7 +197,7 @@ async fn servers_cannot_add_a_reader_or_substitute_a_key() {
         });
     };
 
-    // After the founder's entry, they are skipped, and her next entry follows them.
+    // Forged entries after the founder's entry are skipped, and her next entry follows them.
     plant(1);
     let (founder, colleague) = (scene.founder_later(), scene.newcomer(COLLEAGUE));
     share(&founder, *project, &colleague, Some(Right::Read)).await;
@@ -206,7 +206,7 @@ async fn servers_cannot_add_a_reader_or_substitute_a_key() {
     assert_eq!(read(&colleague, file).await.unwrap(), SECRET);
     assert_fails(read(&scene.newcomer(ATTACKER), file).await, PrivacyError::NoKey);
 
-    // In place of the founder's entry, they are no keyring, even to a profile that remembers nothing.
+    // Forged entries in place of the founder's entry make no keyring, even for a profile that remembers nothing.
     plant(0);
     assert_fails(save(&scene.founder_later(), file).await, PrivacyError::KeyringRolledBack);
     assert_fails(save(&scene.newcomer(FOUNDER), file).await, PrivacyError::NoKeyring);
@@ -329,7 +329,7 @@ async fn a_version_that_no_holder_of_the_key_wrote_is_an_error_and_never_bytes()
     }
 }
 
-/// A gateway makes them from the MD5 of the plain text.
+/// A gateway derives a call's tokens from the MD5 of the plain text.
 #[tokio::test]
 async fn the_tokens_of_a_call_match_a_retry_though_servers_are_not_given_them() {
     let scene = Scene::new().await;

@@ -70,7 +70,8 @@ impl Stage {
         }
     }
 
-    /// The reply must end nothing, mark its sender, and send the read on to another server.
+    /// Sends a false reply, and checks that it does not end the read, that its sender is marked as a liar, and that
+    /// the read goes on to another server.
     fn catches(&mut self, server: ServerId, reply: Reply) -> (ServerId, Read) {
         self.reply(server, reply);
         assert!(self.result().is_none());
@@ -82,7 +83,7 @@ impl Stage {
 #[test]
 fn a_read_goes_to_the_sites_follower_and_tells_its_age() {
     let (ring, _, two, mut stage) = two_versions();
-    stage.delegation(Duration::from_secs(2));
+    stage.pass_time(Duration::from_secs(2));
     let (server, read) = stage.read(&ring, PLAIN);
     assert_eq!([server], ring.directory.placement(HOME).followers(read.ring));
     stage.reply(server, honest(&two, &read, b"two"));
@@ -117,7 +118,7 @@ fn every_forgery_is_caught_and_its_sender_shunned() {
     }
 }
 
-/// With the moment's certificate, or without.
+/// An abridged answer, with or without the moment's certificate.
 fn abridged(moment: &Moment, read: &Read, has_certificate: bool, bytes: &[u8]) -> Reply {
     Reply::Abridged {
         certificate: has_certificate.then(|| moment.certificate.clone()),
@@ -155,7 +156,7 @@ fn a_cached_header_does_not_answer_a_fresh_read_or_one_that_it_is_too_old_for() 
     for recency in [Recency::Fresh, PLAIN] {
         let (ring, _, two, mut stage) = two_versions();
         stage.read_from(&two, &ring, b"two");
-        stage.delegation(Duration::from_secs(6));
+        stage.pass_time(Duration::from_secs(6));
         let (server, read) = stage.read(&ring, recency);
         stage.catches(server, abridged(&two, &read, recency == Recency::Fresh, b"two"));
     }
@@ -173,7 +174,7 @@ fn a_read_never_goes_backward() {
 #[test]
 fn a_header_older_than_the_reader_allows_is_refused() {
     let (ring, _, two, mut stage) = two_versions();
-    stage.delegation(Duration::from_secs(6));
+    stage.pass_time(Duration::from_secs(6));
     let (server, read) = stage.read(&ring, PLAIN);
     stage.catches(server, honest(&two, &read, b"two"));
 }
@@ -239,7 +240,7 @@ fn a_silent_server_is_hedged_then_avoided_then_probed() {
         assert!(hedged < 10, "it is never avoided");
     }
     assert_ne!(stage.read_from(&two, &ring, b"two"), silent);
-    stage.delegation(Duration::from_secs(1));
+    stage.pass_time(Duration::from_secs(1));
     stage.start(latest(&ring, PLAIN));
     let [(probed, Message::Reads(ToReads::Read(read))), _] = &stage.sent()[..] else {
         panic!("the probe of a mute server must not keep its reader waiting")
@@ -259,15 +260,15 @@ fn a_late_server_keeps_its_place_while_the_others_are_late_too() {
         assert_eq!(stage.read(&ring, PLAIN).0, first);
         stage.wait();
         let (next, read) = stage.asked();
-        stage.delegation(Duration::from_millis(500));
+        stage.pass_time(Duration::from_millis(500));
         stage.reply(next, honest(&two, &read, b"two"));
         assert_eq!(stage.bytes(), b"two");
         stage.reply(first, honest(&two, &read, b"two"));
     }
 }
 
-/// After so many reads were answered, sends 1,000 to one server. Counts those sent again as time passes with
-/// none answered.
+/// After `answered` reads were answered, sends 1,000 reads to one server, which answers none. Counts how many are
+/// sent to another server within `millis`.
 fn hedges_within(millis: u64, answered: usize, talking: bool) -> usize {
     let (ring, _, two, mut stage) = two_versions();
     (0..answered).for_each(|_| _ = stage.read_from(&two, &ring, b"two"));
@@ -279,7 +280,7 @@ fn hedges_within(millis: u64, answered: usize, talking: bool) -> usize {
         if talking {
             stage.reply(first, Reply::Declined(Declined::NoContent));
         }
-        stage.delegation(Duration::from_millis(10));
+        stage.pass_time(Duration::from_millis(10));
     }
     let tag =
         |(_, message)| if let Message::Reads(ToReads::Read(read)) = message { Some(read.tag) } else { None };
@@ -304,7 +305,7 @@ fn a_silent_server_is_left_by_every_read_whatever_the_budget() {
     assert_eq!(hedges_within(200, 0, false), 1000);
 }
 
-/// Every `keel` command is a new client, with no token.
+/// Every `keel` command is a new client, which has no hedge token.
 #[test]
 fn a_new_clients_only_read_leaves_a_server_within_200_ms_whatever_else_it_says() {
     let (ring, _, _, mut stage) = two_versions();
@@ -312,7 +313,7 @@ fn a_new_clients_only_read_leaves_a_server_within_200_ms_whatever_else_it_says()
     stage.tag = Tag(0);
     for _ in 0..19 {
         stage.reply(first, Reply::Declined(Declined::NoContent));
-        stage.delegation(Duration::from_millis(10));
+        stage.pass_time(Duration::from_millis(10));
     }
     assert_ne!(stage.asked().0, first);
 }
@@ -388,7 +389,7 @@ fn the_member_stands_in_for_a_lost_follower_only_until_a_spare_can() {
     let member = stage.read_from(&two, &ring, b"two");
     assert_eq!(ring.directory.servers[&member].role, Role::Primary);
 
-    stage.delegation(Duration::from_secs(2));
+    stage.pass_time(Duration::from_secs(2));
     for _ in 0..10 {
         assert_eq!(stage.read(&ring, PLAIN).0, spare);
         stage.reply(spare, Reply::Declined(Declined::Behind(None)));
@@ -475,7 +476,7 @@ fn users_spread_over_the_sites_secondaries_while_one_says_that_it_is_crowded() {
     assert_eq!(asked_by_many(&mut stage).len(), 2);
     let [once, again] = [(); 2].map(|()| stage.read_from(&two, &ring, b"two"));
     assert_eq!(once, again, "a user keeps to one secondary");
-    stage.delegation(Duration::from_secs(30));
+    stage.pass_time(Duration::from_secs(30));
     assert_eq!(asked_by_many(&mut stage), [(first, id)]);
 }
 

@@ -100,7 +100,7 @@ impl Ring {
         Key::new(self.project, path)
     }
 
-    /// The members as they are now, who keep their keys whatever the ring does next.
+    /// A copy of the ring as it is now. Its members keep their keys, whatever the real ring does next.
     pub fn fork(&self) -> Self {
         Self {
             directory: self.directory.clone(),
@@ -156,7 +156,7 @@ impl Ring {
         self.epoch_chain.extend(&Verifier::default(), &[recovery])
     }
 
-    /// Gives the ring that splits off, and begins with this path.
+    /// Splits the ring. Returns the child ring, which begins with this path.
     pub fn split(&mut self, at: &str) -> Self {
         self.split_and_certify(at).0
     }
@@ -222,7 +222,7 @@ impl Moment {
         self.state.prove_without(&self.committee.range, query, held).unwrap().1
     }
 
-    /// 2f+1 members' word that they stand at this header.
+    /// The attestations of 2f+1 members that they are at this header.
     pub fn freshness(&self, nonce: Hash) -> Freshness {
         let (nonce, mut paths) = merkle_paths(&[nonce]);
         let position = self.certificate.position();

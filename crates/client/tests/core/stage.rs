@@ -37,14 +37,14 @@ impl Stage {
         }
     }
 
-    /// Drops the operation before, if it has not ended.
+    /// Starts an operation, and cancels the previous one if it has not ended.
     pub fn start(&mut self, operation: Operation) {
         self.core.cancel(self.tag);
         self.out.clear();
         self.tag = self.core.start(self.now, &self.session, operation, PATIENCE, &mut self.out);
     }
 
-    /// Leaves the operation before running.
+    /// Starts an operation, and leaves the previous one running.
     pub fn start_another(&mut self, operation: Operation) {
         self.tag = self.core.start(self.now, &self.session, operation, PATIENCE, &mut self.out);
     }
@@ -61,15 +61,15 @@ impl Stage {
         self.core.link(self.now, server, up, &mut self.out);
     }
 
-    pub fn delegation(&mut self, time: Duration) {
+    pub fn pass_time(&mut self, time: Duration) {
         self.now = Now { instant: self.now.instant + time, time: self.now.time + time };
         self.core.poll(self.now, &mut self.out);
     }
 
-    /// Lets time pass until the next timer, and tells how long that was.
+    /// Lets time pass until the next timer, and returns how long that was.
     pub fn wait(&mut self) -> Duration {
         let time = self.core.deadline().expect("something is pending").since(self.now.instant);
-        self.delegation(time);
+        self.pass_time(time);
         time
     }
 
@@ -82,7 +82,7 @@ impl Stage {
         }
     }
 
-    /// Since the last call, introductions aside.
+    /// The messages sent since the last call, except introductions.
     pub fn sent(&mut self) -> Vec<(ServerId, Message)> {
         Vec::from_iter(self.sent_in_all().into_iter().filter(|(_, message)| !is_introduction(message)))
     }

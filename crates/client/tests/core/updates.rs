@@ -183,7 +183,7 @@ fn a_member_that_lacks_a_save_is_sent_it_once_for_each_offer() {
 }
 
 #[test]
-fn an_update_that_has_spent_its_time_at_the_gate_is_not_sent() {
+fn an_update_that_has_spent_its_time_in_the_queue_is_not_sent() {
     for (waited, is_sent) in [(PATIENCE / 2, true), (PATIENCE * 31 / 32, false)] {
         let ring = Ring::new();
         let mut stage = Stage::new(&ring, HOME, owner());
@@ -192,10 +192,10 @@ fn an_update_that_has_spent_its_time_at_the_gate_is_not_sent() {
         while !stage.sent().is_empty() {
             stage.start_another(Operation::Update(prepared.clone()));
         }
-        stage.delegation(waited);
+        stage.pass_time(waited);
         stage.sent();
         stage.core.cancel(first);
-        stage.delegation(Duration::ZERO);
+        stage.pass_time(Duration::ZERO);
         assert_eq!(!stage.sent().is_empty(), is_sent);
     }
 }
@@ -208,11 +208,11 @@ fn slow_answers_earn_slack_only_up_to_a_cap() {
     let at_first = stage.wait();
     for _ in 0..100 {
         let prepared = stage.save(&ring);
-        stage.delegation(Duration::from_secs(5));
+        stage.pass_time(Duration::from_secs(5));
         let moment = order(&mut ring, &stage, &prepared);
         stage.reply(LEADER, answer(&moment, &prepared));
     }
-    stage.delegation(Duration::from_secs(11));
+    stage.pass_time(Duration::from_secs(11));
     stage.save(&ring);
     assert!((at_first * 2..at_first + Duration::from_millis(300)).contains(&stage.wait()));
 }
@@ -269,7 +269,7 @@ fn it_takes_f_plus_one_members_word_that_the_leader_is_busy_to_stop_a_save_from_
             for (member, word) in &replies {
                 stage.reply(*member, Reply::Declined(word.clone()));
             }
-            stage.delegation(Duration::from_millis(100));
+            stage.pass_time(Duration::from_millis(100));
             given_to.extend(stage.told(&prepared).submits);
         }
         assert_eq!(given_to.len(), further_members, "{replies:?}: {given_to:?}");
@@ -284,7 +284,7 @@ fn a_leader_that_is_busy_is_sent_no_content_unasked_for_a_while() {
     [0, 10].into_iter().for_each(|member| stage.reply(ServerId(member), Reply::Declined(Declined::Busy)));
     assert_eq!(stage.first_sends(&ring), Sent { offers: vec![0], witnesses: vec![10], ..Sent::default() });
     stage.core.cancel(stage.tag);
-    stage.delegation(Duration::from_secs(6));
+    stage.pass_time(Duration::from_secs(6));
     assert_eq!(stage.first_sends(&ring), witnessed(0, 10));
 }
 
@@ -385,7 +385,7 @@ fn an_introduction_is_soon_repeated_since_its_user_may_have_had_no_right_yet() {
     let mut stage = Stage::new(&ring, HOME, owner());
     let answer = ring.save("a", b"").answer(&Query::Right(ring.project, owner().public()));
     let introduced = [0, 1, 1, 2, 2].map(|seconds| {
-        stage.delegation(Duration::from_secs(seconds));
+        stage.pass_time(Duration::from_secs(seconds));
         stage.save(&ring);
         let introduced = stage.sent_in_all().iter().any(|(to, sent)| *to == LEADER && is_introduction(sent));
         if introduced {

@@ -20,7 +20,7 @@ fn offering() -> Stage {
 }
 
 impl Stage {
-    /// The member that was last offered the chunk first. It answers that it holds it, or that it is behind.
+    /// Has the current entry member answer that it holds the chunk, or else that it is behind.
     fn entry_answers(&mut self, held: bool) {
         let entry = self.sent()[0].0;
         let put_chunks = Reply::HeldChunks { held: vec![Hash::of_bytes(BYTES)], lacking: Vec::new() };

@@ -1,4 +1,4 @@
-//! Copies of a whole state.
+//! State transfer.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -33,7 +33,8 @@ fn nodes_sent_to(world: &World, server: ServerId) -> usize {
     world.traffic().map(count).sum()
 }
 
-/// Plays a ring part that is behind, until the tree has copied a state. Checks that it is whole on disk.
+/// Acts as a consensus part that is behind, until the reads part has copied a state. Checks that the state is whole
+/// on disk.
 fn copy(world: &mut World, damaged: bool) -> Snapshot {
     world.lagging.insert(MEMBER);
     world.told.clear();
@@ -203,7 +204,7 @@ fn has_copied(world: &World) -> bool {
 }
 
 #[test]
-fn a_chunk_that_all_but_f_silent_members_deny_is_left_to_the_depot() {
+fn a_chunk_that_all_but_f_silent_members_deny_is_left_to_the_chunks_part() {
     let (world, chunk) = copy_without_a_chunk(&[0, 2], &[3], 25);
     assert!(has_copied(&world));
     assert!(

@@ -1,4 +1,4 @@
-//! What one server is asked does not grow with the cluster.
+//! The load on any one server does not grow with the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +20,8 @@ fn peers(world: &World, about: impl Fn(RingId) -> bool) -> BTreeMap<ServerId, BT
     peers
 }
 
-/// Only the catalog and one ring of this world ever certify a header, so the followers of all the others search.
+/// Only the catalog and one ring of this world ever certify a header, so the followers of all other rings keep
+/// probing for one.
 fn most_peers_while_rings_are_silent(primaries_per_site: u32) -> usize {
     let mut world = World::with_primaries(primaries_per_site, 3 * primaries_per_site);
     world.run(ms(15_000));

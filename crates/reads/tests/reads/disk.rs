@@ -13,7 +13,7 @@ use keel_proof::{Blob, Hash, RingId};
 #[derive(Default)]
 pub struct MemoryDisk {
     nodes: Mutex<BTreeMap<RingId, Arc<MemoryNodes>>>,
-    /// Each with whether it is kept for good.
+    /// Each chunk, and whether it is stored durably and not just cached.
     pub chunks: Mutex<BTreeMap<ChunkId, (Blob, bool)>>,
     /// How many times a chunk was read or looked up.
     pub lookups: AtomicUsize,

@@ -1,4 +1,4 @@
-//! Trees that build and mend themselves.
+//! Dissemination trees that build and repair themselves.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -70,7 +70,7 @@ fn followers_get_through_loss_reordering_and_handovers_without_copying() {
     assert!(world.blamed().is_empty());
 }
 
-/// Has every parent of the second follower at the home site do this to its pushes, in turn.
+/// Has each possible parent of the home site's second follower, in turn, apply `spoil` to its pushes.
 fn survives(spoil: fn(&mut keel_wire::reads::Push) -> Option<u64>) -> [World; 2] {
     [false, true].map(|member| {
         let mut world = World::new(4);
@@ -221,7 +221,7 @@ fn a_follower_returns_to_a_parent_that_recovers() {
 }
 
 #[test]
-fn a_witness_that_forges_a_higher_header_moves_nobody() {
+fn a_probed_peer_that_forges_a_higher_header_moves_nobody() {
     let mut world = World::new(2);
     let before = edges(&world);
     world.meddler = Box::new(|from, _, message| {
@@ -242,7 +242,7 @@ fn an_answer_to_what_was_asked_before_a_restart_blames_nobody() {
         let server = world.ranked(MEMBERLESS)[0];
         world.rekey(ServerId(0));
         world.run_busy(ms(500));
-        // It is answered as when it still knew of the handover. Without pushes, it turns to witnesses.
+        // The follower gets answers as if it still knew of the handover. Without pushes, it probes other peers.
         world.meddler = Box::new(move |_, to, message| {
             match between_mirrors(message) {
                 Some(ToMirror::Compare(known) | ToMirror::Pin(known)) => *known = Epoch(1),

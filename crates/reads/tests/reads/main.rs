@@ -1,4 +1,4 @@
-//! Real holders on a simulated network, fed by a ring that is scripted but signs and executes for real.
+//! Real read servers on a simulated network, fed by a ring that is scripted but really signs and executes.
 
 mod copying;
 mod crowds;

@@ -1,4 +1,4 @@
-//! Stands where agreement does: holds every member's key, and certifies whatever it is given.
+//! Takes the place of consensus: it holds every member's key, and certifies whatever it is given.
 
 use std::sync::Arc;
 

@@ -37,7 +37,7 @@ fn members_and_followers_serve_and_other_primaries_do_not() {
 }
 
 #[test]
-fn a_stranger_is_denied_with_proof_and_a_borrowed_pass_is_refused() {
+fn a_stranger_is_denied_with_proof_and_a_borrowed_delegation_is_refused() {
     let mut world = with_file(1);
     let (server, stranger) = (world.ranked(HOME)[0], key("stranger", 0));
     let read = Read { delegation: world.delegation(&stranger), ..world.fresh_reading("a") };
@@ -80,7 +80,7 @@ fn a_read_waits_briefly_for_its_floor() {
     assert!(matches!(world.read(server, &read), Reply::Declined(Declined::Behind(Some(_)))));
 }
 
-/// Reads "a" for a client that holds this header. Gives the header that the answer is under.
+/// Reads "a" for a client that holds this header. Returns the header that the answer is proved under.
 fn header_after(
     world: &mut World,
     server: ServerId,
@@ -220,7 +220,7 @@ fn content_comes_from_another_member_when_one_lies_and_one_is_silent() {
 }
 
 #[test]
-fn a_member_that_lost_a_chunk_fetches_it_and_tells_its_depot() {
+fn a_member_that_lost_a_chunk_fetches_it_and_tells_its_chunks_part() {
     let mut world = with_file(1);
     let lost = chunk(&world, b"first");
     world.disks[&ServerId(0)].chunks.lock().unwrap().clear();

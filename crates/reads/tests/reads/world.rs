@@ -27,7 +27,8 @@ pub fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// May change a message from one server to another. Gives its extra delay, or `None` to lose it.
+/// A hook that may change a message between two servers. It returns the message's extra delay, or `None` to drop
+/// it.
 pub type Meddler = Box<dyn FnMut(ServerId, ServerId, &mut Message) -> Option<Duration>>;
 
 pub struct World {
@@ -37,9 +38,9 @@ pub struct World {
     pub project: ProjectId,
     pub disks: BTreeMap<ServerId, Arc<MemoryDisk>>,
     holders: BTreeMap<ServerId, ReadServer>,
-    /// Members whose ring part tells the tree nothing.
+    /// Members whose consensus part tells their reads part nothing.
     pub lagging: BTreeSet<ServerId>,
-    /// Members that attest this, and not the ring's position.
+    /// Members that attest to this position, in place of the ring's true position.
     pub attesting: BTreeMap<ServerId, Position>,
     pub meddler: Meddler,
     pub sent: Vec<(ServerId, ServerId, Message)>,
@@ -83,7 +84,7 @@ fn found(primaries_per_site: u32, secondaries_per_site: u32) -> Directory {
 
 /// Setting up, and what the rings do.
 impl World {
-    /// With one project, and every tree grown.
+    /// A world with one project, in which every ring's tree has formed.
     pub fn new(secondaries_per_site: u32) -> Self {
         Self::with_primaries(1, secondaries_per_site)
     }
@@ -343,7 +344,7 @@ impl World {
         self.notices.iter().filter_map(blamed).collect()
     }
 
-    /// The messages about [`RING`] that holders sent each other.
+    /// The messages about [`RING`] that the servers' mirrors sent each other.
     pub fn traffic(&self) -> impl Iterator<Item = (ServerId, ServerId, &ToMirror)> {
         self.sent.iter().filter_map(|(from, to, message)| match message {
             Message::Reads(ToReads::Mirror { ring: RING, message }) => Some((*from, *to, message)),
@@ -352,7 +353,7 @@ impl World {
     }
 }
 
-/// For meddlers.
+/// The message between mirrors that `message` holds, if any. For use in a [`Meddler`].
 pub fn between_mirrors(message: &mut Message) -> Option<&mut ToMirror> {
     if let Message::Reads(ToReads::Mirror { ring: RING, message }) = message { Some(message) } else { None }
 }
@@ -421,7 +422,7 @@ impl World {
         certificate
     }
 
-    /// The verified bytes that a read that was started ends in.
+    /// Waits for a started read, and returns its verified bytes.
     pub fn bytes(&mut self, read: &Read) -> Vec<u8> {
         let reply = self.reply(read.tag);
         let Reply::Answer { answer, freshness, slice } = reply else { panic!("{reply:?}") };

@@ -1,7 +1,8 @@
-//! Whether all the claims of a record can be true at once.
+//! Checks whether all the claims of a record can be true at once.
 //!
-//! The final histories give each file's one order of versions. Each command has a window in that order: from the
-//! latest version that anyone had seen when the command started, to the last before a save that started after it.
+//! The final histories give each file's single order of versions. Each command has a window in that order. It
+//! starts at the latest version that anyone had seen when the command started, and ends before the first save that
+//! started after the command had ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -196,8 +197,8 @@ impl<'a> Checker<'a> {
         changes.into_iter().chain([(0, 0, at_first)]).filter(possible).map(|(.., value)| value).collect()
     }
 
-    /// Pairs the file's versions with the updates that made them. Each confirmed update needs a version of its own,
-    /// and so does each version need an update of its own: an update with an unknown outcome applies at most once.
+    /// Pairs the file's versions with the updates that made them. Each confirmed update needs its own version, and
+    /// each version needs its own update, since an update with an unknown outcome applies at most once.
     fn check_authorship(&self, path: &str) -> Result<(), Broken> {
         let mut updates = Vec::from_iter(self.updates(path));
         updates.sort_by_key(|(_, update)| !update.is_confirmed);

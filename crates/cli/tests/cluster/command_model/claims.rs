@@ -20,7 +20,7 @@ pub enum Claim {
     /// A setting or a right had one of these values.
     Had(&'static str, Vec<Value>),
     Takeovers(usize),
-    /// Whether the project is gone, rather than whole for good.
+    /// Whether the project is gone. If not, it must stay whole for good.
     Gone(String, bool),
     /// The output is wrong whatever else happened.
     Wrong(&'static str),
@@ -263,7 +263,7 @@ impl Claims<'_> {
     }
 }
 
-/// Besides 5, which any command may give.
+/// The exit codes that the command may give, apart from 5, which any command may give.
 fn expected_codes(ask: &Ask) -> &'static [i32] {
     match ask {
         Ask::Nothing => &[0, 1, 2, 3, 4],

@@ -1,6 +1,6 @@
-//! What a run leaves to be judged.
+//! The record of a run, which the checker judges.
 //!
-//! Every text that is saved has a size of its own, so a size in any command's output names a text.
+//! Every saved text has a unique size, so a size in any command's output identifies a text.
 
 use std::collections::BTreeMap;
 

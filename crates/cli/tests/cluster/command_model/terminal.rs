@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::record::{Ask, Event, text, url};
 use crate::harness::Cluster;
 
-/// Content over 64 KiB takes another way to the ring.
+/// Content over 64 KiB is uploaded as chunks, and does not travel in a batch.
 const LARGE: u64 = 100_000;
 
 pub struct Recorder<'a> {
@@ -76,7 +76,7 @@ impl Terminal<'_> {
 
     /// Writes a local file with a new text, and gives its size. Its time is older than any save.
     pub fn write(&mut self, name: &str) -> u64 {
-        // Odd sizes are large and even ones small, so the two never meet.
+        // Large sizes are odd and small sizes even, so no two sizes are the same.
         let size = 2 * self.recorder.unique() + if self.below(8) == 0 { LARGE + 1 } else { 0 };
         let path = self.folder.join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();

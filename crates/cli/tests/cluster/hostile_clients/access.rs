@@ -1,4 +1,4 @@
-//! Who may not read is told nothing by any server, and one project is no way into another.
+//! No server tells anything to a user who may not read, and a right in one project gives no access to another.
 
 use keel_client::{Paging, Recency, User, WHOLE};
 use keel_net::random_key;
@@ -62,7 +62,7 @@ async fn share(owner: &User, project: ProjectId, user: &SecretKey, right: Option
     shared.saved().map(|_| shared.certificate.header.height).unwrap()
 }
 
-/// As `keel admin revoke` does. Gives the height from which the demo project's ring knows.
+/// Revokes a user, as `keel admin revoke` does. Returns the height from which the demo project's ring knows of it.
 async fn revoke(cluster: &Cluster, attacker: &Attacker, user: &SecretKey) -> Height {
     let administrator = cluster.profile().key().clone();
     let record = Record::User(catalog::User { key: user.public(), name: "gone".into(), revoked: true });

@@ -23,7 +23,7 @@ use self::attacker::Attacker;
 use crate::harness::{Cluster, pid_in};
 use crate::writers::Writers;
 
-/// Runs an attack beside honest writers, who must get on, and lose nothing.
+/// Runs an attack beside honest writers, who must make progress and lose nothing.
 fn beside_honest_writers(attack: impl FnOnce(&Runtime, Arc<Attacker>, &mut Writers)) -> Cluster {
     let cluster = Cluster::start();
     let mut writers = Writers::start(&cluster);
@@ -47,7 +47,7 @@ fn no_request_gets_past_the_rules() {
     });
 }
 
-/// A member that declines a request starts no clock on it, so none of these can depose a leader.
+/// A member that declines a request starts no timer for it, so none of these requests can depose a leader.
 async fn every_member_declines_what_is_invalid(attacker: &Attacker) {
     let save =
         |doctor: &dyn Fn(&mut Request)| attacker.save(&attacker.writer, "forged", vec![7; 100], doctor);
@@ -198,7 +198,7 @@ async fn pour(attacker: Arc<Attacker>, links: Vec<Dialled>, flood: Flood) -> Vec
     links
 }
 
-/// 0 where the system does not say.
+/// A server's peak memory, or 0 if the system does not report it.
 fn peak_memory_mib(cluster: &Cluster, server: &Server) -> u64 {
     let status = fs::read_to_string(format!(
         "/proc/{}/status",
