@@ -22,7 +22,7 @@ const NEAR: Duration = Duration::from_millis(25);
 /// Each chunk counts as at least this many bytes, so that a file of tiny chunks is not requested all at once.
 const LIGHTEST: u64 = 128 * 1024;
 
-/// All of one client's windows. Those that have grown share [`WIDEST`] equally, and the `Arc` counts them.
+/// All of one client's windows. Those that have grown share the widest size equally, and the `Arc` counts them.
 #[derive(Default)]
 pub struct Windows(Arc<()>);
 
