@@ -8,7 +8,7 @@
 Three members are honest. The fourth lies: it leads every view, signs anything, and decides which messages arrive. So
 a quorum is any two honest members and the liar, and the model has no messages, only the votes that exist.
 
-A head is a string, and its ancestors are its prefixes. The epoch starts at "", which has the children "a" and "b".
+A header is a string, and its ancestors are its prefixes. The epoch starts at "", which has the children "a" and "b".
 Each check runs twice, once with "b" as a handover. "b+" then stands for whatever the next epoch saves.
 
 Views are explored one after another, since a member's steps in a view depend only on that view and earlier ones.
@@ -29,9 +29,9 @@ REMOVALS = {
     "H4-keep-blocks": ("a view change drops the blocks above a member's lock", STALL),
     "P1-one-chain": ("a member prepares any descendant of its view's base", FORK),
     "P1-no-ancestors": ("a member may also prepare an ancestor of its view's base", FORK),
-    "P2-prepared": ("the tip may move to a head that is not prepared", FORK),
-    "P2-as-high": ("the tip may move down to a prepared head", FORK),
-    "C1-holds-chain": ("a member commits a head whose blocks it lacks", LOSS),
+    "P2-prepared": ("the tip may move to a header that is not prepared", FORK),
+    "P2-as-high": ("the tip may move down to a prepared header", FORK),
+    "C1-holds-chain": ("a member commits a header whose blocks it lacks", LOSS),
     "C1-current-view": ("a member commits in a view that it has left", FORK),
     "C2-lock": ("a commit vote does not raise the lock", FORK),
     "D1-sync-first": ("a vote leaves before its sync, so a crash takes the tip back", FORK),
@@ -45,7 +45,7 @@ REMOVALS = {
     "Q3-nonce": ("an attestation from before the read counts", STALE),
     "Q4-quorum": ("a fresh read needs only 2f attestations", STALE),
     "Q4-no-handover": ("a handover's certificate counts as fresh", STALE),
-    "E1-last-head": ("a handover can be extended in its own epoch", FORK),
+    "E1-last-header": ("a handover can be extended in its own epoch", FORK),
     "E2-vote-again": ("a view never votes for its base", STALL),
     "E4-erase-late": ("a member erases its key as soon as it commits a handover", STALL),
     "F1-fence": ("the survivors go on voting after a recovery", LOSS),
@@ -56,29 +56,29 @@ REMOVALS = {
 START, HANDOVER, NEXT_EPOCH = "", "b", "b+"
 
 
-class Ballot(NamedTuple):
-    """A head in one view. Ballots sort by position: by view, and then by height."""
+class VoteTarget(NamedTuple):
+    """A header in one view. Vote targets sort by position: by view, and then by height."""
 
     view: int
     height: int
-    head: str
+    header: str
 
     @property
     def position(self):
         return self.view, self.height
 
     def __repr__(self):
-        return f"{self.head}@{self.view}" if self.head else "nothing"
+        return f"{self.header}@{self.view}" if self.header else "nothing"
 
 
-NO_LOCK = Ballot(-1, 0, START)
+NO_LOCK = VoteTarget(-1, 0, START)
 
 
 class Member(NamedTuple):
     """An honest member between two views."""
 
-    lock: Ballot = NO_LOCK
-    held_lock: Ballot = NO_LOCK
+    lock: VoteTarget = NO_LOCK
+    held_lock: VoteTarget = NO_LOCK
     # "voting", "fenced", "lost", or "keyless".
     status: str = "voting"
 
@@ -95,14 +95,14 @@ class State(NamedTuple):
     members: tuple = (Member(),) * 3
     prepared: frozenset = frozenset()
     certified: frozenset = frozenset()
-    # For each saved head, the lowest position that a fresh read which began after the save could be held to.
+    # For each saved header, the lowest position that a fresh read which began after the save could be held to.
     reads: frozenset = frozenset()
-    # The head that a recovery goes on from.
+    # The header that a recovery goes on from.
     recovered: str | None = None
 
 
-def descends(head, ancestor):
-    return head.startswith(ancestor)
+def descends(header, ancestor):
+    return header.startswith(ancestor)
 
 
 def conflict(one, other):
@@ -112,16 +112,16 @@ def conflict(one, other):
 class Model:
     def __init__(self, removed, has_handover):
         self.removed, self.has_handover = removed, has_handover
-        self.heads = ["a", "b", "aa", "ab"]
-        if not has_handover or not self.keeps("E1-last-head"):
-            self.heads += ["ba", "bb"]
+        self.headers = ["a", "b", "aa", "ab"]
+        if not has_handover or not self.keeps("E1-last-header"):
+            self.headers += ["ba", "bb"]
 
     def keeps(self, rule):
         assert rule in REMOVALS, rule
         return rule != self.removed
 
-    def is_handover(self, head):
-        return self.has_handover and head == HANDOVER
+    def is_handover(self, header):
+        return self.has_handover and header == HANDOVER
 
     # The view change: rules V2 and V3.
 
@@ -135,48 +135,48 @@ class Model:
         honest = [member.lock for member in state.members if member.status == "voting"]
         if not self.keeps("V2-names-view") and view > 1:
             # The statements for view 1, which were made with no lock if view 0 prepared nothing.
-            if all(ballot.view > 0 for ballot in state.prepared):
+            if all(target.view > 0 for target in state.prepared):
                 honest += [NO_LOCK] * 2
         lies = {NO_LOCK, *state.prepared}
         if not self.keeps("V3-proof"):
-            lies |= {Ballot(view - 1, len(head), head) for head in self.heads}
+            lies |= {VoteTarget(view - 1, len(header), header) for header in self.headers}
         bases = set()
         for locks, lie in product(combinations(honest, 2 if self.keeps("V3-quorum") else 1), lies):
             locks += (lie,)
             highest = max(map(self.rank, locks))
-            bases |= {lock.head for lock in locks if self.rank(lock) == highest or not self.keeps("V3-highest")}
+            bases |= {lock.header for lock in locks if self.rank(lock) == highest or not self.keeps("V3-highest")}
         return frozenset(bases)
 
     # Preparing: rules P1, P2, D1 and E2.
 
-    def may_prepare(self, voter, head):
+    def may_prepare(self, voter, header):
         (base,), (tip,) = voter.base, voter.tip
-        if head in voter.votes:
+        if header in voter.votes:
             return False
-        if head == tip:
+        if header == tip:
             # The code does this only for a handover. Allowing it for any base checks more, with shorter chains.
             return not voter.votes and self.keeps("E2-vote-again")
-        if descends(base, head) and not self.keeps("P1-no-ancestors"):
+        if descends(base, header) and not self.keeps("P1-no-ancestors"):
             return True
-        return descends(head, tip if self.keeps("P1-one-chain") else base)
+        return descends(header, tip if self.keeps("P1-one-chain") else base)
 
     def steps(self, voter, bases, prepared):
         """What one member can do next within a view."""
         if not voter.tip:
-            yield from (Voter((head,), (head,)) for head in bases | prepared)
+            yield from (Voter((header,), (header,)) for header in bases | prepared)
             return
-        for head in self.heads:
-            if self.may_prepare(voter, head):
-                yield voter._replace(tip=(head,), votes=tuple(sorted(voter.votes + (head,))))
-            is_prepared = head in prepared or not self.keeps("P2-prepared")
-            if is_prepared and (len(head) >= len(voter.tip[0]) or not self.keeps("P2-as-high")):
-                yield voter._replace(tip=(head,))
+        for header in self.headers:
+            if self.may_prepare(voter, header):
+                yield voter._replace(tip=(header,), votes=tuple(sorted(voter.votes + (header,))))
+            is_prepared = header in prepared or not self.keeps("P2-prepared")
+            if is_prepared and (len(header) >= len(voter.tip[0]) or not self.keeps("P2-as-high")):
+                yield voter._replace(tip=(header,))
         if not self.keeps("D1-sync-first"):
             yield voter._replace(tip=voter.base)
 
     @cache
     def preparable(self, bases, voters):
-        """The sets of heads that one view can prepare, over every order of the members' steps.
+        """The sets of headers that one view can prepare, over every order of the members' steps.
 
         Only the largest sets are returned, because the liar need not show a quorum that it has.
         """
@@ -184,7 +184,7 @@ class Model:
         seen, unexplored, outcomes = {first}, [first], set()
         while unexplored:
             view = unexplored.pop()
-            prepared = frozenset(head for head in self.heads if sum(head in it.votes for it in view) >= 2)
+            prepared = frozenset(header for header in self.headers if sum(header in it.votes for it in view) >= 2)
             outcomes.add(prepared)
             for index, voter in enumerate(view):
                 for after in self.steps(voter, bases, prepared):
@@ -193,16 +193,16 @@ class Model:
                         seen.add(successor)
                         unexplored.append(successor)
         largest = [one for one in outcomes if not any(one < other for other in outcomes)]
-        return sorted({(), *(tuple(sorted(heads)) for heads in largest)})
+        return sorted({(), *(tuple(sorted(headers)) for headers in largest)})
 
     # Committing: rules C1, C2 and E4.
 
-    def commits(self, member, ballots):
+    def commits(self, member, targets):
         """Each choice of commit votes in a view, with the member that it leaves."""
-        for count in range(len(ballots) + 1 if member.status == "voting" else 1):
-            for votes in combinations(ballots, count):
+        for count in range(len(targets) + 1 if member.status == "voting" else 1):
+            for votes in combinations(targets, count):
                 lock = max((member.lock, *votes), key=self.rank)
-                erases = not self.keeps("E4-erase-late") and any(self.is_handover(it.head) for it in votes)
+                erases = not self.keeps("E4-erase-late") and any(self.is_handover(it.header) for it in votes)
                 yield votes, Member(
                     lock if self.keeps("C2-lock") else member.lock,
                     max((member.held_lock, *votes)) if self.keeps("C1-holds-chain") else member.held_lock,
@@ -211,20 +211,20 @@ class Model:
 
     def run_view(self, state, view):
         voters = sum(member.status == "voting" for member in state.members)
-        for heads in self.preparable(self.bases(state, view), voters):
-            ballots = [Ballot(view, len(head), head) for head in heads]
-            prepared = state.prepared | set(ballots)
-            for choice in product(*(self.commits(member, ballots) for member in state.members)):
+        for headers in self.preparable(self.bases(state, view), voters):
+            targets = [VoteTarget(view, len(header), header) for header in headers]
+            prepared = state.prepared | set(targets)
+            for choice in product(*(self.commits(member, targets) for member in state.members)):
                 votes, members = zip(*choice)
-                new = {ballot for ballot in ballots if sum(ballot in own for own in votes) >= 2}
+                new = {target for target in targets if sum(target in own for own in votes) >= 2}
                 after = self.certify(state._replace(members=tuple(sorted(members)), prepared=prepared), new)
-                yield after, ("view {} prepares {}; the honest members commit {}", view, ballots, votes)
+                yield after, ("view {} prepares {}; the honest members commit {}", view, targets, votes)
 
-    def certify(self, state, ballots):
+    def certify(self, state, targets):
         """Adds certificates, and begins a fresh read after each."""
         floor = self.lowest_floor(state)
-        reads = state.reads | {(ballot.head, floor) for ballot in ballots}
-        return state._replace(certified=state.certified | ballots, reads=reads)
+        reads = state.reads | {(target.header, floor) for target in targets}
+        return state._replace(certified=state.certified | targets, reads=reads)
 
     # Fresh reads: rules Q3 and Q4.
 
@@ -238,7 +238,7 @@ class Model:
         return sorted(member.lock for member in state.members)[1 if self.keeps("Q4-quorum") else 0].position
 
     def passes_as_fresh(self, certificate, floor):
-        if self.is_handover(certificate.head) and self.keeps("Q4-no-handover"):
+        if self.is_handover(certificate.header) and self.keeps("Q4-no-handover"):
             return False
         return certificate.position >= floor
 
@@ -252,9 +252,9 @@ class Model:
                 members = state.members[:index] + (Member(),) + state.members[index + 1 :]
                 yield state._replace(members=tuple(sorted(members))), ("member {} loses its log", index)
         if not self.keeps("C1-current-view"):
-            for ballot in sorted(state.prepared):
-                if ballot.view < view:
-                    yield self.certify(state, {ballot}), ("two members commit {} late", ballot)
+            for target in sorted(state.prepared):
+                if target.view < view:
+                    yield self.certify(state, {target}), ("two members commit {} late", target)
 
     def recoveries(self, state):
         """One honest member is lost with its site, and the liar shows the operator any quorum or none."""
@@ -265,30 +265,30 @@ class Model:
             shown = [member.held_lock for member in survivors] if self.keeps("F3-prepared") else []
             members = tuple(sorted(survivors + [state.members[lost]._replace(status="lost")]))
             for lie in sorted({NO_LOCK, *state.prepared}):
-                head = max(shown + [lie]).head
-                after = state._replace(members=members, recovered=head)
-                yield after, ("member {} is lost, and a recovery goes on from {!r}", lost, head)
+                header = max(shown + [lie]).header
+                after = state._replace(members=members, recovered=header)
+                yield after, ("member {} is lost, and a recovery goes on from {!r}", lost, header)
 
     # The properties.
 
     def saved(self, state):
-        """The heads that some client may have been told are saved."""
-        heads = {ballot.head for ballot in state.certified}
+        """The headers that some client may have been told are saved."""
+        headers = {target.header for target in state.certified}
         voting = {"voting"} if self.keeps("F2-next-epoch") else {"voting", "fenced"}
         has_quorum = sum(member.status in voting for member in state.members) >= 2
-        return heads | {NEXT_EPOCH} if has_quorum and any(map(self.is_handover, heads)) else heads
+        return headers | {NEXT_EPOCH} if has_quorum and any(map(self.is_handover, headers)) else headers
 
     def violations(self, state, view):
         saved = self.saved(state)
         for one, other in combinations(sorted(saved), 2):
             if conflict(one, other):
                 yield FORK, f"{one} and {other} are both saved"
-        for head in sorted(saved) if state.recovered is not None else []:
-            if not descends(state.recovered, head):
-                yield LOSS, f"{head} is saved, and the recovery drops it"
-        for (head, floor), certificate in product(state.reads, state.certified):
-            latest = NEXT_EPOCH if self.is_handover(head) and NEXT_EPOCH in saved else head
-            if self.passes_as_fresh(certificate, floor) and not descends(certificate.head, latest):
+        for header in sorted(saved) if state.recovered is not None else []:
+            if not descends(state.recovered, header):
+                yield LOSS, f"{header} is saved, and the recovery drops it"
+        for (header, floor), certificate in product(state.reads, state.certified):
+            latest = NEXT_EPOCH if self.is_handover(header) and NEXT_EPOCH in saved else header
+            if self.passes_as_fresh(certificate, floor) and not descends(certificate.header, latest):
                 yield STALE, f"{latest} is saved, and a later fresh read accepts {certificate}"
         if state.recovered is None and not any(map(self.is_handover, saved)):
             yield from ((STALL, why) for why in self.stalls(state, view + 1))
@@ -299,10 +299,10 @@ class Model:
             yield "an honest member has no key, and the epoch has not ended"
         for base in sorted(self.bases(state, view)):
             if self.is_handover(base) and self.preparable(frozenset([base]), 3) == [()]:
-                yield "the base is a handover, and no head can be prepared on it"
-            # Two honest members executed each prepared head.
+                yield "the base is a handover, and no header can be prepared on it"
+            # Two honest members executed each prepared header.
             kept = state.prepared if self.keeps("H4-keep-blocks") else [it.held_lock for it in state.members]
-            if not any(descends(ballot.head, base) for ballot in [NO_LOCK, *kept]):
+            if not any(descends(target.header, base) for target in [NO_LOCK, *kept]):
                 yield f"the base is {base}, and no honest member has its blocks"
 
     def search(self, views, properties):

@@ -101,27 +101,27 @@ def check_file(text, cluster):
     require(words[:3] == ["keel", "certificate", "1"], "it is not a certificate of format 1")
     data = bytes.fromhex("".join(words[3:]))
     require(blake3(data[:-8])[:8] == data[-8:], "the checksum is wrong")
-    voucher = decode("Voucher", data[:-8])
-    founding = voucher.founding
-    charter = founding.administrators.raw + H("keel/layout/1", founding.raw)
-    require(H("keel/founding/1", charter) == cluster, "it is from another cluster")
+    save_proof = decode("SaveProof", data[:-8])
+    founding = save_proof.founding
+    founding_summary = founding.administrators.raw + H("keel/layout/1", founding.raw)
+    require(H("keel/founding/1", founding_summary) == cluster, "it is from another cluster")
 
     founders = {plan.ring: planned_committee(cluster, plan) for plan in founding.rings}
-    record = check_fact(founders[0], voucher.project)
+    record = check_fact(founders[0], save_proof.project)
     require(record.variant == "Project", "the project's record is of another kind")
-    if voucher.ring:
-        ring = check_fact(founders[0], voucher.ring)
+    if save_proof.ring:
+        ring = check_fact(founders[0], save_proof.ring)
         require(ring.variant in ("Announcement", "Ring"), "the ring's record is of another kind")
         start = ring.committee if ring.variant == "Announcement" else planned_committee(cluster, ring.plan)
     else:
-        start = founders.get(voucher.answer.certificate.head.ring % 2**32)
+        start = founders.get(save_proof.answer.certificate.header.ring % 2**32)
         require(start, "no such ring was founded")
-    check_answer(start, voucher.answer.successions, voucher.answer.certificate)
-    version = look_up(voucher.answer, record.project.id, voucher.path, voucher.number)
+    check_answer(start, save_proof.answer.epoch_changes, save_proof.answer.certificate)
+    version = look_up(save_proof.answer, record.project.id, save_proof.path, save_proof.number)
     content = version.content
     return {
         "project": record.project.name.decode(),
-        "path": voucher.path.decode(),
+        "path": save_proof.path.decode(),
         "version": version.number,
         "author": version.author.hex(),
         "time_us": version.time,
@@ -138,7 +138,7 @@ def planned_committee(cluster, plan):
 
 def check_fact(catalog, fact):
     """Step 2."""
-    check_answer(catalog, fact.answer.successions, fact.answer.certificate)
+    check_answer(catalog, fact.answer.epoch_changes, fact.answer.certificate)
     return record_in(look_up(fact.answer, 0, fact.path))
 
 
@@ -148,7 +148,7 @@ def record_in(version):
     return decode("Record", labels[b"record"])
 
 
-def check_answer(start, successions, certificate):
+def check_answer(start, epoch_changes, certificate):
     """Step 3. Returns the last committee."""
     committees, child = [start], None
 
@@ -157,20 +157,20 @@ def check_answer(start, successions, certificate):
             require(child and child.ring == ring, "the epochs do not lead to the ring")
             committees[-1] = child
 
-    for succession in successions:
-        if succession.variant == "Handover":
-            ring, epoch = succession.certificate.head.ring, succession.certificate.head.epoch
+    for epoch_change in epoch_changes:
+        if epoch_change.variant == "Handover":
+            ring, epoch = epoch_change.certificate.header.ring, epoch_change.certificate.header.epoch
         else:
-            command = succession.mandate.order.command
+            command = epoch_change.proven_order.order.command
             require(command.variant == "Recover", "a recovery has some other order")
             ring, epoch = command.next.ring, max(command.next.epoch - 1, 0)
         if epoch >= committees[-1].epoch:
             turn_to(ring)
-            successor, *others = check_succession(committees[-1], succession)
+            successor, *others = check_epoch_change(committees[-1], epoch_change)
             committees.append(successor)
             child = others[0] if others else None
-    turn_to(certificate.head.ring)
-    of_epoch = [committee for committee in committees if committee.epoch == certificate.head.epoch]
+    turn_to(certificate.header.ring)
+    of_epoch = [committee for committee in committees if committee.epoch == certificate.header.epoch]
     require(of_epoch, "the epochs do not lead to the certificate's")
     check_certificate(of_epoch[0], certificate)
     return committees[-1]
@@ -178,16 +178,16 @@ def check_answer(start, successions, certificate):
 
 def check_certificate(committee, certificate):
     """Step 4."""
-    head, keys = certificate.head, {member.server: member.voting for member in committee.members}
+    header, keys = certificate.header, {member.server: member.voting for member in committee.members}
     require(certificate.phase == 1, "the votes are not commit votes")
     for field in ("cluster", "ring", "epoch", "range"):
-        require(getattr(head, field) == getattr(committee, field), f"a head's {field} is not its committee's")
+        require(getattr(header, field) == getattr(committee, field), f"a header's {field} is not its committee's")
     signers = [vote.server for vote in certificate.votes]
     require(signers == sorted(set(signers) & set(keys)), "a signer is repeated, out of order, or no member")
     require(len(signers) >= (len(committee.members) - 1) // 3 * 2 + 1, "there are too few votes")
 
-    statement = head.cluster + little(head.ring, 8) + little(head.epoch, 8) + b"\0\1"
-    statement += little(certificate.view, 8) + little(head.height, 8) + H("keel/head/1", head.raw)
+    statement = header.cluster + little(header.ring, 8) + little(header.epoch, 8) + b"\0\1"
+    statement += little(certificate.view, 8) + little(header.height, 8) + H("keel/head/1", header.raw)
     for vote in certificate.votes:
         require(len(vote.path) <= 24, "a vote's path is too long")
         x = H("keel/list/leaf/1", H("keel/statement/1", statement))
@@ -198,8 +198,8 @@ def check_certificate(committee, certificate):
 
 def look_up(answer, project, path, number=None):
     """Step 5. With no number, it returns the latest version."""
-    head = answer.certificate.head
-    start, end = bounds(head.range)
+    header = answer.certificate.header
+    start, end = bounds(header.range)
     require(start <= (project, path) < end, "the key is outside the ring's range")
     nodes = {H("keel/node/1", node): node for node in answer.proof}
 
@@ -217,7 +217,7 @@ def look_up(answer, project, path, number=None):
         return find([value for index, (least, value) in enumerate(entries) if index == 0 or least <= key][-1], key)
 
     def get(part, key):
-        return decode("Version", find(find(head.root, b"\3" + project.to_bytes(16, "big") + bytes([part])), key))
+        return decode("Version", find(find(header.root, b"\3" + project.to_bytes(16, "big") + bytes([part])), key))
 
     latest = get(FILES, path)
     if number in (None, latest.number):
@@ -226,24 +226,24 @@ def look_up(answer, project, path, number=None):
     return get(HISTORY, bytes(byte + 1 for byte in path) + b"\0" + (2**64 - 1 - number).to_bytes(8, "big"))
 
 
-def check_succession(present, succession):
+def check_epoch_change(present, epoch_change):
     """Step 6. Returns the successors."""
-    if succession.variant == "Handover":
-        successors = succession.successors
-        check_certificate(present, succession.certificate)
+    if epoch_change.variant == "Handover":
+        successors = epoch_change.successors
+        check_certificate(present, epoch_change.certificate)
         named = H("keel/successors/1", encode_list(successors))
-        require(succession.certificate.head.handover == named, "a handover names other successors")
-        split = succession.split
+        require(epoch_change.certificate.header.handover == named, "a handover names other successors")
+        split = epoch_change.split
     else:
-        command = check_mandate(present, succession.mandate)
+        command = check_proven_order(present, epoch_change.proven_order)
         require(command.variant == "Recover", "a recovery has some other order")
         last, successors, split = command.last, [command.next], None
-        require(command.next.recovered_from == H("keel/head/1", last.raw), "a recovery names another head")
-        require(last.epoch <= present.epoch and (last.ring - present.ring) % 2**32 == 0, "its head does not fit")
+        require(command.next.recovered_from == H("keel/head/1", last.raw), "a recovery names another header")
+        require(last.epoch <= present.epoch and (last.ring - present.ring) % 2**32 == 0, "its header does not fit")
     require(len(successors) == (2 if split else 1), "only an ordered split has two successors")
     first, members = successors[0], successors[0].members
     if split:
-        check_split(present, check_mandate(present, split), *successors)
+        check_split(present, check_proven_order(present, split), *successors)
     else:
         require((first.cluster, first.range) == (present.cluster, present.range), "an epoch changes its ring's range")
     require((first.ring, first.epoch) == (present.ring, present.epoch + 1), "a successor is not the next epoch")
@@ -269,7 +269,7 @@ def check_split(present, command, lower, upper):
         require(found == expected, "a split changes more than the range")
 
 
-def check_mandate(present, mandate):
+def check_proven_order(present, proven_order):
     """Step 7. Returns the command."""
 
     def digest(order):
@@ -281,22 +281,23 @@ def check_mandate(present, mandate):
         require(len(first) >= max(administrators.threshold, 1), "too few administrators signed an order")
         require(all(is_signed(key, digest(order), first[key]) for key in first), "an order's signature is wrong")
 
-    require(H("keel/founding/1", mandate.charter.raw) == present.cluster, "a mandate is from another cluster")
-    require(present.appointment in [None, *map(digest, mandate.rotations)], "the administrators were replaced")
-    administrators = mandate.charter.administrators
-    for number, rotation in enumerate(mandate.rotations, 1):
+    cluster = H("keel/founding/1", proven_order.founding_summary.raw)
+    require(cluster == present.cluster, "a proven order is from another cluster")
+    require(present.appointment in [None, *map(digest, proven_order.rotations)], "the administrators were replaced")
+    administrators = proven_order.founding_summary.administrators
+    for number, rotation in enumerate(proven_order.rotations, 1):
         check_order(administrators, rotation)
         published = first_published(rotation, "Administrators")
         require(published.replaces == number, "a change of administrators is out of place")
         administrators = published.record.administrators
         check_order(administrators, rotation)
-    check_order(administrators, mandate.order)
-    if mandate.decision:
-        policy = first_published(mandate.order, "Policy").record
-        require(policy.catalog.appointment == [None, *map(digest, mandate.rotations)][-1], "the policy has lapsed")
-        require(len(mandate.raw) <= 49152, "a mandate with a decision is too large")
-        return check_decision(policy, mandate.decision)
-    return mandate.order.command
+    check_order(administrators, proven_order.order)
+    if proven_order.decision:
+        policy = first_published(proven_order.order, "Policy").record
+        require(policy.catalog.appointment == [None, *map(digest, proven_order.rotations)][-1], "the policy has lapsed")
+        require(len(proven_order.raw) <= 49152, "a proven order with a decision is too large")
+        return check_decision(policy, proven_order.decision)
+    return proven_order.order.command
 
 
 def first_published(order, variant):
@@ -308,12 +309,12 @@ def first_published(order, variant):
 
 def check_decision(policy, decision):
     require(not policy.paused and decision.command.variant == "Split", "the policy does not allow this")
-    successions = decode("[Succession]", decision.successions)
-    nested = [it.split if it.variant == "Handover" else it.mandate.decision for it in successions]
+    epoch_changes = decode("[EpochChange]", decision.epoch_changes)
+    nested = [it.split if it.variant == "Handover" else it.proven_order.decision for it in epoch_changes]
     require(not any(nested), "the catalog's own epochs rest on a split or a decision")
-    catalog = check_answer(policy.catalog, successions, decision.certificate)
-    require(catalog.epoch == decision.certificate.head.epoch, "a decision is from a past epoch of the catalog")
-    require(catalog.epoch == policy.catalog.epoch + len(successions), "a decision holds epochs that it does not need")
+    catalog = check_answer(policy.catalog, epoch_changes, decision.certificate)
+    require(catalog.epoch == decision.certificate.header.epoch, "a decision is from a past epoch of the catalog")
+    require(catalog.epoch == policy.catalog.epoch + len(epoch_changes), "a decision holds epochs that it does not need")
     branch, founded = divmod(decision.command.split.ring, 2**32)
     path = f"balance/decisions/{founded}" + (f"-{branch:08x}" if branch else "")
     record = record_in(look_up(decision, 0, path.encode()))

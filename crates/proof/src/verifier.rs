@@ -50,7 +50,7 @@ pub enum Invalid {
     TooFewSigners { found: usize, needed: usize },
     #[error("its votes are prepares, which are not final")]
     NotCommitted,
-    #[error("its head is older than what the members attested")]
+    #[error("its header is older than what the members attested")]
     NotFresh,
     #[error("its proof does not lead to the certified root")]
     Proof,

@@ -21,7 +21,7 @@ fn digest(cluster: ClusterId, link_key: &PublicKey) -> Hash {
 }
 
 impl Verifier {
-    /// The user behind a pass that came over the link with this key.
+    /// The user behind a delegation that came over the link with this key.
     pub fn delegation(
         &self,
         cluster: ClusterId,

@@ -82,7 +82,7 @@ pub struct BatchSignature {
 }
 
 impl BatchSignature {
-    /// Seals one statement by itself.
+    /// Signs one statement by itself, as a batch of one.
     pub fn alone(key: &SecretKey, statement: &Statement) -> Self {
         Self { path: MerklePath::default(), signature: key.sign(&leaf(&statement.digest())) }
     }

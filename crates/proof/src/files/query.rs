@@ -115,7 +115,7 @@ impl BorshDeserialize for Proof {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Answer {
-    /// From the epoch that the asker knew to the newest that the server knows.
+    /// From the epoch that the client knew to the newest that the server knows.
     pub epoch_changes: Vec<EpochChange>,
     pub certificate: Certificate,
     pub proof: Proof,

@@ -119,7 +119,7 @@ impl Editor {
             return Ok(self.base);
         }
         self.number()?;
-        Ok(Map { root: self.sections.batch_signature(&[]), nodes: self.base.nodes })
+        Ok(Map { root: self.sections.seal(&[]), nodes: self.base.nodes })
     }
 
     fn cut(&mut self, section: &[u8], key: &[u8], cut: Cut) -> Result<(), MissingNode> {

@@ -147,7 +147,7 @@ impl Tree {
     }
 
     /// Hashes the open nodes, once they are numbered. `section` is empty for the table of sections.
-    pub(super) fn batch_signature(self, section: &[u8]) -> Link {
+    pub(super) fn seal(self, section: &[u8]) -> Link {
         let Open { level, serial, mut bytes, mut slots } = match self {
             Self::Sealed(link) => return link,
             Self::Open(node) => node,
@@ -156,7 +156,7 @@ impl Tree {
         for slot in &mut slots {
             let Some(child) = slot.child.take() else { continue };
             let entry = &mut bytes[slot.entry.clone()];
-            let link = child.batch_signature(if level == 0 { key_and_value(entry).0 } else { section });
+            let link = child.seal(if level == 0 { key_and_value(entry).0 } else { section });
             *entry.last_chunk_mut().expect("the entry ends in a hash") = link.hash.0;
             held.push(link.held);
         }
