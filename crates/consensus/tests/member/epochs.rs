@@ -1,4 +1,4 @@
-//! Taking a replica, leaving one, and being fenced.
+//! Taking a seat, leaving one, and being fenced.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use keel_wire::consensus::{Progress, SyncInfo, ToMember};
 use crate::peers::{RING, SPARE, key, rekey};
 use crate::stage::{MOMENT, Stage};
 
-/// Whether the spare asks for its replica, with a state of this age and this many versions incomplete.
+/// Whether the spare server asks for its seat, when its state has this age and this many versions lack content.
 fn asks_to_join(age: Duration, lacking: u64, disk_is_stuck: bool) -> bool {
     let mut stage = Stage::new(SPARE);
     stage.disk_is_stuck = disk_is_stuck;
@@ -29,7 +29,7 @@ fn asks_to_join(age: Duration, lacking: u64, disk_is_stuck: bool) -> bool {
 }
 
 #[test]
-fn m1_a_joiner_asks_for_its_replica_only_with_a_recent_state_and_all_content() {
+fn m1_a_joiner_asks_for_its_seat_only_with_a_recent_state_and_all_content() {
     assert!(asks_to_join(Duration::ZERO, 0, false));
     assert!(!asks_to_join(Duration::ZERO, 1, false));
     assert!(!asks_to_join(Duration::from_secs(10), 0, false));
@@ -104,7 +104,7 @@ fn a_fence_is_reported_once_it_is_synced_and_then_holds_for_good() {
     assert!(!stage.prepared(0, &a) && stage.attestation().is_none());
 }
 
-/// Whoever has seen a fence can repeat it, with any prepared header beside it.
+/// Anyone who has seen a fence order can replay it, together with any prepared header.
 #[test]
 fn a_repeated_fence_cannot_lower_a_lock_below_the_header_that_the_member_has_kept() {
     let mut stage = Stage::new(3);

@@ -1,4 +1,5 @@
-//! Beyond the promise: members 0 and 1 both lie. They commit a header, and then begin a view without it.
+//! More than f liars: members 0 and 1 both lie. They commit a header, and then begin a view whose base leaves it
+//! out.
 
 use keel_machine::{Action, Notice};
 use keel_proof::Phase::{Commit, Prepare};
@@ -8,7 +9,7 @@ use keel_wire::consensus::{SyncInfo, ToConsensus, ToMember};
 use crate::peers::RING;
 use crate::stage::Stage;
 
-/// Those against whom the member has shown evidence that anyone can check.
+/// The members against which the member has sent evidence that anyone can check.
 fn culprits(stage: &Stage) -> Vec<u32> {
     let epoch_chain = EpochChain::new(stage.peers.rules.committee.clone());
     let proven = |message: &ToMember| match message {
@@ -67,7 +68,7 @@ fn the_two_sides_of_a_fork_name_the_liars_when_they_meet() {
     assert_eq!(culprits(&that_side), [0, 1]);
 }
 
-/// A conviction lapses with the key, and the catalog's keys change with every epoch.
+/// Evidence applies only to the key that signed it, and the catalog's keys change with every epoch.
 #[test]
 fn a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each() {
     let mut stage = Stage::new(3);
@@ -95,7 +96,8 @@ fn a_liar_is_convicted_again_in_a_later_epoch_and_only_once_in_each() {
     });
     assert_eq!(Vec::from_iter(shown), [Epoch(0), Epoch(1)]);
 
-    // Or a stolen ring could have an honest server throttled in its other rings, by a run of made-up epochs.
+    // Otherwise a ring whose keys were stolen could use a run of made-up epochs to get an honest server throttled
+    // in its other rings.
     let blamed = stage.actions.iter().filter(|it| matches!(it, Action::Notice(Notice::Misbehaved { .. })));
     assert_eq!(blamed.count(), 1);
 }

@@ -22,7 +22,7 @@ fn a_recovery_that_rests_on_some_other_order_crashes_nobody() {
     assert!(stage.attestation().is_some());
 }
 
-/// The liar's own statement completes its quorum, so it has one before the leader does.
+/// The liar's own VIEW-CHANGE completes its quorum, so the liar has 2f+1 statements before the leader does.
 #[test]
 fn a_liar_cannot_begin_a_view_ahead_of_its_leader_and_so_make_it_resign() {
     let mut stage = Stage::new(1);
@@ -35,7 +35,7 @@ fn a_liar_cannot_begin_a_view_ahead_of_its_leader_and_so_make_it_resign() {
     assert!(proposal(&stage).is_some());
 }
 
-/// A handover's view becomes the next epoch's first, and the last view there is can never be left. The
+/// A handover's view becomes the next epoch's first view, and the highest possible view can never be left. The
 /// leader proposes the header with a false batch, so that the members fetch the true one.
 #[test]
 fn a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing() {
@@ -47,7 +47,7 @@ fn a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing() {
     assert!(!stage.prepared(0, &header));
 }
 
-/// Any number of them may lie, and each would take a turn from the member that really is ahead.
+/// Any number of such servers may lie, and each would take a turn away from the member that really is ahead.
 #[test]
 fn a_secondary_cannot_draw_a_members_inquiries() {
     let mut stage = Stage::new(3);
@@ -85,7 +85,7 @@ fn a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes() {
     assert!(taken[0] && !taken[7], "{taken:?}");
 }
 
-/// Or the leader would drop what an honest member is timing it on, and be deposed.
+/// Otherwise the leader would drop a request that an honest member is timing it on, and would be deposed.
 #[test]
 fn a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests() {
     let mut stage = Stage::new(0);
@@ -103,7 +103,8 @@ fn a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests()
     }));
 }
 
-/// Both wait for the same block. The flood's requests are as many bytes as saves, and far more work.
+/// Both kinds of request wait for the same block. The flood's requests have as many bytes as saves do, and take far
+/// more work.
 #[test]
 fn a_flood_of_costly_requests_gets_one_share_of_the_work_and_not_of_the_requests() {
     let mut stage = Stage::new(0);
@@ -124,7 +125,7 @@ fn a_flood_of_costly_requests_gets_one_share_of_the_work_and_not_of_the_requests
 }
 
 #[test]
-fn only_an_order_that_gives_a_server_a_replica_opens_one() {
+fn only_an_order_that_gives_a_server_a_seat_opens_a_replica() {
     let mut stage = Stage::starting(SPARE);
     let mut unsigned = stage.peers.member_change();
     unsigned.order.signatures.clear();

@@ -1,5 +1,6 @@
-//! One real member of a ring of four. The test plays the other three and holds their keys, so it can put
-//! the member in exactly the spot that a rule exists for. `cargo xtask mutants` breaks each rule in turn.
+//! Tests of one real member in a ring of four. The test plays the other three members and holds their keys, so it
+//! can put the member in exactly the situation that a rule exists for. `cargo xtask mutants` breaks each rule in
+//! turn.
 
 mod epochs;
 mod forks;

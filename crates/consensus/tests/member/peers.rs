@@ -20,7 +20,7 @@ use keel_wire::consensus::{FullBlock, NewView, ToMember, ViewChange, Vote};
 pub const RING: RingId = RingId::CATALOG;
 pub const DAWN: Time = Time(1_800_000_000_000_000);
 
-/// Server `n` leads view `n`. There are two more servers: a secondary, and a primary with no replica.
+/// Server `n` leads view `n`. There are two more servers: a secondary, and a primary with no seat.
 pub const MEMBERS: u32 = 4;
 pub const SECONDARY: u32 = 4;
 pub const SPARE: u32 = 5;
@@ -47,7 +47,7 @@ pub fn rekey() -> Op {
     Op::Rekey { epoch: Epoch(0), voting: second_key() }
 }
 
-/// A member may ask for this any number of times, and is owed a certified refusal.
+/// An operation that a member may submit any number of times, and that always gets a certified refusal.
 pub fn futile() -> Op {
     Op::Rekey { epoch: Epoch(9), voting: second_key() }
 }
@@ -96,7 +96,7 @@ impl Peers {
         Self { rules, built: [(header.hash(), (None, genesis))].into(), genesis: header, requests: 0 }
     }
 
-    /// A request under the identity key of `author`, unlike any other.
+    /// A unique request, signed with the identity key of `author`.
     pub fn entry(&mut self, author: u32, time: Time, op: Op) -> Entry {
         self.requests += 1;
         let (author, committee) = (key("identity", author), &self.rules.committee);
@@ -128,7 +128,7 @@ impl Peers {
         header
     }
 
-    /// A built block's state, as a copy from the others.
+    /// The state of a block that was built here, as a state transfer would deliver it.
     pub fn snapshot(&self, header: &Header) -> Snapshot {
         let Rules { committee, verifier, .. } = &self.rules;
         let certificate = Certificate(self.quorum(&[0, 1, 2], Phase::Commit, 0, header));
@@ -144,12 +144,12 @@ impl Peers {
         Some(FullBlock { contents: vec![Default::default(); block.batch.entries.len()], block })
     }
 
-    /// To vote no more in the first epoch.
+    /// An order to vote no more in the first epoch.
     pub fn fence(&self) -> ProvenOrder {
         self.proven_order(Command::Fence { ring: RING, epoch: Epoch(0) })
     }
 
-    /// For the spare to take the replica at its site.
+    /// An order for the spare server to take the seat at its site.
     pub fn member_change(&self) -> ProvenOrder {
         let next_member = |id| {
             let Server { id, site, identity, .. } = self.rules.directory.servers[&ServerId(id)];
@@ -200,7 +200,8 @@ impl Peers {
         ToMember::ViewChange { signed: self.statement(by, view, &lock), lock }
     }
 
-    /// Rests on each of these members' statement of its lock, and names `base`, rightly or not.
+    /// A NEW-VIEW with a VIEW-CHANGE from each of these members for its lock. It names `base`, which need not be
+    /// the right one.
     pub fn new_view(&self, view: u64, locks: &[(u32, Lock)], base: Lock) -> ToMember {
         let changes =
             locks.iter().map(|(by, lock)| (ServerId(*by), self.statement(*by, view, lock))).collect();

@@ -18,7 +18,7 @@ fn full_block(stage: &Stage, header: &Header) -> FullBlock {
     stage.peers.full_block(&header.hash()).unwrap()
 }
 
-/// The peer that was last sent such a message.
+/// The peer that was last sent a message which `is_it` accepts.
 fn last_asked(stage: &Stage, is_it: impl Fn(&ToMember) -> bool) -> u32 {
     let peer = stage.actions.iter().rev().find_map(|action| match action {
         Action::Send(Peer::Server(to), Message::Consensus(ToConsensus::Member { message, .. })) => {
@@ -33,7 +33,8 @@ fn asked_for_the_first_range(stage: &Stage) -> u32 {
     last_asked(stage, |message| matches!(message, ToMember::FetchRange { above: Height(0), .. }))
 }
 
-/// The member has learnt that the last of these blocks is final, and that block alone has filled an answer.
+/// A member that has learnt that the last of these blocks is final. That block alone filled the answer to its
+/// fetch.
 fn far_behind() -> (Stage, [Header; 4]) {
     let mut stage = Stage::new(3);
     let chain: [Header; 4] = stage.chain(0);
@@ -49,7 +50,7 @@ fn far_behind() -> (Stage, [Header; 4]) {
     (stage, chain)
 }
 
-/// Gives the peer that was asked.
+/// Answers the first request for a range, and returns the peer that was asked.
 fn send_first_range(stage: &mut Stage, full_block: FullBlock, certificate: Option<Certificate>) -> u32 {
     let peer = asked_for_the_first_range(stage);
     stage.hear(peer, ToMember::Range { above: Height(0), full_blocks: vec![full_block], certificate });

@@ -1,4 +1,4 @@
-//! Rules R1 to R3: coming back with a good disk, an old one, or none.
+//! Rules R1 to R3: restarting with a good disk, an old disk, or an empty one.
 
 use std::time::Duration;
 
@@ -54,8 +54,8 @@ fn r1_a_member_catches_up_with_what_it_is_shown_before_it_answers() {
     assert!(stage.attestation().is_some());
 }
 
-/// Signs a prepare vote, a commit vote and a view change, loses the log from before the `lost`th of
-/// those, and is then shown the `shown`th. Gives whether it still uses its key.
+/// The member signs a prepare vote, a commit vote and a VIEW-CHANGE. Its log is rolled back to before statement
+/// number `lost`, and it is then shown statement number `shown`. Returns whether it still uses its key.
 fn keeps_its_key(lost: usize, shown: usize) -> bool {
     let mut stage = Stage::new(3);
     let [a] = stage.chain(0);
@@ -85,7 +85,7 @@ fn r2_a_member_gives_up_its_key_when_it_is_shown_a_signature_that_its_log_lacks(
     (0..3).for_each(|nth| assert!(!keeps_its_key(nth, nth), "signature {nth}"));
 }
 
-/// Or any liar could make it give up its key at every start.
+/// Otherwise any liar could make the member give up its key at every start.
 #[test]
 fn r2_signatures_that_the_log_accounts_for_and_forged_ones_prove_nothing() {
     (0..3).for_each(|nth| assert!(keeps_its_key(nth + 1, nth), "signature {nth}"));

@@ -1,6 +1,6 @@
 //! The member under test, with its clock, its signer and its vote log.
 //!
-//! Left alone, the others send their heartbeats and answer fetches. All else is up to the test.
+//! By default the other members send heartbeats and answer fetches. The test does everything else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,13 +27,13 @@ use crate::peers::{DAWN, Lock, MEMBERS, Peers, RING, SECONDARY, futile, key};
 
 const STEP: Duration = Duration::from_millis(50);
 
-/// Long enough to fetch what is missing, and too short to lose patience with a leader.
+/// Long enough to fetch missing blocks, and too short for the member to complain about a leader.
 pub const MOMENT: Duration = Duration::from_millis(300);
 
 pub struct Stage {
     pub peers: Peers,
     pub now: Now,
-    /// The vote log, of which this many records would survive a power cut.
+    /// The vote log. The next field says how many of its records would survive a power cut.
     pub log: Vec<Blob>,
     synced: usize,
     /// All that the member has done since it last started.
@@ -44,7 +44,7 @@ pub struct Stage {
     /// While set, no job runs.
     pub workers_are_stuck: bool,
     jobs: Vec<Job>,
-    /// What the others' heartbeats say that they have made final, if not just what the member has.
+    /// The certified height that the others' heartbeats claim. By default they claim the member's own.
     pub claimed_height: Option<Height>,
     pub all_say_busy: bool,
     me: u32,
@@ -126,7 +126,7 @@ impl Stage {
         }
     }
 
-    /// Cuts the power, and starts the member again. It is then calling the roll.
+    /// Cuts the power, and starts the member again. It is then waiting for the answers to its SYNC.
     pub fn restart(&mut self) {
         self.log.truncate(self.synced);
         (self.synced, self.sync) = (self.log.len(), None);
@@ -236,9 +236,9 @@ impl Stage {
     }
 }
 
-/// What the others do. The member has dealt with each before it returns.
+/// What the other members do. Each method returns once the member has handled its messages.
 impl Stage {
-    /// A block unlike any other, and so a fork if its parent has a child already.
+    /// A new, unique block. It makes a fork if its parent has a child already.
     pub fn child(&mut self, parent: &Header, view: u64) -> Header {
         self.block_of(parent, view, vec![futile()])
     }
@@ -279,14 +279,14 @@ impl Stage {
         self.run_for(STEP);
     }
 
-    /// The view's leader begins it, on a lock that all the others report.
+    /// Has the view's leader begin the view, on a lock that all the other members report.
     pub fn begin_view(&mut self, view: u64, base: Lock) {
         let locks = Vec::from_iter(self.others().into_iter().map(|member| (member, base.clone())));
         self.hear(view as u32 % MEMBERS, self.peers.new_view(view, &locks, base));
         self.run_for(MOMENT);
     }
 
-    /// An answer to the member's roll call, with nothing to show.
+    /// An empty answer to the member's SYNC.
     pub fn sync_info(&self) -> SyncInfo {
         let nonce = self.said().find_map(|message| match message {
             ToMember::GetSyncInfo { nonce } => Some(*nonce),
@@ -321,12 +321,12 @@ impl Stage {
         self.ask(ToConsensus::Submit { reply_to, update, intent });
     }
 
-    /// Gives what the member then says that it is doing.
+    /// Sends an order, and returns the activity that the member then reports.
     pub fn instruct(&mut self, proven_order: ProvenOrder) -> Activity {
-        self.send_order(proven_order, None).expect("the mandate is sound").seats[0].activity
+        self.send_order(proven_order, None).expect("the order is valid").seats[0].activity
     }
 
-    /// Gives the member's report, unless it declines.
+    /// Sends an order, and returns the member's report unless it declines.
     pub fn send_order(&mut self, proven_order: ProvenOrder, prepared: Lock) -> Option<Report> {
         let instruction = Instruction { ring: RING, proven_order, epoch_changes: Vec::new(), prepared };
         self.ask_for_report(ToConsensus::AdminOrder(Tag(0), Box::new(instruction)))
@@ -360,7 +360,7 @@ impl Stage {
         })
     }
 
-    /// What the member tells a fresh read, if anything.
+    /// The member's attestation for a fresh read, if it gives one.
     pub fn attestation(&mut self) -> Option<Attestation> {
         let before = self.actions.len();
         self.receive(SECONDARY, ToConsensus::Attest { ring: RING, nonce: Hash::default() });
@@ -403,7 +403,7 @@ impl Stage {
         self.vote(Phase::Commit, view, header).is_some()
     }
 
-    /// Its latest.
+    /// The member's latest VIEW-CHANGE.
     pub fn view_change(&self) -> Option<ViewChange> {
         self.said().rev().find_map(|message| match message {
             ToMember::ViewChange { signed, .. } => Some(signed.clone()),
@@ -411,7 +411,7 @@ impl Stage {
         })
     }
 
-    /// Its latest.
+    /// The member's latest complaint.
     pub fn complaint(&self) -> Option<View> {
         self.said().rev().find_map(|message| match message {
             ToMember::Complain(view) => Some(*view),

@@ -124,7 +124,7 @@ fn v4_a_lock_whose_chain_is_withheld_does_not_hold_up_the_leader() {
     assert_eq!(proposal(&stage).unwrap().parent, stage.peers.genesis.hash());
 }
 
-/// The member never learns that `a` was prepared, yet a later view may have it for its base.
+/// The member never learns that `a` was prepared, yet a later view may have `a` as its base.
 #[test]
 fn a_block_that_got_a_vote_is_kept_through_view_changes_and_restarts() {
     let mut stage = Stage::new(3);

@@ -119,7 +119,7 @@ fn c1_a_member_commits_only_a_header_whose_whole_chain_it_holds() {
     assert!(stage.committed(0, &a2));
 }
 
-/// It has told the next leader that it has no lock.
+/// The member has told the next leader that it has no lock.
 #[test]
 fn c1_a_member_commits_nothing_in_a_view_that_it_has_left() {
     let mut stage = Stage::new(3);
@@ -181,7 +181,7 @@ fn a_commit_is_signed_with_its_prepare_and_shown_only_once_the_lock_is_synced() 
     assert_eq!(prepare.signature, commit.signature);
 }
 
-/// Or a liar could make a certificate of prepares alone.
+/// Otherwise a liar could make a certificate from prepare votes alone.
 #[test]
 fn the_seal_of_a_commit_cannot_be_made_from_that_of_its_prepare() {
     let sibling = |member| {
@@ -190,7 +190,7 @@ fn the_seal_of_a_commit_cannot_be_made_from_that_of_its_prepare() {
         stage.propose(0, &a);
         stage.votes(&[0, 1], Prepare, 0, &a);
         let BatchSignature { path, .. } = stage.vote(Commit, 0, &a).unwrap().batch_signature;
-        // Its length, and then the side and hash of its first step.
+        // A path's encoding has its length, and then the side and hash of its first sibling.
         (a, encode(&path)[4..][..33].to_vec())
     };
     let ((a, ours), (b, theirs)) = (sibling(2), sibling(3));

@@ -1,4 +1,4 @@
-//! The watch on the leader, whose heartbeats say all along that it is well.
+//! How the member judges a leader whose heartbeats claim all along that it is fit.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use keel_wire::reply::{Declined, Reply};
 use crate::peers::{RING, futile, key};
 use crate::stage::{MOMENT, Stage};
 
-/// Past the grace that follows a start.
+/// A member whose grace period after its start is over.
 fn settled() -> (Stage, Header) {
     let mut stage = Stage::new(3);
     let mut tip = stage.peers.genesis.clone();
@@ -28,7 +28,7 @@ fn settled() -> (Stage, Header) {
     (stage, tip)
 }
 
-/// The leader has blocks of its own requests certified, in good time.
+/// The leader gets blocks of its own requests certified, on time.
 fn lead(stage: &mut Stage, tip: &mut Header, time: Duration) {
     let until = stage.now.time + time;
     while stage.now.time < until {
@@ -38,7 +38,7 @@ fn lead(stage: &mut Stage, tip: &mut Header, time: Duration) {
     }
 }
 
-/// A whole window of the leader's own requests is certified, in no time.
+/// The leader gets a whole window of its own requests certified at once.
 fn flood(stage: &mut Stage, tip: &mut Header) {
     *tip = stage.block_of(tip, 0, vec![futile(); 400]);
     certify(stage, tip);
@@ -126,7 +126,7 @@ fn guaranteed_forwards(stage: &Stage) -> usize {
     BTreeSet::from_iter(requests).len()
 }
 
-/// Or one old order would give a share of the ring to as many keys as its finder cares to make.
+/// Otherwise whoever finds one old order could use it to get a share of the ring for any number of keys.
 #[test]
 fn an_order_earns_its_bearer_a_share_only_until_it_is_carried_out() {
     for (replaces, guaranteed) in [(0, 2), (1, 4)] {
@@ -360,7 +360,7 @@ fn a_busy_leader_is_forwarded_only_the_guaranteed_share() {
     assert!(!stage.said().any(|said| matches!(said, ToMember::Forward { guaranteed: false, .. })));
 }
 
-/// Or a leader could say that it is busy, and sit on whatever nobody forwards.
+/// Otherwise a leader could say that it is busy, and ignore every request that no member forwards.
 #[test]
 fn a_leader_may_say_that_it_is_busy_only_while_it_works_hard() {
     for works_hard in [false, true] {
@@ -399,7 +399,8 @@ fn saying_busy_earns_a_leader_more_slack_only_while_it_works_hard() {
     assert!(time_to_complain(true, 50) >= usual + Duration::from_millis(100));
 }
 
-/// How long the leader gets to censor a request, while these members' echoes are seconds late.
+/// How long the leader can censor a request before the member complains, while these members' echoes are seconds
+/// late.
 fn time_to_complain(late_echoes: &[u32]) -> Duration {
     let (mut stage, mut tip) = settled();
     let (censored, began) = (request(&mut stage), stage.now.instant);
@@ -458,7 +459,7 @@ fn a_guaranteed_request_needs_no_room_in_flight() {
     assert_eq!(proposed, [false, true]);
 }
 
-/// A client counts the leader among the f+1 members whose word it needs.
+/// A client counts the leader among the f+1 members that must say that the leader is busy.
 #[test]
 fn a_busy_leader_tells_the_client_whose_request_it_keeps() {
     let mut stage = leading_with_a_full_window();

@@ -192,7 +192,7 @@ fn a_ring_obeys_no_decision_from_an_epoch_of_the_catalog_that_it_knows_to_have_e
     assert_eq!(ring.join_under(&catalog.decided(), SPARE), DONE);
 }
 
-/// The thieves certify epochs of their own, so their proof can name any epoch.
+/// Whoever has stolen old keys can certify epochs of their own, so their proof can name any epoch.
 #[test]
 fn the_keys_of_an_ended_epoch_of_the_catalog_cannot_lead_past_the_epoch_that_a_ring_knows() {
     let (mut catalog, mut forged, mut ring) = (catalog(), catalog(), Ring::with_project());

@@ -1,4 +1,5 @@
-//! Every block here is drafted as by a leader, then checked as by a member and replayed as by a secondary.
+//! Every block in these tests is drafted as a leader would, then checked as a member would, and then replayed as a
+//! secondary would.
 
 mod balance_model;
 mod balancing;

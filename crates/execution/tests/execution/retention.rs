@@ -40,7 +40,7 @@ impl Ring {
         self.run(OWNER, file(path), Op::Delete { condition: Condition::Always })
     }
 
-    /// One heartbeat, this many seconds after the last block.
+    /// One empty block, this many seconds after the last block.
     pub fn beat(&mut self, seconds: u64) {
         self.wait(Duration::from_secs(seconds));
         self.commit(self.draft());

@@ -1,4 +1,4 @@
-//! One ring of a cluster of four servers, without the agreement.
+//! One ring of a cluster of four servers, with execution but without consensus.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -157,7 +157,7 @@ impl Ring {
         block
     }
 
-    /// The root that a secondary finds, which is pushed several blocks at once.
+    /// The root that a secondary computes when it is pushed several blocks at once.
     fn replay_with_recent(&mut self, block: &Block) -> Hash {
         let header = &block.header;
         self.recent
@@ -181,7 +181,7 @@ impl Ring {
         self.submit(entry)
     }
 
-    /// Why a leader leaves the entry out, which is also why a member refuses a batch that has it.
+    /// Why a leader leaves the entry out, which is also why a member refuses a batch that contains it.
     pub fn rejection(&self, entry: Entry) -> Invalid {
         let mut draft = self.draft();
         let Err(Error::Invalid(why)) = draft.push(entry.clone()) else { panic!("it was taken") };

@@ -44,11 +44,11 @@ enum Step {
     Carry,
     /// A chunk that is more than a group can carry.
     Overload,
-    /// The pack is asked to sync, and the oldest such sync ends.
+    /// The pack writer is asked to sync, and the oldest such sync ends.
     Flush,
     Flushed,
     Commit,
-    /// Stops a commit after so many changes, and the recovery too, then loses power or only the process.
+    /// Stops a commit after this many changes, and the recovery too. Then the power is lost, or only the process.
     Crash {
         commit: u32,
         recovery: u32,
@@ -64,10 +64,10 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![8 => Just(Step::Append), 1 => Just(Step::Mark), 1 => Just(Step::Forget), 1 => Just(Step::Shred), 4 => Just(Step::Commit), 2 => crash, 8 => cargo]
 }
 
-/// The WAL writer's dealings with a pack that loses all that was not synced.
+/// A model of the pack that the WAL writer flushes to. It loses everything that was not synced.
 #[derive(Default)]
 struct Pack {
-    /// Since the start. The first `synced` of them are durable.
+    /// The chunks written since the start. The first `synced` of them are durable.
     written: Vec<ChunkId>,
     synced: usize,
     syncing: VecDeque<(Progress, usize)>,
@@ -270,7 +270,7 @@ fn shredded_records_are_in_no_file_once_they_are_forgotten() {
         log.forget();
         commit(log).unwrap();
     };
-    // With none before it the secret is in the live segment alone. With many it is in spares too.
+    // With no records before it, the secret is only in the live segment. With many, it is in spare files too.
     for before in [0, 30] {
         let (files, mut log) = filled(0);
         for number in 0..before {

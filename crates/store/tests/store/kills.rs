@@ -25,7 +25,7 @@ fn content(vote: u64) -> impl Iterator<Item = (ChunkId, Blob)> {
     (0..chunks).map(move |nth| chunk(vote * 64 + nth, 15_000))
 }
 
-/// Gives the process, and the numbers that it says it has synced.
+/// Starts the process to be killed. Returns it, with the numbers that it reports as synced.
 fn start_victim(test: &str, server: &Server) -> (Child, impl Iterator<Item = u64> + use<>) {
     let mut command = Command::new(env::current_exe().unwrap());
     command.args([&format!("kills::{test}"), "--exact", "--nocapture"]).env(FOLDER, server.folder.path());
@@ -34,7 +34,7 @@ fn start_victim(test: &str, server: &Server) -> (Child, impl Iterator<Item = u64
     (victim, lines.filter_map(|line| line.rsplit_once("synced ")?.1.parse().ok()))
 }
 
-/// A copy is looked at, so that the next victim finds the folder as the last one left it.
+/// Copies the folder for inspection, so that the next process finds the original as the last one left it.
 fn copy_of(server: &Server) -> Server {
     let copy = Server::new(Role::Primary);
     for file in crate::files_in(server.folder.path()) {

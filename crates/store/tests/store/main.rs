@@ -42,7 +42,7 @@ fn used_primary() -> Server {
     (0..10)
         .map(|n| chunk(n, 1000))
         .for_each(|(id, bytes)| running.store.write(Part::Consensus, Write::Chunk(id, bytes)));
-    // With no record to ride with, so that the pack has the only copy of each.
+    // Sync the chunks without any record, so that the log does not carry them and the pack has the only copies.
     running.sync(Part::Consensus);
     running.store.write(Part::Consensus, Write::Record(record("vote")));
     running.sync(Part::Consensus);

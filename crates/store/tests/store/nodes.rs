@@ -27,8 +27,8 @@ fn server_with(grace: Duration) -> Server {
     server
 }
 
-/// The collector has a thread of its own, but checkpoints wait for it once it is a few behind. Empty checkpoints count
-/// towards no grace.
+/// Waits for the collector's thread. Checkpoints block once the collector is a few behind, so this stores several
+/// empty ones. Those do not count towards any grace period.
 fn wait_for_the_collector(running: &Running) {
     for _ in 0..32 {
         running.store.checkpoint(Part::Reads, Ticket(1), Vec::new());
@@ -36,7 +36,7 @@ fn wait_for_the_collector(running: &Running) {
     }
 }
 
-/// Checkpoints a state for each height, in which a scattered tenth of the files is new. Gives the roots.
+/// Checkpoints a state for each height, in which a scattered tenth of the files is new. Returns the roots.
 fn churn(server: &Server, running: &Running, heights: std::ops::Range<u64>) -> Vec<Hash> {
     let first = || saved(&State::empty(running.store.disk().nodes(RING)), 0..FILES);
     let mut state = running.recovered.snapshots.first().map_or_else(first, |it| it.state.clone());
@@ -86,7 +86,8 @@ fn dead_nodes_leave_a_cache_that_has_room_for_them() {
     assert!(size_of_state(&running, roots[5]).is_none() && size_of_state(&running, roots[49]).is_some());
 }
 
-/// A copy does not fetch a node that it can read. After a recovery that goes back, it may need such a dead one.
+/// A state transfer does not fetch a node that it can read. After a recovery that goes back, it may need a node
+/// that was dead.
 #[test]
 fn a_node_that_was_read_in_its_grace_leaves_the_cache_with_its_segment() {
     let mut server = Server::new(Role::Secondary);
@@ -119,7 +120,7 @@ fn a_recovery_that_goes_back_brings_dead_nodes_to_life() {
     running.checkpoint(server.certify(100, &lost));
     wait_for_the_collector(&running);
 
-    // A copy finds every node on the disk, and so fetches none.
+    // A state transfer would find every node on the disk, and so fetch none.
     let (epoch_chain, root) = (server.recover(&last), kept.root());
     let copied = State::stored(root, running.store.disk().nodes(RING));
     (2..8).for_each(|height| running.checkpoint(certify(epoch_chain.clone(), height, &copied, None)));
@@ -154,7 +155,7 @@ fn a_state_that_a_recovery_dropped_frees_no_node_under_a_copy() {
 
 #[test]
 fn a_ring_that_is_joined_again_at_once_is_not_deleted_for_having_been_left() {
-    // The ring's lane may get to the leaving in the middle of the copy, or after it.
+    // The pack writer may reach the `Abandon` in the middle of the state transfer, or after it.
     for is_copied in [false, true] {
         let server = Server::new(Role::Primary);
         let running = server.start();
