@@ -31,7 +31,7 @@ use crate::files::{Write, number_of};
 const ANNOUNCED_CUTS: usize = 128;
 
 /// The catalog's first state, in which the founding administrators are version 1 of their record.
-pub(crate) fn found(empty: &State, directory: &Directory) -> Result<State, MissingNode> {
+pub(crate) fn genesis_state(empty: &State, directory: &Directory) -> Result<State, MissingNode> {
     let (founding, mut state) = (&directory.founding, empty.change());
     let record = Record::Administrators(founding.administrators.clone());
     put(&mut state, &record, PublicKey([0; 32]), RequestId(directory.cluster.0), founding.time)?;
@@ -74,7 +74,7 @@ impl Execution {
     }
 
     /// Executes an order of the administrators. It publishes all of the order's records, or none.
-    pub(crate) fn obey(&mut self, id: RequestId, request: &Request, order: &Order) -> Step {
+    pub(crate) fn publish_order(&mut self, id: RequestId, request: &Request, order: &Order) -> Step {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
         let Some(Record::Administrators(administrators)) = self.record(&administrators_key())? else {
             return Err(Refusal::Denied.into());

@@ -38,7 +38,7 @@ impl Draft {
 
     pub fn finish(mut self) -> Result<(Block, Executed), MissingNode> {
         self.damage.map_or(Ok(()), Err)?;
-        self.execution.tidy()?;
+        self.execution.run_upkeep()?;
         let executed = self.execution.finish(&self.batch)?;
         Ok((Block { header: executed.header.clone(), batch: self.batch }, executed))
     }

@@ -29,7 +29,7 @@ impl Rules {
     /// Runs the upkeep of an empty block that follows `parent` at `time`.
     pub fn dry_run_upkeep(&self, parent: &Header, state: &State, time: Time) {
         if let Ok(mut execution) = Execution::begin(self, parent, state, View(0), time) {
-            _ = execution.tidy();
+            _ = execution.run_upkeep();
         }
     }
 }

@@ -205,7 +205,7 @@ impl Execution {
             }
             Op::Import(fact) => self.import(request, fact)?,
             Op::FollowCatalog(epoch_changes) => self.follow_catalog(epoch_changes)?,
-            Op::Order(order) => self.obey(id, request, order)?,
+            Op::Order(order) => self.publish_order(id, request, order)?,
             Op::Announce { ring, epoch_changes } => self.announce(id, request, *ring, epoch_changes)?,
             Op::Enrol(offer) => self.enrol(id, request, offer)?,
             Op::Invite(invitation) => self.invite(id, request, invitation)?,
@@ -230,7 +230,7 @@ impl Execution {
 
     /// The upkeep that follows a batch's entries: dropping expired outcomes and versions, writing ledgers, moving
     /// the catalog's keys on, and dropping keys that a split gave away.
-    pub(crate) fn tidy(&mut self) -> Result<(), MissingNode> {
+    pub(crate) fn run_upkeep(&mut self) -> Result<(), MissingNode> {
         let new_second = is_new_second(self.parent.time, self.time);
         if new_second {
             self.state.forget_outcomes(self.time - OUTCOME_RETENTION)?;
@@ -247,7 +247,7 @@ impl Execution {
 
     /// Whether `next` can be executed after this batch's upkeep without hashing the map in between. That needs a
     /// block that never reads the hashed state which it began with, as upkeep and splits do.
-    pub(crate) fn runs_into(&self, next: &Block) -> Result<bool, MissingNode> {
+    pub(crate) fn can_defer_hashing_into(&self, next: &Block) -> Result<bool, MissingNode> {
         let is_plain = |entry: &Entry| {
             matches!(entry.signed.request.op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_))
         };

@@ -36,7 +36,7 @@ impl Execution {
         offer: &OfferedKey,
     ) -> Step {
         let current = &*self.rules.committee;
-        self.command_in(proven_order)?;
+        self.verify_proven_order(proven_order)?;
         let member_change = proven_order.member_change().ok_or(Refusal::Invalid)?;
         let joiner = member_change.joiners().find(|joiner| joiner.identity == request.author);
         let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?);
@@ -65,7 +65,7 @@ impl Execution {
         let mut views = (0..next.members.len() as u64).map(|ahead| View(self.view.0.saturating_add(ahead)));
         next.first_view = views.find(|view| next.leader(*view) == leader).unwrap_or(self.view);
         self.successors.push(next);
-        self.note_obeyed(proven_order)
+        self.note_applied(proven_order)
     }
 
     /// This server's entry in the next committee. `None` unless the server is a member already, or has lately asked

@@ -106,7 +106,7 @@ impl Rules {
         let Committee { cluster, ring, .. } = *self.committee;
         let mut state = State::empty(nodes);
         if ring == RingId::CATALOG {
-            state = catalog::found(&state, &self.directory).expect("an empty state reads no disk");
+            state = catalog::genesis_state(&state, &self.directory).expect("an empty state reads no disk");
         }
         let header = Header {
             cluster,
@@ -163,8 +163,8 @@ impl Rules {
                 Execution::resume(self, parent, changes, block.batch.view, block.header.time)?;
             self.apply_all(&mut execution, block, Self::readmit)?;
             changes = match blocks.get(index + 1) {
-                Some(next) if execution.runs_into(next)? => execution.state.carry_on()?,
-                _ => ending_in_header(execution, block)?.state.change(),
+                Some(next) if execution.can_defer_hashing_into(next)? => execution.state.carry_on()?,
+                _ => finish_and_compare(execution, block)?.state.change(),
             };
             parent = &block.header;
         }
@@ -180,14 +180,14 @@ impl Rules {
     ) -> Result<Executed, Error> {
         let mut execution = Execution::begin(self, parent, state, block.batch.view, block.header.time)?;
         self.apply_all(&mut execution, block, admit)?;
-        ending_in_header(execution, block)
+        finish_and_compare(execution, block)
     }
 
     fn apply_all(&self, execution: &mut Execution, block: &Block, admit: Admit) -> Result<(), Error> {
         for entry in &block.batch.entries {
             execution.apply(admit(self, entry, block.header.time)?, entry)?;
         }
-        Ok(execution.tidy()?)
+        Ok(execution.run_upkeep()?)
     }
 }
 
@@ -195,7 +195,7 @@ impl Rules {
 type Admit = fn(&Rules, &Entry, Time) -> Result<RequestKey, Invalid>;
 
 /// Finishes a block's execution, and checks that the result is the block's own header.
-fn ending_in_header(execution: Execution, Block { header, batch }: &Block) -> Result<Executed, Error> {
+fn finish_and_compare(execution: Execution, Block { header, batch }: &Block) -> Result<Executed, Error> {
     let executed = execution.finish(batch)?;
     if executed.header != *header {
         return Err(Invalid::Malformed("a batch does not end in its header").into());

@@ -8,7 +8,7 @@ use crate::execution::{Execution, Step, require};
 
 impl Execution {
     /// Verifies a proven order, and returns its command.
-    pub(crate) fn command_in<'a>(&self, proven_order: &'a ProvenOrder) -> Step<&'a Command> {
+    pub(crate) fn verify_proven_order<'a>(&self, proven_order: &'a ProvenOrder) -> Step<&'a Command> {
         let current = &*self.rules.committee;
         let command = self.rules.verifier.proven_order(current.cluster, current.appointment, proven_order);
         let command = command.map_err(|_| Refusal::Denied)?.into_inner();
@@ -29,7 +29,7 @@ impl Execution {
 
     /// Records that the ring has changed its members under this order, so that no older decision of the catalog
     /// applies.
-    pub(crate) fn note_obeyed(&mut self, proven_order: &ProvenOrder) -> Step {
+    pub(crate) fn note_applied(&mut self, proven_order: &ProvenOrder) -> Step {
         let Some(header) = proven_order.catalog_header() else { return Ok(()) };
         Ok(self.state.set_note(Note::LastDecision, &header.time)?)
     }

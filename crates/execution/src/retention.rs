@@ -115,7 +115,7 @@ impl Execution {
     }
 
     /// Divides the quota of a project that a split cuts in two. Each half gets half of the room that is left.
-    pub(crate) fn halve_room(&mut self, project: ProjectId) -> Result<(), MissingNode> {
+    pub(crate) fn halve_quota(&mut self, project: ProjectId) -> Result<(), MissingNode> {
         let mut ledger = self.ledger(project)?;
         if ledger.allowance().is_some() {
             ledger.cede_half_of_the_room();

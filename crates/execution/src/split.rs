@@ -15,7 +15,7 @@ impl Execution {
     pub(crate) fn split(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
         let current = &*self.rules.committee;
         require(current.members.iter().any(|member| member.identity == request.author), Refusal::Denied)?;
-        let Command::Split(split) = self.command_in(proven_order)? else {
+        let Command::Split(split) = self.verify_proven_order(proven_order)? else {
             return Err(Refusal::Invalid.into());
         };
         require(current.ring != RingId::CATALOG, Refusal::Invalid)?;
@@ -27,7 +27,7 @@ impl Execution {
         self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
         self.split = Some(Box::new(proven_order.clone()));
         if !at.path.is_empty() {
-            self.halve_room(at.project)?;
+            self.halve_quota(at.project)?;
         }
         Ok(())
     }

@@ -73,7 +73,7 @@ impl<'a> Plan<'a> {
     }
 
     pub fn decide(mut self) -> Vec<Decision> {
-        self.replace_the_dead();
+        self.replace_dead_members();
         // A split copies nothing, and leaves smaller rings to move.
         self.split();
         while self.move_one_seat().is_some() {}
@@ -82,7 +82,7 @@ impl<'a> Plan<'a> {
 
     /// Replaces dead members. A repair does not wait for moves for load: those do not count against its limit, and
     /// it replaces its ring's open decision.
-    fn replace_the_dead(&mut self) {
+    fn replace_dead_members(&mut self) {
         for (&ring, committee) in self.committees {
             let is_dead = |server| self.history.is_dead(server) && self.agreed.is_silent(server);
             let dead = Vec::from_iter(committee.members.iter().filter(|member| is_dead(member.server)));
