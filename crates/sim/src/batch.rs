@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 
 use keel_machine::RareEvent;
 
-use crate::{Detail, Faults, Report, Violation, storm};
+use crate::storm::Faults;
+use crate::{Detail, Report, Violation, storm};
 
 /// The combined results of a batch of storms.
 #[derive(Default)]

@@ -22,7 +22,9 @@
 
 mod batch;
 mod check;
+mod disk;
 mod history;
+mod node;
 mod rng;
 mod shape;
 mod storm;
@@ -31,11 +33,12 @@ mod world;
 
 pub use batch::{Summary, batch};
 pub use check::{Verdict, Violation};
+pub use disk::{Damage, Misses};
 pub use history::{Ask, Call, CallId, History, Moment, Told};
+pub use node::Node;
 pub use rng::SeededRng;
 pub use shape::{START_TIME, Shape, key};
 pub use storm::{Faults, Report, storm};
 pub use world::{
-    Backup, Capacity, Damage, Detail, Identity, Job, Misses, NetworkFaults, Node, Processors, Sim,
-    SimTransport, SiteLink,
+    Backup, Capacity, Detail, Identity, Job, NetworkFaults, Processors, Sim, SimTransport, SiteLink,
 };

@@ -12,8 +12,8 @@ use keel_proof::limits::PATH_BYTES;
 use keel_proof::{Key, Right, Version, VersionNumber};
 use serde::Deserialize;
 
+use super::credentials::Credentials;
 use crate::failure::{Failure, Result};
-use crate::guard::Credentials;
 use crate::links::{Links, ProjectLinks};
 use crate::monitor::Monitor;
 

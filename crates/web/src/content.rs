@@ -23,6 +23,7 @@ use crate::forms::Seen;
 use crate::guard::CONTENT_POLICY;
 use crate::links::escape_name;
 use crate::pages;
+use crate::pages::image_type;
 
 /// How many bytes a download may be ahead of the browser.
 const BUFFER_BYTES: usize = 256 * 1024;
@@ -33,20 +34,6 @@ const OPAQUE: &str = "application/octet-stream";
 pub struct Accused {
     ring: String,
     server: String,
-}
-
-/// The media type of an image that browsers can show, by the file's extension. A type in the file's metadata is
-/// never used, since any writer can set it.
-pub fn image_type(path: &str) -> Option<&'static str> {
-    Some(match path.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
-        "png" => "image/png",
-        "jpg" | "jpeg" => "image/jpeg",
-        "gif" => "image/gif",
-        "webp" => "image/webp",
-        "avif" => "image/avif",
-        "svg" => "image/svg+xml",
-        _ => return None,
-    })
 }
 
 /// A response that the browser saves as a file, or draws in an `<img>`. In neither case does a script in an SVG

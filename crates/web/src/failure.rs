@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use keel_client::{Class, Error};
 
-use crate::pages;
+use crate::document;
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
@@ -59,6 +59,6 @@ impl From<Error> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (self.status, pages::failure(self.heading, &self.detail)).into_response()
+        (self.status, document::failure(self.heading, &self.detail)).into_response()
     }
 }

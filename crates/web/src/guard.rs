@@ -16,22 +16,12 @@ use axum::http::header::{self, HeaderMap, HeaderName, HeaderValue};
 use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
-use keel_client::{Error, Profile};
-use keel_http::new_secret;
-use keel_proof::Hash;
-use parking_lot::Mutex;
 use serde::Deserialize;
-use subtle::ConstantTimeEq;
 
+use super::credentials::is_same;
 use crate::account::Account;
 use crate::failure::Failure;
 use crate::pages;
-
-/// The profile's file that holds the token for HTTPS. If it is removed, the user gets a new token at the next
-/// start.
-const TOKEN_FILE: &str = "web.token";
-
-const COOKIE: &str = "keel-session";
 
 /// A page runs the site's one script and nothing else, so markup that escaped the templates would still be inert.
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
@@ -41,53 +31,9 @@ const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'sel
 pub const CONTENT_POLICY: &str =
     "sandbox; default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'";
 
-/// The secrets that give access to one user's pages.
-pub struct Credentials {
-    token: String,
-    prefix: String,
-    /// The cookie's value.
-    session: Mutex<String>,
-    is_https: bool,
-}
-
 #[derive(Deserialize)]
 pub struct SignIn {
     token: Option<String>,
-}
-
-impl Credentials {
-    pub fn of(profile: &Profile, is_https: bool) -> Result<Self, Error> {
-        let token = if is_https { keel_http::secret(profile, TOKEN_FILE)? } else { new_secret() };
-        let prefix = format!("/{:.20}", Hash::of("keel web prefix", &token));
-        Ok(Self { token, prefix, session: Mutex::new(new_secret()), is_https })
-    }
-
-    pub fn token(&self) -> &str {
-        &self.token
-    }
-
-    /// The start of the path of all this user's pages.
-    pub fn prefix(&self) -> &str {
-        &self.prefix
-    }
-
-    fn cookie(&self) -> String {
-        let secure = if self.is_https { "; Secure" } else { "" };
-        format!("{COOKIE}={}; Path={}/; HttpOnly; SameSite=Lax{secure}", self.session.lock(), self.prefix)
-    }
-
-    /// Whether the request has this user's session cookie. Programs on other ports set cookies too, which may have
-    /// the same name or not be ASCII. So each cookie is compared, as bytes.
-    fn has_session(&self, headers: &HeaderMap) -> bool {
-        let wanted = format!("{COOKIE}={}", self.session.lock());
-        let lists = headers.get_all(header::COOKIE).iter().map(HeaderValue::as_bytes);
-        let mut cookies = lists.flat_map(|list| list.split(|byte| *byte == b';'));
-        cookies.any(|cookie| is_same(cookie.trim_ascii(), &wanted))
-    }
-}
-
-fn is_same(offered: impl AsRef<[u8]>, secret: &str) -> bool {
-    offered.as_ref().ct_eq(secret.as_bytes()).into()
 }
 
 /// Exchanges a token, from the address or from the form, for a cookie. The redirect takes the token out of the
@@ -96,7 +42,7 @@ pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Fo
     let Some(pasted) = form.token else { return pages::sign_in(None).into_response() };
     // People may paste the whole address, which ends in the token.
     let token = pasted.trim().rsplit('=').next().unwrap_or_default();
-    let Some(account) = accounts.iter().find(|account| is_same(token, &account.credentials.token)) else {
+    let Some(account) = accounts.iter().find(|account| is_same(token, account.credentials.token())) else {
         return (StatusCode::FORBIDDEN, pages::sign_in(Some("That token is not one of this site's.")))
             .into_response();
     };
@@ -106,7 +52,7 @@ pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Fo
 
 /// Ends the user's session in every browser.
 pub async fn sign_out(State(account): State<Arc<Account>>) -> Redirect {
-    *account.credentials.session.lock() = new_secret();
+    account.credentials.end_session();
     Redirect::to("/")
 }
 

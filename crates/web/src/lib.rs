@@ -12,6 +12,8 @@
 
 mod account;
 mod content;
+mod credentials;
+mod document;
 mod failure;
 mod forms;
 mod guard;

@@ -15,8 +15,9 @@ use keel_client::{Error, FloorStore, Profile, Recency};
 use keel_http::{Listener, Tls};
 use tokio::task::JoinSet;
 
+use super::credentials::Credentials;
 use crate::account::{self, Account};
-use crate::guard::{self, Credentials};
+use crate::guard::{self};
 use crate::monitor::Monitor;
 use crate::{content, forms, pages};
 

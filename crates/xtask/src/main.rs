@@ -1,15 +1,16 @@
 //! The project's development tasks, run as `cargo xtask`.
 
+mod command;
 mod dist;
 mod mutants;
 mod python;
 mod spec;
 
-use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use clap::Parser;
+use command::{cargo, run};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -92,24 +93,4 @@ fn move_a_large_file() -> anyhow::Result<()> {
     let mut lab = Command::new(this.with_file_name("keel-lab"));
     lab.args(words.split(' ')).args(["--set", "faults_tolerated=1", "--out"]);
     run(lab.arg(this.with_file_name("large-run")))
-}
-
-fn cargo(words: &str, more: &[String]) -> anyhow::Result<()> {
-    eprintln!("$ cargo {words} {}", more.join(" "));
-    run(cargo_command().args(words.split(' ')).args(more))
-}
-
-fn cargo_command() -> Command {
-    Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
-}
-
-/// Runs a command in the repository's root.
-fn run(command: &mut Command) -> anyhow::Result<()> {
-    let status = command.current_dir(root()).status().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(status.success(), "{command:?} failed");
-    Ok(())
-}
-
-fn root() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }

@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{root, run};
+use super::command::{root, run};
 
 /// Runs pytest on the tests of this crate, with `keel` and `keel-lab` on the path. Both must have been built.
 pub fn test(name: &str, arguments: &[String]) -> Result<()> {

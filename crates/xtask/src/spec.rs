@@ -4,7 +4,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::run;
+use super::command::run;
 
 pub fn check_model() -> Result<()> {
     run(Command::new("python3").arg("spec/model.py")).context("the model of the protocol failed")
@@ -52,7 +52,7 @@ mod tests {
         let headings = PROTOCOL.lines().filter_map(|line| line.strip_prefix("**")?.split('.').next());
         let rules = BTreeSet::from_iter(headings.filter(|it| is_rule(it)).map(String::from));
         let mut cited = BTreeSet::new();
-        collect_citations(&crate::root().join("crates"), &mut cited);
+        collect_citations(&crate::command::root().join("crates"), &mut cited);
         // Other documents number their rules under other letters.
         cited.retain(|citation| rules.iter().any(|rule| rule[..1] == citation[..1]));
         assert_eq!(Vec::from_iter(rules.symmetric_difference(&cited)), Vec::<&String>::new());
@@ -61,9 +61,9 @@ mod tests {
     #[test]
     fn every_file_that_the_guides_name_exists() {
         for guide in ["docs/protocol.md", "docs/architecture.md", "CONTRIBUTING.md"] {
-            let text = fs::read_to_string(crate::root().join(guide)).unwrap();
+            let text = fs::read_to_string(crate::command::root().join(guide)).unwrap();
             for file in text.split('`').filter(|text| text.ends_with(".rs") && !text.contains([' ', '{'])) {
-                assert!(crate::root().join("crates").join(file).exists(), "{guide} names {file}");
+                assert!(crate::command::root().join("crates").join(file).exists(), "{guide} names {file}");
             }
         }
     }

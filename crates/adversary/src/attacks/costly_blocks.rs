@@ -12,7 +12,7 @@ use keel_proof::{
 use keel_wire::Message;
 use keel_wire::consensus::{FullBlock, ToMember};
 
-use super::between_members;
+use super::messages::between_members;
 use crate::ctx::{Behaviour, Ctx};
 
 const SPACING: Duration = Duration::from_millis(200);

@@ -18,7 +18,7 @@ use keel_proof::{Blob, Claim, Hash, Header, Phase, Position, RingId, ServerId, V
 use keel_wire::Message;
 use keel_wire::consensus::{FullBlock, ToMember, ViewChange, Vote};
 
-use super::{between_members, drop_complaint_about_accomplice};
+use super::messages::{between_members, drop_complaint_about_accomplice};
 use crate::ctx::{Behaviour, Ctx};
 use crate::observer::Observer;
 

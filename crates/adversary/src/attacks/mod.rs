@@ -7,18 +7,16 @@ mod delay_queue;
 mod equivocate;
 mod false_load;
 mod lie;
+mod messages;
 mod mutate;
 mod replay_old;
 mod slow_leader;
 mod withhold;
 
 use keel_machine::Part;
-use keel_proof::RingId;
-use keel_wire::Message;
-use keel_wire::consensus::{ToConsensus, ToMember, Update};
 
 use crate::Attack;
-use crate::ctx::{Behaviour, Ctx};
+use crate::ctx::Behaviour;
 
 pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
     match attack {
@@ -38,31 +36,5 @@ pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
         Attack::Mutate => Box::new(mutate::Mutate),
         Attack::Equivocate => Box::<equivocate::Equivocate>::default(),
         Attack::ReplayOld => Box::<replay_old::ReplayOld>::default(),
-    }
-}
-
-fn between_members(message: &Message) -> Option<(RingId, &ToMember)> {
-    match message {
-        Message::Consensus(ToConsensus::Member { ring, message, .. }) => Some((*ring, message)),
-        _ => None,
-    }
-}
-
-/// The update that a client submits, or that a member forwards.
-fn update_in(message: &Message) -> Option<(RingId, &Update)> {
-    match message {
-        Message::Consensus(ToConsensus::Submit { reply_to, update, .. }) => Some((reply_to.ring, update)),
-        Message::Consensus(ToConsensus::Member {
-            ring, message: ToMember::Forward { update, .. }, ..
-        }) => Some((*ring, update)),
-        _ => None,
-    }
-}
-
-/// Drops this server's complaints about a leader that it colludes with.
-fn drop_complaint_about_accomplice(ctx: &Ctx, message: Message) -> Option<Message> {
-    match between_members(&message) {
-        Some((ring, ToMember::Complain(_))) if ctx.led_by_accomplice(ring) => ctx.drop_message(),
-        _ => Some(message),
     }
 }

@@ -15,9 +15,9 @@ use keel_wire::reads::{Read, ToReads};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
-use super::between_members;
 use super::bounded_map::BoundedMap;
 use super::delay_queue::DelayQueue;
+use super::messages::between_members;
 use crate::ctx::{Behaviour, Ctx};
 
 const MESSAGES_KEPT: usize = 32;

@@ -18,7 +18,7 @@ use keel_wire::Message;
 use keel_wire::consensus::{Intent, ToConsensus, ToMember};
 
 use super::delay_queue::DelayQueue;
-use super::{between_members, drop_complaint_about_accomplice, update_in};
+use super::messages::{between_members, drop_complaint_about_accomplice, update_in};
 use crate::ctx::{Behaviour, Ctx};
 
 /// How fast the delay grows at first: so slowly that the delay has not grown much more by the time the first complaint

@@ -10,7 +10,7 @@ use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
 
 use super::delay_queue::DelayQueue;
-use super::{between_members, drop_complaint_about_accomplice, update_in};
+use super::messages::{between_members, drop_complaint_about_accomplice, update_in};
 use crate::ctx::{Behaviour, Ctx};
 
 pub(super) struct Silent;

@@ -8,7 +8,8 @@ use std::collections::{HashMap, HashSet};
 
 use super::content::{Version, Versions};
 use super::file::{Contents, File};
-use super::{Promise, Tolerance, Violation};
+use super::tolerance::Tolerance;
+use super::{Promise, Violation};
 use crate::formats::history::{Operation, Outcome};
 
 /// A version that no update was told it made.

@@ -4,7 +4,8 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
 use super::file::{Bytes, Contents, File, Observation, made_a_version};
-use super::{Promise, Tolerance, Violation};
+use super::tolerance::Tolerance;
+use super::{Promise, Violation};
 use crate::formats::history::{Op, Operation, Outcome};
 
 /// All that is known of one version.

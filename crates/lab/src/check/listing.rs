@@ -4,7 +4,8 @@
 use rayon::prelude::*;
 
 use super::file::{Contents, File, Observation};
-use super::{Promise, Tolerance, Violation};
+use super::tolerance::Tolerance;
+use super::{Promise, Violation};
 use crate::formats::history::{History, Op, Operation, Outcome};
 
 /// What a listing needs to know of a file.

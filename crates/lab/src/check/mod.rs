@@ -12,18 +12,19 @@ mod listing;
 mod order;
 #[cfg(test)]
 mod tests;
+mod tolerance;
 mod verdict;
 
 use std::path::PathBuf;
 
 use anstream::print;
 use anyhow::{Result, ensure};
-use keel_proof::limits::CLOCK_TOLERANCE;
 use rayon::prelude::*;
 
 use crate::formats::history::{History, Op, Operation, Phase};
 use crate::formats::run_info::RunInfo;
 use file::File;
+pub use tolerance::Tolerance;
 pub use verdict::{Promise, Verdict, Violation};
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -39,15 +40,6 @@ pub struct Args {
     pub max_stale_s: Option<f64>,
 }
 
-/// The allowances that the checker makes for clocks and for stale reads.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Tolerance {
-    /// One user's operation counts as before another user's only if it ended at least this much earlier.
-    pub slack_us: i64,
-    /// How far a plain read may lag. Without it, staleness is not judged.
-    pub lag_us: Option<i64>,
-}
-
 pub fn command(args: &Args) -> Result<()> {
     let history = History::load(&args.folders)?;
     let workload = RunInfo::read_all(&args.folders)?.workload;
@@ -58,14 +50,6 @@ pub fn command(args: &Args) -> Result<()> {
     ensure!(verdict.operations > 0, "the history is empty");
     ensure!(verdict.violations.is_empty(), "a promise was broken");
     Ok(())
-}
-
-impl Tolerance {
-    pub fn new(clock_slack_ms: f64, max_stale_s: Option<f64>) -> Self {
-        // A dishonest leader can stamp a header this far ahead, and still get votes.
-        let lag_s = max_stale_s.map(|stale| stale + CLOCK_TOLERANCE.as_secs_f64());
-        Self { slack_us: (clock_slack_ms * 1e3) as i64, lag_us: lag_s.map(|lag| (lag * 1e6) as i64) }
-    }
 }
 
 pub fn judge(history: &History, tolerance: Tolerance) -> Verdict<'_> {

@@ -7,7 +7,8 @@
 use std::collections::HashMap;
 
 use super::file::{File, Observation, made_a_version};
-use super::{Promise, Tolerance, Violation};
+use super::tolerance::Tolerance;
+use super::{Promise, Violation};
 use crate::formats::history::{Op, Phase};
 
 /// Each observation that raised the highest version seen so far, in the order in which they ended.

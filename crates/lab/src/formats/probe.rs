@@ -5,8 +5,6 @@ use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::run_info::Spread;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     /// The serial number of the save in the schedule.
@@ -69,4 +67,14 @@ mod tests {
         assert_eq!(after(ProbeEvent::Read { at_us: 130, version: 1 }), []);
         assert_eq!(after(ProbeEvent::Missed { at_us: 900 }), [None]);
     }
+}
+
+/// The time from a save's end until a plain read at another site returned it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spread {
+    pub saved_us: i64,
+    pub from: String,
+    pub to: String,
+    /// `None` if no read returned it before the reader gave up.
+    pub after_us: Option<i64>,
 }

@@ -9,6 +9,7 @@ use std::{fmt, fs};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use super::probe::Spread;
 use super::probe::{self, Probe};
 use super::topology::Topology;
 use super::workload::{FaultKind, Workload};
@@ -163,16 +164,6 @@ pub struct Resources {
     /// The size of the server's data folder at the end.
     pub disk_bytes: u64,
     pub sent_bytes: u64,
-}
-
-/// The time from a save's end until a plain read at another site returned it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Spread {
-    pub saved_us: i64,
-    pub from: String,
-    pub to: String,
-    /// `None` if no read returned it before the reader gave up.
-    pub after_us: Option<i64>,
 }
 
 impl Balancing {

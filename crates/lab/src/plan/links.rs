@@ -16,9 +16,6 @@ use crate::formats::workload::{Fault, FaultKind, Network};
 /// The time of the preload, when the run's start is not fixed yet and no fault holds.
 pub const BEFORE_THE_RUN: i64 = i64::MIN;
 
-/// A site's number is one byte of its hosts' addresses.
-pub const MOST_SITES: usize = 256;
-
 /// The last two bytes of a primary's address are this number plus its id.
 const FIRST_PRIMARY: u16 = 3;
 

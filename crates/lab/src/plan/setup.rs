@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::links::MOST_SITES;
 use crate::formats::hosts::{Host, HostRole};
 use crate::formats::topology::Topology;
 use crate::formats::workload::Workload;
@@ -106,3 +105,6 @@ impl fmt::Display for Wan {
         self.serialize(f)
     }
 }
+
+/// A site's number is one byte of its hosts' addresses.
+pub const MOST_SITES: usize = 256;

@@ -12,7 +12,7 @@ mod queues;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 
@@ -29,10 +29,9 @@ use crate::cores::CpuAccount;
 use crate::formats::run_info::{RunInfo, Shaping};
 use crate::plan::{Links, Node, Plan, Wan};
 use namespace::Namespace;
+use namespace::Namespaces;
 use netem::Netem;
 use packets::Shaper;
-
-type Namespaces = BTreeMap<Node, Namespace>;
 
 /// A process has one plan, and so at most one set of namespaces, which last until the process ends.
 static NAMESPACES: OnceLock<Namespaces> = OnceLock::new();

@@ -1,6 +1,7 @@
 //! A network namespace with no name. It lasts as long as this process or a server in it does, so even
 //! `kill -9` leaves nothing behind, and no two runs can collide.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use anyhow::{Context, Result};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::command::run;
+use crate::plan::Node;
 
 pub struct Namespace(File);
 
@@ -56,3 +58,6 @@ pub fn enter(namespace: &Path) -> Result<()> {
         .and_then(|file| Ok(move_into_link_name_space(file.as_fd(), Some(LinkNameSpaceType::Network))?))
         .with_context(|| format!("cannot enter the network namespace {}", namespace.display()))
 }
+
+/// The namespace of each host of the emulated network.
+pub type Namespaces = BTreeMap<Node, Namespace>;

@@ -12,7 +12,8 @@ use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result};
 
-use super::{Namespace, Namespaces};
+use super::Namespace;
+use super::namespace::Namespaces;
 use crate::clock::Clock;
 use crate::formats::topology::Topology;
 use crate::plan::{BEFORE_THE_RUN, Link, Links, Node};

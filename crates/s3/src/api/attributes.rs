@@ -5,7 +5,8 @@ use s3s::dto::{ObjectAttributes, ObjectPart};
 use s3s::{S3Request, S3Response};
 
 use super::get::find;
-use super::{Reply, render};
+use super::render;
+use super::render::Reply;
 use crate::bucket::{Account, Labels};
 use crate::checksum::with_checksum;
 use crate::failure::fail;

@@ -8,7 +8,8 @@ use keel_proof::{Invalid, Setting, Versioning};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response};
 
-use super::{Reply, render};
+use super::render;
+use super::render::Reply;
 use crate::bucket::{Account, Attempt};
 use crate::failure::{Result, fail};
 

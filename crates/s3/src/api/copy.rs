@@ -11,7 +11,8 @@ use tokio_util::io::InspectWriter;
 
 use super::get::{Found, find};
 use super::multipart::part_number;
-use super::{Reply, render};
+use super::render;
+use super::render::Reply;
 use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Verdict, Written};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};

@@ -11,7 +11,8 @@ use s3s::dto::{DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, Delete
 use s3s::dto::{DeletedObject, ETag, Error, ObjectIdentifier};
 use s3s::{S3ErrorCode, S3Request, S3Response};
 
-use super::{Reply, render};
+use super::render;
+use super::render::Reply;
 use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, VersionId, Written};
 use crate::failure::{Result, fail};
 

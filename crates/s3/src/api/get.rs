@@ -14,7 +14,8 @@ use s3s::{S3Error, S3Request, S3Response, s3_error};
 use tokio_util::io::ReaderStream;
 
 use super::multipart::part_number;
-use super::{Reply, render};
+use super::render;
+use super::render::Reply;
 use crate::bucket::{Account, Bucket, Conditions, Object, STANDARD_HEADERS, Verdict, VersionId};
 use crate::failure::{Failure, Result, fail};
 

@@ -4,7 +4,7 @@ use keel_proof::Listed;
 use s3s::dto::{CommonPrefix, ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output};
 use s3s::{S3Request, S3Response, dto};
 
-use super::Reply;
+use super::render::Reply;
 use super::render::{self, Names};
 use crate::bucket::{Account, Bucket, Labels, Listing};
 use crate::failure::{Result, fail};

@@ -21,13 +21,10 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::bucket::Account;
-use crate::failure::Result;
 pub use attributes::BareETag;
 pub use body::UnknownLength;
 pub use chunk_limit::ChunkLimit;
 use named::NamedBuckets;
-
-type Reply<T> = Result<S3Response<T>>;
 
 /// The accounts, by their access key's id.
 pub struct Api(BTreeMap<String, Account>);

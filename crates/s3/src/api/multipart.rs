@@ -8,7 +8,8 @@ use s3s::dto::{CreateMultipartUploadInput, CreateMultipartUploadOutput, UploadPa
 use s3s::{S3Request, S3Response};
 
 use super::body::{Body, Received};
-use super::{Reply, render};
+use super::render;
+use super::render::Reply;
 use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Plan, Written};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};

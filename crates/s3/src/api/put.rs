@@ -4,7 +4,8 @@ use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Response};
 
 use super::body::{Body, Received};
-use super::{Reply, render};
+use super::render;
+use super::render::Reply;
 use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Written};
 use crate::checksum::with_checksum;
 

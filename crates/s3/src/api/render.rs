@@ -96,3 +96,6 @@ pub fn owner(user: PublicKey) -> Option<Owner> {
 pub fn standard<Class: From<String>>() -> Option<Class> {
     Some("STANDARD".to_owned().into())
 }
+
+/// What an operation returns.
+pub type Reply<T> = Result<s3s::S3Response<T>>;

@@ -6,7 +6,7 @@ use s3s::dto::{Initiator, ListMultipartUploadsInput, ListMultipartUploadsOutput,
 use s3s::dto::{ListPartsOutput, MultipartUpload, Part};
 use s3s::{S3Request, S3Response};
 
-use super::Reply;
+use super::render::Reply;
 use super::render::{self, Names};
 use crate::bucket::{Account, Labels, Plan};
 use crate::checksum::with_checksum;

@@ -7,7 +7,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Response};
 
-use super::Reply;
+use super::render::Reply;
 use super::render::{self, Names};
 use crate::bucket::{Account, Bucket, Listing, Object, VersionId};
 use crate::failure::{Result, fail};

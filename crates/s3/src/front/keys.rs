@@ -38,3 +38,7 @@ impl S3Auth for Secrets {
             .ok_or_else(|| s3_error!(InvalidAccessKeyId, "this gateway has no such access key"))
     }
 }
+
+/// The region that the gateway suggests, though it accepts any in lower case. With `us-east-1`, boto3 would
+/// presign with Signature Version 2, which is refused.
+pub const REGION: &str = "keel";

@@ -24,11 +24,8 @@ use tokio::runtime::Runtime;
 use crate::api::{Api, ChunkLimit};
 use crate::bucket::Account;
 pub use keys::AccessKey;
+pub use keys::REGION;
 use quirks::Quirks;
-
-/// The region that the gateway suggests, though it accepts any in lower case. With `us-east-1`, boto3 would
-/// presign with Signature Version 2, which is refused.
-pub const REGION: &str = "keel";
 
 const MOST_THREADS: usize = 8;
 

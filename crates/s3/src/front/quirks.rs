@@ -4,8 +4,8 @@ use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, EXPECT, IF_MATCH, 
 use http::{HeaderMap, HeaderValue, StatusCode};
 use s3s::HttpResponse;
 
-use super::REGION;
 use super::errors::add_element;
+use super::keys::REGION;
 use crate::api::BareETag;
 
 /// The facts about a request that are needed to adjust its response.

@@ -8,7 +8,7 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, Method, Uri};
 use s3s::S3Result;
 
-use super::REGION;
+use super::keys::REGION;
 use crate::failure::fail;
 
 const OLD_SIGNATURE: &str =

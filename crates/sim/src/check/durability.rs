@@ -7,10 +7,11 @@ use keel_machine::Disk;
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited, split};
 use keel_proof::{Committee, Op, Outcome, ProjectId, ServerId};
 
+use super::Suspects;
 use super::expiry::may_have_expired;
-use super::{Suspects, Verdict, require};
+use super::verdict::{Verdict, require};
+use crate::disk::SimulatedDisk;
 use crate::history::{Ask, Call, History};
-use crate::world::SimulatedDisk;
 
 /// The chunks that must be durable because of this call. Empty unless the call is a successful save whose version
 /// cannot have expired by `now`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_proof::{Found, Key, Op, Outcome, Setting, VersionNumber};
 
-use super::{Verdict, require};
+use super::verdict::{Verdict, require};
 use crate::history::{Ask, Call, History, Told};
 
 /// How far a header's timestamp can be from the true time. It may be 3 s from the members' clocks, and in a storm

@@ -3,7 +3,7 @@
 use keel_proof::Found;
 
 use super::observation::{Observation, Updates};
-use super::{Verdict, require};
+use super::verdict::{Verdict, require};
 use crate::history::{Ask, History, Told};
 
 const PROMISE: &str = "only genuine data";

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use keel_proof::{PublicKey, RingId, SecretKey, ServerId};
 
-use super::{Suspects, Verdict, VoteMonitor, require};
+use super::verdict::{Verdict, require};
+use super::{Suspects, VoteMonitor};
 
 /// The newest voting key that each server has written to its vote log, not counting its key for the catalog.
 #[derive(Default)]

@@ -22,6 +22,7 @@ mod order;
 mod recency;
 #[cfg(test)]
 mod tests;
+mod verdict;
 mod vote_monitor;
 
 use std::collections::BTreeSet;
@@ -35,15 +36,7 @@ pub use vote_monitor::VoteMonitor;
 
 use crate::Node;
 use crate::history::History;
-
-pub type Verdict = Result<(), Violation>;
-
-/// A broken promise, with a description of what broke it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Violation {
-    pub promise: &'static str,
-    pub evidence: String,
-}
+pub use verdict::{Verdict, Violation, require};
 
 /// The servers that count against f. The checkers excuse each from what its kind of fault explains.
 #[derive(Default)]
@@ -68,11 +61,6 @@ pub fn history(history: &History) -> Verdict {
     recency::fresh(&observations, &ceilings)
 }
 
-/// Fails with a violation of `promise` unless `holds` is true.
-pub fn require(holds: bool, promise: &'static str, evidence: impl FnOnce() -> String) -> Verdict {
-    if holds { Ok(()) } else { Err(Violation { promise, evidence: evidence() }) }
-}
-
 impl Suspects {
     pub fn may_sign_anything(&self, server: ServerId) -> bool {
         self.liars.contains(&server) || self.forgetful.contains(&server)
@@ -85,11 +73,5 @@ impl Suspects {
         require(suspect(by) || suspect(accused), "the honest are not accused", || {
             format!("{by} accuses {accused}: {why}")
         })
-    }
-}
-
-impl fmt::Display for Violation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: {}", self.promise, self.evidence)
     }
 }

@@ -7,7 +7,7 @@ use keel_proof::{Condition, Outcome, VersionNumber};
 
 use super::observation::Updates;
 use super::order::Ledger;
-use super::{Verdict, require};
+use super::verdict::{Verdict, require};
 use crate::history::{Ask, History};
 
 const PROMISE: &str = "at most once";

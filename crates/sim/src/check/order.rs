@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use keel_proof::{Key, RequestId, VersionNumber};
 
 use super::observation::Observation;
-use super::{Violation, require};
+use super::verdict::{Violation, require};
 
 /// For each version that any user saw, the request that made it.
 pub type Ledger = BTreeMap<(Key, VersionNumber), RequestId>;

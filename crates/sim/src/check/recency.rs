@@ -11,7 +11,7 @@ use keel_proof::{Found, Key, VersionNumber};
 
 use super::observation::{Observation, Updates, listed};
 use super::order::Ledger;
-use super::{Verdict, require};
+use super::verdict::{Verdict, require};
 use crate::history::{Ask, Call, History, Moment, Told};
 
 /// An answer's claim that the file had no version above `number`.

@@ -18,7 +18,8 @@ use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reply::Reply;
 
-use super::{Suspects, Verdict, require};
+use super::Suspects;
+use super::verdict::{Verdict, require};
 use crate::history::{Call, Told};
 
 const CONSISTENT: &str = "no conflicting votes";

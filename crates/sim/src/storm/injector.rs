@@ -12,7 +12,6 @@ use keel_proof::{Key, ServerId, SiteId};
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::{Lane, Message};
 
-use super::Faults;
 use crate::{Backup, Damage, Identity, NetworkFaults, Node, SeededRng, Sim, SiteLink, key};
 
 /// How often one server may lose its vote log. A ring doubles the wait for each new voting key that a server asks
@@ -413,4 +412,14 @@ impl Undo {
             Self::SlowDisk(server) => sim.slow_disk(server, Duration::ZERO),
         }
     }
+}
+
+/// Which kinds of fault a storm has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Faults {
+    /// Each seed draws about half of all kinds.
+    #[default]
+    Any,
+    /// Forged messages from the start, while rings split and change members, and crashed servers miss the changes.
+    Forgeries,
 }

@@ -17,6 +17,7 @@ use keel_proof::{Op, Setting, SiteId};
 use crate::check::{Verdict, Violation};
 use crate::{Ask, Capacity, Detail, Processors, SeededRng, Shape, Sim, SiteLink};
 use injector::FaultInjector;
+pub use injector::Faults;
 use load::Load;
 
 /// Each storm has at least this many new updates.
@@ -32,16 +33,6 @@ pub struct Report {
     pub updates: usize,
     /// The time from the end of the faults until every ring had saved again.
     pub recovery: Duration,
-}
-
-/// Which kinds of fault a storm has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Faults {
-    /// Each seed draws about half of all kinds.
-    #[default]
-    Any,
-    /// Forged messages from the start, while rings split and change members, and crashed servers miss the changes.
-    Forgeries,
 }
 
 /// Runs one storm. The same seed gives the same report. A panic anywhere is a violation.

@@ -11,7 +11,8 @@ use keel_wire::Message;
 
 use super::host::{Host, Reach, Side};
 use super::process::{Process, Task};
-use super::{Damage, Detail, NetworkFaults, Node, Sim, SimEvent, SimulatedDisk, SiteLink};
+use super::{Detail, NetworkFaults, Node, Sim, SimEvent, SiteLink};
+use crate::disk::{Damage, SimulatedDisk};
 use crate::shape::key;
 
 /// How long a user takes to learn that a connection broke or came back.

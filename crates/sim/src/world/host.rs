@@ -8,9 +8,9 @@ use keel_machine::{Instant, Now, TcpFeedback};
 use keel_proof::{ServerId, Time};
 
 use super::Node;
-use super::disk::SimulatedDisk;
 use super::process::{Process, Task};
 use crate::SeededRng;
+use crate::disk::SimulatedDisk;
 use crate::shape::START_TIME;
 
 pub struct Host {

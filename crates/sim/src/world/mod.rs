@@ -1,7 +1,6 @@
 //! The simulated cluster, and the loop that runs it: take the next event, and schedule the events that it causes.
 
 mod copies;
-mod disk;
 mod event_queue;
 mod faults;
 mod forger;
@@ -9,7 +8,6 @@ mod host;
 mod links;
 mod network;
 mod operator;
-mod page_cache;
 mod process;
 mod processor;
 mod script;
@@ -29,21 +27,18 @@ use keel_machine::{
 use keel_proof::{Block, Directory, Header, Position, ProjectId, RingId, ServerId, Verifier};
 use keel_wire::Message;
 
-pub use disk::Damage;
-pub(crate) use disk::SimulatedDisk;
 pub use faults::Backup;
 pub use forger::Identity;
 pub use links::{Capacity, SiteLink};
-pub use network::{NetworkFaults, Node};
+pub use network::NetworkFaults;
 pub use operator::{Job, SimTransport};
-pub use page_cache::Misses;
 pub use processor::Processors;
 pub use trace::Detail;
 
 use crate::check::{self, LoggedKeys, Suspects, Violation, VoteMonitor};
 use crate::history::{CallId, History, Told};
 use crate::shape::START_TIME;
-use crate::{SeededRng, Shape};
+use crate::{Node, SeededRng, Shape};
 use copies::Copies;
 use event_queue::EventQueue;
 use forger::{Forger, is_forgers};

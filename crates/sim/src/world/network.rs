@@ -1,19 +1,11 @@
 //! Faults of the network: whether a message between two nodes is lost, repeated or delayed.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::time::Duration;
 
-use keel_proof::ServerId;
 use keel_wire::Message;
 
-use crate::SeededRng;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Node {
-    Server(ServerId),
-    User(usize),
-}
+use crate::{Node, SeededRng};
 
 /// Random faults that apply to every link. The default delivers everything, once, on time and in order.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,19 +48,5 @@ impl Network {
     fn lateness(&mut self) -> Duration {
         let straggles = self.rng.percent(self.faults.straggler_percent);
         self.rng.up_to(if straggles { Duration::from_secs(3) } else { self.faults.jitter })
-    }
-}
-
-impl Node {
-    /// The least node, for ranges of maps.
-    pub(super) const FIRST: Self = Self::Server(ServerId(0));
-}
-
-impl fmt::Display for Node {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Server(server) => write!(f, "s{server}"),
-            Self::User(user) => write!(f, "u{user}"),
-        }
     }
 }

@@ -15,10 +15,10 @@ use keel_reads::ReadServer;
 use keel_store::Job;
 use keel_wire::Message;
 
-use super::disk::SimulatedDisk;
-use super::page_cache::Reader;
 use super::processor::{AdmittedMessage, NetworkThreads, PartThread, Processors};
 use super::storage::{Finish, Storage};
+use crate::disk::Reader;
+use crate::disk::SimulatedDisk;
 use crate::{SeededRng, Shape};
 
 /// What a poll costs, so that a machine that is always due still lets time pass.

@@ -165,7 +165,7 @@ impl Sim {
     }
 
     /// The misses of the server's page cache since its last start.
-    pub fn disk_misses(&self, server: ServerId) -> super::Misses {
+    pub fn disk_misses(&self, server: ServerId) -> crate::disk::Misses {
         self.hosts[server.0 as usize].disk.misses()
     }
 

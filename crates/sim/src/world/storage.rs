@@ -11,9 +11,9 @@ use keel_store::Job;
 use keel_store::log::{Log, MemoryFiles};
 use keel_store::wal_writer::{Step, WalWriter};
 
-use super::disk::SimulatedDisk;
 use super::process::{Effect, Task};
 use crate::SeededRng;
+use crate::disk::SimulatedDisk;
 
 /// How much content the vote log may carry before it is flushed. It is small, so that every run also flushes
 /// between checkpoints.

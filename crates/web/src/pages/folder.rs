@@ -8,9 +8,9 @@ use maud::{Markup, html};
 use serde::Deserialize;
 
 use super::frame::{Tab, project_page};
+use super::parts::image_type;
 use super::parts::{Icon, People, icon, name, name_of, signers, time, verified};
 use crate::account::Target;
-use crate::content::image_type;
 use crate::failure::Result;
 use crate::links::with;
 

@@ -2,10 +2,11 @@
 
 use axum::http::StatusCode;
 use keel_client::printable;
-use maud::{DOCTYPE, Markup, html};
+use maud::{Markup, html};
 
 use super::parts::{Icon, icon, name, name_of};
 use crate::account::{Account, Target};
+use crate::document::document;
 use crate::failure::Failure;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,35 +20,6 @@ pub enum Tab {
     Files,
     Deleted,
     People,
-}
-
-fn document(title: &str, navigation: Markup, main: Markup) -> Markup {
-    html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (printable(title)) " · Keel" }
-                link rel="icon" href="/keel.svg";
-                link rel="stylesheet" href="/keel.css";
-                script type="module" src="/keel.js" {}
-            }
-            body {
-                a.skip href="#main" { "Skip to the content" }
-                header.top {
-                    div {
-                        span.brand {
-                            img src="/keel.svg" alt="" width="26" height="26";
-                            span { "Keel" }
-                        }
-                        (navigation)
-                    }
-                }
-                main #main tabindex="-1" { (main) }
-            }
-        }
-    }
 }
 
 pub fn page(account: &Account, section: Section, title: &str, main: Markup) -> Markup {
@@ -124,18 +96,6 @@ pub fn sign_in(complaint: Option<&str>) -> Markup {
         }
     };
     document("Sign in", html! {}, main)
-}
-
-/// An error page. If the script made the request, it shows only the text of `#failure`.
-pub fn failure(heading: &str, detail: &str) -> Markup {
-    let main = html! {
-        div.card.alone {
-            h1 { (heading) }
-            p #failure { (printable(detail)) }
-            button data-back { "Go back" }
-        }
-    };
-    document(heading, html! {}, main)
 }
 
 pub async fn not_found() -> Failure {

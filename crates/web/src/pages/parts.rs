@@ -141,3 +141,17 @@ pub fn icon(icon: Icon) -> Markup {
         }
     }
 }
+
+/// The media type of an image that browsers can show, by the file's extension. A type in the file's metadata is
+/// never used, since any writer can set it.
+pub fn image_type(path: &str) -> Option<&'static str> {
+    Some(match path.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
+        "png" => "image/png",
+        "jpg" | "jpeg" => "image/jpeg",
+        "gif" => "image/gif",
+        "webp" => "image/webp",
+        "avif" => "image/avif",
+        "svg" => "image/svg+xml",
+        _ => return None,
+    })
+}

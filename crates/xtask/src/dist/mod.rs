@@ -3,22 +3,19 @@
 //! Each starts from the same tree of `bin/` and `share/`. docs/install.md says how each is installed.
 
 mod debian;
+mod files;
 mod wheel;
 
 use std::env::consts::ARCH;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{python, root, run};
-
-const VERSION: &str = env!("CARGO_PKG_VERSION");
-
-/// The oldest C library that the binary runs with. A computing cluster's login node is often many years old.
-const GLIBC: &str = "2.17";
+use super::command::{root, run};
+use crate::python;
+use files::{GLIBC, VERSION, copy_tree, output, write, write_program};
 
 const LARGEST_BINARY_BYTES: u64 = 30_000_000;
 
@@ -90,25 +87,4 @@ fn empty_folder(folder: PathBuf) -> Result<PathBuf> {
     }
     fs::create_dir_all(&folder)?;
     Ok(folder)
-}
-
-fn write(file: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    let written = file.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(file, bytes));
-    written.with_context(|| format!("cannot write {}", file.display()))
-}
-
-fn write_program(file: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    write(file, bytes)?;
-    Ok(fs::set_permissions(file, fs::Permissions::from_mode(0o755))?)
-}
-
-fn copy_tree(from: &Path, to: &Path) -> Result<()> {
-    to.parent().map_or(Ok(()), fs::create_dir_all)?;
-    run(Command::new("cp").arg("-RT").arg(from).arg(to))
-}
-
-fn output(command: &mut Command) -> Result<String> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(String::from_utf8(output.stdout)?)
 }

@@ -7,8 +7,8 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use super::{GLIBC, VERSION, copy_tree, output, write};
-use crate::root;
+use super::files::{GLIBC, VERSION, copy_tree, output, write};
+use crate::command::root;
 
 const NAME: &str = "keel_store";
 

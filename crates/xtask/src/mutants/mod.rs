@@ -81,7 +81,7 @@ mod tests {
 
     #[test]
     fn every_patch_still_applies_and_every_test_still_exists() {
-        let crates = crate::root().join("crates");
+        let crates = crate::command::root().join("crates");
         for (name, Mutant { file, find, put, caught_by }) in all().unwrap() {
             let stale = |what| format!("mend [{name}] in crates/xtask/mutants.toml: {what}");
             let code = fs::read_to_string(crates.join(&file)).unwrap_or_default();

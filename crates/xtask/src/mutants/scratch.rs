@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 
 use super::{Mutant, Test, patch};
-use crate::{cargo_command, root};
+use crate::command::{cargo_command, root};
 
 /// All that it takes to build and run the tests.
 const COPIED: [&str; 8] = [".cargo", "Cargo.lock", "Cargo.toml", "crates", "deploy", "docs", "lab", "spec"];

@@ -11,21 +11,17 @@ use keel_proof::content::Content;
 use keel_proof::{Claim, Hash, Query, Receipt};
 use keel_wire::chunks::{Step, ToChunks, Uploader};
 use keel_wire::consensus::ToConsensus;
-use keel_wire::reads::{Held, Span, ToReads};
+use keel_wire::reads::{Held, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use super::bounded_map::BoundedMap;
 use crate::ctx::{Behaviour, Ctx};
+use to_clients::Question;
 
 #[derive(Default)]
 pub(super) struct Lie {
     asked: BoundedMap<(Peer, Tag), Question>,
-}
-
-struct Question {
-    query: Query,
-    span: Option<Span>,
 }
 
 impl Behaviour for Lie {

@@ -14,8 +14,8 @@ use keel_proof::{
 };
 use keel_wire::reply::Reply;
 
-use super::Question;
 use crate::ctx::Ctx;
+use keel_wire::reads::Span;
 
 pub(super) fn forge(ctx: &mut Ctx, question: Option<Question>, reply: &mut Reply) {
     match (reply, ctx.rng.below(6)) {
@@ -193,4 +193,10 @@ impl InventedState {
             Self::Outcome(request, outcome) => changes.set_outcome(request, *outcome),
         }
     }
+}
+
+/// What a client asked, which the liar remembers so that it can forge the answer.
+pub(super) struct Question {
+    pub query: Query,
+    pub span: Option<Span>,
 }

@@ -10,7 +10,8 @@ use serde_json::{Value, json};
 
 use super::broken;
 use crate::check::Promise::*;
-use crate::check::{Tolerance, judge};
+use crate::check::judge;
+use crate::check::tolerance::Tolerance;
 use crate::formats::history::History;
 
 const TOLERANCE: Tolerance = Tolerance { slack_us: 0, lag_us: Some(1000) };

@@ -5,7 +5,8 @@ mod model;
 
 use std::collections::BTreeSet;
 
-use super::{Promise, Tolerance, judge};
+use super::tolerance::Tolerance;
+use super::{Promise, judge};
 use crate::formats::history::History;
 
 fn broken(lines: &str, tolerance: Tolerance) -> BTreeSet<Promise> {

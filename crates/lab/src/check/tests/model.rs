@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use proptest::prelude::*;
 
 use super::broken;
-use crate::check::Tolerance;
+use crate::check::tolerance::Tolerance;
 use crate::formats::history::{Op, Outcome, Record, ShortHash};
 
 const STEP_US: i64 = 10;

@@ -21,7 +21,8 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
-use super::{Namespace, Namespaces};
+use super::Namespace;
+use super::namespace::Namespaces;
 use crate::clock::Clock;
 use crate::formats::run_info::Shaping;
 use crate::formats::topology::Topology;

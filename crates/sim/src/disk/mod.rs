@@ -3,6 +3,8 @@
 //! The vote log and the verification of checkpoints are the store's own code. Chunks and Merkle nodes are kept in
 //! maps in memory.
 
+mod page_cache;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -15,7 +17,8 @@ use keel_store::log::{Files, Log, MemoryFiles};
 use keel_store::{Checkpoint, Pins};
 use parking_lot::Mutex;
 
-use super::page_cache::{Misses, PageCache, Reader};
+use self::page_cache::PageCache;
+pub use self::page_cache::{Misses, Reader};
 use crate::SeededRng;
 
 /// Small, so that every run fills and reuses segments, and evicts from the cache.

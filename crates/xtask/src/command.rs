@@ -1,0 +1,26 @@
+//! Runs commands in the repository.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+
+/// Runs a command in the repository's root.
+pub fn run(command: &mut Command) -> anyhow::Result<()> {
+    let status = command.current_dir(root()).status().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(status.success(), "{command:?} failed");
+    Ok(())
+}
+
+pub fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+pub fn cargo(words: &str, more: &[String]) -> anyhow::Result<()> {
+    eprintln!("$ cargo {words} {}", more.join(" "));
+    run(cargo_command().args(words.split(' ')).args(more))
+}
+
+pub fn cargo_command() -> Command {
+    Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
+}
