@@ -63,6 +63,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [The simulator](the-simulator.md), and [an honest opponent](an-honest-opponent.md) to put in it
 - [Finite links and processors](finite-links-and-processors.md) in the simulator, and [forging any message](forging-any-message.md)
 - [Writing the protocol down](writing-the-protocol-down.md): a model of every rule, and the hole that the argument found
+- [The field's own words](the-fields-own-words.md): what was renamed, with the old names that earlier commits use
 - [A test for every rule](a-test-for-every-rule.md): planted bugs
 - [The lab's load](the-labs-load.md), and [judging its history](judging-a-history.md)
 - [Links like real ones](links-like-real-ones.md): real packets on one machine, and the collapses that they show

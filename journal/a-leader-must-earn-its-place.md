@@ -12,7 +12,7 @@ and the catalog.
 
 ## Against the usual timer
 
-The leader and the next in line collude, for 15 s. The usual timer is ours with `SLACK` in `seat/watch.rs` set to 2 s.
+The leader and the next in line collude, for 15 s. The usual timer is ours with `SLACK` in `consensus/src/pacemaker/deadline.rs` set to 2 s.
 
 | p99 excess from 3 s on, worst seed | the usual timer (3 seeds) | ours (6 seeds) |
 |---|---|---|
@@ -166,7 +166,7 @@ about half in the kernel, waking threads. We left the heartbeats alone, since th
 - Each client is sat on once before it knows, and again if the witness is an accomplice or the leader passes its test on purpose.
   No attack of ours does the last two.
 - Drag is shared by all of a server's rings, and it takes every honest member to depose a leader that has f-1 accomplices. So whoever
-  can keep one honest member's ring thread saturated, with real blocks or fresh reads, buys up to a second on every save. No attack
+  can keep one honest member's consensus thread saturated, with real blocks or fresh reads, buys up to a second on every save. No attack
   of ours does that.
 - A member that stalls for 200 ms starts its clocks afresh. On a machine so starved that echoes ran a second late, a dead leader
   was replaced only after 6 s.
@@ -179,7 +179,7 @@ about half in the kernel, waking threads. We left the heartbeats alone, since th
 ## The administrators' requests need no room in a share
 
 **Decided.** All who carry a decision of the administrators that has yet to take effect use one account, and a member guarantees
-two of its requests even when the member's share is full (`account_of` in `seat/intake.rs`, `class_to_forward` in `seat/forward.rs`).
+two of its requests even when the member's share is full (`account_of` in `consensus/src/replica/intake.rs`, `class_to_forward` in `consensus/src/replica/forward.rs`).
 
 **The problem** was found by reading, and then shown in a test. One `Share` of 100 keys outweighs the least share. A leader that sends
 each member such a request, certifies it in time and works hard leaves no room to guarantee an order, and no member complains.

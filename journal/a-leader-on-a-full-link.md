@@ -93,7 +93,7 @@ None of these forms was committed. Each is a few lines from the present code.
 | Shrink the window for any late block | A delay that is not a queue starved the ring: 7.7 s under the searching leader. The window now shrinks only if it is full, or if the leader's own heartbeats queue. |
 | A witness drops what a busy leader neglects, and its clients stop using it | Being busy for 300 ms bought a liar 5 s with no witness. |
 | A witness keeps those requests, and forwards them when the leader is no longer busy | Each lull released a flood: four times the least copies, and six leaders replaced. Forwards now name ids. |
-| Narrow the client's gate whenever a save is late twice | It stayed narrow after the leader was replaced: 893 ms in place of 113. |
+| Narrow the client's update window whenever a save is late twice | It stayed narrow after the leader was replaced: 893 ms in place of 113. |
 
 **Wrong guesses.** We thought that a leader could tell a full link from a slow one by its blocks' times. It cannot: load that creeps
 past the capacity and a delay that creeps up look the same. And we hoped to need no figure for capacity. A leader that imitates a

@@ -80,7 +80,7 @@ The killed primary voted 2.9 and 2.2 s after its restart. Before the kill, reads
 
 ## What still waits for the device
 
-- The depot's census and scrub read on the depot's own thread, which also takes in uploads.
+- Reconciliation and the scrub read on the chunks part's own thread, which also takes in uploads.
 - A member that copies a state looks for its chunks, and for some of its nodes, on the thread that serves reads.
 - Operations other than those on files and rights, such as a split, are not prefetched.
 - Lookups run in the order of their arrival, and not by account. A flood of cold reads delays others' cold reads by up to 4,096 lookups.

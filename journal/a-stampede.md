@@ -72,7 +72,7 @@ A stranger who keeps the handshakes' thread busy with real handshakes still fill
 
 ## Which mechanisms are missed
 
-We switched each off in turn, and ran the tests of the client's core and of the tree, and ten rows of `cargo xtask sim caches` with one seed. The figures are p99 waits of reads, in ms.
+We switched each off in turn, and ran the tests of the client's core and of the reads part, and ten rows of `cargo xtask sim caches` with one seed. The figures are p99 waits of reads, in ms.
 
 | switched off | a test fails | the trials |
 |---|---|---|
@@ -91,4 +91,4 @@ We switched each off in turn, and ran the tests of the client's core and of the 
 
 We deleted none. The last is the only one that nothing here misses, but it answers [a collapse on real machines](sharing-one-machines-cores.md) that these trials cannot show, and we have not yet timed the peak without it.
 
-The windows of copies and of clients' transfers had one rule, and are now one type (`machine/src/flow/window.rs`). The depot's window goes by echoes on another lane, and stays apart.
+The windows of copies and of clients' transfers had one rule, and are now one type (`machine/src/flow/window.rs`). The chunks part's window goes by echoes on another lane, and stays apart.

@@ -80,7 +80,7 @@ primary sent, in runs of 60 s with `--wan packets`. Each row is one run on a cro
 - At a split, each member sent a proof of 6 KB for every waiting save: 8 MB at once, on a link of 5 MB a second. Each connection now gets one.
   That removed those bytes, and did not visibly raise the rate of answers.
 - The most bytes now go to requests that members send to the leader, in bursts. A leader that does not yet count as busy asks every
-  member for all that it holds, with no limit but the length of its queue (`on_holding` in `consensus/src/replica/forward.rs`). We suspect that, and have not
+  member for all that it holds, with no limit but the length of its queue (`on_have` in `consensus/src/replica/forward.rs`). We suspect that, and have not
   shown it: one run with a limit of four requests for each message was no better, on a machine too crowded to tell.
 - Surveys took about 2 MB a second over all 32 primaries, at a period of 3 s.
 

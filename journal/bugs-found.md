@@ -1,7 +1,7 @@
 # Bugs that the fault tests found
 
 **Decided:** each bug that a fault test finds is listed here, with its symptom, cause, fix and test.
-**Status:** a running list. An entry names files and rules as they were on its day.
+**Status:** a running list. An entry names rules and tests as they were on its day, and some have gone since. Files have their present names.
 
 ## A liar chose the next leader
 
@@ -42,14 +42,14 @@
 ## A power cut could undo a repair
 
 - **Symptom.** Twenty seconds after the scrub had fetched a member's damaged chunks, they were still not safe on its disk.
-- **Cause.** The depot synced only when a receipt was waiting.
+- **Cause.** The chunks part synced only when a receipt was waiting.
 - **Fix.** Whatever it writes is synced within a second.
 - **Test.** `the_scrub_mends_chunks_that_nobody_reads`, in the same file.
 
 ## Members asked each other for an empty file
 
 - **Symptom.** In the trace of another failing test, members were fetching a chunk in the catalog, which has no content.
-- **Cause.** No chunk is stored for an empty file, yet the census looked for one. A census that misses a chunk
+- **Cause.** No chunk is stored for an empty file, yet the reconciliation looked for one. A reconciliation that misses a chunk
   collects nothing, so one empty file would have stopped collection in its ring for good.
 - **Fix.** A walk of empty content names no chunk.
 - **Test.** `an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock`, in the same file, now saves one.
@@ -114,12 +114,12 @@ The storms had missed all of them, since no planned attack sends just these mess
 
 | symptom | cause | fix | test |
 |---|---|---|---|
-| Any server, even a secondary, could crash every primary with one message. | A `Standing` was asked for the last header of a recovery before that was verified, and the accessor panics on any other order. | Ask which epoch it claims to end, which can fail. | `a_recovery_that_rests_on_some_other_order_crashes_nobody` |
+| Any server, even a secondary, could crash every primary with one message. | A `SyncInfo` was asked for the last header of a recovery before that was verified, and the accessor panics on any other order. | Ask which epoch it claims to end, which can fail. | `a_recovery_that_rests_on_some_other_order_crashes_nobody` |
 | One liar could make every honest leader resign as it took office. | A `NewView` was taken from any member. A liar that withholds its own statement has 2f+1 first, and a leader whose view was begun for it does not lead. | Only the view's leader may send one. | `a_liar_cannot_begin_a_view_ahead_of_its_leader_and_so_make_it_resign` |
 | A lying leader could keep a ring for good, and then stop it. | A batch's view was checked only as it was proposed. The leader proposed a handover's header with a false batch, members fetched the true one, and its view, 2^64 - 1, became the next epoch's first. No view follows that. | Check the view of the block that is voted for. | `a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing` |
 | A lying leader could fill a member's memory. | The bound counted entries, which may have 64 KiB each, and only in blocks that named the current view. Fetched ancestors name any. | Weigh all that is taken without a quorum's word in a view, up to 128 MiB. The recent past is weighed too. | `a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes` |
 | Lying secondaries could slow a member that had to catch up. | Their heartbeats were heard, and each that claimed a later epoch took a turn of its inquiries. | Heartbeats count only from primaries. | `a_secondary_cannot_draw_a_members_inquiries` |
-| A member could park a whole frame, 8 MiB, in each of thousands of vote slots. | Votes are kept before their seals are checked, and only the check bounded a seal's path. | A long path does not decode. Messages kept for the next epoch have a size limit too. | `an_endless_path_does_not_decode` |
+| A member could park a whole frame, 8 MiB, in each of thousands of vote slots. | Votes are kept before their batch signatures are checked, and only the check bounded a signature's Merkle path. | A long path does not decode. Messages kept for the next epoch have a size limit too. | `an_endless_path_does_not_decode` |
 | Whoever saw one order of the administrators could take most of a ring's time. | Any request that carried a valid order or proven order had a user's guaranteed share, under any key. | A proven order counts only for its joiners, and an order only until it is carried out. | `an_order_earns_its_bearer_a_share_only_until_it_is_carried_out` |
 | One liar could have an honest leader deposed, and starve its users. | Any primary could mark its forwards as guaranteed. They go first, and all senders shared one limit, so an honest member's were dropped. | Each member has a limit of its own. | `a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests` |
 | When seven leaders stalled together, each in its own ring, some were never deposed. | A server that found three leaders late took itself for the slow one. Only the first to be late drew complaints. | That excuses 3 s and no more. | `leaders_that_stall_together_do_not_excuse_each_other_for_long` |
@@ -134,8 +134,8 @@ The storms had missed all of them, since no planned attack sends just these mess
 ## A member copied a state twice
 
 - **Symptom.** A second copy began just as the first was done. After damage it would have read all content again.
-- **Cause.** The ring part repeats `Behind` until it is answered, and a repeat crossed the answer.
-- **Fix.** The tree ignores a `Behind` for 200 ms after a `Copied` (25cdff8).
+- **Cause.** The consensus part repeats `Behind` until it is answered, and a repeat crossed the answer.
+- **Fix.** The reads part ignores a `Behind` for 200 ms after a `Copied` (25cdff8).
 - **Test.** `a_wiped_member_copies_the_state_and_all_content_across_a_handover` in `crates/reads/tests/reads/copying.rs`.
 
 ## Leavers deleted a file that their successors did not have yet
@@ -204,7 +204,7 @@ The storms had missed all of them, since no planned attack sends just these mess
   restart, a member dropped a chunk that only an uncertified block needed.
 - **Cause.** Recovery pinned the block's chunks again, but a primary throws away all the actions of its recovery, as repeats.
   Pins are the one action that a restart does not keep.
-- **Fix.** They are passed on at the first step, before the depot hears of any ring.
+- **Fix.** They are passed on at the first step, before the chunks part hears of any ring.
 - **Test.** `it_is_spared_after_a_restart_too` in `crates/sim/tests/retention.rs`.
 
 ## boto3 gave up on a write while leaders died
@@ -237,7 +237,7 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Symptom.** With one member cut off from new headers, the others collected an expired chunk and then had it again.
 - **Cause.** A member fetched whatever it was challenged for and lacked. The stale member asked for the expired chunk, a
   third had not collected it yet, and it spread again with a new lease.
-- **Fix.** A challenge only brings the census forward, which fetches what the member's own state needs.
+- **Fix.** A challenge only brings the reconciliation forward, which fetches what the member's own state needs.
 - **Test.** `a_challenger_that_is_behind_blames_nobody_for_what_has_expired`, in `crates/sim/tests/lost_data.rs`.
 
 ## A large save sat idle for up to 20 s after a power cut
@@ -280,7 +280,7 @@ The storms had missed all of them, since no planned attack sends just these mess
 - **Fix.** The checker starts from the epoch of the block that holds the request. And every storm now ends with a demand
   that it did not make before: within a minute, 2f+1 of the *present* members have every saved file.
 - **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats/`.
-- **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats.rs`.
+- **Test.** `a_save_that_is_told_of_after_a_handover_rests_on_the_members_that_ordered_it` in `crates/sim/tests/seats/moves.rs`.
 
 ## A ring that prepared for long without committing stopped for good
 
@@ -401,7 +401,7 @@ profile before each request and writes it before each answer, with one write for
   certified at the usual pace, or by one step in 33 s. The liar dropped half of its proposals, so hardly a block was quick: the
   evidence that would end the stretch was in the hands of the one who gained by it.
 - **Fix.** The stretch no longer moves the bound. It is patience, spent while the leader is late, so any leader gets 2.8 s of
-  lateness in all (`consensus/src/replica/patience.rs`). A network that really is slow is now measured (`consensus/src/drag.rs`).
+  lateness in all (now `consensus/src/pacemaker/grace.rs`). A network that really is slow is now measured (now `consensus/src/pacemaker/delay.rs`).
 - **Test.** `a_leader_cannot_keep_its_backoff_by_making_every_block_slow` in `crates/sim/tests/views.rs`, and the planted bug
   `watch-stretch-is-never-spent`. The fix changes the seed's course, so its passing now shows little.
 
@@ -455,7 +455,7 @@ profile before each request and writes it before each answer, with one write for
 ## Uploads failed while every member was working
 
 - **Symptom.** With slow disks, 41 of 50 uploads at once ended in "too few of the ring's members took the content".
-- **Cause.** A member's depot stood still until its whole queue was written, and a chunk had a fixed 60 s.
+- **Cause.** A member's chunks part stood still until its whole queue was written, and a chunk had a fixed 60 s.
 - **Fix.** The queue is freed sync by sync (7286162), and the client goes on while it gets further (8a65568).
 - **Test.** By hand only: 50 `keel cp` of 12 MB under `keel-lab up --set cluster.sync_ms=500`. It takes two minutes.
 
@@ -464,9 +464,9 @@ profile before each request and writes it before each answer, with one write for
 - **Symptom.** In a storm of the independent check, at a load average of 140, two rings saved nothing for 30 s while others did. No answer was wrong.
   Two later storms did not show it, but `audit/run.py corrupt_disk-f1` did on a starved machine: of the three members left, one did not complain
   of a leader that was gone for 27 s.
-- **Likely causes,** from the logs and the code. A tick that is 80 ms late restarts all of a member's clocks (`seat/watch.rs`), so a strained member
+- **Likely causes,** from the logs and the code. A tick that is 80 ms late restarts all of a member's clocks (now `consensus/src/pacemaker/deadline.rs`), so a strained member
   seldom complains even of a dead leader, and with no fault to spare all must complain within 1.5 s. Two members then seem to have skipped to the
-  dead leader's next view to fetch a stray (`seat/strays.rs`), and the rest climbed there one failed view at a time. The other ring had proposed a
+  dead leader's next view to fetch a stray (now `consensus/src/pacemaker/view_sync.rs`), and the rest climbed there one failed view at a time. The other ring had proposed a
   handover as a partition began. Only empty blocks make up for lost votes, and none may follow a handover, so it needed a change of view.
 - **Test.** None reproduces it at will.
 
@@ -490,23 +490,23 @@ profile before each request and writes it before each answer, with one write for
 - **Symptom.** `cargo xtask sim caches "2 members: Lie"`: followers last trailed 3.1 s after the fault. No answer was wrong.
 - **Cause.** The ring changed view to fetch a "stray" that its members had just caught forging. Besides, a follower that had caught its
   parent forging a chunk kept it as its parent, and one push with its blocks left out could send a current follower to copy from the liar.
-- **Fix.** Each part remembers its liars across rings (`machine/src/liars.rs`). A current follower asks a second elder before it copies.
+- **Fix.** Each part remembers its liars across rings (now `machine/src/flow/ban_list.rs`). A current follower asks a second candidate for parent before it copies.
 - **Test.** `members_caught_lying_get_no_change_of_view_and_keep_no_children` in `crates/sim/tests/trials.rs`, and
   `a_parent_that_forges_a_chunk_is_left_though_its_pushes_are_true` and `a_parent_that_would_send_us_to_copy_and_then_stall_holds_nobody_up`.
 
 ## Two slow followers covered for each other
 
 - **Symptom.** `cargo xtask sim caches "2 of 4: SlowFeed 300"`: a p99 of 377 ms at the site with no member, for good.
-- **Cause.** A late server loses standing only if another answers in time, and the other that was asked was as slow.
+- **Cause.** A late server is ranked lower only if another answers in time, and the other that was asked was as slow.
 - **Fix.** There, a late read goes next to the nearest member (`client/src/core/read/route.rs`).
 - **Test.** `a_site_with_no_member_gets_past_two_followers_that_fetch_late` in `crates/sim/tests/trials.rs`.
 
 ## A link was shown the header that had ended an epoch
 
 - **Symptom.** Found by reading. For up to 250 ms after a split, a server could answer under the header that made it, which readers refuse.
-- **Cause.** That header's epoch chain already has the next epoch, and epoch chains were what `reads/src/serve/shown.rs`, now `recent.rs`, compared.
+- **Cause.** That header's epoch chain already has the next epoch, and epoch chains were what the code that is now `reads/src/serve/recent.rs` compared.
 - **Fix.** The older header must itself be of the newest epoch.
-- **Test.** `a_link_is_not_shown_the_header_that_ended_an_epoch_once_the_next_has_one`.
+- **Test.** `a_link_is_not_shown_the_head_that_ended_an_epoch_once_the_next_has_one`.
 
 ## A follower went back to the member that had starved its parent
 
@@ -514,7 +514,7 @@ profile before each request and writes it before each answer, with one write for
 - **Cause.** It left its parent, moved up to that member on its word, and then allowed it a doubled lag. The old ids had been lucky in their timing.
 - **Fix.** A parent that a follower moves up to is on probation, and may trail by only 100 ms.
 - **Test.** `a_parent_that_withholds_or_trails_is_left_within_three_seconds` in `crates/reads/tests/reads/following.rs`, unchanged.
-- **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats.rs`.
+- **Test.** `a_joiner_that_refuses_is_asked_again_for_a_while` and `a_drained_server_is_seated_again_only_if_no_other_can_be` in `crates/sim/tests/seats/moves.rs`.
 
 ## A liar could be convicted only once
 
@@ -529,7 +529,7 @@ profile before each request and writes it before each answer, with one write for
 - **Symptom.** Found by reading, and shown on the client's rule alone: no attacker in the simulator does this.
 - **Cause.** Only a relapse within 5 s of a release earned the long probation. One just after that earned 5 s again, so a leader
   could sit on a busy client's open saves, some 300 ms of them, every 10 s.
-- **Fix.** Releases are at least 30 s apart, unless the delay turns out not to be the leader's doing (`client/src/core/probation.rs`).
+- **Fix.** Releases are at least 30 s apart, unless the delay turns out not to be the leader's doing (in code that c435e86 removed).
 - **Test.** `however_long_it_lies_low_a_leader_sits_on_at_most_one_save_in_a_hundred`, and `watch-lying-low-shortens-probation`.
 
 ## A late save went to the same witness twice
@@ -545,7 +545,7 @@ profile before each request and writes it before each answer, with one write for
 - **Symptom.** The rash searcher's p99 excess was 456 ms in seed 0, over the bar of 400. It missed in 9 seeds of 60.
 - **Cause.** A client that seldom saves had not been sat on by the first liar, and knew nothing against the second. Each such
   client sent it a save alone, and together those were over one in a hundred.
-- **Fix.** Within the ration, saves go to all until a leader that is not the home's has answered eight (`client/src/core/suspicion.rs`).
+- **Fix.** Within the ration, saves go to all until a leader that is not the home's has answered eight (in code that c435e86 removed).
   Seed 0 now has 226 ms. **Five seeds of 60 still miss:** see [a-leader-must-earn-its-place.md](a-leader-must-earn-its-place.md).
 - **Test.** `so_does_one_that_searches_rashly`, and `watch-successor-is-trusted`.
 ## A server stopped while its ring was split between two views
@@ -601,7 +601,7 @@ unlocks before it closes. The test is unchanged.
 
 - **Symptom.** In the last storm (d0c27d9), five tries to complete one upload were each cut off by a killed gateway. It was saved once, and its user never heard so.
 - **Likely cause** (read, not measured). Even a first completion searches the object's last hour of versions, in `written` and again in `commit`
-  (`s3/src/bucket/commit.rs`), and each try begins anew. The object had over 200.
+  (code that b10fd07 removed), and each try begins anew. The object had over 200.
 - **Change** (6b23fe8). It searches only back to the start of the upload. That is less work, but is not shown to be the cure.
 - **Test.** `updates_get_answers`, in `audit/machines.py storm`. It was seen once, on separate machines.
 
@@ -632,8 +632,8 @@ unlocks before it closes. The test is unchanged.
 ## A ring that had outgrown its limit was not split for an hour
 
 - **Symptom.** On a crowded machine, a test's ring of 1.2 MB did not split at its limit of 1 MB. It happened again in one of five runs with slower syncs.
-- **Cause.** A member takes its ring's size from the last census, and adds later saves. A save was in neither sum if it landed behind the census's walk, or came while the
-  result waited for a sync. The size then stayed too low until the next census, an hour later. In the simulator, members were 8 to 20% short. No content was at risk,
+- **Cause.** A member takes its ring's size from the last reconciliation, and adds later saves. A save was in neither sum if it landed behind the reconciliation's walk, or came while the
+  result waited for a sync. The size then stayed too low until the next reconciliation, an hour later. In the simulator, members were 8 to 20% short. No content was at risk,
   since the collector has its own rule for such saves.
-- **Fix.** The census adds the saves that land behind it, and says up to which height it has counted. The member adds the blocks above that height.
+- **Fix.** The reconciliation adds the saves that land behind it, and says up to which height it has counted. The member adds the blocks above that height.
 - **Test.** `a_rings_size_includes_what_was_saved_during_its_reconciliation`. The test that failed is unchanged.

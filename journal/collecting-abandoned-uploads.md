@@ -15,14 +15,14 @@ a receipt and not yet heard of the save that rests on it. These options were wei
 | **a lease on each chunk, in the store's index** | costs an index entry for each chunk, and a sync of the index for each receipt |
 
 A chunk is leased for 48 hours of its ring's time whenever it is put or offered, and a receipt lasted 24
-([now five minutes](expiring-and-collecting.md#two-leases)). A census
+([now five minutes](expiring-and-collecting.md#two-leases)). A reconciliation
 notes the time of the latest certified header, goes through every version, and then discards the chunks whose lease
 ended before that time and that no version named. A save that rests on a receipt is stamped no later than the receipt's
-end, so it is in the state that the census reads. The member's own clock is never consulted: one that is cut off
+end, so it is in the state that the reconciliation reads. The member's own clock is never consulted: one that is cut off
 collects nothing new, however long it waits.
 
 The same pass fetches whatever a version needs and the member lacks. That made it the fall-back for everything else:
-after a restart, a copied state, a full queue or a fetch that failed, the depot only has to ask for a census.
+after a restart, a copied state, a full queue or a fetch that failed, the chunks part only has to ask for a reconciliation.
 
 The chunks that are needed are marked in 2^27 bits, so memory does not grow with the files. A false mark only spares
 a chunk until the next pass, which has another salt.

@@ -54,7 +54,7 @@ was 130 ms, against 72 ms before and 137 ms after. Neither has been measured at 
 ## A chunk that nobody will give
 
 **Decided:** a copy never judges that a chunk is not needed. Once every member has denied having it, but for at most f that have delivered
-nothing for 10 s, the copy goes on and leaves the search to the depot (`reads/src/state_transfer/refill.rs`).
+nothing for 10 s, the copy goes on and leaves the search to the chunks part (`reads/src/state_transfer/refill.rs`).
 
 A version may expire during a long copy, and its chunks are then collected everywhere. The copy used to go on only if *every* member denied
 the chunk. With one member silent it asked for ever. In the simulator, three honest members of four then saved nothing for ten minutes.
@@ -66,7 +66,7 @@ the chunk. With one member silent it asked for ever. In the simulator, three hon
 | wait for a member until it has said nothing for 10 s | Written first, and dropped on rereading: two liars can each deny one chunk and withhold the other, and neither is ever silent. |
 | wait for a member until it has *delivered* nothing for 10 s (kept) | Each delivery is progress, so the copy ends. |
 
-Going on deletes nothing. The depot's census looks for what the ring's *current* state names, every 30 s while it lacks any, and a member that is
+Going on deletes nothing. Reconciliation looks for what the ring's *current* state names, every 30 s while it lacks any, and a member that is
 leaving keeps its copy until its successors lack nothing. The price is that a member may vote while it lacks a chunk that at most f others have.
 That was already so when all denied it.
 

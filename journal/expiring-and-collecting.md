@@ -32,22 +32,22 @@ Single runs differed by up to half, so this shows only that the cost is small. T
 
 ## Which chunks go
 
-The census already found the chunks that no version names. It spared small ones, because a block that is not yet certified
+The reconciliation already found the chunks that no version names. It spared small ones, because a block that is not yet certified
 may save the same bytes: the disk finds its copy and writes nothing, the member votes, and then the copy is collected.
 
 | | why not |
 |---|---|
 | lease small chunks as large ones are | a write to the index for every save, on the ring's thread |
-| the ring tells the depot of its blocks | the message races with the discard, and the vote does not wait for it |
+| the ring tells the chunks part of its blocks | the message races with the discard, and the vote does not wait for it |
 | **pins in the store's memory** | an insert into a set for every save; a restart must make them again |
 
-A pin lasts until the ring has checkpointed past its block and the depot has heard of that. From then on a census that is under
+A pin lasts until the ring has checkpointed past its block and the chunks part has heard of that. From then on a reconciliation that is under
 way counts the block as met. A state copy pins its whole range. `crates/sim/tests/retention.rs` has a scenario for each of
 these four rules, and each failed with its rule taken out. One failed before we took anything out: see
 [bugs-found.md](bugs-found.md), on the restarted member.
 
 We first thought of chunks with no lease as having nothing to lose. But a rebuilt index has forgotten its leases, and some
-may back a live receipt. It now marks every chunk that it finds, and the census gives those a full lease.
+may back a live receipt. It now marks every chunk that it finds, and the reconciliation gives those a full lease.
 
 ## Two leases
 
@@ -106,7 +106,7 @@ half of it around minute 20. We do not know what that is.
 
 ## Keeping up
 
-A census went at 1,700 versions a second, and packs were scanned at 20 MiB/s, which frees 5. Peak load drops more than either. A faster fixed
+A reconciliation went at 1,700 versions a second, and packs were scanned at 20 MiB/s, which frees 5. Peak load drops more than either. A faster fixed
 pace would be wasted on most rings, so a pass now earns 16 steps for each update that its ring certifies (771fb51). Rewriting is paced by
 what it copies, so it frees more when it falls behind and finds emptier packs.
 
@@ -116,15 +116,15 @@ at most 2.5 times the live data, so files this small, replaced this fast, miss t
 
 ### At the peak's rate
 
-Under 3,000 overwrites a second the depot took 29% of a primary's CPU, mostly in lookups of the index. A pass began whenever an eighth of the bytes had been
+Under 3,000 overwrites a second the chunks part took 29% of a primary's CPU, mostly in lookups of the index. A pass began whenever an eighth of the bytes had been
 dropped, and it checked that every version's chunk was there, and then looked up every chunk's lease. Collecting needs neither. Now:
 
-- The passes that dropped versions cause only collect. They mark a file of one chunk as needed without looking it up. The hourly census still checks.
+- The passes that dropped versions cause only collect. They mark a file of one chunk as needed without looking it up. The hourly reconciliation still checks.
 - One scan finds the leases of a page of chunks.
 - A pass earns 32 steps for each update, and the rewriting of packs pauses for 4 ms in place of 8.
 - A discard or a lease no longer makes a system call of its own. The next sync writes it out.
 
-We did not measure the depot's share again under the same load.
+We did not measure the chunks part's share again under the same load.
 
 `churn 400000 6 5000 30` then made nine million overwrites of 2,343 MiB of files, with the folders in memory. The machine's load average was between 49 and 1,040, so they
 took 38 minutes, at 3,950 a second. None failed, and every file was read back.

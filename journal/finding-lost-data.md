@@ -10,7 +10,7 @@ month, and did not read the Merkle map.
 **What to ask for.** Only the last of these was built, so there are no figures to compare.
 
 - A random chunk of the challenger's disk. It may be an abandoned upload or expired, and the challenger cannot tell.
-- A chunk that the census met. That is even over chunks, but an hour old, and does not say which version needs it.
+- A chunk that the reconciliation met. That is even over chunks, but an hour old, and does not say which version needs it.
 - A random walk down the certified map to a version, and down its chunk tree to one byte. The version can be looked up
   again when the answer comes. It is even over projects and files and not over bytes, so huge files are asked for too seldom.
 
@@ -28,7 +28,7 @@ brought expired chunks back: see [bugs-found.md](bugs-found.md).
 
 **On real servers.** In `keel demo`, with 60 files of 200 kB, one primary's packs were overwritten with zeros. Within 100 s of the
 files turning ten minutes old it had failed 17 challenges, and `keel status` named it and exited with 8. It had mended only
-those chunks, since a census does not read what is listed. So a failed challenge now also ends the scrub's rest.
+those chunks, since a reconciliation does not read what is listed. So a failed challenge now also ends the scrub's rest.
 
 **What it does not catch.** A liar that fetches the chunk from another member when it is asked. And a verdict is unsigned,
 so it cannot be evidence: `keel status` takes it seriously only from more than f members.

@@ -45,7 +45,7 @@ A price for each kind of message would miss exactly the attacks that matter, in 
 | encoding a KiB | 0.9 | estimated: a cold copy of 4 KiB takes 0.9, and a message is copied several times |
 | a message on the network's threads, and each KiB | 5, 1.5 | estimated from TLS, TCP and copies |
 
-Near its limit, the simulated leader's `ring` thread spends 45 µs on a save of 4 KiB (74% of a core that is 8 times slower, at 2,040
+Near its limit, the simulated leader's consensus thread spends 45 µs on a save of 4 KiB (74% of a core that is 8 times slower, at 2,040
 a second). The real one spends 48 when saturated. The simulated ring holds 2,000 a second on those cores and not 2,400, which scales to between 16,000 and 19,200.
 The real leader was estimated to fill at 14,000 to 21,000. We did not adjust the prices after seeing this. At that time a check of a vote cost 10 µs, with tables that are now deleted.
 

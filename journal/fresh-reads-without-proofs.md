@@ -18,6 +18,6 @@ below the certificate in hand.
 - It is as live. The 2f+1 honest members name real positions, which a certificate will reach. A liar that
   names too high a one is just a member that did not answer.
 - It is never slower, since it takes the best 2f+1 and not the first.
-- An attestation is a position and a seal: about 200 bytes, and one signature to check.
+- An attestation is a position and a batch signature: about 200 bytes, and one signature to check.
 
 This was settled on paper; the first design was never built. The rule is in `crates/proof/src/consensus/fresh.rs`.

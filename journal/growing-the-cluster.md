@@ -23,9 +23,9 @@ Now, in `reads/src/follow/discovery.rs`:
 - Age counts from when the follower began, so a start is no emergency.
 - It asks first those whom the catalog names as the ring's new members.
 - It asks other strangers from a random place in the list, and the more there are, the more slowly.
-- A level of the tree with four times the followers asks its far elders a quarter as often. This spares the catalog's members.
+- A level of the tree with four times the followers asks its far candidates for parent a quarter as often. This spares the catalog's members.
 
-The busiest server's peers, in the tree's test world (`crates/reads/tests/reads/crowds.rs`):
+The busiest server's peers, in the reads part's test world (`crates/reads/tests/reads/crowds.rs`):
 
 | | asking at every beat | now |
 |---|---|---|
@@ -47,7 +47,7 @@ All of a site's clients also read the catalog from the same secondary, though ev
 
 That change of hash made a fault test fail: `a_parent_that_withholds_or_trails_is_left_within_three_seconds`. A follower left its
 parent, and then moved up to the very member that had starved that parent. With other ids the timing had been lucky. We tried
-making a better elder push a current header before it is trusted, and the test passed. We dropped that, since the rule that holds such a
+making a better candidate for parent push a current header before it is trusted, and the test passed. We dropped that, since the rule that holds such a
 parent to 100 ms ([the-trees-of-secondaries.md](the-trees-of-secondaries.md)) arrived meanwhile and passes it too. The test is unchanged.
 
 ## What a silent connection costs

@@ -73,8 +73,8 @@ The tick has since become 500 µs: see [the servers' CPU](the-servers-cpu.md).
 
 ## Threads and queues
 
-Each part (ring, tree, depot) has one thread, so a slow read of the disk for one never holds up a vote. (A secondary's
-tree [now shares its network's](work-that-fills-the-machine.md).) Users'
+Each part (consensus, reads, chunks) has one thread, so a slow read of the disk for one never holds up a vote. (A secondary's
+reads part [now shares its network's](work-that-fills-the-machine.md).) Users'
 signatures, at about 45 µs each the largest cost of a save, are checked on the network's threads; the ring
 then finds the result in the verifier's memory. Votes are not checked ahead, since the ring needs only 2f+1.
 

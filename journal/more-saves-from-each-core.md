@@ -28,7 +28,7 @@ work for each small write and each wake-up stand out.
 | Within a poll, execute all rings' ready blocks side by side, and wait for them | The simplest. But votes wait for the slowest block, and one busy ring gains nothing. |
 | **A job: an action that carries a pure function, whose result comes back as an input** | Rings run side by side, a leader takes in the next block's requests while the last is executed, and no vote waits. |
 
-Only the last was built. The simulator runs a job at once and delivers its result later, by the job's counted work or by its dice, so a seed still replays.
+Only the last was built. The simulator runs a job at once and delivers its result later, by the job's counted work or at random, so a seed still replays.
 A quarter of the storms give every block to a worker, since few of their blocks are heavy.
 
 - **Light blocks stay on the ring's thread.** A job costs two wake-ups, and at peak a block has about seven saves. The line is at about 20 saves of 4 KiB.

@@ -54,7 +54,7 @@ most 192 children. With 256, the two edges of a range in a tree of four levels c
 
 - **Secondaries fetched large chunks twice.** They hedged after 80 ms, as for a small read, while a hundred chunks stood
   in a queue. A cold read of 256 MiB brought 349 to 420 MiB to the secondary. With time allowed for the queue it is 256 (ec1edf4).
-- **A lane of its own was not enough.** Chunks and the small messages that ask for them shared the depot's memory, and
+- **A lane of its own was not enough.** Chunks and the small messages that ask for them shared the chunks part's memory, and
   those messages share a connection with proposals. So a slow disk could have stopped the reading of proposals. We found
   it by reading, and gave bulk messages memory of their own (3579667).
 
@@ -86,7 +86,7 @@ buffer of its own size: the client's peak fell from 205 to 173 MiB. And a member
 
 `ss` showed the round trip from Boston to Seattle rise from 68 to 170 ms during an upload, with over a tenth of the bytes sent twice. Eight
 BBR streams to each member filled the uplink's buffer, and votes share that buffer. A member now echoes each request for a chunk on the small
-messages' lane, and the asker narrows its window when the echoes run 15 ms late (dfc21b2).
+messages' lane, and the side that asks narrows its window when the echoes run 15 ms late (dfc21b2).
 
 | worst p99 excess of small saves, quiet + `big-files.toml` | tree, no echoes | chain and echoes |
 |---|---|---|
@@ -168,7 +168,7 @@ With syncs of 500 ms a member writes 8 MB/s. We started 50 `keel cp` of 12 MB at
 We first blamed the client for sending late chunks again, and made it wait while a chunk still spread (e5a7bab). It sent a sixth less in one run.
 But with 30 uploads, two to four failed where none had before, so we took it out.
 
-There were two other causes. A lane freed its queue only after all 64 MiB of it, so the depot stood still for seconds and its fellows
+There were two other causes. A lane freed its queue only after all 64 MiB of it, so the chunks part stood still for seconds and its fellows
 took it for silent (7286162). And a chunk had 60 s, however long the queue was. Now the client goes on while each attempt gets
 further than the last (8a65568). All 50 were saved, in 118 s; the disks alone need 75.
 
@@ -182,21 +182,21 @@ let in, so downloads wait for each other: 3.7 s (6045690). Answering "busy" woul
 
 ### The warm read
 
-A gigabyte cost the secondary 1.5 s of CPU, half on its one network thread and half on the tree's.
+A gigabyte cost the secondary 1.5 s of CPU, half on its one network thread and half on the reads part's.
 
 | what | share of the secondary's CPU | what we did |
 |---|---|---|
-| TLS and the socket, on one thread | about half | the further strands of bulk links have threads of their own (0b19103) |
+| TLS and the socket, on one thread | about half | the further stripes of bulk links have threads of their own (0b19103) |
 | hashing what the cache had read | 14% | a checksum, since the reader checks the hash anyway (6c0b032) |
 | zeroing the buffer to read into | 9% | it is not zeroed |
 | copying the chunk into a frame | 9% | the frame points at it (6045690) |
 
 More threads made the client touch more fresh pages, a fifth of its CPU, so its window stays at 8 MiB while chunks come within 25 ms (f7b2b9f).
-The best rate rose from 991 to 1,537 MB/s, which is 48% of a loopback stream. The tree's thread still copies each chunk out of the page cache,
+The best rate rose from 991 to 1,537 MB/s, which is 48% of a loopback stream. The reads part's thread still copies each chunk out of the page cache,
 at about 2 GB/s, so 60% of loopback needs reads off that thread. Several runs were far slower, at 15 to 18%. Besides the load, we suspect that a
 cache drops writes when its disk is behind, and a "warm" read then goes abroad for them.
 
-### Reads off the tree's thread, and many bytes at once
+### Reads off the reads part's thread, and many bytes at once
 
 A chunk over 128 KiB is now read and checked on one of four [prefetching threads](a-map-larger-than-memory.md), so small reads do not wait for it. We expected that to lift the warm read
 too. It ran at 1,141 MB/s on an idle machine, which is 41% of a loopback stream, and we have no run of the older code on that machine. In a profile, the client spent 1.4 s of CPU on a gigabyte. A quarter of that is

@@ -85,15 +85,15 @@ A constant for capacity is wrong on every machine but one. It did three jobs, an
 
 | job | now |
 |---|---|
-| allow for a slow pipeline | the *drag* that each member measures (`consensus/src/drag.rs`) |
+| allow for a slow pipeline | the *drag* that each member measures (now `consensus/src/pacemaker/delay.rs`) |
 | time only the guaranteed requests | the ring certifies a whole least window in a save's time, or our own votes are usually late |
-| say "busy" to copies, so that clients send less | that, and the leader's heartbeat says that its queue is long (`consensus/src/replica/crowd.rs`) |
+| say "busy" to copies, so that clients send less | that, and the leader's heartbeat says that its queue is long (in a file that 6ef84ab removed) |
 
 Our first try also said "busy" whenever the member itself was behind. On a saturated machine that was always, nobody forwarded anything,
 and a slow leader had a p99 of 12 s. The leader's window now ignores lateness that the drag explains, up to 400 ms, so a machine that is
 slow for everyone no longer starves its busiest ring.
 
-An update waits at its client's gate for as long as the ring is overloaded. After a minute at twice the capacity, each would have been let
+An update waits for its client's update window for as long as the ring is overloaded. After a minute at twice the capacity, each would have been let
 in just before its deadline, and the ring would have worked only for callers that had gone. One with under a sixteenth of its time left now
 stays out. We found this by reasoning, and it has a test but no run.
 

@@ -87,7 +87,7 @@ p99 excess rose from 347 to 709 ms. Shorter spacing of syncs and longer rests of
 
 | tried | what happened |
 |---|---|
-| Narrow the client's gate by Little's law whenever a busy leader's answer is late | A lost packet looks the same as a queue. With 1% lost, 577 saves a second of 1,000 were answered. |
+| Narrow the client's update window by Little's law whenever a busy leader's answer is late | A lost packet looks the same as a queue. With 1% lost, 577 saves a second of 1,000 were answered. |
 | Never narrow it while the leader has room, and give the leader room for 4,096 | Thousands of waiting saves all retry. On short cores goodput fell from about 2,200 to 1,470 a second. |
 | **Halve it when a save reaches its second retry under a busy leader** | 1,772 a second there, which is 89% of the load that is held. |
 | A witness of a busy leader drops the requests that it cannot guarantee | Clients sent them again: 2.6 times the least copies. An imitating leader also kept one save for 11 s, since no member held it. |
@@ -111,7 +111,7 @@ seven shortages at one seed. Figures are p99 excess in ms unless they say otherw
 | forwarding at once after neglect | slow by 300 ms: 926 against 111 | kept |
 | relayed samples | censors: a wait of 2.3 s | kept |
 | relayed overdue requests; no fresh grace for an accomplice; the charge for a spell | the rash leader at 1,000 a second: waits of 3.3, 3.1 and 3.7 s, against 1.9 | kept |
-| narrowing the gate | four times what the cores hold: 1,484 saves a second against 1,772 | kept |
+| narrowing the update window | four times what the cores hold: 1,484 saves a second against 1,772 | kept |
 | the larger slack | nothing there, but probably the last row of the first table | kept |
 | sending requests ahead of a planned change; offering saves to a member that turned one away | nothing. These trials have no planned change, and none has thousands of clients in overload | kept |
 | judging hard work against the best leader, and lowering that standard | nothing | **deleted** |
@@ -131,7 +131,7 @@ because all their saves are of 4 KiB and their loads are steady.
 | A copy of 300 saves of 64 KiB, at f = 2 behind 100 Mbit/s | 17 to 19 leaders replaced, and 35 to 53 saves unanswered. A share of 96 KiB let in two requests of 72 KiB, and twelve of them take the link for 400 ms. | A request must fit in the share whole. That alone replaced no leader, but the copy took 22 to 26 s: one such save is a block of 31 ms, which queues behind itself, and the pacer took that for a full link. With that time left out, 11.5 s. The second fix alone is enough at 100 Mbit/s, but at 70 it replaces 8 leaders. Limiting relays by weight did not help. |
 | Eight saves of 16 KiB every 400 ms, behind 40 Mbit/s | Each burst waited 50 ms for the pacer, so the leader said "busy" without hard work, and was replaced. | A queue behind the pacer counts only once the leader works hard. |
 | A burst to the leader, then 100 requests to the other members alone, with no retry | The busy leader asked for none, nobody named them again, and the leader was replaced 2.5 s later. | A member names its requests again while one is overdue with no excuse. |
-| f members say that an idle leader is busy | Clients believed them, so a gate that had once narrowed would never grow again. | The leader says so too, and a client needs f+1 members. |
+| f members say that an idle leader is busy | Clients believed them, so an update window that had once narrowed would never grow again. | The leader says so too, and a client needs f+1 members. |
 | Saves that will be refused | The pacer was charged for content that is not sent. Anyone could so use up its rate, or grow the rate past the link's. | The pacer is charged for the block as sent. |
 | A link falls below half of the pacer's rate | The rate is then never half in use, so nothing lowered it. We saw this in a test of the pacer alone. | Losing a lead while TCP shows a queue halves the rate, down to 100 Mbit/s. |
 

@@ -87,8 +87,7 @@ a site's reads in any general slowdown, so we did not build that. Now a late rea
 That gave 207. The rest was a double count: the slack was learnt from waits that included the fetch, which is allowed for by itself.
 
 **Two lying members: 3.1 s became none.** We had guessed that a follower left the liar as merely slow, and tried it again. A trace
-did show that, and we mended it twice: a lie about anything now moves a server's rings off the liar, and a current follower asks a
-second elder before it copies. The figure stayed at 3.1. What it measured was the *ring*: a liar claimed to be alone in a later view,
+did show that, and we mended it twice: a lie about anything now moves a server's rings off the liar, and a current follower asks a second candidate for parent before it copies. The figure stayed at 3.1. What it measured was the *ring*: a liar claimed to be alone in a later view,
 and two seconds on the others changed view to fetch it, which left 400 ms between two headers. A member that was lately caught lying is
 no longer fetched. Remembering that for each ring alone mended two seeds of three, and for the whole server all.
 

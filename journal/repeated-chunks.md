@@ -8,7 +8,7 @@ a level may have fewer than 48 children. The code is in `proof/src/content/disti
 A walk skipped repeated indexes within one version, but told each mention of a data chunk, and knew nothing of other versions. A member's copy read and
 hashed 1 MB for each mention, so one writer kept restarted members out of the ring.
 
-We suspected the depot too, and it was so. With 40 names for a file of 37,000 mentions, a member did not fill in an honest save within 8 s, nor
+We suspected the chunks part too, and it was so. With 40 names for a file of 37,000 mentions, a member did not fill in an honest save within 8 s, nor
 mend a lost disk's chunks within 35 s of simulated time. Now it does both.
 
 | what to remember | |
@@ -24,13 +24,13 @@ otherwise. What is left for each further name is one index of each level, or at 
 **A wrong guess:** that an index could be remembered when it is opened. On an empty disk, every walk then waited for the same index, and all moved on to the next
 together. The test counted over 10,000 lookups for 17 indexes. An index is now remembered when a walk first reaches it.
 
-A walk that fails leaves others' chunks unmet, so it clears the set, and a census in which that happens collects nothing.
+A walk that fails leaves others' chunks unmet, so it clears the set, and a reconciliation in which that happens collects nothing.
 
 | walk | its bound |
 |---|---|
 | copy | one set for the copy; 256 lookups or 1 MB in a poll |
-| census | one set for a pass; 256 steps in a tick. Up to four passes run side by side, so a long pass does not hold up another ring's. |
-| fill | one set for each minute of a ring's time, since a lease must still cover the later save |
+| reconciliation | one set for a pass; 256 steps in a tick. Up to four passes run side by side, so a long pass does not hold up another ring's. |
+| backfill | one set for each minute of a ring's time, since a lease must still cover the later save |
 | receipts | one set for each claim. A poll had 256 steps for each of up to 1,024 claims. It now has 2,048 in all, shared equally among users. |
 | a secondary's pull | one message made its source read up to 64 chunks at once, and now 8 |
 | scrub | goes through the disk, so it meets each chunk once |

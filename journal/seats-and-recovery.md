@@ -46,18 +46,18 @@ waits until f+1 survivors hold the chosen header before anyone signs it, in case
 
 ## What review and the first runs changed
 
-The first version of all this was written without being run. Reading it against the tree and the depot showed these,
+The first version of all this was written without being run. Reading it against the reads and chunks parts showed these,
 each of which now has a scenario in `crates/sim/tests/seats/`:
 
 - **A recovered ring could not start.** Its new members copy a state from before the recovery, and the copier turned
   down every offer from an epoch that had ended.
-- **A joiner that caught up by blocks never got the large content,** since the depot worked only for members. It now
-  works for guests too, and a joiner asks for its seat only after a census.
+- **A joiner that caught up by blocks never got the large content,** since the chunks part worked only for members. It now
+  works for guests too, and a joiner asks for its seat only after a reconciliation.
 - **A ring could not grow.** A proven order swapped one member for one, and 5 and 6 are no sizes for a ring. It now names
   the whole next membership. Each joiner reports ready, and the last one's request is the handover.
 - **An epoch could get two successors.** If the highest prepared header is a handover, someone may hold its certificate
   and be in the next epoch already, for good. We thought of letting a recovery override a handover, but a server sends
-  only what follows the asker's epoch, so such a client would never be shown it. Instead the recovery takes two epochs.
+  only what follows the requester's epoch, so such a client would never be shown it. Instead the recovery takes two epochs.
   The first has members who do not exist, so that a liar who passes on only that one can start nothing. For the same
   reason, a recovery that is run again uses the order that it signed the first time.
 

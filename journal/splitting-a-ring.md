@@ -41,7 +41,7 @@ left by the split would be wrong after a recovery that goes on from a split whic
 
 Chunks belong to a project, so two halves on one server share them, and the collector used to skip such a project
 for good. Now the first ring that holds part of it walks its neighbours' versions too. The danger is a half that the
-depot has not heard of, because it is slow to come back. So every seat pins its range when it opens.
+chunks part has not heard of, because it is slow to come back. So every seat pins its range when it opens.
 
 ## The clients
 

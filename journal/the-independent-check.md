@@ -142,7 +142,7 @@ Every update was answered. The longest stall was 6.5 s, for a partition of 5 s. 
 killing its processes. No machine was destroyed.
 
 The simulator's `kept` check was changed once more, to judge a save by the epoch that ordered it. A second reader found that looser
-for saves that are told of after a handover, and rightly so, and the new `hand_on` check stricter. On their advice it runs before the
+for saves that are told of after a handover, and rightly so, and the new check that is now `finish_backfill` stricter. On their advice it runs before the
 audit. Scripted scenarios get only the looser check.
 
 Since then the exemption in `kept` covers only versions that the project's limits could have dropped by that time, a new check
@@ -209,7 +209,7 @@ Someone who wrote none of it read each change since 34777a2 against what it repl
 
 The same reader attacked the new rules, by reading unless a test is named.
 
-- **The veil held.** A commit's secret is a hash of the key and of that one statement, epoch included, so a path that is shown again
+- **Presigned commit votes stayed secret.** A commit's secret is a hash of the key and of that one statement, epoch included, so a path that is shown again
   after a restart opens nothing new. A pair is never parted by an odd node, only synced commits are unveiled, and a change of key drops
   them all. `no_other_path_gives_away_the_sibling_of_a_commit` tries 81 shapes of tree.
 - **No way was found** to have an honest member accused across views, to wedge the catalog by naming another's next keys, or to
@@ -235,7 +235,7 @@ These changes to tests since 8e28821 were read, and their old forms were not run
 | `watch-no-probation` is caught by a test of the client, not by a trial. | The same planted bug, and the trial is unchanged. Nothing now shows that the trial needs probation. |
 | The simulated disk orders checkpoints by epoch, then height. | As strict. It follows the real store, which has a new test of a recovery that goes back. |
 | The log's crash test also carries chunks, in up to 180 steps, not 120. | Stricter. It closes a gap: chunks had met torn writes only in the simulator. |
-| `a_link_is_shown_a_new_header…`, and the rest | One more case, or new tests. `seats.rs` became a folder and lost no line but imports. No seed, bar or length of a storm or trial changed, and no planted bug was removed. |
+| `a_link_is_shown_a_new_head…`, and the rest | One more case, or new tests. `seats.rs` became a folder and lost no line but imports. No seed, bar or length of a storm or trial changed, and no planted bug was removed. |
 | `a_member_that_keeps_stalling…` pauses for 270 ms, not 140. | **A harder fault, and a longer limit:** 9.4 s, from 8.5. The old pauses were under the 200 ms that now count as a stall. |
 | The planted bug for guaranteed requests is caught by a test of one member, not by a trial. | As for `watch-no-probation`. |
 
@@ -250,7 +250,7 @@ These changes to tests since 8e28821 were read, and their old forms were not run
 in the minute when the load average leapt to 485, but the lab's echo was on time. The cause is not known, and a regression is not ruled out.
 
 **Seed 29458** has no liar. A member entered a view that the others never did, for the second time in 12 s. The others fetch such a stray once,
-and then not for 55 s, lest a liar pose as one (`consensus/src/replica/strays.rs`). So the ring saved, but with no fault to spare. That is read from the trace and the code.
+and then not for 55 s, lest a liar pose as one (now `consensus/src/pacemaker/view_sync.rs`). So the ring saved, but with no fault to spare. That is read from the trace and the code.
 It was mended afterwards (ba618bd), so these runs do not cover that change.
 
 **In the storm** all servers lost power three times, one or two sites five times, and the sites were parted three times. The machine with all of

@@ -50,8 +50,8 @@ beside each save, on the guess that a read is quicker than a save and so free. I
 | a fresh read beside each save | 5.38, 6.72 ms | 7.39, 10.06 ms | 2.0, 3.3 ms |
 | a change takes effect 1.5 s after it is saved (`8967a73`) | 4.87, 4.97 ms | 5.26, 5.35 ms | 0.4, 0.4 ms |
 
-The likely reason is that the fresh read meets the save's own prepared head, and then waits for it to reach the secondary.
-With notice, what was read at one head is right for the next 1.5 s of the ring's time. That also closed a race in which
+The likely reason is that the fresh read meets the save's own prepared header, and then waits for it to reach the secondary.
+With notice, what was read at one header is right for the next 1.5 s of the ring's time. That also closed a race in which
 the reply and a later listing could disagree about a version's id.
 
 ## Retries (superseded)

@@ -9,7 +9,7 @@ quarter of an hour on 32 cores, which is 0.29 s of one core for each.
 
 ## What is real
 
-The ring, tree and depot, the client's core, the attackers, the vote log with its writer and its recovery, the verification
+The consensus, reads and chunks parts, the client's core, the attackers, the vote log with its writer and its recovery, the verification
 of checkpoints, and every signature. Messages are passed as values, so framing and TLS are not covered; nor are
 packs and the index, which have tests of their own on real files. The simulated disk keeps only what the `Disk`
 trait promises: one part's sync does not cover another's chunk, and any unsynced sector of the log may revert.
@@ -35,7 +35,7 @@ last 3 to 24 s. Two seeds in three have four members, and the rest seven.
 - One kind loses just the proposals, or just the commit votes, for some members. Random loss almost never
   leaves a header prepared at one member and nowhere else.
 - A twin that is started from a copy of a disk would find itself rolled back and give up its key. So twins run
-  in step from the founding, with the same dice and the same inputs, and only one is heard until they are split.
+  in step from the founding, with the same random numbers and the same inputs, and only one is heard until they are split.
 
 ## Does it find bugs?
 

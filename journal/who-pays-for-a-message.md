@@ -10,7 +10,7 @@ share a fixed allowance. Memory for frames, the network's threads and places for
 
 Three attacks had worked on real processes.
 
-- A secondary sent members forged `Standing` messages, and added 600 ms to every save. The check of the sender's role came
+- A secondary sent members forged `SyncInfo` messages, and added 600 ms to every save. The check of the sender's role came
   three lines below the arm that handled that message. Such checks were spread over three crates.
 - 48 anonymous connections to each member stopped all large uploads. A frame's header reserved up to 8 MiB of a pool
   that all clients shared.
@@ -19,7 +19,7 @@ Three attacks had worked on real processes.
 ## What the table can know
 
 The role is in the directory, and the questions that we have asked pass by as actions. So both are checked at the door.
-Membership is harder: the ring part may enter an epoch before anything is certified in it. The door therefore refuses only a
+Membership is harder: the consensus part may enter an epoch before anything is certified in it. The door therefore refuses only a
 primary that it *knows* to be outside that epoch, and blames nobody for it. The ring still checks its members before it counts
 a vote, since safety must not rest on a view that lags.
 
@@ -38,8 +38,8 @@ Fair queueing fails in two places, and there we use `RateLimit`. Strangers canno
 allowance. And some work comes after the handler has returned: a place in the signer's batch, or a request that every member
 executes. Those rows of the table carry a price.
 
-A server knows a user by a pass, which only reads and uploads carry. Trusting the author of a `Submit` would let whoever has seen
-a request replay it at that user's cost, and an `Await` names nobody. A pass in both would add 96 bytes to each. Instead, the
+A server knows a user by a delegation, which only reads and uploads carry. Trusting the author of a `Submit` would let whoever has seen
+a request replay it at that user's cost, and an `Await` names nobody. A delegation in both would add 96 bytes to each. Instead, the
 client reads its user's own right once on each connection, with a message that already existed.
 
 ## Memory for frames

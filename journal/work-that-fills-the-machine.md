@@ -67,12 +67,12 @@ cache in memory. "Shared" is three threads for a site's five labs, which we did 
 | none of the other changes | 195, 375, 496 | 20, 127 | 27 | 7.6, 10.2, 7.4 |
 | all, shared | 109, 1,192, 1,395 | 12, 652 | 138 | 7.5, 10.8, 7.1 |
 | the same with one network thread | 103, 263, 388 | 9.4, 92 | 15 | 7.8, 10.0, 7.4 |
-| shared, the tree on its own thread | 105, 516, 646 | 12, 360 | 112 | 7.4, 10.5, 8.0 |
+| shared, the reads part on its own thread | 105, 516, 646 | 12, 360 | 112 | 7.4, 10.5, 8.0 |
 | **all** | 87, 185, 266 | 9.7, 72 | 9 | 8.4, 10.8, 7.3 |
 | shared, every rest doubled, and labs resting 1 ms | 61, 124, 146 | 7.4, 58 | 12 | 7.7, 11.2, 7.8 |
 | none of the other changes | 108, 271, 314 | 13, 96 | 15 | 8.5, 10.4, 7.9 |
 | all, shared | 71, 231, 316 | 8.0, 133 | 35 | 7.7, 11.2, 7.6 |
-| shared, the tree on its own thread | 74, 167, 214 | 9.0, 66 | 19 | 7.6, 10.8, 8.3 |
+| shared, the reads part on its own thread | 74, 167, 214 | 9.0, 66 | 19 | 7.6, 10.8, 8.3 |
 | all, shared, `--data /dev/shm/keel` | 35, 64, 71 | 5.6, 28 | 7 | 8.1, 11.8, 8.0 |
 | all, two threads a site | 54, 154, 218 | 6.6, 92 | 25 | 7.2, 11.4, 7.7 |
 
@@ -90,7 +90,7 @@ The primaries' folders hold nearly 7 GB after such a run. We have not found by w
 | Allocation is slow because mimalloc hands out cold memory | jemalloc: 9.25 cores in all, and 9.10 with huge pages, against 9.20. |
 | A busy network thread should only poll, and ring the lab's alarms itself | 3.71 cores against 3.75 on primaries, and 2.86 against 2.79 on secondaries. |
 | Pushing every 40 ms in place of 20 | Nothing that we could tell from noise, and fresh reads have no time to spare. |
-| Overflow checks slow the tables' additions | 19.4 µs a seal with them, 18.5 without, and the ordinary check varied by more. |
+| Overflow checks slow the tables' additions | 19.4 µs a batch signature with them, 18.5 without, and the ordinary check varied by more. |
 | Secondaries should yield to primaries (`nice 10`) | Their readers turned to the primaries, which then sent 790 MB/s in place of 480. |
 
 ## What is left

@@ -4,7 +4,7 @@
 The certificate's format has a page from which a second verifier reads its types.
 **Status:** holds, with two gaps in recovery that the page names. **Code:** [docs/protocol.md](../docs/protocol.md), `spec/`, `consensus/src/fences.rs`.
 
-**The problem.** The rules were spread over the headers of a dozen files, and no document named the PBFT paper. Nobody could check one against the other.
+**The problem.** The rules were spread over the opening comments of a dozen files, and no document named the PBFT paper. Nobody could check one against the other.
 
 ## The argument found a hole
 
