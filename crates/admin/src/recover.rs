@@ -1,19 +1,20 @@
-//! Bringing back a ring that has no quorum.
+//! Recovery: bringing back a ring that has no quorum.
 //!
 //! 1. Fence the survivors (rules F1 and F2), so that nothing more can be saved in this epoch.
-//! 2. Take the highest prepared header that any of them has kept (rule F3). A saved update has 2f+1 signers, each of
-//!    which kept its header or a later one. So if one honest signer survives, nothing saved is lost.
-//! 3. Wait until the other survivors hold that header too, since the one that showed it may be a liar.
-//! 4. Only now sign that header, with the next members.
+//! 2. Choose the highest held lock that any of them proves (rule F3). A saved update has 2f+1 signers, and each of
+//!    them holds the update's header or a later one. So if one honest signer survives, nothing saved is lost.
+//! 3. Wait until f+1 survivors hold the chosen header, since the one that showed it may be a liar.
+//! 4. Only then sign the order that names that header and the next members.
 //!
-//! A member that has lost its key may still hold the highest header, so it takes part in every step. But it may have
-//! forgotten a vote, so it is not counted as a signer that survives.
+//! A member that has lost its key may still hold the highest header, so it takes part in every step. But it may
+//! have forgotten a vote, so it does not count as a surviving signer.
 //!
-//! Rule F4: an epoch must have one successor, or clients would part ways for good. So a recovery that was signed
-//! before is used again, and one that goes on from a handover skips the epoch that the handover named.
+//! Rule F4: an epoch must have only one successor, or clients would follow different chains for ever. So a recovery
+//! order that was signed before is used again. And a recovery that goes on from a handover skips the epoch that the
+//! handover named.
 //!
-//! Rule F5: if the header is a split, someone may be in both halves already. So the first order only completes that split,
-//! and each half is then recovered as a ring that has certified nothing.
+//! Rule F5: if the chosen header is a split, some client or server may be in both halves already. So the first
+//! order only completes that split, and each half is then recovered as a ring that has certified nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,21 +35,24 @@ use crate::{Authority, Error, Operator, Progress, RingSurvey, Survey, Transport,
 
 const POLL: Duration = Duration::from_millis(200);
 
-/// For the survivors to sync a fence, or to fetch a few blocks.
+/// How long the survivors have for one step, such as syncing a fence or fetching a few blocks.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// What was found for one ring, and what would be done about it.
+/// The plan for recovering one ring.
 #[derive(Clone)]
 pub struct Recovery {
+    /// The survey that the plan is based on.
     pub found: RingSurvey,
     /// The members that still have their keys, and so remember their votes.
     pub survivors: Vec<ServerId>,
-    /// The members that have some of the ring's data, and no key.
+    /// The members that have some of the ring's data, but not their voting key.
     pub keyless: Vec<ServerId>,
     /// The servers that are copying the ring's data to join it, which a handover may have named as members.
     pub joiners: Vec<ServerId>,
-    /// The missing members that keep their seats, because nobody can take them and the ring is not to shrink.
+    /// The missing members that keep their seats, because no other server can take those seats and the ring must
+    /// not shrink.
     pub absentees: Vec<ServerId>,
+    /// The committee that the recovery will name.
     pub next: Committee,
 }
 
@@ -59,16 +63,16 @@ struct Chosen {
     successors: Vec<Committee>,
 }
 
-/// What became of a fenced epoch.
+/// How a fenced epoch ended.
 enum Ended {
     Recovered(Box<Header>, Goal),
-    /// Both halves are still to be recovered.
+    /// The epoch ended in a split, and both halves still have to be recovered.
     Split(Vec<Recovery>),
 }
 
 impl Recovery {
-    /// How many of the signers of any saved update are certain to be among the survivors. Nothing is lost
-    /// if one of those is honest. At 0, the latest saves may have been known only to the lost members.
+    /// How many signers of any saved update are certain to be among the survivors. Nothing is lost if one of those
+    /// is honest. If this is 0, the latest saves may have been known only to the lost members.
     pub fn witnesses(&self) -> usize {
         let committee = self.found.committee();
         // The fence waits for no more than a quorum.
@@ -87,7 +91,8 @@ impl Recovery {
     }
 }
 
-/// In the newest epoch. A member that has lost its log but not its state has only a certificate to show.
+/// The highest header of the newest epoch that any of these servers holds and proves to be prepared. A member that
+/// has lost its log but not its state has no held lock, so its certificate counts too.
 fn highest_kept(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<QuorumCert>>> {
     let seats = among.iter().filter_map(|server| ring.seats.get(server));
     let headers =
@@ -96,8 +101,8 @@ fn highest_kept(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<Qu
 }
 
 impl<L: Transport> Operator<L> {
-    /// Plans for every ring that has stopped saving, or that has no quorum without the servers in `lost`. It
-    /// changes nothing.
+    /// Plans the recovery of every ring that has stopped saving, or that has no quorum without the servers in
+    /// `lost`. This changes nothing.
     pub async fn plan_recovery(
         &self,
         first: &Survey,
@@ -137,8 +142,8 @@ impl<L: Transport> Operator<L> {
         old.servers()
             .filter(|server| !survivors.contains(server) && !keyless.contains(server))
             .for_each(|gone| planner.unseat(ring, gone));
-        // With too few sites left, the ring goes on with a smaller f. But a ring in which a quorum answers may only be
-        // stalled, and if it is not, a smaller ring could not withstand the liars that stopped it.
+        // If too few sites are left, the ring goes on with a smaller f. But never shrink a ring in which a quorum
+        // answers. It may only be stalled, and if liars have stopped it, a smaller ring could not withstand them.
         let is_present = |server: &ServerId| !lost.contains(server) && !silent.contains(server);
         let may_shrink = old.servers().filter(is_present).count() < old.quorum();
         let absentees = if may_shrink { Vec::new() } else { planner.restore(ring) };
@@ -162,8 +167,9 @@ impl<L: Transport> Operator<L> {
         Ok(Recovery { found: found.clone(), survivors, keyless, joiners, absentees, next })
     }
 
-    /// Runs until the rings save again and their new members hold all their content. One ring's failure does
-    /// not hold up the others. Gives the header that each goes on from, twice for a ring that was found to be splitting.
+    /// Runs until the rings save again and their new members have all their content. One ring's failure does not
+    /// hold up the others. Returns the header that each ring goes on from. A ring that turns out to be splitting
+    /// gives one result for each half.
     pub async fn recover(
         &self,
         authority: &dyn Authority,
@@ -229,7 +235,8 @@ impl<L: Transport> Operator<L> {
             Instruction { ring, proven_order, epoch_changes: found.epoch_changes(), prepared: None };
         let is_fenced =
             |now: &RingSurvey, server| now.is(server, Activity::Fenced) && now.committee().epoch == epoch;
-        // 2f+1 survivors include an honest signer of every saved update, so a liar beyond those cannot hold this up.
+        // Any 2f+1 survivors include an honest signer of every saved update. So we need not wait for more, and a
+        // liar among the rest cannot hold this up.
         let suffice = |fenced: &[ServerId]| {
             fenced.len() == holders.len()
                 || fenced.iter().filter(|it| survivors.contains(it)).count() >= committee.quorum()
@@ -240,7 +247,8 @@ impl<L: Transport> Operator<L> {
         let Some(highest) = highest_kept(&fenced, holders) else {
             return Ok(Chosen { last: self.start_of_epoch(found), successors: Vec::new() });
         };
-        // Rule F2. Someone may hold this handover's certificate, so no quorum of the next epoch may be left to vote.
+        // Rule F2. Someone may have this handover's certificate, so fence everyone who could be part of a quorum in
+        // the next epoch.
         if highest.header.handover.is_some() {
             let everyone = [&holders[..], &plan.joiners].concat();
             self.insist(found, &everyone, &instruction, what, is_fenced, |done| done == everyone).await?;
@@ -255,7 +263,7 @@ impl<L: Transport> Operator<L> {
                 && (highest.header.handover.is_none() || are_named(&now.seats[&server].successors))
         };
         let sources = self.directory.server_names(holders.iter().copied().filter(|it| holds(&fenced, *it)));
-        let what = format!("to fetch the highest head from {sources} (name with --lost any that is faulty)");
+        let what = format!("to fetch the highest header from {sources} (name with --lost any that is faulty)");
         let needed = holders.len().min(committee.faults() + 1);
         let held =
             self.insist(found, holders, &instruction, &what, holds, |done| done.len() >= needed).await?;
@@ -263,7 +271,8 @@ impl<L: Transport> Operator<L> {
         Ok(Chosen { last: highest.header.clone(), successors: successors.unwrap_or_default() })
     }
 
-    /// Rule F5. Gives a plan for each half, with the members that were planned for the whole.
+    /// Rule F5: completes the split. Returns a plan for each half, with the members that were planned for the whole
+    /// ring.
     async fn complete_split(&self, plan: &Recovery, proven_order: ProvenOrder) -> Result<Ended, Error> {
         let (Recovery { found, next, .. }, holders) = (plan, plan.holders());
         let child_ring = next.ring.child_ring(&next.range);
@@ -289,6 +298,7 @@ impl<L: Transport> Operator<L> {
         [next.ring, child_ring].into_iter().map(half).collect::<Result<_, _>>().map(Ended::Split)
     }
 
+    /// Sends the signed recovery order, until a quorum of the next committee has entered its epoch.
     async fn begin_epoch(
         &self,
         plan: &Recovery,
@@ -318,7 +328,8 @@ impl<L: Transport> Operator<L> {
         Ok(Ended::Recovered(last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means }))
     }
 
-    /// Repeats an instruction until enough of the servers report what `wanted` looks for.
+    /// Repeats an instruction until the servers whose reports satisfy `wanted` are enough for `suffice`. `what`
+    /// describes the wait in an error.
     async fn insist(
         &self,
         found: &RingSurvey,
@@ -346,6 +357,7 @@ impl<L: Transport> Operator<L> {
         }
     }
 
+    /// The header that the ring's newest epoch builds on.
     fn start_of_epoch(&self, ring: &RingSurvey) -> Header {
         ring.epoch_chain
             .since(Epoch(0))
@@ -363,8 +375,9 @@ impl<L: Transport> Operator<L> {
     }
 }
 
-/// The view of the survivor that is nearest to the home, since a new member must first copy the ring. If a quorum
-/// survives and still saved nothing, the leader that most of the survivors follow is passed over.
+/// The new epoch's first view. Its leader is the survivor that is nearest the home site, since a new member must
+/// first copy the ring. If a quorum survived and still saved nothing, the leader that most of the survivors follow
+/// is skipped.
 fn first_view(found: &RingSurvey, survivors: &[ServerId], next: &Committee) -> View {
     let old = found.committee();
     let followers = |leader: &ServerId| {
@@ -375,11 +388,12 @@ fn first_view(found: &RingSurvey, survivors: &[ServerId], next: &Committee) -> V
     View(first.unwrap_or(0) as u64)
 }
 
-/// The orders that take a ring from its fenced epoch to its next members.
+/// The commands that take a ring from its fenced epoch to its next members.
 ///
-/// If `last` is a handover, someone may hold its certificate, and so be in the next epoch already. That epoch
-/// then goes to members who do not exist, and a second order, which both sides can follow, ends it.
-/// A split is only completed.
+/// If `last` is a handover, someone may have its certificate, and so be in the next epoch already. The first
+/// command then gives that epoch to members that do not exist, and a second command ends it. Everyone can follow
+/// the second, whether or not they saw the handover (rule F4). If `last` is a split, one command completes that
+/// split (rule F5).
 fn commands(plan: &Recovery, Chosen { last, successors }: &Chosen) -> Vec<Command> {
     if let [lower, _] = &successors[..] {
         return vec![Command::Recover { last: Box::new(last.clone()), next: Box::new(lower.clone()) }];
@@ -395,13 +409,13 @@ fn commands(plan: &Recovery, Chosen { last, successors }: &Chosen) -> Vec<Comman
         .collect()
 }
 
-/// A member whose key no one has.
+/// A member whose key nobody has.
 fn nobody(member: Member, nth: u32) -> Member {
     let key = PublicKey(Hash::of("keel/nobody/1", &nth).0);
     Member { server: ServerId(u32::MAX - nth), identity: key, voting: key, ..member }
 }
 
-/// Those of these proven orders that continue the plan's ring from its fenced epoch, in order.
+/// The signed orders that continue the plan's ring from its fenced epoch, in sequence.
 fn epoch_changes_for(plan: &Recovery, signed: &[ProvenOrder]) -> Vec<ProvenOrder> {
     let beginning = |epoch: Epoch| {
         signed.iter().find(|proven_order| {

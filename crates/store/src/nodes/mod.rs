@@ -50,7 +50,8 @@ pub struct Nodes {
     /// another may start to copy it again, before the first part's pack writer has reached the deletion.
     left: Mutex<HashSet<RingId>>,
     deleting: Mutex<()>,
-    /// The epoch chain of each recovered ring's latest copy, which tells whether a recovery has dropped a checkpoint.
+    /// For each ring that has had a recovery, the epoch chain of its latest state transfer. The chain tells whether
+    /// the recovery has dropped the state of a checkpoint.
     copied: Mutex<HashMap<RingId, EpochChain>>,
 }
 
@@ -171,8 +172,8 @@ impl Nodes {
         }
     }
 
-    /// Deletes segments that the state at `header` does not need, unless a copy knows that a recovery has dropped that state.
-    /// The copy may count on any node in them, and its checkpoint will reinstate them.
+    /// Deletes segments that the state at `header` does not need. Does nothing if a state transfer has shown that a
+    /// recovery dropped that state: the transfer may rely on any node in them, and its checkpoint will reinstate them.
     fn delete_segments(
         &self,
         ring: RingId,
@@ -187,7 +188,8 @@ impl Nodes {
         for number in numbers {
             deleted.extend(self.archive(ring).delete(number)?);
         }
-        // ⚠ A reader of an older state may have cached them again, and a copy takes any node that it can read for stored.
+        // ⚠ Evict the deleted nodes. A reader of an older state may have cached them again, and a state transfer
+        // assumes that any node it can read is stored.
         if !deleted.is_empty() {
             deleted.sort_unstable();
             self.evict(ring, |node| deleted.binary_search(&Tag::of(&node.hash())).is_ok());
