@@ -4,7 +4,7 @@ use keel_client::{Certified, divide_quota};
 use keel_proof::catalog::Project;
 use keel_proof::{Command, KeyRange, Ledger, Op, SetCap};
 
-use crate::takeover::ORDER_LIFETIME;
+use crate::operator::ORDER_LIFETIME;
 use crate::{Authority, Error, Operator, Remote};
 
 impl Operator<Remote> {

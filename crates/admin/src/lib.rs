@@ -11,6 +11,7 @@ pub mod words;
 
 pub mod balance;
 mod cap;
+mod error;
 mod evidence_file;
 mod liveness;
 mod moves;
@@ -24,8 +25,7 @@ mod survey;
 mod takeover;
 mod transport;
 
-use keel_proof::RingId;
-
+pub use error::Error;
 pub use evidence_file::EvidenceFile;
 pub use liveness::{STOPPED_AFTER, Stoppage, Watched};
 pub use moves::{Progress, Stage};
@@ -37,37 +37,3 @@ pub use remote::Remote;
 pub use split::{Halves, Limits};
 pub use survey::{RingSurvey, Seat, Survey};
 pub use transport::{Heard, Question, Transport};
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error("could not sign the order: {0}")]
-    Signing(String),
-    #[error("{server} refused the order: {why}")]
-    Refused { server: String, why: String },
-    #[error("the catalog did not take it: {0}")]
-    Catalog(#[from] keel_client::Error),
-    #[error(
-        "ring {ring} has no server to take the seat of {leaver}; add a primary at a site where the ring has no other member"
-    )]
-    NoJoiner { ring: RingId, leaver: String },
-    #[error(
-        "ring {0} has no quorum, so it cannot hand over; bring its members back, or run `keel admin recover`"
-    )]
-    NoQuorum(RingId),
-    #[error(
-        "ring {ring}: no answer from {silent}; bring them back, or name them with --lost if they are gone for good"
-    )]
-    Unaccounted { ring: RingId, silent: String },
-    #[error("ring {0}: no member that has any of its data is left, so there is nothing to recover from")]
-    NoSurvivor(RingId),
-    #[error("ring {0}: a ring needs primaries at four sites, and fewer answer")]
-    TooFewSites(RingId),
-    #[error("ring {0}: another job has changed its members meanwhile; run this command again")]
-    Overtaken(RingId),
-    #[error("ring {ring}: {server} has its seat, but no member gives it the content of {versions} versions")]
-    Lacking { ring: RingId, server: String, versions: u64 },
-    #[error("ring {ring} cannot be split: {why}")]
-    Unsplittable { ring: RingId, why: &'static str },
-    #[error("ring {ring}: gave up waiting for {what}; it is safe to run this command again")]
-    Stuck { ring: RingId, what: String },
-}

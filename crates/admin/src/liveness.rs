@@ -38,7 +38,7 @@ pub enum Stoppage {
     NoOutcome,
 }
 
-impl<L: Transport> Operator<L> {
+impl<T: Transport> Operator<T> {
     /// Finds which of these rings have stopped saving since `first`, within about [`STOPPED_AFTER`]. Members in `lost`
     /// count as absent even if they answer.
     pub async fn watch(&self, first: &Survey, rings: &[RingId], lost: &[ServerId]) -> Watched {

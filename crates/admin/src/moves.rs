@@ -113,7 +113,7 @@ impl Survey {
     }
 }
 
-impl<L: Transport> Operator<L> {
+impl<T: Transport> Operator<T> {
     /// Runs until every move is done, or the joiners stall. It calls `progress` with all the joiners after each
     /// survey.
     pub async fn carry_out(
@@ -135,13 +135,13 @@ impl<L: Transport> Operator<L> {
         };
         for step in 0..=moves.iter().map(|planned| planned.step).max().unwrap_or(0) {
             let due = moves.iter().zip(&proven_orders).filter(|(planned, _)| planned.step == step);
-            self.see_through(&Vec::from_iter(due.map(goal)), &mut progress).await?;
+            self.drive_to_goals(&Vec::from_iter(due.map(goal)), &mut progress).await?;
         }
         Ok(())
     }
 
     /// Drives these rings to their goals.
-    pub(crate) async fn see_through(
+    pub(crate) async fn drive_to_goals(
         &self,
         goals: &[Goal],
         mut show: impl FnMut(&[Progress]),
@@ -165,8 +165,8 @@ impl<L: Transport> Operator<L> {
                     Progress { ring, server, stage, bytes }
                 });
                 let progress: Vec<_> = progress.collect();
-                let urged = self.urge(goal, surveyed, &progress).await;
-                if !self.bear_with_refusal(urged, refused_since.entry(ring).or_default())? {
+                let urged = self.hand_out_order(goal, surveyed, &progress).await;
+                if !self.tolerate_refusal(urged, refused_since.entry(ring).or_default())? {
                     unreached = Some(ring);
                 }
                 all.extend(progress);
@@ -182,7 +182,7 @@ impl<L: Transport> Operator<L> {
                     self.announce(ring).await?;
                 }
             }
-            if reached && self.are_whole(&all, &mut lacking_since)? {
+            if reached && self.all_have_content(&all, &mut lacking_since)? {
                 return Ok(());
             }
             if all.iter().filter(|progress| milestones.insert(progress.milestone())).count() > 0 {
@@ -211,7 +211,12 @@ impl<L: Transport> Operator<L> {
 
     /// Hands the proven order to the joiners, if they still need it. Returns whether the ring has certified a
     /// header with its new members.
-    async fn urge(&self, goal: &Goal, ring: &RingSurvey, progress: &[Progress]) -> Result<bool, Error> {
+    async fn hand_out_order(
+        &self,
+        goal: &Goal,
+        ring: &RingSurvey,
+        progress: &[Progress],
+    ) -> Result<bool, Error> {
         if goal.is_superseded(ring) || ring.committee().servers().eq(goal.members.iter().copied()) {
             return Ok(ring.has_certified());
         }
@@ -237,14 +242,14 @@ impl<L: Transport> Operator<L> {
     }
 
     /// Ignores a refusal until the refusals have gone on for [`REFUSAL_PATIENCE`].
-    fn bear_with_refusal(&self, urged: Result<bool, Error>, since: &mut Option<Time>) -> Result<bool, Error> {
+    fn tolerate_refusal(&self, urged: Result<bool, Error>, since: &mut Option<Time>) -> Result<bool, Error> {
         let (now, is_refused) = (self.transport.now(), matches!(urged, Err(Error::Refused { .. })));
         *since = since.or(Some(now)).filter(|_| is_refused);
         if since.is_some_and(|since| now.since(since) < REFUSAL_PATIENCE) { Ok(false) } else { urged }
     }
 
     /// Whether every joiner votes and has all content. It is an error if one has lacked content for too long.
-    fn are_whole(&self, all: &[Progress], lacking_since: &mut Option<Time>) -> Result<bool, Error> {
+    fn all_have_content(&self, all: &[Progress], lacking_since: &mut Option<Time>) -> Result<bool, Error> {
         for &Progress { ring, server, stage, .. } in all {
             if let Stage::Lacking(versions) = stage
                 && self.transport.now().since(*lacking_since.get_or_insert(self.transport.now()))

@@ -13,6 +13,9 @@ use crate::{Error, Heard, Question, RingSurvey, Transport};
 /// How long to wait for a new epoch's first certificate. An idle ring certifies a header about once a second.
 const EPOCH_BEGINS: Duration = Duration::from_secs(5);
 
+/// How long an order is valid, which leaves time for administrators on other machines to sign it.
+pub(crate) const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
 /// A source of the administrators' signatures.
 pub trait Authority: Sync {
     /// Signs these orders. This may wait for people, so a job asks for as many orders at once as it can.
@@ -32,14 +35,14 @@ impl Authority for Vec<SecretKey> {
 }
 
 /// Runs the administrators' jobs. Each job's module adds its methods to this type.
-pub struct Operator<L> {
+pub struct Operator<T> {
     pub(crate) directory: Arc<Directory>,
     pub(crate) verifier: Verifier,
-    pub(crate) transport: L,
+    pub(crate) transport: T,
 }
 
-impl<L: Transport> Operator<L> {
-    pub fn new(directory: Arc<Directory>, transport: L) -> Self {
+impl<T: Transport> Operator<T> {
+    pub fn new(directory: Arc<Directory>, transport: T) -> Self {
         Self { directory, verifier: Verifier::default(), transport }
     }
 

@@ -43,7 +43,7 @@ pub(crate) struct Planner<'a> {
     rings: BTreeMap<RingId, Vec<NextMember>>,
 }
 
-impl<L: Transport> Operator<L> {
+impl<T: Transport> Operator<T> {
     /// Plans to move every seat of these servers, which may be running or gone. A seat stays at its site if it can.
     /// A server that has been drained is the last choice, since it may be about to be removed.
     pub fn plan_replacement(&self, survey: &Survey, leavers: &[ServerId]) -> Result<Vec<Move>, Error> {

@@ -86,21 +86,21 @@ impl Recovery {
 
     /// The highest header found so far. Fencing may find a higher one.
     pub fn highest(&self) -> Option<Header> {
-        let kept = highest_kept(&self.found, &self.holders()).map(|kept| kept.header.clone());
+        let kept = highest_held(&self.found, &self.holders()).map(|kept| kept.header.clone());
         kept.or_else(|| self.found.certificate().map(|it| it.header.clone()))
     }
 }
 
 /// The highest header of the newest epoch that any of these servers holds and proves to be prepared. A member that
 /// has lost its log but not its state has no held lock, so its certificate counts too.
-fn highest_kept(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<QuorumCert>>> {
+fn highest_held(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<QuorumCert>>> {
     let seats = among.iter().filter_map(|server| ring.seats.get(server));
     let headers =
         seats.flat_map(|seat| [seat.kept.clone(), seat.certificate.as_ref().map(|it| it.as_quorum())]);
     headers.flatten().filter(|it| it.header.epoch == ring.committee().epoch).max_by_key(|it| it.position())
 }
 
-impl<L: Transport> Operator<L> {
+impl<T: Transport> Operator<T> {
     /// Plans the recovery of every ring that has stopped saving, or that has no quorum without the servers in
     /// `lost`. This changes nothing.
     pub async fn plan_recovery(
@@ -190,7 +190,7 @@ impl<L: Transport> Operator<L> {
             }
         }
         if !goals.is_empty() {
-            self.see_through(&goals, progress).await?;
+            self.drive_to_goals(&goals, progress).await?;
         }
         Ok(results)
     }
@@ -237,21 +237,22 @@ impl<L: Transport> Operator<L> {
             |now: &RingSurvey, server| now.is(server, Activity::Fenced) && now.committee().epoch == epoch;
         // Any 2f+1 survivors include an honest signer of every saved update. So we need not wait for more, and a
         // liar among the rest cannot hold this up.
-        let suffice = |fenced: &[ServerId]| {
+        let is_enough = |fenced: &[ServerId]| {
             fenced.len() == holders.len()
                 || fenced.iter().filter(|it| survivors.contains(it)).count() >= committee.quorum()
         };
         let what = "to be fenced (name with --lost any that is faulty)";
-        let fenced = self.insist(found, holders, &instruction, what, is_fenced, suffice).await?;
+        let fenced = self.repeat_until(found, holders, &instruction, what, is_fenced, is_enough).await?;
 
-        let Some(highest) = highest_kept(&fenced, holders) else {
+        let Some(highest) = highest_held(&fenced, holders) else {
             return Ok(Chosen { last: self.start_of_epoch(found), successors: Vec::new() });
         };
         // Rule F2. Someone may have this handover's certificate, so fence everyone who could be part of a quorum in
         // the next epoch.
         if highest.header.handover.is_some() {
             let everyone = [&holders[..], &plan.joiners].concat();
-            self.insist(found, &everyone, &instruction, what, is_fenced, |done| done == everyone).await?;
+            self.repeat_until(found, &everyone, &instruction, what, is_fenced, |done| done == everyone)
+                .await?;
         }
         instruction.prepared = Some(Arc::clone(&highest));
         let are_named = |successors: &[Committee]| {
@@ -259,14 +260,16 @@ impl<L: Transport> Operator<L> {
                 == (!successors.is_empty()).then(|| Header::digest_of_successors(successors))
         };
         let holds = |now: &RingSurvey, server| {
-            highest_kept(now, &[server]).is_some_and(|kept| kept.position() >= highest.position())
+            highest_held(now, &[server]).is_some_and(|kept| kept.position() >= highest.position())
                 && (highest.header.handover.is_none() || are_named(&now.seats[&server].successors))
         };
         let sources = self.directory.server_names(holders.iter().copied().filter(|it| holds(&fenced, *it)));
-        let what = format!("to fetch the highest header from {sources} (name with --lost any that is faulty)");
+        let what =
+            format!("to fetch the highest header from {sources} (name with --lost any that is faulty)");
         let needed = holders.len().min(committee.faults() + 1);
-        let held =
-            self.insist(found, holders, &instruction, &what, holds, |done| done.len() >= needed).await?;
+        let held = self
+            .repeat_until(found, holders, &instruction, &what, holds, |done| done.len() >= needed)
+            .await?;
         let successors = held.seats.into_values().map(|seat| seat.successors).find(|it| are_named(it));
         Ok(Chosen { last: highest.header.clone(), successors: successors.unwrap_or_default() })
     }
@@ -285,7 +288,7 @@ impl<L: Transport> Operator<L> {
         let follows =
             |now: &RingSurvey, server| now.seats.get(&server).is_some_and(|seat| seat.epoch >= next.epoch);
         let what = "to complete a split (name with --lost any that is faulty)";
-        self.insist(found, &holders, &instruction, what, follows, |done| done == holders).await?;
+        self.repeat_until(found, &holders, &instruction, what, follows, |done| done == holders).await?;
         let mut survey = self.survey().await;
         let half = |ring| {
             let found = survey.rings.remove(&ring).filter(|it| it.committee().epoch == next.epoch);
@@ -320,31 +323,31 @@ impl<L: Transport> Operator<L> {
         let follows = |now: &RingSurvey, server| {
             members.contains(&server) && now.seats.get(&server).is_some_and(|seat| seat.epoch >= next.epoch)
         };
-        let suffice = |entered: &[ServerId]| entered.len() >= next.quorum();
-        self.insist(found, &told, &instruction, "to enter the new epoch", follows, suffice).await?;
+        let is_enough = |entered: &[ServerId]| entered.len() >= next.quorum();
+        self.repeat_until(found, &told, &instruction, "to enter the new epoch", follows, is_enough).await?;
         let joiners =
             next.servers().filter(|it| !survivors.contains(it) && !absentees.contains(it)).collect();
         let means = Means::Recovery(next.epoch);
         Ok(Ended::Recovered(last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means }))
     }
 
-    /// Repeats an instruction until the servers whose reports satisfy `wanted` are enough for `suffice`. `what`
+    /// Repeats an instruction until the servers whose reports satisfy `wanted` are enough for `is_enough`. `what`
     /// describes the wait in an error.
-    async fn insist(
+    async fn repeat_until(
         &self,
         found: &RingSurvey,
         servers: &[ServerId],
         instruction: &Instruction,
         what: &str,
         wanted: impl Fn(&RingSurvey, ServerId) -> bool,
-        suffice: impl Fn(&[ServerId]) -> bool,
+        is_enough: impl Fn(&[ServerId]) -> bool,
     ) -> Result<RingSurvey, Error> {
         let (started, mut reports) = (self.transport.now(), BTreeMap::new());
         loop {
             reports.extend(self.instruct(servers, instruction).await?);
-            let now = self.weigh(found.epoch_chain.clone(), &reports);
+            let now = self.combine_reports(found.epoch_chain.clone(), &reports);
             let (done, lagging): (Vec<_>, Vec<_>) = servers.iter().partition(|server| wanted(&now, **server));
-            if suffice(&done) {
+            if is_enough(&done) {
                 return Ok(now);
             }
             if self.transport.now().since(started) > PATIENCE {

@@ -28,7 +28,7 @@ struct Calls {
     last: u64,
     open: BTreeMap<(ServerId, Tag), oneshot::Sender<Reply>>,
     /// Why each server's link last went down. An entry is removed when the link is up again.
-    troubles: BTreeMap<ServerId, LinkError>,
+    link_errors: BTreeMap<ServerId, LinkError>,
 }
 
 impl Operator<Remote> {
@@ -51,7 +51,7 @@ impl Operator<Remote> {
 
     /// Why a server could not be reached, if that is known.
     pub fn trouble_with(&self, server: ServerId) -> Option<LinkError> {
-        self.transport.calls.lock().expect("no holder panics").troubles.get(&server).cloned()
+        self.transport.calls.lock().expect("no holder panics").link_errors.get(&server).cloned()
     }
 }
 
@@ -82,10 +82,10 @@ impl Remote {
                     _ = calls.open.remove(&(to, tag)).map(|call| call.send(reply).is_ok());
                 }
                 LinkEvent::Message(_) | LinkEvent::Down(LinkError::Idle) => {}
-                LinkEvent::Up => _ = calls.troubles.remove(&to),
+                LinkEvent::Up => _ = calls.link_errors.remove(&to),
                 LinkEvent::Down(why) => {
                     calls.open.retain(|(server, _), _| *server != to);
-                    calls.troubles.insert(to, why);
+                    calls.link_errors.insert(to, why);
                 }
             }
         };

@@ -5,14 +5,13 @@ use std::time::Duration;
 use keel_proof::{Command, Key, ProvenOrder, RingId, Split};
 use keel_wire::admin::Instruction;
 
+use crate::operator::ORDER_LIFETIME;
 use crate::{Authority, Error, Operator, RingSurvey, Survey, Transport};
 
 const POLL: Duration = Duration::from_millis(500);
 /// How long to wait for a split. It takes one block, but is refused while a ring is still dropping the other half
 /// of its last split.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// How long an order is valid, which leaves time for administrators on other machines to sign it.
-const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// How long a ring is watched to measure its rate of updates.
 const WATCH: Duration = Duration::from_secs(5);
 
@@ -31,7 +30,7 @@ pub struct Halves {
     pub at: Key,
 }
 
-impl<L: Transport> Operator<L> {
+impl<T: Transport> Operator<T> {
     /// Plans a split at this key. Without a key, the ring splits at the middle of its files.
     pub fn plan_split(&self, survey: &Survey, ring: RingId, at: Option<Key>) -> Result<Split, Error> {
         let refuse = |why| Err(Error::Unsplittable { ring, why });
@@ -82,13 +81,13 @@ impl<L: Transport> Operator<L> {
         let proven_orders = self.proven_orders(authority, splits.iter().cloned().map(Command::Split))?;
         let mut results = Vec::new();
         for (split, proven_order) in splits.iter().zip(proven_orders) {
-            results.push(self.see_split_through(split, proven_order).await);
+            results.push(self.drive_split(split, proven_order).await);
         }
         Ok(results)
     }
 
     /// Sends the order until both halves have certified a header, and then announces them to the catalog.
-    async fn see_split_through(&self, split: &Split, proven_order: ProvenOrder) -> Result<Halves, Error> {
+    async fn drive_split(&self, split: &Split, proven_order: ProvenOrder) -> Result<Halves, Error> {
         let (lower, upper, began) = (split.ring, split.ring.child_ring(&split.range), self.transport.now());
         while self.transport.now().since(began) < PATIENCE {
             let survey = self.survey().await;

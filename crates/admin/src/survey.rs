@@ -51,7 +51,7 @@ pub struct Seat {
     pub full_link_mbit_s: Option<u32>,
 }
 
-impl<L: Transport> Operator<L> {
+impl<T: Transport> Operator<T> {
     pub async fn survey(&self) -> Survey {
         let primaries: Vec<_> = self.directory.primaries().map(|server| server.id).collect();
         let heard = self.ask_each(&primaries, &Question::Seats).await.into_iter();
@@ -70,10 +70,10 @@ impl<L: Transport> Operator<L> {
         // Child rings are normally found through their parents' epoch chains. An announced child ring is traced
         // from its own members' reports only if that fails.
         let founded = self.directory.rings.keys().filter_map(|id| self.directory.epoch_chain(*id));
-        let mut unweighed = Vec::from_iter(founded);
-        while let Some(known) = unweighed.pop().or_else(|| self.trace_another(&rings, &reports)) {
-            let ring = self.weigh(known, &reports);
-            unweighed.extend(ring.epoch_chain.child_rings(Epoch(0)));
+        let mut pending = Vec::from_iter(founded);
+        while let Some(known) = pending.pop().or_else(|| self.trace_another(&rings, &reports)) {
+            let ring = self.combine_reports(known, &reports);
+            pending.extend(ring.epoch_chain.child_rings(Epoch(0)));
             rings.insert(ring.epoch_chain.ring(), ring);
         }
         let doubts = reports.into_iter().map(|(server, report)| (server, report.doubts)).collect();
@@ -116,7 +116,11 @@ impl<L: Transport> Operator<L> {
     }
 
     /// Combines the reports on one ring. Anything that does not verify is ignored.
-    pub(crate) fn weigh(&self, known: EpochChain, reports: &BTreeMap<ServerId, Report>) -> RingSurvey {
+    pub(crate) fn combine_reports(
+        &self,
+        known: EpochChain,
+        reports: &BTreeMap<ServerId, Report>,
+    ) -> RingSurvey {
         let (ring, verifier) = (known.committee().ring, &self.verifier);
         let said = || {
             reports.iter().filter_map(|(server, report)| {
@@ -130,10 +134,11 @@ impl<L: Transport> Operator<L> {
         });
         // Stolen keys could make a longer chain, but not one that agrees with the catalog's announcement.
         let announced = self.directory.announcements.get(&ring).map(|it| &it.committee);
-        let borne_out = |epoch_chain: &EpochChain| {
+        let agrees_with_catalog = |epoch_chain: &EpochChain| {
             announced.is_some_and(|it| epoch_chain.committee_at(it.epoch).is_some_and(|at| **at == *it))
         };
-        let best = shown.max_by_key(|epoch_chain| (borne_out(epoch_chain), epoch_chain.committee().epoch));
+        let best =
+            shown.max_by_key(|epoch_chain| (agrees_with_catalog(epoch_chain), epoch_chain.committee().epoch));
         let epoch_chain = best.unwrap_or_else(|| known.clone());
         let evidence = said()
             .flat_map(|(_, seat)| &seat.evidence)

@@ -1,15 +1,11 @@
 //! Giving a project an owner.
 
-use std::time::Duration;
-
 use keel_client::Recency;
 use keel_proof::catalog::{Project, project_key};
 use keel_proof::{Command, KeyRange, Op, PublicKey, SetOwner};
 
+use crate::operator::ORDER_LIFETIME;
 use crate::{Authority, Error, Operator, Remote};
-
-/// How long an order is valid, which leaves time for administrators on other machines to sign it.
-pub(crate) const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 impl Operator<Remote> {
     /// Makes `owner` an owner in every ring of the project. If this is interrupted, calling it again finishes the
