@@ -21,12 +21,12 @@ from botocore.exceptions import ClientError
 
 MIB = 1024 * 1024
 
-# Tells its environment, and stays until its input closes.
+# A command that prints its environment, and runs until its input closes.
 TELL = "import json, os, sys; print(json.dumps(dict(os.environ)), flush=True); sys.stdin.read()"
 
 
 def clean_environment():
-    """Nothing of the developer's own may reach a tool."""
+    """The environment for a tool. None of the developer's own settings or credentials may reach it."""
     theirs = ("AWS_", "RCLONE_", "KEEL_")
     kept = {name: value for name, value in os.environ.items() if not name.startswith(theirs)}
     nowhere = dict.fromkeys(["AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "RCLONE_CONFIG"], os.devnull)
@@ -43,7 +43,7 @@ class Cluster:
         self.environment = json.loads(self.process.stdout.readline())
 
     def stop(self):
-        """Returns what it said, if that was piped."""
+        """Returns the cluster's output, if that was piped."""
         return self.process.communicate(timeout=120)[1]
 
 
@@ -73,7 +73,7 @@ class User:
         return done.stdout
 
     def bytes_received(self):
-        """On the open TCP connections of a gateway that `gateway` started."""
+        """Counted on the open TCP connections of a gateway that `gateway` started."""
         sockets = self.run("ss", "-tinpOH").decode().splitlines()
         own = [line for line in sockets if f"pid={self.environment['GATEWAY_PID']}," in line]
         return sum(int(count) for line in own for count in re.findall(r"bytes_received:(\d+)", line))
@@ -92,7 +92,7 @@ class User:
 
 @contextlib.contextmanager
 def gateway(user, *arguments, users=1, **variables):
-    """Another gateway with this user's profile. Gives a `User` for each profile that it serves."""
+    """Another gateway with this user's profile. Yields a `User` for each profile that it serves."""
     command = ["keel", "s3", "--json", "--listen", "127.0.0.1:0", *map(str, arguments)]
     with subprocess.Popen(command, env=user.environment, stdout=subprocess.PIPE) as process:
         try:

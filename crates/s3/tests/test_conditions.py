@@ -73,7 +73,7 @@ def test_a_first_attempt_that_its_retry_overtook_applies_no_second_time(user, bu
         return user.request("PUT", f"/{bucket.name}/lock", headers, b"mine")[0]
 
     with gateway(user) as (other,):
-        # Each time the condition holds again by when the first attempt arrives.
+        # In each case, the condition holds again by the time that the first attempt arrives.
         assert put(other, {"If-None-Match": "*"}, "take", 2) == 200
         assert user.request("DELETE", f"/{bucket.name}/lock")[0] == 204
         assert put(user, {"If-None-Match": "*"}, "take", 1) == 200

@@ -71,7 +71,7 @@ def test_a_counter_is_exact_while_leaders_die():
     faults = 'fault=[{at_s=1,until_s=3,do="kill",target={role="leader"}},{at_s=4,until_s=6,do="pause",target={role="leader"}}]'
     lab = Cluster("keel-lab", "up", "--site", "boston", "--set", faults)
     try:
-        # So impatient that boto3 itself gives up on replies, and sends its writes again.
+        # The timeout is so short that boto3 itself gives up on replies, and sends its writes again.
         bucket = Bucket(User(lab.environment).boto(read_timeout=0.6, retries={"max_attempts": 12}), "demo")
         assert count(bucket, to=24, writers=3) == 24
         assert len(versions(User(lab.environment), "n")) == 25

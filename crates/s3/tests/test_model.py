@@ -17,7 +17,7 @@ import pytest
 
 from harness import Bucket, Cluster, User
 from model import faults
-from model.clients import BUCKETS, Client, Hearsay
+from model.clients import BUCKETS, Client, RecentAnswers
 from model.sdk import Sdk
 from model.steps import violations
 
@@ -33,7 +33,7 @@ def untried(calls):
 
 def run(user, gateways, seed):
     """Goes on until the time is up, the rings have been split and moved, and every operation has succeeded."""
-    sdk, hearsay, stop = Sdk(user, gateways), Hearsay(), threading.Event()
+    sdk, hearsay, stop = Sdk(user, gateways), RecentAnswers(), threading.Event()
     clients = [Client(f"c{at}", random.Random(f"{seed}/{at}"), sdk, hearsay) for at in range(CLIENTS + BRIEF_CLIENTS)]
     for name in BUCKETS:
         Bucket(user.boto(), name).create_bucket()

@@ -1,4 +1,4 @@
-"""The model's checker passes a true record, and fails it once any one answer is doctored."""
+"""The model's checker passes a true record, and fails it once any one answer is altered."""
 
 import pytest
 
@@ -47,7 +47,7 @@ def complete(reply=None, **more):
 
 
 def true_calls():
-    """They run one after another, in this order."""
+    """The calls run one after another, in this order."""
     return {
         "create": call("create_bucket", {}),
         "first": put("one", "null"),

@@ -26,7 +26,7 @@ def attempt(user, number, method, path, body=None, **headers):
 
 
 def at_once(*calls):
-    """What each returned, or its error's code."""
+    """What each call returned, or its error's code."""
     start = threading.Barrier(len(calls))
 
     def run(call):

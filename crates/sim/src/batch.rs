@@ -34,7 +34,9 @@ pub fn batch(
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
             let report = storm(seed, faults, Detail::Nothing);
-            report.verdict.as_ref().inspect_err(|violation| failed(seed, violation)).ok();
+            if let Err(violation) = &report.verdict {
+                failed(seed, violation);
+            }
             summary.lock().add(seed, report);
         }
     };
@@ -46,7 +48,9 @@ pub fn batch(
 
 impl Summary {
     fn add(&mut self, seed: u64, report: Report) {
-        self.failures.extend(report.verdict.err().map(|violation| (seed, violation)));
+        if let Err(violation) = report.verdict {
+            self.failures.insert(seed, violation);
+        }
         report.rare.into_keys().for_each(|what| *self.rare.entry(what).or_default() += 1);
         self.updates += report.updates;
         self.recoveries.push((report.recovery, seed));

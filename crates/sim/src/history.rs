@@ -121,7 +121,9 @@ impl History {
     ) -> CallId {
         let began = self.moment(at);
         let id = CallId(self.calls.len());
-        self.configurations.extend(matches!(ask, Ask::Administer(_, Op::Configure(_))).then_some(id));
+        if matches!(ask, Ask::Administer(_, Op::Configure(_))) {
+            self.configurations.push(id);
+        }
         self.calls.push(Call { user, ask, signed, began, ended: None });
         id
     }

@@ -16,15 +16,15 @@ from selenium.webdriver.common.by import By
 # Selenium must reach the driver directly.
 os.environ["no_proxy"] = "localhost,127.0.0.1"
 
-# Only so that a test which hangs ends.
+# The limit exists only so that a test which hangs ends.
 PATIENCE_S = 120
 
-# Tells its environment, and stays until its input closes.
+# A command that prints its environment, and runs until its input closes.
 TELL = "import json, os, sys; print(json.dumps(dict(os.environ)), flush=True); sys.stdin.read()"
 
 
 def eventually(what, find):
-    """Gives the first true result. A page may be replaced while it is being read, so a browser's error is a "not yet"."""
+    """Returns the first true result. A page may be replaced while it is being read, so a browser's error is a "not yet"."""
     deadline, error = time.monotonic() + PATIENCE_S, None
     while time.monotonic() < deadline:
         try:
@@ -56,7 +56,7 @@ class Cluster:
         self.process.communicate(timeout=PATIENCE_S)
 
     def keel(self, *words, stdin=b"", **environment):
-        """Gives what the command printed."""
+        """Returns what the command printed."""
         done = subprocess.run(["keel", *words], input=stdin, capture_output=True, env=self.environment | environment)
         assert done.returncode == 0, done.stderr.decode()
         return done.stdout
@@ -65,13 +65,13 @@ class Cluster:
         self.keel("cp", "-", f"keel://{address}", stdin=content)
 
     def enrol(self, name, folder):
-        """Gives the new user's profile."""
+        """Returns the new user's profile."""
         self.keel("admin", "invite", name, "--out", folder / "invite", "--yes")
         self.keel("login", folder / "invite", KEEL_HOME=str(folder / "profile"))
         return folder / "profile"
 
     def web(self, *options, users=1):
-        """Starts `keel web`, and gives the address that signs in each of its users."""
+        """Starts `keel web`, and returns the address that signs in each of its users."""
         command = ["keel", "web", "--json", "--listen", "127.0.0.1:0", *options]
         self.sites.append(subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE))
         return [json.loads(self.sites[-1].stdout.readline())["url"] for _ in range(users)]
@@ -82,7 +82,7 @@ class Browser(webdriver.Chrome):
         options = webdriver.ChromeOptions()
         options.add_argument("--headless")
         options.add_argument("--window-size=1280,900")
-        # It may reach nothing but this machine.
+        # The browser may reach nothing but this machine.
         options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost")
         for flag in ["gpu", "quic", "background-networking", "component-update", "sync", "dev-shm-usage"]:
             options.add_argument(f"--disable-{flag}")
@@ -132,7 +132,7 @@ class Browser(webdriver.Chrome):
         raise AssertionError(f"the Tab key does not reach {words!r}")
 
     def download(self, click):
-        """Gives the file that this click saves."""
+        """Returns the file that this click saves."""
         before = set(self.downloads.iterdir())
         click()
         is_whole = lambda file: file.suffix != ".crdownload" and not file.name.startswith(".")

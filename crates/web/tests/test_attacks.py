@@ -91,7 +91,7 @@ def test_a_stored_page_or_drawing_runs_no_script(cluster, browser, project):
             eventually("the drawing", lambda: browser.find(".preview img").get_property("naturalWidth") == 9)
         else:
             browser.shows(MARKUP, ".preview")
-        # Opened as a page, it is saved and not shown.
+        # If the file is opened as a page, the browser saves it and does not show it.
         address = browser.find("#download").get_attribute("href")
         assert browser.download(lambda: browser.get(address)).read_text() == content
         assert_nothing_ran(browser)
@@ -108,7 +108,7 @@ def test_markup_that_got_into_a_page_would_not_run(browser, project):
 def test_another_site_can_neither_read_nor_change_nor_frame(cluster, browser, project):
     cluster.save(f"{project}/secret.svg", b'<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"/>')
     folder = browser.current_url
-    # It is even told the user's prefix, which it has no way to learn.
+    # The hostile page is even told the user's prefix, which it has no way to learn.
     pages, file = folder.split("?")[0], "path=secret.svg&latest=1"
     attempts = """const [pages, file, done] = arguments;
         const worked = (attempt) => attempt.then(() => true, () => false);

@@ -146,7 +146,9 @@ impl SlowLeader {
         if !matches!(message, Message::Consensus(ToConsensus::Submit { .. })) {
             let again = seen.forwarded_by.contains(&from);
             self.rings.entry(ring).and_modify(|throttle| throttle.warned |= again && !self.rash);
-            seen.forwarded_by.extend((!again).then_some(from));
+            if !again {
+                seen.forwarded_by.push(from);
+            }
             ctx.own.for_machine.extend(seen.withheld.take());
         } else if seen.forwarded_by.is_empty() {
             seen.withheld = Some((from, message));

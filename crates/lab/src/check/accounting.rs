@@ -114,7 +114,11 @@ fn check_enough_updates<'a>(
     let (mut saves, mut deletes, mut either) = (0_i64, 0_i64, 0_i64);
     for unattributed in unattributed_versions {
         while let Some(update) = open.next_if(|update| update.start_us <= unattributed.begun_by_us) {
-            *if Contents::of_operation(update) == Contents::Delete { &mut deletes } else { &mut saves } += 1;
+            if Contents::of_operation(update) == Contents::Delete {
+                deletes += 1;
+            } else {
+                saves += 1;
+            }
         }
         match unattributed.contents {
             Contents::Anything => either += 1,

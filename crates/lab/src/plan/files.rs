@@ -126,7 +126,9 @@ impl Files {
         while let Some(&Reverse(save)) = self.in_flight.peek().filter(|next| next.0.at <= now) {
             self.in_flight.pop();
             let project_files = &mut self.projects[save.file.project as usize];
-            project_files.ranked.extend(save.created.then_some(save.file.number));
+            if save.created {
+                project_files.ranked.push(save.file.number);
+            }
             project_files.recent.push_back(save.file.number);
             self.recent.push_back(save);
         }

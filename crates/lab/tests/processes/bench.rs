@@ -79,7 +79,7 @@ pub fn lines(file: &Path) -> String {
 pub fn wait_until(holds: impl Fn() -> bool) {
     let began = Instant::now();
     while !holds() {
-        assert!(began.elapsed() < PATIENCE, "it never came to pass");
+        assert!(began.elapsed() < PATIENCE, "the condition never came true");
         std::thread::sleep(Duration::from_millis(50));
     }
 }

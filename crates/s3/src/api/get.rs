@@ -204,7 +204,8 @@ impl ReadRequest<'_> {
                 else {
                     fail!(NotImplemented, "this object's parts are too uneven to be read by number");
                 };
-                let Some(through) = sizes.get(..part_number(number)?.into()).and_then(<[_]>::split_last)
+                let Some((part_size, earlier)) =
+                    sizes.get(..part_number(number)?.into()).and_then(<[_]>::split_last)
                 else {
                     let message = format!("the object has {} parts", sizes.len());
                     return Err(Failure::custom(
@@ -213,13 +214,14 @@ impl ReadRequest<'_> {
                         message,
                     ));
                 };
-                headers
-                    .extend(labels.is_multipart().then(|| ("x-amz-mp-parts-count", sizes.len().to_string())));
-                let start = through.1.iter().fold(0, |start: u64, size| start.saturating_add(*size));
+                if labels.is_multipart() {
+                    headers.push(("x-amz-mp-parts-count", sizes.len().to_string()));
+                }
+                let start = earlier.iter().fold(0, |start: u64, size| start.saturating_add(*size));
                 if size == 0 {
                     return Ok(None);
                 }
-                start..start.saturating_add(*through.0).min(size)
+                start..start.saturating_add(*part_size).min(size)
             }
         };
         if range.is_empty() {

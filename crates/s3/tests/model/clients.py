@@ -1,4 +1,4 @@
-"""Clients that choose calls at random, on so few keys that they get in each other's way."""
+"""Clients that choose calls at random, on so few keys that they often conflict."""
 
 import time
 from collections import defaultdict, deque
@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 from .steps import SMALLEST_PART, etag_of, versions_in
 
 KEYS = ["a", "d/one", "k", "t/two"]
-# Versioning is never enabled in the first, always in the second, and comes and goes in the third.
+# Versioning is never enabled in the first bucket, always in the second, and switched on and off in the third.
 BUCKETS = ["plain", "versioned", "changing"]
 MISHAPS = {None: 60, "answer lost": 10, "racing": 12, "late": 10, "disconnected": 5, "killed": 3}
 WEIGHTS = {
@@ -20,8 +20,8 @@ WEIGHTS = {
 BRIEF_SECONDS = 3
 
 
-class Hearsay:
-    """What the clients have lately been told, and so may name. It need not be true any more."""
+class RecentAnswers:
+    """The ids and ETags from recent answers, which later calls may name. They may be out of date."""
 
     def __init__(self):
         self.keys = dict.fromkeys(BUCKETS, KEYS)
@@ -35,12 +35,12 @@ class Client:
         self.name, self.dice, self.sdk, self.hearsay, self.saves = name, dice, sdk, hearsay, 0
 
     def work(self):
-        """One call in the buckets that last."""
+        """Makes one call in the buckets that are never deleted."""
         self.place = self.dice.choice(BUCKETS), self.dice.choice(KEYS)
         getattr(self, self.weighted(WEIGHTS))()
 
     def work_briefly(self):
-        """One call in a bucket that comes and goes. It has one key, whose state says whether it is empty."""
+        """Makes one call in a bucket that is created and deleted. Its one key's state says whether it is empty."""
         self.place = f"brief-{int(time.monotonic() / BRIEF_SECONDS)}", "a"
         self.hearsay.keys[self.place[0]] = ["a"]
         weights = dict(create_bucket=3, delete_bucket=3, put_object=2, delete_object=2, delete_version=5, get_object=2)
@@ -205,7 +205,7 @@ class Client:
         self.read("get_bucket_location", Bucket=self.place[0])
 
     def look_at_everything(self):
-        """Once all the others have stopped. A page of one entry shows the order of versions and markers together."""
+        """Lists everything, after all clients have stopped. A page of one entry shows the order of versions and markers together."""
 
         def insist(op, page_size, **args):
             self.sdk.call(self.dice, op, args, page_size=page_size, is_last=True)

@@ -15,7 +15,7 @@ ORDER_TRIES = 5
 
 
 class Gateway:
-    """It has its own copy of the profile, as on another machine, so it learns nothing from the other gateways."""
+    """A gateway with its own copy of the profile, as on another machine, so it shares no floor with the others."""
 
     def __init__(self, user, folder, site):
         shutil.copytree(user.environment["KEEL_HOME"], folder)
@@ -47,7 +47,7 @@ def harass(gateways, dice):
 
 
 def reshape(user, dice):
-    """Cuts each bucket between its keys, and moves every seat of the primary that leads their rings."""
+    """Splits each bucket between its keys, and moves every seat of the primary that leads their rings."""
     orders = [["split", "--at", f"{bucket}/{dice.choice('cjs')}"] for bucket in BUCKETS]
     orders.insert(dice.randrange(1, len(orders)), ["drain", "hamburg-primary"])
     for order in orders:

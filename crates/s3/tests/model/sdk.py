@@ -1,4 +1,4 @@
-"""Sends a call as an SDK does, but through any gateway and with mishaps, and records what came back."""
+"""Sends a call as an SDK does, but through any gateway and with injected faults, and records what came back."""
 
 import contextlib
 import http.client
@@ -49,7 +49,7 @@ class Sdk:
         raise Killed
 
     def send(self, call, number, gateway, death=None):
-        """One attempt. Gives what the record notes of its outcome, which is nothing if that is unknown."""
+        """Makes one attempt. Returns the fields of its outcome for the record, or none if the outcome is unknown."""
         vars(self.attempt).update(id=call["id"], number=f"attempt={number}", gateway=gateway, death=death)
         args = call["args"] | ({"Body": body(*call["args"]["Body"])} if "Body" in call["args"] else {})
         try:
@@ -67,7 +67,7 @@ class Sdk:
             return {}
 
     def call(self, dice, op, args, mishap=None, attempts=ATTEMPTS, **notes):
-        """`mishap` befalls the first attempt. Gives the reply, if the call succeeded."""
+        """`mishap` is the fault injected into the first attempt. Returns the reply, if the call succeeded."""
         call = {"op": op, "args": args, "id": str(uuid.uuid4()), "mishap": mishap, "other_replies": [], **notes}
         call["start"], call["attempts"], outcome = time.monotonic(), 0, {}
         if mishap:
@@ -102,7 +102,7 @@ class Sdk:
 
 
 def plain(reply):
-    """As JSON, and with the MD5 of a body in its place."""
+    """Converts a value for the JSON record, with the MD5 of a body in place of the body."""
     reply = {name: value for name, value in reply.items() if name != "ResponseMetadata"}
     if "Body" in reply:
         reply["Body"] = etag_of(reply["Body"].read())

@@ -18,7 +18,7 @@ class Step(NamedTuple):
 
 
 class Ways:
-    """Each is a state, the open steps that have applied, and the unknown steps that have applied."""
+    """The ways to explain the steps so far. Each is a state, the open steps that have applied, and the unknown steps that have applied."""
 
     def __init__(self):
         self.unknowns = defaultdict(list)

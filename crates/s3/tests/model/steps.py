@@ -195,7 +195,7 @@ class Check:
         return shown & {etag for place in places for etag in self.sent[place]}
 
     def read_source(self, call, args, etag):
-        """Whether the call's outcome is the destination's to explain."""
+        """Whether the destination's state, and not the source's, must explain the call's outcome."""
         source, code = args["CopySource"], call.get("code")
         condition = {"IfMatch": args["CopySourceIfMatch"]} if "CopySourceIfMatch" in args else {}
 
@@ -309,7 +309,7 @@ class Check:
         ids = self.ids_for(call, key, id, [etag])
         self.write(call, key, id, s3.complete_upload, upload, etag, ids, condition_of(args))
 
-    # Listings. Each is all of its pages.
+    # Listings. One call in the record stands for all the pages of a listing.
 
     def listed(self, call, kinds):
         """Yields each key that the listing covers, with its entries. They are None if it shows the key's folder."""
@@ -417,7 +417,7 @@ class Check:
 
     def delete_bucket(self, call, args, reply):
         (key,) = self.keys[args["Bucket"]]
-        if call.get("code") != "OperationAborted":  # A writer got in its way.
+        if call.get("code") != "OperationAborted":  # That code means that a concurrent write interfered.
             self.write(call, key, None if reply is None else OK, s3.delete_bucket)
 
     def head_bucket(self, call, args, reply):

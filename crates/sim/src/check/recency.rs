@@ -64,7 +64,8 @@ fn last_delete(key: &Key, by: Moment, ledger: &Ledger, updates: &Updates) -> Opt
     for (request, update) in deletes {
         match ledger.iter().find(|(_, made_by)| *made_by == request) {
             Some(((_, number), _)) => last = last.max(*number),
-            None => _ = update.outcome()?,
+            None if update.outcome().is_none() => return None,
+            None => {}
         }
     }
     Some(last)

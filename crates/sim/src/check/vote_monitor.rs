@@ -126,9 +126,10 @@ impl VoteMonitor {
                 self.last_fit.extend(rings.iter().filter(|it| it.fit).map(|it| ((server, it.ring), now)));
                 for progress in rings {
                     let (at, height) = self.last_rise.entry((server, progress.ring)).or_default();
-                    if std::mem::replace(height, progress.certified) < progress.certified {
+                    if *height < progress.certified {
                         *at = now;
                     }
+                    *height = progress.certified;
                 }
                 return Ok(());
             }

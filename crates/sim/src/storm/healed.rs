@@ -72,7 +72,9 @@ pub fn audit(sim: &mut Sim) -> Verdict {
             (&call.ask, call.outcome())
         {
             reads.push(Ask::Read { key: key.clone(), version: Some(number), range: 0..u64::MAX, recency });
-            files.extend((!files.contains(key)).then(|| key.clone()));
+            if !files.contains(key) {
+                files.push(key.clone());
+            }
         }
     }
     reads.extend(files.into_iter().map(|key| Ask::History(key, recency)));

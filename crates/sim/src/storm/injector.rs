@@ -173,9 +173,10 @@ impl FaultInjector {
 
     /// A random server, which is often a leader.
     fn victim(&mut self, sim: &Sim) -> ServerId {
-        match self.rng.percent(40) {
-            true => sim.leader(self.rng.pick(&sim.rings()[1..])),
-            false => self.rng.pick(&sim.shape.servers()),
+        if self.rng.percent(40) {
+            sim.leader(self.rng.pick(&sim.rings()[1..]))
+        } else {
+            self.rng.pick(&sim.shape.servers())
         }
     }
 

@@ -76,7 +76,9 @@ impl Sim {
     pub fn pause(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server} is paused"));
         self.change(server, |host| {
-            host.paused = host.paused.take().or(host.process.as_ref().map(|_| Vec::new()))
+            if host.process.is_some() {
+                host.paused.get_or_insert_default();
+            }
         });
     }
 
@@ -141,7 +143,9 @@ impl Sim {
         self.suspects.damaged.insert(server);
         // Damage to the log's last group looks like a write that a power cut tore, so the server may not notice
         // the loss.
-        self.suspects.forgetful.extend((damage == Damage::Log).then_some(server));
+        if damage == Damage::Log {
+            self.suspects.forgetful.insert(server);
+        }
         self.change(server, |host| host.disk.damage(damage, &mut host.rng));
     }
 

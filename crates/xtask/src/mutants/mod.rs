@@ -66,7 +66,9 @@ pub fn try_all(names: &[String]) -> anyhow::Result<()> {
         let passes = scratch.with(mutant, || scratch.passes(&mutant.caught_by));
         let survived = passes.with_context(|| format!("cannot try {name}"))?;
         println!("{name:<40} {} {}", if survived { "SURVIVED" } else { "caught by" }, mutant.caught_by.name);
-        survivors.extend(survived.then_some(name.as_str()));
+        if survived {
+            survivors.push(name.as_str());
+        }
     }
     println!("{} of {} caught in {:.0?}", mutants.len() - survivors.len(), mutants.len(), began.elapsed());
     ensure!(survivors.is_empty(), "no test stands behind these rules: {}", survivors.join(", "));

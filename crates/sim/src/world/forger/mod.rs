@@ -105,7 +105,8 @@ impl Sim {
             forger.archive.collect(self.node(genuine.from), &mut message, &mut forger.rng);
         }
         let is_for_a_liar = matches!(genuine.to, Peer::Server(server) if self.is_liar(server));
-        for _ in 0..if forger.senders.is_empty() || is_for_a_liar { 0 } else { forgeries } {
+        let to_send = if forger.senders.is_empty() || is_for_a_liar { 0 } else { forgeries };
+        for _ in 0..to_send {
             let forgery = self.forgery(&mut forger, genuine);
             let Envelope { from, to, message, .. } = &forgery;
             self.say(

@@ -223,7 +223,9 @@ impl<T> Links<T> {
             (_, Some(link)) => {
                 let Link { waiting, turns, .. } = self.links.entry(link).or_default();
                 let is_refill_planned = !turns.is_empty();
-                turns.extend((!waiting.contains_key(&id)).then_some(id));
+                if !waiting.contains_key(&id) {
+                    turns.push_back(id);
+                }
                 *waiting.entry(id).or_default() += bytes;
                 if is_refill_planned {
                     self.connections.entry(id).and_modify(|connection| connection.has_overflowed = true);
