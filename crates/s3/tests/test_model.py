@@ -1,7 +1,7 @@
 """Every operation, from several clients at once and under faults, gets answers that S3 could have given.
 
 `S3_MODEL_SEEDS=20` makes twenty runs, each on a new cluster, and `S3_MODEL_SECONDS=60` makes each longer.
-A seed fixes the clients' dice, but not their timing. A run that fails leaves its record in a file.
+A seed fixes the clients' rng, but not their timing. A run that fails leaves its record in a file.
 """
 
 import json
@@ -33,12 +33,12 @@ def untried(calls):
 
 def run(user, gateways, seed):
     """Goes on until the time is up, the rings have been split and moved, and every operation has succeeded."""
-    sdk, hearsay, stop = Sdk(user, gateways), RecentAnswers(), threading.Event()
-    clients = [Client(f"c{at}", random.Random(f"{seed}/{at}"), sdk, hearsay) for at in range(CLIENTS + BRIEF_CLIENTS)]
+    sdk, recent_answers, stop = Sdk(user, gateways), RecentAnswers(), threading.Event()
+    clients = [Client(f"c{at}", random.Random(f"{seed}/{at}"), sdk, recent_answers) for at in range(CLIENTS + BRIEF_CLIENTS)]
     for name in BUCKETS:
         Bucket(user.boto(), name).create_bucket()
     enable = dict(Bucket="versioned", VersioningConfiguration={"Status": "Enabled"})
-    assert sdk.call(clients[0].dice, "put_bucket_versioning", enable) is not None, sdk.calls
+    assert sdk.call(clients[0].rng, "put_bucket_versioning", enable) is not None, sdk.calls
 
     def repeat(work, *arguments):
         while not stop.is_set():
@@ -59,7 +59,7 @@ def run(user, gateways, seed):
         job.result()
     sdk.stragglers.shutdown()
     clients[0].look_at_everything()
-    return {"keys": hearsay.keys, "existing": BUCKETS, "calls": sdk.calls}
+    return {"keys": recent_answers.keys, "existing": BUCKETS, "calls": sdk.calls}
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))

@@ -141,7 +141,7 @@ def test_versions_of_one_key_can_be_deleted_at_once(bucket):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_any_sequence_matches_the_model(bucket, seed):
-    dice, state = random.Random(seed), None
+    rng, state = random.Random(seed), None
     stacks = {"a": [], "b": []}  # (id, body or None for a marker), newest first
 
     def push(key, id, body):
@@ -150,7 +150,7 @@ def test_any_sequence_matches_the_model(bucket, seed):
         stacks[key] = [(id, body)] * (body is not None or state is not None) + [it for it in stacks[key] if it[0] != id]
 
     for step in range(60):
-        key, roll = dice.choice("ab"), dice.random()
+        key, roll = rng.choice("ab"), rng.random()
         if step in [10, 25, 40, 50]:
             state = "Suspended" if state == "Enabled" else "Enabled"
             bucket.versioning(state)
@@ -159,11 +159,11 @@ def test_any_sequence_matches_the_model(bucket, seed):
         elif roll < 0.7:
             push(key, bucket.delete_object(Key=key).get("VersionId"), None)
         elif stacks[key]:
-            id, body = stacks[key].pop(dice.randrange(len(stacks[key])))
+            id, body = stacks[key].pop(rng.randrange(len(stacks[key])))
             assert bucket.delete_object(Key=key, VersionId=id).get("DeleteMarker", False) == (body is None)
 
         expected = [(key, id, body is None, at == 0) for key in stacks for at, (id, body) in enumerate(stacks[key])]
-        assert versions(bucket, dice.choice([2, 1000])) == sorted(expected, key=lambda it: it[2])
+        assert versions(bucket, rng.choice([2, 1000])) == sorted(expected, key=lambda it: it[2])
         current = {key: stack[0][1] for key, stack in stacks.items() if stack and stack[0][1] is not None}
         assert {key: bucket.get(key) for key in bucket.keys()} == current
     for key, stack in stacks.items():

@@ -31,46 +31,46 @@ class RecentAnswers:
 
 
 class Client:
-    def __init__(self, name, dice, sdk, hearsay):
-        self.name, self.dice, self.sdk, self.hearsay, self.saves = name, dice, sdk, hearsay, 0
+    def __init__(self, name, rng, sdk, recent_answers):
+        self.name, self.rng, self.sdk, self.recent_answers, self.saves = name, rng, sdk, recent_answers, 0
 
     def work(self):
         """Makes one call in the buckets that are never deleted."""
-        self.place = self.dice.choice(BUCKETS), self.dice.choice(KEYS)
+        self.place = self.rng.choice(BUCKETS), self.rng.choice(KEYS)
         getattr(self, self.weighted(WEIGHTS))()
 
     def work_briefly(self):
         """Makes one call in a bucket that is created and deleted. Its one key's state says whether it is empty."""
         self.place = f"brief-{int(time.monotonic() / BRIEF_SECONDS)}", "a"
-        self.hearsay.keys[self.place[0]] = ["a"]
+        self.recent_answers.keys[self.place[0]] = ["a"]
         weights = dict(create_bucket=3, delete_bucket=3, put_object=2, delete_object=2, delete_version=5, get_object=2)
         weights.update(put_bucket_versioning=1, list_object_versions=2, head_bucket=1, get_bucket_location=1)
         getattr(self, self.weighted(weights))()
 
     def weighted(self, weights):
-        return self.dice.choices(list(weights), weights.values())[0]
+        return self.rng.choices(list(weights), weights.values())[0]
 
     def sometimes(self, chance, **args):
-        return args if self.dice.random() < chance else {}
+        return args if self.rng.random() < chance else {}
 
     def which(self):
         return dict(Bucket=self.place[0], Key=self.place[1])
 
     def some_id(self, place=None):
-        return self.dice.choice([*self.hearsay.ids[place or self.place]] * 3 + ["null"])
+        return self.rng.choice([*self.recent_answers.ids[place or self.place]] * 3 + ["null"])
 
     def some_etag(self, place=None):
-        return self.dice.choice([*self.hearsay.etags[place or self.place]])
+        return self.rng.choice([*self.recent_answers.etags[place or self.place]])
 
     def some_condition(self):
-        return self.dice.choice([{}, {}, {"IfNoneMatch": "*"}, {"IfMatch": self.some_etag()}])
+        return self.rng.choice([{}, {}, {"IfNoneMatch": "*"}, {"IfMatch": self.some_etag()}])
 
     def some_body(self, size=None):
         self.saves += 1
         return f"{self.name}.{self.saves};", size or self.weighted({40: 15, 70_000: 1})
 
     def hear(self, reply, place=None):
-        for name, heard in [("VersionId", self.hearsay.ids), ("ETag", self.hearsay.etags)]:
+        for name, heard in [("VersionId", self.recent_answers.ids), ("ETag", self.recent_answers.etags)]:
             if reply and name in reply:
                 heard[place or self.place].append(reply[name])
         return reply
@@ -79,17 +79,17 @@ class Client:
         # A token does not outlive its bucket, so a late attempt could apply again in a new bucket of that name.
         mishap = self.weighted(MISHAPS) if args["Bucket"] in BUCKETS else None
         attempts = {} if args["Bucket"] in BUCKETS else {"attempts": 1}
-        return self.sdk.call(self.dice, op, args, mishap, **attempts)
+        return self.sdk.call(self.rng, op, args, mishap, **attempts)
 
     def read(self, op, **args):
-        return self.sdk.call(self.dice, op, args)
+        return self.sdk.call(self.rng, op, args)
 
     def list(self, op, **args):
-        reply = self.sdk.call(self.dice, op, args, page_size=self.dice.choice([2, 7, 1000, 1000]))
+        reply = self.sdk.call(self.rng, op, args, page_size=self.rng.choice([2, 7, 1000, 1000]))
         return reply["Pages"] if reply else []
 
     def some_names(self):
-        prefix = self.sometimes(0.3, Prefix=self.dice.choice(["a", "d", "d/", "t/t"]))
+        prefix = self.sometimes(0.3, Prefix=self.rng.choice(["a", "d", "d/", "t/t"]))
         return dict(Bucket=self.place[0]) | prefix | self.sometimes(0.3, Delimiter="/")
 
     def put_object(self):
@@ -97,10 +97,10 @@ class Client:
         self.hear(self.write("put_object", Body=body, Metadata={"tag": body[0]}, **self.which(), **self.some_condition()))
 
     def copy_object(self):
-        place = self.dice.choice([self.place[0], *BUCKETS]), self.dice.choice(KEYS)
+        place = self.rng.choice([self.place[0], *BUCKETS]), self.rng.choice(KEYS)
         source = dict(Bucket=place[0], Key=place[1]) | self.sometimes(0.2, VersionId=self.some_id(place))
         replace = self.sometimes(1 if place == self.place else 0.2, MetadataDirective="REPLACE", Metadata={"tag": "replaced"})
-        condition = self.dice.choice([{}, {}, {"IfNoneMatch": "*"}, {"CopySourceIfMatch": self.some_etag(place)}])
+        condition = self.rng.choice([{}, {}, {"IfNoneMatch": "*"}, {"CopySourceIfMatch": self.some_etag(place)}])
         self.hear(self.write("copy_object", CopySource=source, **self.which(), **replace, **condition))
 
     def delete_object(self):
@@ -111,15 +111,15 @@ class Client:
 
     def delete_objects(self):
         objects = []
-        for key in self.dice.sample(KEYS, 3):
+        for key in self.rng.sample(KEYS, 3):
             place = self.place[0], key
-            more = self.dice.choice([{}, {"ETag": self.some_etag(place)}, {"VersionId": self.some_id(place)}])
+            more = self.rng.choice([{}, {"ETag": self.some_etag(place)}, {"VersionId": self.some_id(place)}])
             objects.append({"Key": key} | more)
         self.write("delete_objects", Bucket=self.place[0], Delete={"Objects": objects})
 
     def get_object(self, op="get_object"):
         etag = self.some_etag()
-        more = self.dice.choice([{}, {}, {"Range": "bytes=3-20"}, {"IfMatch": etag}, {"IfNoneMatch": etag}])
+        more = self.rng.choice([{}, {}, {"Range": "bytes=3-20"}, {"IfMatch": etag}, {"IfNoneMatch": etag}])
         self.hear(self.read(op, **self.which(), **more, **self.sometimes(0.3, VersionId=self.some_id())))
 
     def head_object(self):
@@ -133,33 +133,33 @@ class Client:
         self.read("get_object_tagging", **self.which())
 
     def list_objects(self):
-        self.list("list_objects", **self.some_names(), **self.sometimes(0.3, Marker=self.dice.choice("abk")))
+        self.list("list_objects", **self.some_names(), **self.sometimes(0.3, Marker=self.rng.choice("abk")))
 
     def list_objects_v2(self):
-        self.list("list_objects_v2", **self.some_names(), **self.sometimes(0.3, StartAfter=self.dice.choice("abk")))
+        self.list("list_objects_v2", **self.some_names(), **self.sometimes(0.3, StartAfter=self.rng.choice("abk")))
 
     def list_object_versions(self):
         versions = [it for page in self.list("list_object_versions", **self.some_names()) for it in versions_in(page)]
-        for it in self.dice.sample(versions, min(3, len(versions))) + [it for it in versions if it["IsLatest"]]:
+        for it in self.rng.sample(versions, min(3, len(versions))) + [it for it in versions if it["IsLatest"]]:
             self.hear(it, (self.place[0], it["Key"]))
 
     def create_multipart_upload(self):
         if reply := self.write("create_multipart_upload", Metadata={"tag": "upload"}, **self.which()):
-            self.hearsay.uploads.append((*self.place, reply["UploadId"], {}))
+            self.recent_answers.uploads.append((*self.place, reply["UploadId"], {}))
 
     def some_upload(self):
-        bucket, key, id, parts = self.dice.choice([*self.hearsay.uploads] or [(*self.place, "0" * 32, {})])
+        bucket, key, id, parts = self.rng.choice([*self.recent_answers.uploads] or [(*self.place, "0" * 32, {})])
         self.place = bucket, key
         return self.which() | {"UploadId": id}, parts
 
     def upload_part(self):
-        (upload, parts), number = self.some_upload(), self.dice.choice([1, 2])
-        body = self.some_body(SMALLEST_PART if number == 1 and self.dice.random() < 0.1 else None)
+        (upload, parts), number = self.some_upload(), self.rng.choice([1, 2])
+        body = self.some_body(SMALLEST_PART if number == 1 and self.rng.random() < 0.1 else None)
         if reply := self.write("upload_part", PartNumber=number, Body=body, **upload):
             parts[number] = reply["ETag"]
 
     def upload_part_copy(self):
-        (upload, parts), key = self.some_upload(), self.dice.choice(KEYS)
+        (upload, parts), key = self.some_upload(), self.rng.choice(KEYS)
         # The source is named by an MD5, so that the part's ETag is known even if the answer is lost.
         if "-" not in (etag := self.some_etag((self.place[0], key))):
             source = dict(CopySource=dict(Bucket=self.place[0], Key=key), CopySourceIfMatch=etag)
@@ -169,7 +169,7 @@ class Client:
     def complete_multipart_upload(self):
         upload, parts = self.some_upload()
         if named := [{"PartNumber": number, "ETag": etag} for number, etag in sorted(parts.copy().items())]:
-            upload["MultipartUpload"] = {"Parts": self.dice.choice([named, named[-1:]])}
+            upload["MultipartUpload"] = {"Parts": self.rng.choice([named, named[-1:]])}
             self.hear(self.write("complete_multipart_upload", **upload, **self.some_condition()))
 
     def abort_multipart_upload(self):
@@ -183,7 +183,7 @@ class Client:
 
     def put_bucket_versioning(self):
         bucket = "changing" if self.place[0] in BUCKETS else self.place[0]
-        status = self.dice.choice(["Enabled", "Suspended"])
+        status = self.rng.choice(["Enabled", "Suspended"])
         self.write("put_bucket_versioning", Bucket=bucket, VersioningConfiguration={"Status": status})
 
     def get_bucket_versioning(self):
@@ -208,12 +208,12 @@ class Client:
         """Lists everything, after all clients have stopped. A page of one entry shows the order of versions and markers together."""
 
         def insist(op, page_size, **args):
-            self.sdk.call(self.dice, op, args, page_size=page_size, is_last=True)
+            self.sdk.call(self.rng, op, args, page_size=page_size, is_last=True)
             assert self.sdk.calls[-1].keys() & {"reply", "code"}, f"{op} got no answer"
             return self.sdk.calls[-1].get("reply", {}).get("Pages", [])
 
         insist("list_buckets", 1000)
-        for bucket in self.hearsay.keys:
+        for bucket in self.recent_answers.keys:
             insist("list_multipart_uploads", 1000, Bucket=bucket)
             for page in insist("list_object_versions", 1, Bucket=bucket):
                 for it in page.get("Versions", []):

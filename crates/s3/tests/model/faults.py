@@ -37,21 +37,21 @@ class Gateway:
         os.kill(self.pid, signal.SIGCONT)
 
 
-def harass(gateways, dice):
-    time.sleep(dice.uniform(0.3, 1.5))
-    victim = dice.choice(gateways)
-    if dice.random() < 0.5:
+def harass(gateways, rng):
+    time.sleep(rng.uniform(0.3, 1.5))
+    victim = rng.choice(gateways)
+    if rng.random() < 0.5:
         victim.restart()
     else:
-        victim.pause(dice.uniform(0.1, 0.6))
+        victim.pause(rng.uniform(0.1, 0.6))
 
 
-def reshape(user, dice):
+def reshape(user, rng):
     """Splits each bucket between its keys, and moves every seat of the primary that leads their rings."""
-    orders = [["split", "--at", f"{bucket}/{dice.choice('cjs')}"] for bucket in BUCKETS]
-    orders.insert(dice.randrange(1, len(orders)), ["drain", "hamburg-primary"])
+    orders = [["split", "--at", f"{bucket}/{rng.choice('cjs')}"] for bucket in BUCKETS]
+    orders.insert(rng.randrange(1, len(orders)), ["drain", "hamburg-primary"])
     for order in orders:
-        time.sleep(dice.uniform(1, 3))
+        time.sleep(rng.uniform(1, 3))
         for _ in range(ORDER_TRIES):
             command = ["keel", "admin", *order, "--yes"]
             done = subprocess.run(command, env=user.environment, capture_output=True, text=True, timeout=300)

@@ -66,23 +66,23 @@ class Sdk:
         except (BotoCoreError, HTTPError, Killed):
             return {}
 
-    def call(self, dice, op, args, mishap=None, attempts=ATTEMPTS, **notes):
+    def call(self, rng, op, args, mishap=None, attempts=ATTEMPTS, **notes):
         """`mishap` is the fault injected into the first attempt. Returns the reply, if the call succeeded."""
         call = {"op": op, "args": args, "id": str(uuid.uuid4()), "mishap": mishap, "other_replies": [], **notes}
         call["start"], call["attempts"], outcome = time.monotonic(), 0, {}
         if mishap:
             call["attempts"] = 1
-            self.suffer(dice, call, mishap)
+            self.suffer(rng, call, mishap)
         while not outcome and mishap != "killed" and call["attempts"] < attempts:
             time.sleep(0.02 * max(0, call["attempts"] - 1))
             call["attempts"] += 1
-            outcome = self.send(call, call["attempts"], dice.choice(self.gateways))
+            outcome = self.send(call, call["attempts"], rng.choice(self.gateways))
         call.update(outcome, end=time.monotonic())
         self.calls.append(call)
         return call.get("reply")
 
-    def suffer(self, dice, call, mishap):
-        gateway = dice.choice(self.gateways)
+    def suffer(self, rng, call, mishap):
+        gateway = rng.choice(self.gateways)
 
         def send_unheeded(delay):
             time.sleep(delay)
@@ -91,14 +91,14 @@ class Sdk:
 
         match mishap:
             case "killed" | "disconnected":
-                self.send(call, 1, gateway, death=(dice.choice([0.5, 1, 1, 1]), dice.uniform(0, 0.03)))
+                self.send(call, 1, gateway, death=(rng.choice([0.5, 1, 1, 1]), rng.uniform(0, 0.03)))
             case "answer lost":
                 send_unheeded(0)
-                time.sleep(dice.uniform(0, 0.2))
+                time.sleep(rng.uniform(0, 0.2))
             case "racing":
                 self.stragglers.submit(send_unheeded, 0)
             case "late":
-                self.stragglers.submit(send_unheeded, dice.uniform(0, 1))
+                self.stragglers.submit(send_unheeded, rng.uniform(0, 1))
 
 
 def plain(reply):
