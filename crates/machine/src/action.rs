@@ -66,8 +66,8 @@ pub enum Write {
     Discard(ChunkId, Time),
     /// Puts a chunk in the cache, from which it may be evicted. The sender of the action has checked the hash.
     Cache(ChunkId, Blob),
-    /// A copy of a state of this epoch chain begins, and counts on the nodes that it finds on the disk. From now on no node is
-    /// freed because the ring was abandoned, or because a state that a recovery has dropped lacks it.
+    /// Announces a state transfer for this ring, which relies on the nodes that it finds on the disk. From now on, no
+    /// node is freed because the ring was abandoned, or because a state that a recovery has dropped does not use it.
     BeginCopy(EpochChain),
     /// Encoded nodes of a ring's Merkle map, copied from a peer, children before parents.
     Nodes(RingId, Vec<(Hash, Blob)>),

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, KeyRange, PublicKey};
+use crate::{Hash, PublicKey};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -84,12 +84,6 @@ impl RingId {
     /// The founded ring that this one is, or descends from.
     pub fn founded(self) -> Self {
         Self(self.0 % Self::FIRST_CHILD_RING.0)
-    }
-
-    /// The ring that splits off while this one has this range. A range only shrinks, so each is new.
-    pub fn child_ring(self, range: &KeyRange) -> Self {
-        let [a, b, c, d, ..] = Hash::of("keel/offshoot/1", &(self, range)).0;
-        Self(u64::from(u32::from_be_bytes([a, b, c, d]).max(1)) << 32 | self.founded().0)
     }
 }
 

@@ -16,6 +16,7 @@ mod blob;
 mod consensus;
 mod crypto;
 mod ids;
+mod key;
 mod time;
 mod verifier;
 
@@ -31,7 +32,7 @@ pub use cluster::order::{
 pub use cluster::placement::Placement;
 pub use cluster::proven_order::{FoundingSummary, ProvenOrder};
 pub use cluster::{balance, catalog, group};
-pub use consensus::committee::{Committee, Key, KeyRange, Member, VotingKeys};
+pub use consensus::committee::{Committee, Member, VotingKeys};
 pub use consensus::epoch_chain::{Cut, EpochChain, EpochChange};
 pub use consensus::evidence::Evidence;
 pub use consensus::fresh::{Attestation, Freshness};
@@ -54,5 +55,6 @@ pub use files::{call, removal, upload};
 pub use ids::{
     ClusterId, Epoch, Height, ProjectId, RequestId, RingId, ServerId, SiteId, VersionNumber, View,
 };
+pub use key::{Key, KeyRange};
 pub use time::Time;
 pub use verifier::{Invalid, Verified, Verifier};

@@ -35,3 +35,7 @@ impl Config {
         if self.cache_bytes <= room { self.cache_bytes } else { room.min(self.cache_bytes / 4) }
     }
 }
+
+/// The share of an in-memory cache that goes to items which were used more than once. The rest holds new items, so
+/// that a prefetched item lasts until it is used.
+pub(crate) const HOT_SHARE: f64 = 0.75;

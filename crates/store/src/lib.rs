@@ -19,6 +19,7 @@ pub mod wal_writer;
 mod background;
 mod checkpoint;
 mod chunks;
+mod completion;
 mod config;
 mod device;
 mod error;
@@ -44,6 +45,7 @@ use keel_proof::{Blob, Directory, Role, Time, Verifier};
 
 pub use checkpoint::Checkpoint;
 pub use chunks::Pins;
+pub use completion::Completion;
 pub use config::Config;
 pub use device::space_under;
 pub use error::Error;
@@ -66,20 +68,6 @@ const SEGMENT_BYTES: u64 = 16 << 20;
 
 /// Checkpoints wait for the collector of map nodes once it is this many checkpoints behind.
 const COLLECTOR_LAG: usize = 8;
-
-/// The share of an in-memory cache that goes to items which were used more than once. The rest holds new items, so
-/// that a prefetched item lasts until it is used.
-const HOT_SHARE: f64 = 0.75;
-
-/// The end of some background work. The store's own threads report it, so the callback must not block.
-#[derive(Debug)]
-pub enum Completion {
-    Synced(Part, Ticket),
-    Checkpointed(Part, Ticket),
-    Prefetched(Part, Ticket),
-    /// The server must stop.
-    Failed(Error),
-}
 
 /// An open data folder, and the threads that write to it. Dropping the store finishes the queued work and unlocks
 /// the folder. Killing the process instead is always safe.

@@ -9,6 +9,9 @@ pub mod outcomes;
 pub mod reads;
 pub mod reply;
 
+mod lane;
+mod tag;
+
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,8 +20,10 @@ use keel_proof::{Blob, Entry};
 
 use chunks::{Step, ToChunks, Transfer};
 use consensus::{ToConsensus, ToMember};
+pub use lane::Lane;
 use reads::{ToMirror, ToReads};
 use reply::Reply;
+pub use tag::Tag;
 
 /// Changes with any change to these types. Links between different versions are refused.
 pub const VERSION: u16 = 1;
@@ -35,19 +40,6 @@ pub enum Message {
     Reads(ToReads),
     Chunks(ToChunks),
     Reply(Tag, Reply),
-}
-
-/// A number that the sender of a request chooses, to match the reply to the request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Tag(pub u64);
-
-/// Each lane is a connection of its own, so that a vote never queues behind content. A reply to a
-/// client goes back on the connection that asked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Lane {
-    Votes,
-    Batches,
-    Bulk,
 }
 
 impl Message {

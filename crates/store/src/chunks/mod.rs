@@ -31,7 +31,7 @@ pub fn hot(bytes: u64) -> Hot {
     let mut options = quick_cache::OptionsBuilder::new();
     options
         .shards(4)
-        .hot_allocation(crate::HOT_SHARE)
+        .hot_allocation(crate::config::HOT_SHARE)
         .weight_capacity(bytes)
         .estimated_items_capacity((bytes >> 13) as usize);
     let options = options.build().expect("both capacities are given");

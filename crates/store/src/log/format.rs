@@ -95,3 +95,6 @@ impl Group {
 fn checksum(previous: Hash, body: &[u8]) -> Hash {
     Hash(*blake3::keyed_hash(&previous.0, body).as_bytes())
 }
+
+/// The name of a new file until it becomes a segment. Segments are numbered from 1.
+pub const SCRATCH: u64 = 0;

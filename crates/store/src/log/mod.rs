@@ -30,11 +30,9 @@ use keel_proof::{Blob, Hash};
 pub use files::Files;
 pub(crate) use files::Folder;
 pub use memory::MemoryFiles;
+pub use recovery::Contents;
 
-use format::{FIRST_GROUP, Group, Header, PAGE};
-
-/// The name of a new file until it becomes a segment. Segments are numbered from 1.
-const SCRATCH: u64 = 0;
+use format::{FIRST_GROUP, Group, Header, PAGE, SCRATCH};
 
 /// The most bytes of chunks that one group carries. Writing more to the log would take longer than waiting for the
 /// pack's sync. The limit also keeps a disk that is falling behind from writing everything twice.
@@ -64,14 +62,6 @@ pub struct Log<F> {
     /// What was appended since the last write.
     next: Group,
     in_flight: Option<UnsyncedGroup>,
-}
-
-/// What a log held when it was opened.
-#[derive(Default)]
-pub struct Contents {
-    pub records: Vec<Blob>,
-    /// The chunks that may not have reached a pack, and so must be written to one again.
-    pub chunks: Vec<(ChunkId, Blob)>,
 }
 
 /// A point in the log, which stands for all the groups written before it.

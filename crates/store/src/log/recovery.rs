@@ -4,10 +4,11 @@
 use std::collections::VecDeque;
 use std::io;
 
-use keel_proof::Hash;
+use keel_proof::content::ChunkId;
+use keel_proof::{Blob, Hash};
 
-use super::format::{FIRST_GROUP, Group, Header};
-use super::{Contents, Files, SCRATCH};
+use super::Files;
+use super::format::{FIRST_GROUP, Group, Header, SCRATCH};
 
 #[derive(Default)]
 pub struct Found {
@@ -110,4 +111,12 @@ impl Segment {
     fn leads_to(&self, next: &Header) -> bool {
         self.groups.last().is_some_and(|(_, chain, _)| *chain == next.chain)
     }
+}
+
+/// What a log held when it was opened.
+#[derive(Default)]
+pub struct Contents {
+    pub records: Vec<Blob>,
+    /// The chunks that may not have reached a pack, and so must be written to one again.
+    pub chunks: Vec<(ChunkId, Blob)>,
 }

@@ -89,7 +89,8 @@ impl Nodes {
             RwLock::new(device::numbers_in(&folder)?.into_iter().map(open).collect::<io::Result<_>>()?);
         let mut options = quick_cache::OptionsBuilder::new();
         options.weight_capacity(memory_bytes).estimated_items_capacity((memory_bytes >> 11) as usize);
-        let options = options.hot_allocation(crate::HOT_SHARE).build().expect("both capacities are given");
+        let options =
+            options.hot_allocation(crate::config::HOT_SHARE).build().expect("both capacities are given");
         let decoded = Cache::with_options(options, BySize, Default::default(), Default::default());
         let (queued, ancestors, left, deleting, copied) = Default::default();
         Ok(Self { folder, files, archives, decoded, queued, ancestors, left, deleting, copied })
