@@ -89,7 +89,11 @@ impl Driver {
     pub fn dial_leader(self: &Arc<Self>, key: &Key) {
         let leader = self
             .cluster_view(|cluster_view| cluster_view.ring_of(key).map(|it| cluster_view.ring(it).leader()));
-        leader.ok().and_then(|leader| self.link(leader, Lane::Batches)).inspect(|link| link.warm());
+        if let Ok(leader) = leader
+            && let Some(link) = self.link(leader, Lane::Batches)
+        {
+            link.warm();
+        }
     }
 
     /// Dials these servers now, and waits until each has answered or failed once.
@@ -100,8 +104,10 @@ impl Driver {
                 link.warm();
                 dialled.insert(server);
             }
-            if servers.len() <= MOST_WARM_FOR_BULK {
-                self.link(server, Lane::Bulk).inspect(|link| link.warm());
+            if servers.len() <= MOST_WARM_FOR_BULK
+                && let Some(link) = self.link(server, Lane::Bulk)
+            {
+                link.warm();
             }
         }
         let _ = self.settled.subscribe().wait_for(|settled| dialled.is_subset(settled)).await;
@@ -174,7 +180,7 @@ impl Driver {
         self.step(|state, now, out| state.core.link(now, server, up, out));
         self.settled.send_if_modified(|settled| settled.insert(server));
         // The core sends nothing to a server that is down, so the link must redial by itself.
-        if let Some(link) = self.link(server, lane).filter(|_| !up) {
+        if !up && let Some(link) = self.link(server, lane) {
             link.warm();
         }
     }

@@ -47,8 +47,12 @@ impl FloorStore {
         let (path, mut recalled) = (self.profile.memory_path(), self.recalled.lock());
         let number = recalled.as_ref().map(|(_, number)| *number);
         let open_if_new = || {
-            let file = (Some(fs::metadata(&path)?.ino()) != number).then(|| File::open(&path)).transpose()?;
-            file.map(|file| file.metadata().map(|it| (file, it.ino()))).transpose()
+            if Some(fs::metadata(&path)?.ino()) == number {
+                return Ok(None);
+            }
+            let file = File::open(&path)?;
+            let inode = file.metadata()?.ino();
+            io::Result::Ok(Some((file, inode)))
         };
         match open_if_new() {
             Ok(None) => Ok(()),

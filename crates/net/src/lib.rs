@@ -3,8 +3,8 @@
 //! - Each [`Lane`](keel_wire::Lane) has a link of its own, so a vote never queues behind content.
 //! - Servers send only on links that they dialled. A client is answered on the link that it dialled.
 //! - Sending never waits, and is best effort. Receiving waits, which slows the sender through TCP.
-//! - Whatever a peer does, it costs a bounded amount of memory and a bounded number of sockets. Those, and the
-//!   threads, are shared among [accounts](keel_machine::admission::Account) and not among connections.
+//! - Whatever a peer does, it costs a bounded amount of memory and a bounded number of sockets. Memory,
+//!   sockets and threads are shared among [accounts](keel_machine::admission::Account) and not among connections.
 //!
 //! An [`Endpoint`] dials; that is all a client needs. A server's [`Network`] also accepts.
 

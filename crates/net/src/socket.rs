@@ -57,7 +57,7 @@ pub fn congestion_control() -> Option<&'static str> {
 
 pub(crate) type Stream = ReadAhead;
 
-/// Must be called within a tokio runtime.
+/// Opens a listening socket with Keel's options. Must be called within a tokio runtime.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
     let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = open(address)?;

@@ -36,7 +36,9 @@ impl Dialled {
     ) -> Self {
         let (on_event, traffic) = (Arc::new(Mutex::new(on_event)), Arc::default());
         let pool = Arc::<Pool>::default();
-        from.unsent_bytes.inspect(|most| pool.limit(*most));
+        if let Some(most) = from.unsent_bytes {
+            pool.limit(most);
+        }
         let spawn = |stripe| {
             let on_event = Arc::clone(&on_event);
             let tell = move |event| {
@@ -58,7 +60,8 @@ impl Dialled {
     pub fn send_frame(&self, frame: Frame) -> bool {
         self.traffic.count(frame.size());
         let may_be_large = self.has_replies || frame.size() >= LARGE_BYTES;
-        may_be_large.then(|| self.extra()).flatten().unwrap_or(&self.stripes[0]).send(frame)
+        let extra = if may_be_large { self.extra() } else { None };
+        extra.unwrap_or(&self.stripes[0]).send(frame)
     }
 
     /// Counts as a use: the link is dialled if necessary, and stays open for a while.
@@ -85,7 +88,10 @@ impl Dialled {
     /// wide, or no extra stripe is connected yet.
     fn extra(&self) -> Option<&Stripe> {
         let extra = &self.stripes[1..];
-        let turn = (!extra.is_empty() && !self.is_down()).then(|| self.traffic.next_turn()).flatten()?;
+        if extra.is_empty() || self.is_down() {
+            return None;
+        }
+        let turn = self.traffic.next_turn()?;
         self.stripes.iter().for_each(Stripe::warm);
         let in_turn = extra.iter().cycle().skip(turn % extra.len()).take(extra.len());
         in_turn.filter(|stripe| stripe.is_up()).min_by_key(|stripe| stripe.backlog())

@@ -24,7 +24,7 @@ const SEGMENT_BYTES: usize = 6 << 20;
 
 pub struct Chain {
     pub snapshot: Snapshot,
-    /// Oldest first, with no gap, ending in the snapshot's header.
+    /// The recent blocks, oldest first. They have no gap, and end in the snapshot's header.
     window: VecDeque<Segment>,
     window_bytes: usize,
 }

@@ -104,7 +104,9 @@ impl Mirror {
 
     /// The state that a push from this peer would build on. `None` unless the peer is our parent.
     pub fn followed_from(&self, peer: Peer) -> Option<&Snapshot> {
-        self.following.as_ref().filter(|following| Peer::Server(following.parent.server()) == peer)?;
+        if Peer::Server(self.following.as_ref()?.parent.server()) != peer {
+            return None;
+        }
         self.chain.as_ref().map(|chain| &chain.snapshot)
     }
 
@@ -314,12 +316,16 @@ impl Mirror {
                 // A member that has left the ring still answers, so that followers can learn who replaced it.
                 let left =
                     ctx.topology.role == Role::Primary && !ctx.topology.sits_in(self.epoch_chain.committee());
-                if let Some(chain) = self.chain.as_ref().filter(|_| self.current || left) {
+                if (self.current || left)
+                    && let Some(chain) = &self.chain
+                {
                     ctx.send(from, ToMirror::Compared(chain.tip(epoch)));
                 }
             }
             ToMirror::Compared(tip) => {
-                if let Some(following) = self.following.as_mut().filter(|_| self.transfer.is_none()) {
+                if self.transfer.is_none()
+                    && let Some(following) = &mut self.following
+                {
                     following.parent.on_compared(ctx, from, tip, self.chain.as_ref().map(Chain::header));
                 }
             }
@@ -343,7 +349,9 @@ impl Mirror {
     fn on_copy_message(&mut self, ctx: &mut Ctx, from: ServerId, message: ToMirror) {
         match (message, &mut self.transfer) {
             (ToMirror::Pin(epoch), _) => {
-                if let Some(chain) = self.chain.as_ref().filter(|_| self.current) {
+                if self.current
+                    && let Some(chain) = &self.chain
+                {
                     self.supply.on_pin(ctx, from, epoch, chain);
                 }
             }
@@ -465,7 +473,9 @@ impl Mirror {
             });
         } else if !wanted && self.following.take().is_some() {
             (self.current, self.transfer) = (false, None);
-            if let Some(chain) = self.chain.as_mut().filter(|_| !self.damaged) {
+            if !self.damaged
+                && let Some(chain) = &mut self.chain
+            {
                 chain.forget_blocks();
                 ctx.checkpoint(chain.snapshot.clone());
             }
@@ -473,7 +483,10 @@ impl Mirror {
     }
 
     fn poll_following(&mut self, ctx: &mut Ctx) {
-        let Some(following) = self.following.as_mut().filter(|_| self.transfer.is_none()) else { return };
+        if self.transfer.is_some() {
+            return;
+        }
+        let Some(following) = &mut self.following else { return };
         following.parent.poll(ctx, &mut self.epoch_chain, self.chain.as_ref().map(Chain::header));
         if let Some(height) = self.reads.wanted.take() {
             following.parent.hurry(ctx, height);
@@ -484,7 +497,8 @@ impl Mirror {
         if is_due && following.storing.is_none() {
             following.updates = 0;
             following.checkpoint_at = ctx.after(CHECKPOINT_EVERY + ctx.jitter(CHECKPOINT_EVERY));
-            if std::mem::replace(&mut following.stored, chain.header().root) != chain.header().root {
+            if following.stored != chain.header().root {
+                following.stored = chain.header().root;
                 following.storing = Some(ctx.checkpoint(chain.snapshot.clone()));
             }
         }

@@ -29,7 +29,7 @@ impl Balancing {
         self.directory.send_replace(directory);
     }
 
-    /// To be called once, when this server first votes in the catalog.
+    /// Starts the balancer's thread. Call it once, when this server first votes in the catalog.
     pub fn start(&self) {
         let job = run(self.identity.clone(), self.site, self.directory.subscribe());
         let started = runtime::Builder::new_current_thread().enable_all().build().and_then(|runtime| {

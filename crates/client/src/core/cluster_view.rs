@@ -108,6 +108,7 @@ impl ClusterView {
 
     /// Adopts a newer directory of the same cluster, and checks each ring's epoch chain against it.
     pub fn amend(&mut self, directory: Arc<Directory>) {
+        // Every ring is disowned until the directory, or a parent's epoch chain, is found to include it.
         self.rings.values_mut().for_each(|ring| ring.disowned = true);
         let founded = directory.rings.values().map(|founders| (Arc::clone(founders), &[][..]));
         let announced =
@@ -119,7 +120,9 @@ impl ClusterView {
                 .entry(id)
                 .or_insert_with(|| Ring { cuts: cuts.to_vec(), ..Ring::new(EpochChain::new(root)) });
             ring.disowned = false;
-            directory.announcements.get(&id).inspect(|announcement| ring.anchor(announcement));
+            if let Some(announcement) = directory.announcements.get(&id) {
+                ring.anchor(announcement);
+            }
             ring.lead(View(0), &directory, self.site);
         }
         self.directory = directory;
@@ -140,7 +143,9 @@ impl ClusterView {
             let (id, first) = (epoch_chain.ring(), epoch_chain.committee());
             let agrees =
                 |known: &Ring| known.epoch_chain.committee_at(first.epoch).is_some_and(|it| it == first);
-            if !self.rings.get(&id).is_some_and(|known| !known.disowned || agrees(known)) {
+            let is_new_or_contradicted =
+                self.rings.get(&id).is_none_or(|known| known.disowned && !agrees(known));
+            if is_new_or_contradicted {
                 let cuts = cuts.iter().filter(|cut| cut.epoch < first.epoch).copied().collect();
                 let update_window =
                     self.rings.remove(&id).map(|known| known.update_window).unwrap_or_default();
@@ -205,9 +210,12 @@ impl ClusterView {
         let child_rings =
             self.rings.range(RingId::FIRST_CHILD_RING..).filter(|(id, _)| id.founded() == founded);
         let family = self.rings.get(&founded).into_iter().chain(child_rings.map(|(_, ring)| ring));
-        let holders =
-            family.filter(|ring| !ring.disowned).map(Ring::committee).filter(|it| it.range.contains(key));
-        holders.max_by_key(|it| it.epoch).map(|it| it.ring).ok_or(Error::NoRing)
+        let committees = family.filter(|ring| !ring.disowned).map(Ring::committee);
+        let holding_key = committees.filter(|committee| committee.range.contains(key));
+        holding_key
+            .max_by_key(|committee| committee.epoch)
+            .map(|committee| committee.ring)
+            .ok_or(Error::NoRing)
     }
 
     /// Whether part of this range is known to have split off into a child ring.
@@ -301,9 +309,9 @@ impl ClusterView {
         if ring == ring.founded() || session.floor(ring) != Floor::default() {
             return Ok(());
         }
-        let mut kin =
+        let mut family =
             session.floors().into_iter().filter(|(of, _)| of.founded() == ring.founded() && self.knows(*of));
-        kin.try_for_each(|(of, floor)| self.check_kept(of, floor))
+        family.try_for_each(|(of, floor)| self.check_kept(of, floor))
     }
 
     /// Whether the ring has a member that the directory does not list.

@@ -21,7 +21,7 @@ use crate::{Error, PrivacyError, Ticket};
 /// of a minute either way.
 const LIFETIME: Duration = Duration::from_secs(REQUEST_LIFETIME.as_secs() / 2);
 
-/// Clones are the same user, with the same floors.
+/// One user's key and floors. Clones are the same user, and share the floors.
 #[derive(Clone)]
 pub struct Session(Arc<Shared>);
 
@@ -89,7 +89,11 @@ impl Session {
             return Err(PrivacyError::Bypassed.into());
         }
         let carried = request.inline_content().or(request.large_content().filter(|_| !bytes.is_empty()));
-        if carried.map_or((0, 0), |Content { size, depth, .. }| (size, depth)) != (bytes.len() as u64, 0) {
+        let matches_bytes = match carried {
+            Some(Content { size, depth, .. }) => depth == 0 && size == bytes.len() as u64,
+            None => bytes.is_empty(),
+        };
+        if !matches_bytes {
             return Err(Error::Invalid(Invalid::Content));
         }
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));

@@ -12,7 +12,7 @@ use super::cluster_view::ClusterView;
 use super::operation::{Done, Output};
 use crate::{Error, FailureReport, ServerError, ServerReport};
 
-/// `Some` ends the task.
+/// What a task returns for each input: `None` while it goes on, and `Some` with its result when it ends.
 pub(crate) type Step = Option<Result<Done, Error>>;
 
 pub(crate) trait Task: Send {

@@ -78,7 +78,8 @@ pub struct User {
 }
 
 impl Client {
-    /// Must be called within a tokio runtime. Clients that share a verifier check each signature once.
+    /// A client at `site`. Must be called within a tokio runtime. Clients that share a verifier check each
+    /// signature once.
     pub fn new(directory: Arc<Directory>, site: SiteId, verifier: Verifier) -> Self {
         let link_key = keel_net::random_key();
         let endpoint = Endpoint::client(directory.cluster, &link_key, site);

@@ -7,7 +7,7 @@ use super::User;
 use crate::{Certified, Error, Page, Paging, Recency};
 
 const HISTORIES_AT_ONCE: usize = 256;
-/// Most searches end within a few versions. Each further page of a history is twice as long.
+/// The versions in a search's first page. Most searches end within it, and each further page is twice as long.
 const FIRST_HISTORY_PAGE: u32 = 8;
 
 #[derive(Clone, Debug)]

@@ -55,7 +55,10 @@ impl User {
         decided: &Certified<Outcome>,
         grants: &[Grant],
     ) -> Result<(), Error> {
-        let mut next = decided.next_part(project).filter(|_| decided.saved().is_ok());
+        if decided.saved().is_err() {
+            return Ok(());
+        }
+        let mut next = decided.next_part(project);
         while let Some(key) = next {
             next = self.copy_rights(&key, grants).await.map_err(Error::unfinished)?.next_part(project);
         }

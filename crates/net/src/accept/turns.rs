@@ -81,7 +81,8 @@ pub(super) async fn in_turn<T>(connection: impl Future<Output = T>, turns: impl 
             return ended;
         }
         let step = began.elapsed();
-        if [group.charge(step), clients.charge(step), step >= LONG_STEP].contains(&true) {
+        let (group_must_yield, clients_must_yield) = (group.charge(step), clients.charge(step));
+        if group_must_yield || clients_must_yield || step >= LONG_STEP {
             yield_now().await;
         } else {
             drop(turn);

@@ -77,7 +77,10 @@ impl Rotation {
     /// Returns the next server at one call in `every`, and `None` at the others.
     fn next(&mut self, servers: &[ServerId], every: usize) -> Option<ServerId> {
         self.rested += 1;
-        let at = self.next.checked_rem(servers.len()).filter(|_| self.rested >= every)?;
+        if servers.is_empty() || self.rested < every {
+            return None;
+        }
+        let at = self.next % servers.len();
         (self.next, self.rested) = (at + 1, 0);
         Some(servers[at])
     }

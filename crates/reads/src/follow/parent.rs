@@ -134,9 +134,12 @@ impl Parent {
     pub fn on_blocks(&mut self, ctx: &Ctx, blocks: &[Arc<Block>]) {
         let is_idle =
             blocks.iter().all(|block| block.batch.entries.is_empty()) && self.server == self.candidates[0];
-        let age =
-            blocks.last().filter(|_| is_idle).map_or(SUSPECT_AGE, |it| ctx.now.time.since(it.header.time));
-        self.idle_until = ctx.after(SUSPECT_AGE.saturating_sub(age));
+        self.idle_until = match blocks.last() {
+            Some(last) if is_idle => {
+                ctx.after(SUSPECT_AGE.saturating_sub(ctx.now.time.since(last.header.time)))
+            }
+            _ => ctx.now.instant,
+        };
     }
 
     fn next_tick(&self) -> Instant {
@@ -145,7 +148,9 @@ impl Parent {
 
     /// A push began past our header.
     pub fn on_gap(&mut self, ctx: &mut Ctx) {
-        if !std::mem::replace(&mut self.resync, true) {
+        // Gaps count once for each resend that we ask for.
+        if !self.resync {
+            self.resync = true;
             self.gaps = if ctx.passed(self.probation_ends) { 1 } else { self.gaps + 1 };
             self.probation_ends = ctx.after(PROBATION);
         }
@@ -163,6 +168,7 @@ impl Parent {
         self.lag == LAG || !better.any(|candidate| ctx.topology.is_primary(*candidate))
     }
 
+    /// Called after each move, so that a general slowdown does not cause one move after another.
     fn double_allowed_lag(&mut self, ctx: &Ctx) {
         (self.lag, self.calm_at) = ((2 * self.lag).min(LONGEST_LAG), ctx.after(CALM));
     }
@@ -213,6 +219,7 @@ impl Parent {
         self.ahead.clear();
     }
 
+    /// Bans a server as a parent. The ban for slowness is four times as long each time that it is soon repeated.
     fn shun(&mut self, ctx: &Ctx, server: ServerId, offence: Offence) {
         let recent = self.shunned.latest(server).filter(|shun| !ctx.passed(shun.until + LONGEST_SHUN));
         let term = match offence {
@@ -280,6 +287,7 @@ impl Parent {
         self.ticks += 1;
     }
 
+    /// Handles the answer to a probe: returns to a better candidate, or notes a tip that the parent must match.
     pub fn on_compared(&mut self, ctx: &mut Ctx, from: ServerId, tip: Tip, header: Option<&Header>) {
         let Some(asked) = self.asked.iter().position(|asked| *asked == from) else { return };
         self.asked.swap_remove(asked);

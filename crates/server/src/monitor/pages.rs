@@ -38,7 +38,7 @@ impl Findings {
         idle.chain(stale).collect()
     }
 
-    /// In Prometheus's text format.
+    /// The `/metrics` page, in Prometheus's text format.
     pub fn metrics(&self, metrics: &Metrics) -> String {
         let mut page = Registry::with_prefix("keel");
         page.register(

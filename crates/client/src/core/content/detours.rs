@@ -105,8 +105,10 @@ impl Sample {
 
     /// The slowest hop, and the sample's rate. `None` unless at least a quarter of the bytes were slow.
     fn bottleneck(self) -> Option<(Hop, u64)> {
-        let is_slow = 4 * self.slow.values().sum::<u64>() >= self.bytes;
-        let (hop, _) = self.slow.into_iter().max_by_key(|(_, bytes)| *bytes).filter(|_| is_slow)?;
+        if 4 * self.slow.values().sum::<u64>() < self.bytes {
+            return None;
+        }
+        let (hop, _) = self.slow.into_iter().max_by_key(|(_, bytes)| *bytes)?;
         Some((hop, self.bytes * 1000 / self.busy.as_millis() as u64))
     }
 }

@@ -119,10 +119,11 @@ impl PutChunk {
     /// Reports the chunk's timing to [`Detours`](super::detours::Detours). A chunk that needed a second round is
     /// left out, since its relays have already been blamed.
     fn note_timing(&self, ctx: &mut Ctx, last: ServerId) {
-        let (QuorumCall { committee, relay_plan, rounds: 1, .. }, now) = (&self.quorum_call, ctx.now.instant)
-        else {
+        let QuorumCall { committee, relay_plan, rounds, .. } = &self.quorum_call;
+        if *rounds != 1 {
             return;
-        };
+        }
+        let now = ctx.now.instant;
         let reached = |server| self.holders.get(&server).unwrap_or(&now).since(self.began);
         let (bytes, slowest) = (self.chunk.bytes.len() as u64, relay_plan.slowest_hop(last, reached));
         let detours = ctx.cluster_view.detours.entry(committee.ring).or_default();
@@ -150,7 +151,9 @@ impl Task for PutChunk {
         if self.quorum_call.rounds > 0 && !self.quorum_call.is_outdated(ctx) {
             self.quorum_call.blame(ctx, |server| self.holders.contains_key(&server));
         }
-        self.overdue += u32::from(std::mem::take(&mut self.waiting));
+        if std::mem::take(&mut self.waiting) {
+            self.overdue += 1;
+        }
         // A member that holds the chunk has had its chance to relay it, so the new plan prefers the others.
         self.quorum_call.next_round(ctx, |server| self.holders.contains_key(&server));
         self.stage = Stage::Offered;
@@ -170,7 +173,9 @@ impl Task for PutChunk {
                 return self.on_held_chunks(ctx, from, held.contains(&self.chunk.hash));
             }
             Reply::Declined(why) => {
-                self.behind.extend(matches!(why, Declined::Behind(_) | Declined::NoContent).then_some(from));
+                if matches!(why, Declined::Behind(_) | Declined::NoContent) {
+                    self.behind.insert(from);
+                }
                 self.quorum_call.declined(ctx, from, why);
             }
             _ => {}

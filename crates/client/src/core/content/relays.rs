@@ -40,11 +40,12 @@ impl RelayPlan {
         let (mut reached, mut relays) = (vec![(entry, delay(client, entry.site))], Vec::new());
         while !left.is_empty() {
             let senders = reached.iter().filter(|(from, _)| *from == entry || fit(from.server));
-            let passed = match shape {
+            // In a tree any sender may send the next hop. In a chain only the last one may.
+            let skipped = match shape {
                 Shape::Tree => 0,
                 Shape::Chain => senders.clone().count() - 1,
             };
-            let hops = senders.skip(passed).flat_map(|&(from, at)| {
+            let hops = senders.skip(skipped).flat_map(|&(from, at)| {
                 let hop = move |(index, to): (usize, &&Member)| {
                     let takes = delay(from.site, to.site);
                     (at / 2 + takes, index, from.server, at + takes)

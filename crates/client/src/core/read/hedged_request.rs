@@ -130,21 +130,19 @@ impl<Q: Question> Task for HedgedRequest<Q> {
 
 impl<Q: Question> HedgedRequest<Q> {
     pub fn new(question: Q, ring: RingId, fresh: bool) -> Self {
-        let (round, late, asked, awaited, timer, refusals, wake, allowance, server_errors) =
-            Default::default();
         Self {
             question,
             ring,
             fresh,
-            round,
-            late,
-            asked,
-            awaited,
-            timer,
-            refusals,
-            wake,
-            allowance,
-            server_errors,
+            round: 0,
+            late: Vec::new(),
+            asked: Vec::new(),
+            awaited: None,
+            timer: None,
+            refusals: 0,
+            wake: Instant::default(),
+            allowance: Duration::ZERO,
+            server_errors: ServerErrors::default(),
         }
     }
 
@@ -182,7 +180,8 @@ impl<Q: Question> HedgedRequest<Q> {
             self.round += 1;
             return;
         };
-        let probe = self.timer.is_none().then(|| route.probe(now, servers, urgency, choice.server)).flatten();
+        let is_first_request = self.timer.is_none();
+        let probe = if is_first_request { route.probe(now, servers, urgency, choice.server) } else { None };
         for server in probe.into_iter().chain([choice.server]) {
             self.asked.push((server, now));
             ctx.send(server, self.question.message(ctx, FIRST_PATIENCE * self.patience()));

@@ -150,6 +150,7 @@ impl Route {
             }
         }
         let needs_spare = self.needs_spare(now, servers);
+        // The servers that may be asked, each with a rank. The lowest rank is best, and ties go to the nearest.
         let open = (self.candidates.iter().enumerate())
             .filter(|(_, candidate)| !asked(candidate.server) && !servers.is_down(candidate.server))
             .map(|(index, candidate)| {
@@ -159,13 +160,17 @@ impl Route {
             });
         let (rank, best) = open.clone().min()?;
         let is = |kind, index: usize| index < self.local && self.candidates[index].kind == kind;
-        let spare = open.clone().filter(|_| needs_spare && is(Kind::Member, best));
-        let index = spare.filter(|(its_rank, index)| *its_rank <= rank && is(Kind::Spare, *index)).min();
-        let own = self.spread.choice_of(now, &urgency.user);
-        let own = open
-            .clone()
-            .find(|(its_rank, index)| *its_rank <= rank && Some(self.candidates[*index].server) == own);
-        let candidate = &mut self.candidates[own.or(index).map_or(best, |(_, index)| index)];
+        let as_good = open.filter(|(its_rank, _)| *its_rank <= rank).map(|(_, index)| index);
+        // Of servers that are equally good, the user's own secondary comes first, and then a spare that is needed.
+        let users_own = self.spread.choice_of(now, &urgency.user);
+        let own = as_good.clone().find(|index| Some(self.candidates[*index].server) == users_own);
+        let spare = if needs_spare && is(Kind::Member, best) {
+            as_good.clone().find(|index| is(Kind::Spare, *index))
+        } else {
+            None
+        };
+        let chosen = own.or(spare).unwrap_or(best);
+        let candidate = &mut self.candidates[chosen];
         candidate.peer_health.asked(now);
         Some(Choice {
             server: candidate.server,

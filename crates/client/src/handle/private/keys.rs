@@ -142,8 +142,8 @@ impl User {
         self.learn_keyring(&log.keyring, None);
         let cached = self.cached(project);
         let mut confirmed = cached.confirmed.lock();
-        *confirmed =
-            log.as_of.max(Some(*confirmed).filter(|time| *time <= keel_net::now()).unwrap_or_default());
+        // An earlier confirmation that lies in the future is from before the clock was set back.
+        *confirmed = if *confirmed <= keel_net::now() { log.as_of.max(*confirmed) } else { log.as_of };
         Ok(log)
     }
 

@@ -83,7 +83,8 @@ impl User {
         Ok(versions.into_iter().map(open).fold(Ok(()), Result::and))
     }
 
-    /// An upload that does not open is left with no metadata. The inner error says why.
+    /// Opens an unfinished upload's metadata. If that fails, the upload is left with none, and the inner error
+    /// says why.
     pub(in crate::handle) async fn open_upload(
         &self,
         project: ProjectId,

@@ -73,7 +73,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         prepared.map_err(|error| batch.add_error(error)).is_ok()
     });
     batch.run(copies.into_iter().map(|copy| (copy.size(), run_one(user_ctx, copy))).collect()).await;
-    for (path, attributes) in local_folders.iter().rev().filter(|(_, it)| it.mode.is_some()) {
+    for (path, attributes) in local_folders.iter().rev().filter(|(_, attributes)| attributes.mode.is_some()) {
         let finished = path.finish_folder(*attributes).with_context(|| format!("cannot change {path}"));
         batch.add(finished.map(|_| local_line("made", path, attributes.kind)));
     }
