@@ -13,7 +13,7 @@ use keel_wire::Lane;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 
-use crate::socket::{congestion_control, use_congestion_control};
+use crate::congestion::{congestion_control, use_congestion_control};
 
 /// Half of BBR's period, so that the last write before a restart has 5 s to leave the socket.
 const BETWEEN_RESTARTS: Duration = Duration::from_secs(5);

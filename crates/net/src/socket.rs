@@ -8,6 +8,7 @@ use std::time::Duration;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::congestion::{congestion_control, use_congestion_control};
 use crate::read_ahead::ReadAhead;
 
 /// The size of a socket's buffers. Setting it spares a connection the many round trips that the kernel takes to
@@ -35,25 +36,6 @@ static LARGE_BUFFERS_ALLOWED: LazyLock<bool> = LazyLock::new(|| {
     };
     granted().is_ok_and(|bytes| bytes >= BUFFER_BYTES)
 });
-
-/// Congestion controls, best first. Reno and CUBIC take every lost packet for congestion, so over an ocean one loss
-/// in a thousand packets holds a connection to a few Mbit/s. BBR paces by the bandwidth that it measures.
-const PREFERRED_CONGESTION_CONTROLS: [&str; 2] = ["bbr", "cubic"];
-
-/// The operator's choice, or else the best that the kernel lets this process use. `None` keeps the kernel's default.
-static CONGESTION_CONTROL: LazyLock<Option<String>> = LazyLock::new(|| {
-    let chosen = std::env::var("KEEL_TCP_CONGESTION").ok();
-    let mut wanted = chosen.into_iter().chain(PREFERRED_CONGESTION_CONTROLS.map(String::from));
-    wanted.find(|name| {
-        let probe = Socket::new(Domain::IPV4, Type::STREAM, None);
-        probe.and_then(|probe| use_congestion_control(&probe, name)).is_ok()
-    })
-});
-
-/// The TCP congestion control of this process's connections, unless it is left to the kernel.
-pub fn congestion_control() -> Option<&'static str> {
-    CONGESTION_CONTROL.as_deref()
-}
 
 pub(crate) type Stream = ReadAhead;
 
@@ -100,7 +82,7 @@ fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     if *LARGE_BUFFERS_ALLOWED {
         enlarge(&SockRef::from(&socket))?;
     }
-    if let Some(name) = &*CONGESTION_CONTROL {
+    if let Some(name) = congestion_control() {
         use_congestion_control(&SockRef::from(&socket), name)?;
     }
     Ok(socket)
@@ -109,16 +91,6 @@ fn open(address: SocketAddr) -> io::Result<TcpSocket> {
 fn enlarge(socket: &Socket) -> io::Result<()> {
     socket.set_recv_buffer_size(BUFFER_BYTES)?;
     socket.set_send_buffer_size(BUFFER_BYTES)
-}
-
-#[cfg(target_os = "linux")]
-pub(crate) fn use_congestion_control(socket: &Socket, name: &str) -> io::Result<()> {
-    socket.set_tcp_congestion(name.as_bytes())
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn use_congestion_control(_: &Socket, _: &str) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::socket::use_congestion_control;
+use crate::congestion::use_congestion_control;
 
 const BLOCK_BYTES: usize = 1 << 20;
 
