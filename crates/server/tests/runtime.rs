@@ -106,7 +106,7 @@ fn a_server_signs_in_turn_syncs_keeps_time_and_stops_on_a_panic() {
     };
     let server = Server::start(&folder, hooks).unwrap();
     let metrics = server.metrics();
-    assert!(matches!(server.wait(), Error::Panicked(thread) if thread == "ring"));
+    assert!(matches!(server.wait(), Error::Panicked(thread) if thread == "consensus"));
 
     assert_eq!(metrics.event(RareEvent::Resigned).get(), 1);
     let mut signatures = Vec::new();
@@ -130,7 +130,7 @@ fn a_secondary_stops_on_a_panic_too_though_its_part_runs_beside_the_network() {
     found(&folder, Role::Secondary);
     let hooks = Hooks { wrap: Some(Box::new(|_, _, _, _| Box::new(Doomed))), ..Hooks::default() };
     let server = Server::start(&folder, hooks).unwrap();
-    assert!(matches!(server.wait(), Error::Panicked(part) if part == "tree"));
+    assert!(matches!(server.wait(), Error::Panicked(part) if part == "reads"));
 }
 
 #[test]
