@@ -34,7 +34,7 @@ pub(crate) enum Origin {
     Fetched,
     /// A quorum has voted for the block or for a descendant, so honest members have checked its users' signatures
     /// (rule H2).
-    ProvenSave,
+    Vouched,
 }
 
 #[derive(Default)]
@@ -166,7 +166,7 @@ impl Orphans {
 }
 
 fn drop_key(hash: Hash, full_block: &FullBlock, origin: Origin) -> (bool, Height, Hash) {
-    (origin != Origin::ProvenSave, full_block.block.header.height, hash)
+    (origin != Origin::Vouched, full_block.block.header.height, hash)
 }
 
 fn children(by_parent: &BTreeSet<(Hash, Hash)>, parent: Hash) -> impl Iterator<Item = Hash> + '_ {

@@ -225,9 +225,9 @@ impl Pacemaker {
         self.clocks.neglected_last
     }
 
-    /// Relays a request that the leader neglected to all members, unless too many have been relayed lately.
-    pub fn offer_sample(&mut self, ctx: &mut Ctx, request: RequestKey) {
-        relay(ctx, &mut self.clocks.samples, request);
+    /// Whether a request that the leader neglected may be relayed to all members now. If so, the relay is counted.
+    pub fn take_sample(&mut self, now: Instant) -> bool {
+        take_relay(&mut self.clocks.samples, now)
     }
 
     /// When to [`Self::look`] next, besides at each tick.
@@ -408,7 +408,9 @@ impl Pacemaker {
                     return Some(deadline);
                 }
                 if pending.is_owed(&requests.rules, requests.time) {
-                    relay(ctx, &mut self.clocks.overdue_relays, request);
+                    if take_relay(&mut self.clocks.overdue_relays, ctx.now) {
+                        ctx.effects.push(Effect::Relay(request));
+                    }
                     return Some(deadline);
                 }
                 ctx.effects.push(Effect::Forget(request));
@@ -429,9 +431,10 @@ impl Pacemaker {
     }
 }
 
-fn relay(ctx: &mut Ctx, limit: &mut RateLimit<0>, request: RequestKey) {
-    if limit.is_open(ctx.now) {
-        limit.spend(ctx.now, 1, RELAYS_PER_SECOND);
-        ctx.effects.push(Effect::Relay(request));
+fn take_relay(limit: &mut RateLimit<0>, now: Instant) -> bool {
+    let is_open = limit.is_open(now);
+    if is_open {
+        limit.spend(now, 1, RELAYS_PER_SECOND);
     }
+    is_open
 }

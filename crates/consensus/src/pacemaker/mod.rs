@@ -103,8 +103,6 @@ pub(crate) enum Effect {
     StopTiming(RequestKey),
     /// Send the leader this request's id again, to remind the leader that we hold the request.
     NameAgain(RequestKey),
-    /// We have given up the lead voluntarily. Send our waiting requests to the next leader early.
-    HandOverRequests,
     /// A rare path was taken, which the log and the metrics should show.
     Rare(RareEvent),
 }
@@ -162,13 +160,15 @@ impl Pacemaker {
         self.clocks.on_caught_up(now);
     }
 
-    /// Called when the member has left its view for `view`, whatever the cause.
-    pub fn on_entered_view(&mut self, ctx: &mut Ctx, view: View) {
-        let is_willing = ctx.is_stopping || self.home_view(ctx) == Some(view);
-        if self.leader() == self.me && self.committee.leader(view).server != self.me && is_willing {
-            ctx.effects.push(Effect::HandOverRequests);
-        }
-        self.judge_outgoing_leader(ctx, view);
+    /// Whether we lead, and give the lead to the leader of the `next` view of our own will.
+    pub fn gives_up_lead_willingly(&self, ctx: &Ctx, next: View) -> bool {
+        let is_willing = ctx.is_stopping || self.home_view(ctx) == Some(next);
+        self.leader() == self.me && self.committee.leader(next).server != self.me && is_willing
+    }
+
+    /// Called when the member has left its view for `view`, whatever the cause. Returns whether that deposed the last leader.
+    pub fn on_entered_view(&mut self, ctx: &Ctx, view: View) -> bool {
+        let was_deposed = self.judge_outgoing_leader(ctx, view);
         self.view = view;
         self.carried_view = None;
         self.is_changing_view = true;
@@ -178,6 +178,7 @@ impl Pacemaker {
         self.leader_cheated = false;
         self.view_sync.on_entered_view(ctx.now, self.me, view);
         self.clocks.on_entered_view(ctx.now);
+        was_deposed
     }
 
     pub fn on_began_view(&mut self) {

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use keel_machine::{Instant, RareEvent};
+use keel_machine::Instant;
 use keel_proof::{ServerId, View};
 
-use super::{Ctx, Effect, Pacemaker};
+use super::{Ctx, Pacemaker};
 
 /// The home member must have kept up for this long before it is asked to lead again. A member that was paused says
 /// that it is fit while it is still working through the messages that it missed.
@@ -70,12 +70,12 @@ impl Pacemaker {
     }
 
     /// Bans the leader that view `next` replaces, unless the change only returns the lead to the home member or
-    /// takes in a stray member.
-    pub(super) fn judge_outgoing_leader(&mut self, ctx: &mut Ctx, next: View) {
+    /// takes in a stray member. Returns whether the leader was banned.
+    pub(super) fn judge_outgoing_leader(&mut self, ctx: &Ctx, next: View) -> bool {
         let (leader, successor) = (self.leader(), self.committee.leader(next).server);
         let is_going_home = successor == self.committee.members[0].server && self.home_view(ctx).is_some();
-        if !self.takes_in_strays(ctx, next) && !is_going_home && ctx.is_caught_up {
-            ctx.effects.push(Effect::Rare(RareEvent::DeposedLeader));
+        let is_deposed = !self.takes_in_strays(ctx, next) && !is_going_home && ctx.is_caught_up;
+        if is_deposed {
             let was_absent =
                 self.leader_resigned || leader == self.me || self.peers.fit_for(ctx.now, leader).is_none();
             let was_negligent = !was_absent || self.leader_cheated;
@@ -83,6 +83,7 @@ impl Pacemaker {
             self.deposed.ban_doubling(ctx.now, leader, first_ban..=LONGEST_BAN);
             self.clocks.on_leader_failed(self.committee.faults(), was_negligent);
         }
+        is_deposed
     }
 
     /// The next views, one for each member but the present leader.

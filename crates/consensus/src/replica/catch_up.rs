@@ -10,19 +10,17 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot};
 use keel_proof::{
-    Certificate, Epoch, EpochChange, Hash, Height, Invalid, Phase, QuorumCert, ServerId, Time, Verified,
+    Certificate, Epoch, EpochChain, EpochChange, Hash, Height, Invalid, Phase, ServerId, Time, Verified,
 };
 use keel_wire::consensus::{FullBlock, SyncInfo, ToMember};
 
 use super::Replica;
+use super::serve_blocks::FETCH_BYTES;
 use crate::blocks::Tip;
 use crate::blocks::block_tree::{BlockTree, RECENT, RECENT_BLOCKS};
 use crate::blocks::orphans::{Origin, full_block_bytes};
 use crate::blocks::ranges::Ranges;
 use crate::ctx::Ctx;
-
-/// An answer to a fetch stops once it has this much.
-pub(super) const FETCH_BYTES: usize = 2 * 1024 * 1024;
 
 /// Beyond the round trip.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -130,6 +128,24 @@ impl CatchUp {
         *until = now.max(*until) + Duration::from_micros(bytes as u64 / SERVE_RATE);
     }
 
+    pub fn try_another_peer(&mut self) {
+        self.turn += 1;
+        self.failures += 1;
+    }
+
+    pub fn on_damage(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
+        self.damaged = true;
+        self.ask_for_copy(ctx, epoch_chain);
+    }
+
+    fn ask_for_copy(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
+        if self.copying.is_none_or(|due| due <= ctx.instant()) {
+            self.copying = Some(ctx.instant() + COPY_REPEAT);
+            let behind = Event::Behind { epoch_chain: epoch_chain.clone(), damaged: self.damaged };
+            ctx.out.extend([Part::Reads, Part::Chunks].map(|part| Action::Tell(part, behind.clone())));
+        }
+    }
+
     pub fn is_copying(&self) -> bool {
         self.copying.is_some()
     }
@@ -152,12 +168,12 @@ impl Replica {
         }
         self.fetch_ranges(ctx);
         if self.catch_up.damaged || self.is_too_far_behind() {
-            self.ask_for_copy(ctx);
+            self.catch_up.ask_for_copy(ctx, &self.epoch_chain);
         } else if self.catch_up.goal.is_none() {
             self.catch_up.copying = None;
         }
         if self.catch_up.fetch.take_if(|fetch| fetch.until <= ctx.instant()).is_some() {
-            self.try_another_peer();
+            self.catch_up.try_another_peer();
         }
         let noticed = self.catch_up.noticed.take();
         self.catch_up.noticed = self.wanted();
@@ -228,14 +244,6 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn learn_unverified(&mut self, ctx: &mut Ctx, quorum: Arc<QuorumCert>) -> Result<(), Invalid> {
-        let unknown = Invalid::Epoch { expected: self.pbft.committee().epoch, found: quorum.header.epoch };
-        let committee = self.epoch_chain.committee_at(quorum.header.epoch).ok_or(unknown)?;
-        let quorum = ctx.context.verifier.quorum(committee, quorum)?;
-        self.learn(ctx, &quorum);
-        Ok(())
-    }
-
     /// The block that we most need and do not have.
     fn wanted(&self) -> Option<Wanted> {
         let locks = self.pbft.lock().into_iter().chain(self.pbft.candidate_bases());
@@ -244,15 +252,8 @@ impl Replica {
         let vouched = certified.chain(prepared).map(Tip::from).chain(self.pbft.state().tip);
         let unvouched = self.pbft.highest_seconded().into_iter().chain(self.pbft.last_proposal());
         let mut all =
-            vouched.map(|tip| (tip, Origin::ProvenSave)).chain(unvouched.map(|tip| (tip, Origin::Fetched)));
+            vouched.map(|tip| (tip, Origin::Vouched)).chain(unvouched.map(|tip| (tip, Origin::Fetched)));
         all.find_map(|(tip, origin)| Some(Wanted { hash: self.first_missing(tip.height, tip.hash)?, origin }))
-    }
-
-    pub(super) fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
-        let (height, hash) = self.orphans.first_absent((height, hash));
-        let is_here =
-            self.chain.block(&hash).is_some() || self.chain.holds(&hash) || self.is_executing(&hash);
-        (height > self.chain.height() && !is_here).then_some(hash)
     }
 
     /// The leader of a view that has just begun is being timed, and must not fail because others withhold its base.
@@ -261,7 +262,7 @@ impl Replica {
         if let Some(hash) = self.first_missing(base.height, base.hash) {
             // What we hold above the final header may be the old leader's fork.
             (self.catch_up.fetch, self.catch_up.turn, self.catch_up.failures) = (None, 0, 1);
-            self.fetch(ctx, Wanted { hash, origin: Origin::ProvenSave });
+            self.fetch(ctx, Wanted { hash, origin: Origin::Vouched });
         }
     }
 
@@ -288,29 +289,6 @@ impl Replica {
         self.send(ctx, from, ToMember::Fetch { header: wanted.hash, above });
     }
 
-    pub(super) fn try_another_peer(&mut self) {
-        self.catch_up.turn += 1;
-        self.catch_up.failures += 1;
-    }
-
-    pub(super) fn on_fetch(&mut self, ctx: &mut Ctx, from: ServerId, header: Hash, above: Height) {
-        if !self.catch_up.may_serve(ctx.instant(), from) {
-            return;
-        }
-        let (mut full_blocks, mut bytes, mut next) = (Vec::new(), 0, header);
-        while bytes < FETCH_BYTES
-            && let Some(block) =
-                self.chain.block(&next).filter(|block| full_blocks.is_empty() || block.header.height > above)
-        {
-            let full_block = self.full_block(ctx, block);
-            bytes += full_block_bytes(&full_block);
-            next = block.header.parent;
-            full_blocks.push(full_block);
-        }
-        self.catch_up.on_served(ctx.instant(), from, bytes);
-        self.send(ctx, from, ToMember::Fetched { header, full_blocks });
-    }
-
     pub(super) fn on_fetched(
         &mut self,
         ctx: &mut Ctx,
@@ -326,7 +304,7 @@ impl Replica {
         let (mut next, mut bytes, count) = (header, 0, full_blocks.len());
         for full_block in full_blocks {
             if full_block.block.header.hash() != next {
-                self.try_another_peer();
+                self.catch_up.try_another_peer();
                 return Err(Invalid::Malformed("fetched blocks that are not the chain asked for"));
             }
             bytes += full_block_bytes(&full_block);
@@ -336,7 +314,7 @@ impl Replica {
         ctx.rare(self.ring(), RareEvent::FetchedBlocks);
         // A peer that feeds us drop by drop is as good as none.
         if count == 0 || bytes < FETCH_BYTES && self.first_missing(Height(u64::MAX), next).is_some() {
-            self.try_another_peer();
+            self.catch_up.try_another_peer();
         }
         if bytes >= FETCH_BYTES {
             self.catch_up.ranges = Some(Ranges::new(count, bytes));
@@ -346,12 +324,6 @@ impl Replica {
             self.fetch(ctx, wanted);
         }
         Ok(())
-    }
-
-    /// A peer gave us a block whose batch or content was wrong.
-    pub(super) fn on_bad_block(&mut self, ctx: &mut Ctx) {
-        ctx.rare(self.ring(), RareEvent::FetchedInvalidBlock);
-        self.try_another_peer();
     }
 
     /// Whether the blocks that we lack are older than any peer keeps.
@@ -366,22 +338,6 @@ impl Replica {
     fn is_too_far_behind(&self) -> bool {
         self.is_out_of_reach()
             || self.catch_up.goal.is_some() && self.catch_up.failures >= self.pbft.committee().members.len()
-    }
-
-    pub(super) fn on_damage(&mut self, ctx: &mut Ctx) {
-        ctx.rare(self.ring(), RareEvent::FoundStateDamaged);
-        self.catch_up.damaged = true;
-        self.lead = None;
-        self.ask_for_copy(ctx);
-    }
-
-    fn ask_for_copy(&mut self, ctx: &mut Ctx) {
-        if self.catch_up.copying.is_none_or(|due| due <= ctx.instant()) {
-            self.catch_up.copying = Some(ctx.instant() + COPY_REPEAT);
-            let behind =
-                Event::Behind { epoch_chain: self.epoch_chain.clone(), damaged: self.catch_up.damaged };
-            ctx.out.extend([Part::Reads, Part::Chunks].map(|part| Action::Tell(part, behind.clone())));
-        }
     }
 
     pub fn on_copied(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
@@ -407,7 +363,7 @@ impl Replica {
         self.on_state_replaced();
         self.orphans.parent_is_held(snapshot.certificate.header.hash());
         for block in candidates {
-            self.receive(block.header.hash(), self.full_block(ctx, &block), Origin::ProvenSave);
+            self.receive(block.header.hash(), self.full_block(ctx, &block), Origin::Vouched);
         }
         self.moved_on(ctx, 0);
         self.follow(ctx, snapshot.epoch_chain.since(self.pbft.committee().epoch))
@@ -416,12 +372,5 @@ impl Replica {
         self.finalize_known(ctx);
         self.settle_all(ctx);
         self.publish(ctx, Vec::new());
-    }
-
-    /// Looks up every waiting request, after a jump over the blocks that would have settled them.
-    pub(super) fn settle_all(&mut self, ctx: &mut Ctx) {
-        let waiting = self.pool.keys().into_iter().chain(self.waiters.requests());
-        let decided = Vec::from_iter(waiting.filter(|request| self.is_decided(request)));
-        self.settle(ctx, decided);
     }
 }

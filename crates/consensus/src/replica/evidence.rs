@@ -1,10 +1,9 @@
 //! Keeping the proof that a member has signed conflicting statements, and passing it on. PBFT finds such pairs.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_machine::{Action, Notice, Peer, RareEvent};
-use keel_proof::{Evidence, Invalid, ServerId};
+use keel_proof::{Evidence, Invalid};
 use keel_wire::consensus::ToMember;
 
 use super::Replica;
@@ -21,17 +20,6 @@ impl Replica {
             self.next_relayed_votes = ctx.instant() + RELAYED_VOTES_SPACING;
             self.broadcast(ctx, ToMember::RelayedVotes(votes));
         }
-    }
-
-    /// The members that have lied with the keys that they still vote with.
-    pub(super) fn convicted(&self) -> BTreeSet<ServerId> {
-        let key_in = |epoch, server| Some(self.epoch_chain.committee_at(epoch)?.member(server).ok()?.voting);
-        let current = self.pbft.committee().epoch;
-        let proofs = self.evidence.values();
-        proofs
-            .filter(|proof| key_in(proof.epoch, proof.culprit) == key_in(current, proof.culprit))
-            .map(|proof| proof.culprit)
-            .collect()
     }
 
     /// Keeps one proof against each member, and passes it on. A later epoch's takes its place, or a liar

@@ -2,12 +2,10 @@
 //!
 //! Proposed and fetched blocks take the same road: they wait as orphans until their parent is held.
 
-use std::sync::Arc;
-
 use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
-use keel_machine::{Action, Peer, Pinned, Write};
+use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Blob, Block, Entry, Hash, Invalid, RingId};
+use keel_proof::{Block, Hash, Height, Invalid, RingId};
 use keel_wire::consensus::FullBlock;
 
 use super::{Output, Replica, rules};
@@ -84,7 +82,10 @@ impl Replica {
             blocks.push((hash, child, rules));
         }
         let hashes = blocks.iter().map(|(hash, ..)| *hash).collect();
-        self.compute(ctx, weight, hashes, move || Output::Checked(check_chain(parent, blocks)));
+        let work = move || check_chain(parent, blocks);
+        for checked in self.compute(ctx, weight, hashes, work, Output::Checked).unwrap_or_default() {
+            self.on_checked(ctx, checked);
+        }
     }
 
     pub(super) fn on_checked(&mut self, ctx: &mut Ctx, checked: Checked) {
@@ -99,13 +100,7 @@ impl Replica {
         let origin = checked.orphan.origin;
         match checked.result {
             Some(Ok(executed)) if parent_is_held => {
-                self.hold(
-                    ctx,
-                    checked.hash,
-                    checked.orphan.full_block,
-                    executed,
-                    origin == Origin::ProvenSave,
-                );
+                self.hold(ctx, checked.hash, checked.orphan.full_block, executed, origin == Origin::Vouched);
             }
             Some(Err(Error::Invalid(why))) if origin == Origin::Proposed && is_of_this_view => {
                 self.pacemaker.on_invalid_proposal();
@@ -127,8 +122,8 @@ impl Replica {
     fn rules_for_orphan(&self, ctx: &Ctx, hash: &Hash, orphan: &Orphan) -> Option<Rules> {
         // A leader that has sent one invalid block could keep us busy with more.
         let is_from_a_cheat = orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated();
-        let is_beyond_trust = orphan.origin != Origin::ProvenSave
-            && self.chain.weight_on_trust(self.pbft.view()) > TRUST_WEIGHT;
+        let is_beyond_trust =
+            orphan.origin != Origin::Vouched && self.chain.weight_on_trust(self.pbft.view()) > TRUST_WEIGHT;
         if is_from_a_cheat || is_beyond_trust || self.chain.holds(hash) {
             return None;
         }
@@ -175,16 +170,24 @@ impl Replica {
         self.finalize_known(ctx);
     }
 
-    /// A block with its content read back from the disk. What was not saved is left empty.
-    pub(super) fn full_block(&self, ctx: &Ctx, block: &Arc<Block>) -> FullBlock {
-        let content = |entry: &Entry| -> Option<Blob> {
-            let request = &entry.signed.request;
-            ctx.context
-                .disk
-                .chunk(&ChunkId { project: request.key.project, hash: request.inline_content()?.root })
-        };
-        let contents = block.batch.entries.iter().map(|entry| content(entry).unwrap_or_default()).collect();
-        FullBlock { block: block.clone(), contents }
+    pub(super) fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
+        let (height, hash) = self.orphans.first_absent((height, hash));
+        let is_here =
+            self.chain.block(&hash).is_some() || self.chain.holds(&hash) || self.is_executing(&hash);
+        (height > self.chain.height() && !is_here).then_some(hash)
+    }
+
+    /// A peer gave us a block whose batch or content was wrong.
+    fn on_bad_block(&mut self, ctx: &mut Ctx) {
+        ctx.rare(self.ring(), RareEvent::FetchedInvalidBlock);
+        self.catch_up.try_another_peer();
+    }
+
+    pub(super) fn on_damage(&mut self, ctx: &mut Ctx) {
+        ctx.rare(self.ring(), RareEvent::FoundStateDamaged);
+
+        self.lead = None;
+        self.catch_up.on_damage(ctx, &self.epoch_chain);
     }
 }
 
@@ -234,7 +237,7 @@ fn check(
     orphan: &Orphan,
 ) -> Result<Executed, Error> {
     let executed = match orphan.origin {
-        Origin::ProvenSave => rules.replay(header, state, &orphan.full_block.block)?,
+        Origin::Vouched => rules.replay(header, state, &orphan.full_block.block)?,
         Origin::Proposed | Origin::Fetched => rules.check(header, state, &orphan.full_block.block)?,
     };
     check_contents(orphan, &executed)?;

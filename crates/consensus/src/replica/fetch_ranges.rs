@@ -1,25 +1,16 @@
-//! Catching up faster than a busy ring goes on: fetching final blocks in [ranges](crate::blocks::ranges), and serving them.
+//! Catching up faster than a busy ring goes on: fetching final blocks in [ranges](crate::blocks::ranges).
 //!
 //! A fetch by hash brings one answer in a round trip, and nothing can be executed until the oldest block has come. So
 //! once such an answer is full, the rest of the gap is fetched in ranges.
 
-use std::sync::Arc;
-
 use keel_machine::RareEvent;
-use keel_proof::{Block, Certificate, Height, Invalid, ServerId, Verified};
-use keel_wire::FRAME_BYTES;
+use keel_proof::{Certificate, Height, Invalid, ServerId, Verified};
 use keel_wire::consensus::{FullBlock, ToMember};
 
 use super::Replica;
-use crate::blocks::orphans::{Origin, bytes_with_content, full_block_bytes};
-use crate::blocks::ranges::{Peer, RANGES_AHEAD};
+use crate::blocks::orphans::{Origin, full_block_bytes};
+use crate::blocks::ranges::Peer;
 use crate::ctx::Ctx;
-
-/// An answer stops at the first certificate after this many bytes, whatever was asked for.
-const ANSWER_BYTES: usize = 3 * 1024 * 1024;
-
-/// An answer never has more than this, which leaves room in a frame for the certificate.
-const MOST_ANSWER_BYTES: usize = FRAME_BYTES / 8 * 7;
 
 impl Replica {
     /// Asks for as many ranges as there is room for. Goes back to fetching by hash once no final block is missing, or
@@ -41,7 +32,7 @@ impl Replica {
         if ranges.can_advance() {
             self.catch_up.ranges = Some(ranges);
         } else if top.is_some() {
-            self.try_another_peer();
+            self.catch_up.try_another_peer();
         }
     }
 
@@ -83,7 +74,7 @@ impl Replica {
             let bytes = full_blocks.iter().map(full_block_bytes).sum();
             ranges.on_arrived(ctx.instant(), above, certificate.clone(), bytes);
             for full_block in full_blocks {
-                self.receive(full_block.block.header.hash(), full_block, Origin::ProvenSave);
+                self.receive(full_block.block.header.hash(), full_block, Origin::Vouched);
             }
             ctx.rare(self.ring(), RareEvent::FetchedBlocks);
             self.finalize_ranges(ctx);
@@ -92,53 +83,6 @@ impl Replica {
         }
         self.fetch_ranges(ctx);
         checked.transpose().map(drop)
-    }
-
-    /// Applies the certificate of each range that has been executed.
-    pub(super) fn finalize_ranges(&mut self, ctx: &mut Ctx) {
-        while let Some(ranges) = &mut self.catch_up.ranges {
-            ranges.on_finalized(self.chain.height());
-            let is_held = |certificate: &&Verified<Certificate>| self.chain.holds(&certificate.header.hash());
-            let Some(certificate) = ranges.next_certificate().filter(is_held).cloned() else { return };
-            ranges.remove_next();
-            self.on_certificate(ctx, certificate, false);
-        }
-    }
-
-    /// A request that exceeds the peer's rate waits, since the peer would take silence for a failure.
-    pub(super) fn on_fetch_range(&mut self, ctx: &mut Ctx, from: ServerId, above: Height, up_to: Height) {
-        let waiting = &mut self.catch_up.range_requests;
-        if waiting.iter().filter(|(peer, ..)| *peer == from).count() < RANGES_AHEAD {
-            waiting.push((from, above, up_to));
-        }
-        self.serve_ranges(ctx);
-    }
-
-    pub(super) fn serve_ranges(&mut self, ctx: &mut Ctx) {
-        for request @ (to, above, up_to) in std::mem::take(&mut self.catch_up.range_requests) {
-            if !self.catch_up.may_serve(ctx.instant(), to) {
-                self.catch_up.range_requests.push(request);
-                continue;
-            }
-            let (blocks, certificate) = self.range(above, up_to);
-            let full_blocks = Vec::from_iter(blocks.iter().map(|block| self.full_block(ctx, block)));
-            self.catch_up.on_served(ctx.instant(), to, full_blocks.iter().map(full_block_bytes).sum());
-            self.send(ctx, to, ToMember::Range { above, full_blocks, certificate });
-        }
-    }
-
-    /// The blocks that answer a `FetchRange`, and the certificate of the last.
-    pub(super) fn range(&self, above: Height, up_to: Height) -> (Vec<Arc<Block>>, Option<Certificate>) {
-        let (mut blocks, mut bytes, mut last, mut reached) = (Vec::new(), 0, None, above);
-        while reached < up_to
-            && bytes < ANSWER_BYTES
-            && let Some((run, certificate)) = self.chain.final_run_above(reached, MOST_ANSWER_BYTES - bytes)
-        {
-            bytes += run.iter().map(|block| bytes_with_content(block)).sum::<usize>();
-            blocks.extend(run);
-            (reached, last) = (certificate.header.height, Some(certificate));
-        }
-        (blocks, last.cloned().map(Verified::into_inner))
     }
 }
 

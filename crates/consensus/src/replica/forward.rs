@@ -10,8 +10,8 @@
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{RequestKey, ServerId, SiteId};
-use keel_wire::consensus::ToMember;
+use keel_proof::{Blob, Entry, Op, Request, RequestKey, ServerId, SiteId};
+use keel_wire::consensus::{ToMember, Update};
 
 use super::Replica;
 use crate::ctx::Ctx;
@@ -24,6 +24,8 @@ const WITNESS_SLACK: Duration = Duration::from_millis(30);
 const HOLD_GRAIN: Duration = Duration::from_millis(10);
 
 const IDS_IN_A_MESSAGE: usize = 256;
+
+const EPOCH_REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 
 impl Replica {
     pub(super) fn hold_as_witness(&mut self, ctx: &mut Ctx, request: RequestKey, client: SiteId) {
@@ -59,8 +61,8 @@ impl Replica {
 
     /// For a request from a client. It takes 2f+1 complaints to replace a leader, so the other members get a few too.
     pub(super) fn forward_and_relay(&mut self, ctx: &mut Ctx, request: RequestKey) {
-        if self.forward(ctx, request) {
-            self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.offer_sample(ctx, request));
+        if self.forward(ctx, request) && self.pacemaker.take_sample(ctx.instant()) {
+            self.relay(ctx, request);
         }
     }
 
@@ -178,5 +180,25 @@ impl Replica {
                 self.forward(ctx, request);
             }
         }
+    }
+
+    /// Shows every member a request of this server's own, so that the leader is timed on it.
+    pub(super) fn ask_for_epoch(&self, ctx: &mut Ctx, op: Op) {
+        if !ctx.batch_signer.key_is_synced() {
+            return;
+        }
+        let request = Request {
+            cluster: self.pbft.committee().cluster,
+            author: ctx.context.identity.public(),
+            expires: ctx.now.time + EPOCH_REQUEST_LIFETIME,
+            nonce: 0,
+            key: self.pbft.committee().range.start.clone(),
+            op,
+        };
+        let entry = Entry { signed: request.sign(&ctx.context.identity), receipts: Vec::new() };
+        self.broadcast(
+            ctx,
+            ToMember::Forward { update: Update { entry, content: Blob::default() }, guaranteed: true },
+        );
     }
 }

@@ -134,10 +134,6 @@ impl Replica {
         !decided
     }
 
-    pub(super) fn is_decided(&self, request: &RequestKey) -> bool {
-        matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
-    }
-
     fn take_in(
         &mut self,
         ctx: &mut Ctx,

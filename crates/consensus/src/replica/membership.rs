@@ -103,10 +103,6 @@ impl Replica {
         self.membership.weighed_updates
     }
 
-    pub fn wants_a_replica(&self) -> bool {
-        self.is_member() || self.membership.joining.is_some()
-    }
-
     pub(super) fn begin_joining(&mut self, ctx: &mut Ctx, proven_order: ProvenOrder) {
         if self.membership.joining.as_ref().is_none_or(|held| proven_order.supersedes(held)) {
             ctx.log(self.ring(), ReplicaRecord::Joining(Box::new(proven_order.clone())));

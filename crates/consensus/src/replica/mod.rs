@@ -1,31 +1,48 @@
-//! One server's replica in one ring.
+//! One server's replica in one ring. It connects [`crate::pbft`], the [`crate::pacemaker`], the blocks and the pool.
+//! All but PBFT's state outlives an epoch.
 //!
-//! The replica connects [`crate::pbft`], the [`crate::pacemaker`], the blocks and the pool. `agree` carries out what the
-//! first two return. All but PBFT's state outlives an epoch.
+//! Calls go one way. A file calls only the files that come later in this table, and this file, which has the state.
+//!
+//! | files | what they do |
+//! |---|---|
+//! | [`dispatch`], [`orders`], [`split`] | take the inputs |
+//! | [`catch_up`], [`fetch_ranges`], [`restart`], [`membership`] | bring the member level with the ring |
+//! | [`intake`], [`propose`], [`execute`], [`liveness`] | turn requests into blocks, and time the leader |
+//! | [`certify`], [`epoch`], [`effects`] | run PBFT, and act on its certificates |
+//! | [`renewal`], [`forward`], [`answer`], [`evidence`] | send what the files above have decided |
+//! | [`prefetch`], [`serve_blocks`], [`offload`], [`proposer`] | read blocks, run jobs, and keep the leader's state |
 
-mod agree;
+mod answer;
 mod catch_up;
 mod certify;
+mod dispatch;
+mod effects;
+mod epoch;
 mod evidence;
 mod execute;
 mod fetch_ranges;
 mod forward;
 mod intake;
+mod liveness;
 mod membership;
 mod offload;
 mod orders;
 mod prefetch;
 mod propose;
+mod proposer;
 mod renewal;
 mod restart;
+mod serve_blocks;
 mod split;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use keel_execution::{Executed, Rules};
 use keel_machine::{Action, Instant, Peer, Snapshot, Ticket};
-use keel_proof::{Claim, Committee, Epoch, EpochChain, Evidence, Hash, Invalid, RingId, ServerId, Verified};
+use keel_proof::{
+    Claim, Committee, Epoch, EpochChain, Evidence, Hash, Height, RequestKey, RingId, ServerId, Verified,
+};
 use keel_wire::consensus::{Progress, ToConsensus, ToMember};
 use keel_wire::{Message, Tag};
 
@@ -36,20 +53,16 @@ pub(crate) use self::offload::Output;
 use self::offload::RunningJob;
 pub(crate) use self::orders::{Opens, check_order};
 pub(crate) use self::prefetch::Prefetching;
-use self::propose::Proposer;
+use self::proposer::Proposer;
 use self::restart::Restart;
 pub(crate) use self::split::ChildStart;
 use crate::blocks::BlockTree;
-use crate::blocks::orphans::{Origin, Orphans};
+use crate::blocks::orphans::Orphans;
 use crate::ctx::Ctx;
-use crate::pacemaker::Pacemaker;
+use crate::pacemaker::{self, Pacemaker};
 use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
-
-/// Messages kept from each member that entered the next epoch a moment before we did.
-const EARLY_MESSAGES: usize = 16;
-const EARLY_MESSAGE_BYTES: usize = 256 * 1024;
 
 pub(crate) struct Replica {
     me: ServerId,
@@ -72,118 +85,13 @@ pub(crate) struct Replica {
     evidence: BTreeMap<ServerId, Verified<Evidence>>,
     next_relayed_votes: Instant,
     child_starts: Vec<ChildStart>,
-    /// Messages of the next epoch.
-    early: Vec<(ServerId, ToMember)>,
+    /// Messages that came before we had entered their epoch, oldest first.
+    early: Vec<(ServerId, Epoch, ToMember)>,
     /// The sync that covers our being fenced.
     fence_sync: Ticket,
 }
 
 impl Replica {
-    pub fn new(ctx: &mut Ctx, epoch_chain: EpochChain, snapshot: Option<&Snapshot>) -> Self {
-        let committee = Arc::clone(epoch_chain.committee());
-        let genesis = genesis(ctx, &epoch_chain);
-        let last_header = epoch_chain
-            .since(Epoch(0))
-            .last()
-            .map_or(&genesis.header, |epoch_change| epoch_change.last_header());
-        let mut replica = Self {
-            me: ctx.context.me,
-            pbft: Pbft::new(ctx.context.me, Arc::clone(&committee), last_header.into()),
-            pacemaker: Pacemaker::new(ctx.instant(), ctx.context.me, committee),
-            lead: None,
-            chain: BlockTree::new(genesis),
-            epoch_chain,
-            orphans: Orphans::default(),
-            job: None,
-            pool: Pool::default(),
-            waiters: Waiters::default(),
-            catch_up: CatchUp::default(),
-            restart: Restart::new(ctx),
-            has_voted: false,
-            membership: Membership::default(),
-            evidence: BTreeMap::new(),
-            next_relayed_votes: Instant::default(),
-            child_starts: Vec::new(),
-            early: Vec::new(),
-            fence_sync: Ticket(0),
-        };
-        if let Some(snapshot) = snapshot {
-            replica.chain.jump_to(snapshot);
-        }
-        replica.renew_key(ctx);
-        replica.announce_child_rings(Epoch(0));
-        replica
-    }
-
-    pub fn on_member(&mut self, ctx: &mut Ctx, from: ServerId, epoch: Epoch, message: ToMember) {
-        if let Err(why) = self.dispatch(ctx, from, epoch, message) {
-            ctx.blame(Peer::Server(from), why);
-        }
-    }
-
-    fn dispatch(
-        &mut self,
-        ctx: &mut Ctx,
-        from: ServerId,
-        epoch: Epoch,
-        message: ToMember,
-    ) -> Result<(), Invalid> {
-        let current = self.pbft.committee().epoch;
-        match message {
-            // These carry their own proof, or ask for it, so they cross epochs.
-            ToMember::GetSyncInfo { nonce } => self.on_get_sync_info(ctx, from, epoch, nonce),
-            ToMember::SyncInfo(sync_info) => self.on_sync_info(ctx, from, epoch, *sync_info)?,
-            ToMember::Fetched { header, full_blocks } => self.on_fetched(ctx, from, header, full_blocks)?,
-            ToMember::Fetch { header, above } => self.on_fetch(ctx, from, header, above),
-            ToMember::Range { above, full_blocks, certificate } => {
-                self.on_range(ctx, from, above, full_blocks, certificate)?
-            }
-            ToMember::FetchRange { above, up_to } => self.on_fetch_range(ctx, from, above, up_to),
-            ToMember::Forward { update, guaranteed } if self.is_member() => {
-                self.on_forward(ctx, from, update, guaranteed)
-            }
-            ToMember::Forward { .. } => {}
-            message if epoch == current.next() && self.pbft.committee().member(from).is_ok() => {
-                self.keep_for_next_epoch(from, message)
-            }
-            _ if epoch != current || self.pbft.committee().member(from).is_err() => {}
-            ToMember::RelayedVotes(votes) => self.agree(ctx, |pbft, ctx| pbft.on_relayed_votes(ctx, votes)),
-            ToMember::Have(requests) => self.on_have(ctx, from, requests),
-            ToMember::Wanted(requests) => self.on_wanted(ctx, from, requests),
-            ToMember::Evidence(evidence) => self.on_evidence(ctx, *evidence)?,
-            ToMember::Propose { view, full_block } => {
-                if self.agree(ctx, |pbft, ctx| pbft.on_proposal(ctx, from, view, &full_block.block))? {
-                    self.receive(full_block.block.header.hash(), full_block, Origin::Proposed);
-                }
-            }
-            ToMember::Vote(vote) => self.agree(ctx, |pbft, ctx| pbft.on_vote(ctx, from, vote)),
-            ToMember::Complain(view) => {
-                self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_complaint(ctx, from, view))
-            }
-            ToMember::ViewChange { signed, lock } => {
-                let view = signed.view;
-                self.agree(ctx, |pbft, ctx| pbft.on_view_change(ctx, from, signed, lock))?;
-                // The new view's base may be a handover's certificate, and the next epoch has views of its own.
-                if epoch == self.pbft.committee().epoch {
-                    self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_member_entered(ctx, from, view));
-                }
-            }
-            ToMember::NewView(new_view) => {
-                if self.agree(ctx, |pbft, ctx| pbft.on_new_view(ctx, from, new_view))? {
-                    self.fetch_base(ctx);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn keep_for_next_epoch(&mut self, from: ServerId, message: ToMember) {
-        let small = borsh::object_length(&message).is_ok_and(|bytes| bytes <= EARLY_MESSAGE_BYTES);
-        if small && self.early.iter().filter(|(sender, _)| *sender == from).count() < EARLY_MESSAGES {
-            self.early.push((from, message));
-        }
-    }
-
     /// Rule Q3. Tells a fresh read our lock, which is at or past every commit vote that we have cast.
     pub fn attest(&self, ctx: &mut Ctx, to: Peer, nonce: Hash) {
         self.vouch(
@@ -198,45 +106,6 @@ impl Replica {
         if self.may_vote(ctx) {
             ctx.batch_signer.at_once(ctx.now.instant, self.pbft.committee().statement(claim), to, tag);
         }
-    }
-
-    pub fn poll(&mut self, ctx: &mut Ctx) {
-        self.execute_ready(ctx);
-        self.propose(ctx);
-        self.release_held(ctx);
-        self.announce_neglected(ctx);
-        if self.pacemaker.next_look().is_some_and(|due| due <= ctx.instant()) {
-            self.check_leader(ctx, false);
-        }
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        let at_once = self.has_blocks_to_execute().then(Instant::default);
-        at_once.or_else(|| {
-            self.next_proposal()
-                .into_iter()
-                .chain(self.pacemaker.next_look())
-                .chain(self.pool.next_release())
-                .min()
-        })
-    }
-
-    fn has_blocks_to_execute(&self) -> bool {
-        self.job.is_none() && self.orphans.any_ready()
-    }
-
-    /// `stalled` says that this server itself has just been unable to run.
-    pub fn tick(&mut self, ctx: &mut Ctx, stalled: bool) {
-        self.tick_restart(ctx);
-        self.tick_membership(ctx);
-        self.tick_catch_up(ctx);
-        self.tick_intake(ctx);
-        self.tick_evidence(ctx);
-        if self.may_vote(ctx) {
-            self.tick_renewal(ctx);
-        }
-        self.agree(ctx, |pbft, ctx| pbft.continue_view_change(ctx));
-        self.check_leader(ctx, stalled);
     }
 
     pub fn progress(&self, ctx: &Ctx) -> Progress {
@@ -300,6 +169,68 @@ impl Replica {
 
     fn broadcast(&self, ctx: &mut Ctx, message: ToMember) {
         ctx.out.push(Action::Broadcast(self.others().collect(), self.envelope(message)));
+    }
+
+    fn may_vote(&self, ctx: &Ctx) -> bool {
+        self.may_sign(ctx) && !self.pbft.state().fenced
+    }
+
+    /// Rules R1 to R3: see [`restart`].
+    fn may_sign(&self, ctx: &Ctx) -> bool {
+        let able = self.restart.is_done() && !self.catch_up.is_damaged();
+        able && self.holds_the_rings_key(ctx) && !ctx.fences.carry_into(&self.epoch_chain)
+    }
+
+    fn holds_the_rings_key(&self, ctx: &Ctx) -> bool {
+        ctx.batch_signer.keys.key_in(self.ring()).is_some()
+    }
+
+    fn highest_certified(&self) -> Height {
+        self.catch_up.best().map_or(Height(0), |best| best.header.height).max(self.chain.height())
+    }
+
+    pub fn chain_mut(&mut self) -> &mut BlockTree {
+        &mut self.chain
+    }
+
+    /// The members that have lied with the keys that they still vote with.
+    fn convicted(&self) -> BTreeSet<ServerId> {
+        let key_in = |epoch, server| Some(self.epoch_chain.committee_at(epoch)?.member(server).ok()?.voting);
+        let current = self.pbft.committee().epoch;
+        let proofs = self.evidence.values();
+        proofs
+            .filter(|proof| key_in(proof.epoch, proof.culprit) == key_in(current, proof.culprit))
+            .map(|proof| proof.culprit)
+            .collect()
+    }
+
+    fn pacemaker_ctx<'a>(&self, ctx: &'a Ctx) -> pacemaker::Ctx<'a> {
+        pacemaker::Ctx {
+            now: ctx.instant(),
+            context: ctx.context,
+            delay: ctx.delay,
+            throughput: ctx.throughput,
+            liars: ctx.liars,
+            convicted: self.convicted(),
+            is_caught_up: self.restart.is_done(),
+            may_vote: self.may_vote(ctx),
+            is_proposing: self.lead.is_some(),
+            is_stopping: self.membership.stopping,
+            effects: Vec::new(),
+        }
+    }
+
+    fn is_decided(&self, request: &RequestKey) -> bool {
+        matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
+    }
+
+    pub fn wants_a_replica(&self) -> bool {
+        self.is_member() || self.membership.joining.is_some()
+    }
+
+    /// Whether we lead, and have lately had more requests than we could propose.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.lead.as_ref().is_some_and(|lead| now < lead.busy_until)
     }
 }
 

@@ -19,7 +19,7 @@ pub const OFFLOAD_WEIGHT: usize = 32 * ENTRY_WEIGHT;
 pub(super) struct RunningJob {
     /// The blocks that it checks, which are neither orphans nor held meanwhile.
     blocks: Vec<Hash>,
-    is_on_replaced_state: bool,
+    pub is_on_replaced_state: bool,
 }
 
 pub(crate) enum Output {
@@ -28,33 +28,23 @@ pub(crate) enum Output {
 }
 
 impl Replica {
-    pub(super) fn compute(
+    /// Does light work at once, and returns its result. Heavy work becomes a job, whose result comes back as an input.
+    pub(super) fn compute<T: 'static>(
         &mut self,
         ctx: &mut Ctx,
         weight: usize,
         blocks: Vec<Hash>,
-        work: impl FnOnce() -> Output + Send + 'static,
-    ) {
-        let running = RunningJob { blocks, is_on_replaced_state: false };
-        assert!(self.job.replace(running).is_none(), "a seat has one job at a time");
+        work: impl FnOnce() -> T + Send + 'static,
+        as_output: fn(T) -> Output,
+    ) -> Option<T> {
+        assert!(self.job.is_none(), "a replica has one job at a time");
         if weight < ctx.offload_weight {
-            self.on_computed(ctx, work());
-        } else {
-            let ring = self.ring();
-            ctx.out.push(Action::Compute(Job::new(ring.0, move || (ring, work()))));
+            return Some(work());
         }
-    }
-
-    pub fn on_computed(&mut self, ctx: &mut Ctx, output: Output) {
-        let job = self.job.take().expect("only a running job has an output");
-        match output {
-            Output::Checked(blocks) if job.is_on_replaced_state => {
-                blocks.into_iter().for_each(|block| self.put_back(block));
-            }
-            Output::Checked(blocks) => blocks.into_iter().for_each(|block| self.on_checked(ctx, block)),
-            Output::Drafted(drafted) if job.is_on_replaced_state => self.discard_draft(&drafted),
-            Output::Drafted(drafted) => self.on_drafted(ctx, *drafted),
-        }
+        self.job = Some(RunningJob { blocks, is_on_replaced_state: false });
+        let ring = self.ring();
+        ctx.out.push(Action::Compute(Job::new(ring.0, move || (ring, as_output(work())))));
+        None
     }
 
     /// The state that a running job builds on may have lost nodes, even if the new state has the same header.

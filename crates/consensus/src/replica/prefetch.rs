@@ -14,7 +14,7 @@ use keel_proof::{Block, Entry, Hash, Header, Height, RingId};
 use keel_wire::consensus::{ToConsensus, ToMember};
 
 use super::Replica;
-use super::catch_up::FETCH_BYTES;
+use super::serve_blocks::FETCH_BYTES;
 use crate::blocks::orphans::bytes_with_content;
 use crate::ctx::Ctx;
 use crate::wal::record::ReplicaRecord;

@@ -9,7 +9,7 @@ use keel_execution::{Draft, Error, Executed};
 use keel_machine::Instant;
 use keel_proof::limits::BATCH_BYTES;
 use keel_proof::map::MissingNode;
-use keel_proof::{Blob, Epoch, Height, RequestKey, Time, View};
+use keel_proof::{Blob, Epoch, RequestKey, Time, View};
 use keel_wire::consensus::{FullBlock, ToMember, Update};
 
 use super::{Output, Replica};
@@ -19,7 +19,6 @@ use crate::ctx::Ctx;
 use crate::pacemaker::HEARTBEAT;
 use crate::pbft::PIPELINE_DEPTH;
 use crate::pool::pacer::Feedback;
-use crate::pool::window::Window;
 
 /// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
 const LATE_SPACING: Duration = Duration::from_millis(100);
@@ -29,33 +28,13 @@ const LATE_SPACING: Duration = Duration::from_millis(100);
 const BLOCK_WEIGHT: usize = BATCH_BYTES / 8 * 7;
 
 /// A queue that has stood for this long is more than a burst.
-const SYNC_INFO_BACKLOG: Duration = Duration::from_millis(50);
+const STANDING_BACKLOG: Duration = Duration::from_millis(50);
 
 /// A leader says that it is busy for this long after it last had a backlog.
 const BUSY_FOR: Duration = Duration::from_millis(300);
 
-pub(super) struct Proposer {
-    tip: Tip,
-    last_proposal: Option<Instant>,
-    /// The block spacing and the pacer allow no requests to be proposed before this.
-    next_block: Instant,
-    next_heartbeat: Instant,
-    /// Of the last block that had requests or was a heartbeat. The lateness of a later block calls for no further
-    /// block, or a slow ring would never fall idle.
-    last_needed: Height,
-    window: Window,
-    /// The requests of [heavy](crate::pool::Pool::is_heavy) users need room in this as well. It closes first when processors are short,
-    /// and so leaves `window` open for everyone else.
-    heavy_window: Window,
-    /// What the members allow a block before any slack.
-    expected: Duration,
-    /// Since when every block has left requests in the queue.
-    backlog_since: Option<Instant>,
-    busy_until: Instant,
-}
-
 /// The weight of a block's requests, or the room for them.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Weights {
     all: usize,
     heavy: usize,
@@ -84,40 +63,6 @@ struct Filled {
 }
 
 impl Replica {
-    pub(super) fn take_the_lead(&mut self, ctx: &Ctx, base: Tip) {
-        self.lead = Some(Proposer {
-            tip: base,
-            last_proposal: None,
-            next_block: ctx.instant(),
-            next_heartbeat: ctx.instant(),
-            last_needed: base.height.next(),
-            window: Window::default(),
-            heavy_window: Window::default(),
-            expected: self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx)),
-            backlog_since: None,
-            busy_until: Instant::default(),
-        });
-    }
-
-    pub(super) fn on_proposals_certified(&mut self, ctx: &Ctx, height: Height) {
-        if let Some(mut lead) = self.lead.take() {
-            let (now, pacemaker_ctx) = (ctx.instant(), self.pacemaker_ctx(ctx));
-            lead.expected = self.pacemaker.expected_block_time(&pacemaker_ctx);
-            lead.window.on_certified(now, height, lead.expected);
-            lead.heavy_window.on_certified(
-                now,
-                height,
-                self.pacemaker.expected_block_time_for_heavy_users(&pacemaker_ctx),
-            );
-            self.lead = Some(lead);
-        }
-    }
-
-    /// Whether we lead, and have lately had more requests than we could propose.
-    pub fn is_busy(&self, now: Instant) -> bool {
-        self.lead.as_ref().is_some_and(|lead| now < lead.busy_until)
-    }
-
     pub(super) fn next_proposal(&self) -> Option<Instant> {
         let lead = self.lead.as_ref().filter(|_| self.job.is_none())?;
         let parent = &self.chain.executed(&lead.tip.hash)?.header;
@@ -156,7 +101,7 @@ impl Replica {
     fn is_overloaded(&self, ctx: &Ctx) -> bool {
         let Some(lead) = self.lead.as_ref().filter(|_| self.pool.any_queued()) else { return false };
         let now = ctx.instant();
-        let queue_stands = lead.backlog_since.is_some_and(|since| now.since(since) > SYNC_INFO_BACKLOG);
+        let queue_stands = lead.backlog_since.is_some_and(|since| now.since(since) > STANDING_BACKLOG);
         lead.window.room() == 0 || queue_stands && ctx.throughput.is_working_hard(now, self.me)
     }
 
@@ -181,11 +126,14 @@ impl Replica {
         }
         let base = self.chain.executed(&parent.hash).expect("a leader holds its tip");
         let (draft, epoch) = (rules.draft(&base.header, &base.state, view, time), rules.committee.epoch);
-        self.compute(ctx, weight.all, Vec::new(), move || {
+        let work = move || {
             let requests = updates.iter().map(|(request, _)| *request).collect();
             let result = fill(draft, updates);
-            Output::Drafted(Box::new(Drafted { epoch, view, parent, requests, weight, result }))
-        });
+            Box::new(Drafted { epoch, view, parent, requests, weight, result })
+        };
+        if let Some(drafted) = self.compute(ctx, weight.all, Vec::new(), work, Output::Drafted) {
+            self.on_drafted(ctx, *drafted);
+        }
     }
 
     /// Takes a block's requests from the queue. Those that a member is timing us on need no room in flight, since

@@ -13,9 +13,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Instant, RareEvent};
-use keel_proof::{BatchSignature, ServerId, View};
-use keel_proof::{Blob, Block, Claim, Entry, Epoch, Hash, Height, Member, Op, Phase, Position, Request};
-use keel_wire::consensus::{SyncInfo, ToMember, Update};
+use keel_proof::{
+    BatchSignature, Block, Claim, Epoch, Hash, Height, Member, Op, Phase, Position, ServerId, View,
+};
+use keel_wire::consensus::{SyncInfo, ToMember};
 
 use super::Replica;
 use super::execute::{pin, saved_inline};
@@ -32,8 +33,6 @@ const REPEAT: Duration = Duration::from_millis(250);
 
 /// A request for a new epoch is made anew this often, since the ring may refuse one that comes too soon.
 const EPOCH_REPEAT: Duration = Duration::from_secs(1);
-
-const EPOCH_REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 
 pub(super) struct Restart {
     stage: Stage,
@@ -103,19 +102,6 @@ impl Restart {
 }
 
 impl Replica {
-    pub(super) fn may_vote(&self, ctx: &Ctx) -> bool {
-        self.may_sign(ctx) && !self.pbft.state().fenced
-    }
-
-    pub(super) fn may_sign(&self, ctx: &Ctx) -> bool {
-        let able = self.restart.is_done() && !self.catch_up.is_damaged();
-        able && self.holds_the_rings_key(ctx) && !ctx.fences.carry_into(&self.epoch_chain)
-    }
-
-    fn holds_the_rings_key(&self, ctx: &Ctx) -> bool {
-        ctx.batch_signer.keys.key_in(self.ring()).is_some()
-    }
-
     /// Replays this ring's records on top of its checkpoint.
     pub fn recover(&mut self, ctx: &mut Ctx, log: Vec<ReplicaRecord>) {
         let (mut promised, mut prefetched, mut log) = (None, 0, log.into_iter());
@@ -315,25 +301,5 @@ impl Replica {
         earlier
             .filter_map(|committee| committee.member(self.me).ok())
             .any(|member| member.voting == ctx.batch_signer.keys.newest().public())
-    }
-
-    /// Shows every member a request of this server's own, so that the leader is timed on it.
-    pub(super) fn ask_for_epoch(&self, ctx: &mut Ctx, op: Op) {
-        if !ctx.batch_signer.key_is_synced() {
-            return;
-        }
-        let request = Request {
-            cluster: self.pbft.committee().cluster,
-            author: ctx.context.identity.public(),
-            expires: ctx.now.time + EPOCH_REQUEST_LIFETIME,
-            nonce: 0,
-            key: self.pbft.committee().range.start.clone(),
-            op,
-        };
-        let entry = Entry { signed: request.sign(&ctx.context.identity), receipts: Vec::new() };
-        self.broadcast(
-            ctx,
-            ToMember::Forward { update: Update { entry, content: Blob::default() }, guaranteed: true },
-        );
     }
 }

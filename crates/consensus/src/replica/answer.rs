@@ -1,0 +1,122 @@
+//! Answers to the clients that wait for a request: its outcome, our commit vote, or the way to another ring.
+
+use std::collections::BTreeSet;
+
+use keel_proof::{Answer, Certificate, Proof, Query, RequestKey};
+use keel_wire::consensus::Vote;
+use keel_wire::outcomes::Outcomes;
+use keel_wire::reply::{Declined, Reply};
+
+use super::Replica;
+use crate::ctx::Ctx;
+use crate::pool::waiters::Waiter;
+
+impl Replica {
+    /// These requests have their outcomes.
+    pub(super) fn settle(&mut self, ctx: &mut Ctx, requests: impl IntoIterator<Item = RequestKey>) {
+        let mut waiting = Vec::new();
+        for request in requests {
+            self.pool.remove(&request);
+            if self.restart.is_done() {
+                waiting.extend(self.waiters.take(&request).into_iter().map(|waiter| (request, waiter)));
+            }
+        }
+        waiting.sort_by_key(|(_, waiter)| waiter.link.number);
+        for of_one_link in waiting.chunk_by(|(_, first), (_, second)| first.link == second.link) {
+            self.answer_together(ctx, of_one_link);
+        }
+    }
+
+    /// Looks up every waiting request, after a jump over the blocks that would have settled them.
+    pub(super) fn settle_all(&mut self, ctx: &mut Ctx) {
+        let waiting = self.pool.keys().into_iter().chain(self.waiters.requests());
+        let decided = Vec::from_iter(waiting.filter(|request| self.is_decided(request)));
+        self.settle(ctx, decided);
+    }
+
+    /// Answers the waiters of one connection in as few replies as possible.
+    fn answer_together(&self, ctx: &mut Ctx, waiting: &[(RequestKey, Waiter)]) {
+        let Some(certificate) = self.chain.certificate() else { return };
+        let (link, mut replies) = (waiting[0].1.link, Vec::<Outcomes>::new());
+        for (request, waiter) in waiting {
+            if waiting.len() == 1 || !self.epoch_chain.since(waiter.reply_to.epoch).is_empty() {
+                self.answer(ctx, *request, waiter);
+            } else if let Some(proof) = self.prove_outcome(*request)
+                && !replies.last_mut().is_some_and(|last| last.try_add(waiter.reply_to.tag, &proof))
+            {
+                let mut next = Outcomes::new(Certificate::clone(certificate));
+                if next.try_add(waiter.reply_to.tag, &proof) {
+                    replies.push(next);
+                } else {
+                    self.answer(ctx, *request, waiter);
+                }
+            }
+        }
+        for outcomes in replies {
+            ctx.reply(link, outcomes.proofs[0].0, Reply::Outcomes(outcomes));
+        }
+    }
+
+    pub(super) fn answer(&self, ctx: &mut Ctx, request: RequestKey, waiter: &Waiter) {
+        let Some((certificate, proof)) = self.chain.certificate().zip(self.prove_outcome(request)) else {
+            return;
+        };
+        let epoch_changes = self.epoch_chain.since(waiter.reply_to.epoch).to_vec();
+        let answer = Answer { epoch_changes, certificate: Certificate::clone(certificate), proof };
+        ctx.reply(waiter.link, waiter.reply_to.tag, Reply::Answer { answer, freshness: None, slice: None });
+    }
+
+    /// Under the final header.
+    fn prove_outcome(&self, request: RequestKey) -> Option<Proof> {
+        let last = self.chain.last();
+        last.state.prove(&last.header.range, &Query::Outcome(request)).ok().map(|(_, proof)| proof)
+    }
+
+    /// Saves a client with no member nearby the detour of its certificate through one.
+    pub(super) fn show_vote_to_clients(&self, ctx: &mut Ctx, vote: &Vote) {
+        let Some(executed) = self.chain.executed(&vote.vote_target.header) else { return };
+        for (request, _) in &executed.outcomes {
+            for waiter in self.waiters.of(request).iter().filter(|waiter| waiter.early) {
+                let Ok((_, proof)) = executed.state.prove(&executed.header.range, &Query::Outcome(*request))
+                else {
+                    return;
+                };
+                let (view, header) = (vote.vote_target.position.view, Box::new(executed.header.clone()));
+                ctx.reply(
+                    waiter.link,
+                    waiter.reply_to.tag,
+                    Reply::Vote { view, header, batch_signature: vote.batch_signature.clone(), proof },
+                );
+            }
+        }
+    }
+
+    /// Shows the way to those who wait for keys that are no longer ours.
+    pub(super) fn send_on_the_disowned(&mut self, ctx: &mut Ctx) {
+        // An overloaded ring has thousands of waiters, and a proof of the split for each would fill every member's link.
+        // So each connection gets one, with its newest request, which the client is the least likely to have given up.
+        let mut shown = BTreeSet::new();
+        for request in self.pool.keys().into_iter().rev() {
+            let key = self.pool.get(&request).map(|pending| &pending.update.entry.signed.request.key);
+            if key.is_some_and(|key| !self.pbft.committee().range.contains(key)) {
+                self.pool.remove(&request);
+                for waiter in self.waiters.take(&request) {
+                    if shown.insert((waiter.link, waiter.reply_to.epoch)) {
+                        self.send_on(ctx, &waiter);
+                    } else {
+                        ctx.reply(
+                            waiter.link,
+                            waiter.reply_to.tag,
+                            Reply::Declined(Declined::NotHere(Vec::new())),
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn send_on(&self, ctx: &mut Ctx, Waiter { link, reply_to, .. }: &Waiter) {
+        let epoch_changes = self.epoch_chain.since(reply_to.epoch).to_vec();
+        ctx.reply(*link, reply_to.tag, Reply::Declined(Declined::NotHere(epoch_changes)));
+    }
+}

@@ -1,0 +1,216 @@
+//! Where a member's message, a job's output, a poll or a tick enters the replica, and goes to the file that handles it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keel_machine::{Action, Instant, Notice, Peer, Snapshot, Ticket};
+use keel_proof::{BatchSignature, Claim, Epoch, EpochChain, Invalid, Phase, ServerId};
+use keel_wire::consensus::{ToMember, Vote};
+
+use super::catch_up::CatchUp;
+use super::membership::Membership;
+use super::restart::Restart;
+use super::{Output, Replica, genesis};
+use crate::blocks::BlockTree;
+use crate::blocks::orphans::{Origin, Orphans};
+use crate::ctx::Ctx;
+use crate::pacemaker::Pacemaker;
+use crate::pbft::Pbft;
+use crate::pool::Pool;
+use crate::pool::waiters::Waiters;
+
+/// Messages kept from each member that entered the next epoch a moment before we did.
+const EARLY_MESSAGES: usize = 16;
+
+const EARLY_MESSAGE_BYTES: usize = 256 * 1024;
+
+impl Replica {
+    pub fn new(ctx: &mut Ctx, epoch_chain: EpochChain, snapshot: Option<&Snapshot>) -> Self {
+        let committee = Arc::clone(epoch_chain.committee());
+        let genesis = genesis(ctx, &epoch_chain);
+        let last_header = epoch_chain
+            .since(Epoch(0))
+            .last()
+            .map_or(&genesis.header, |epoch_change| epoch_change.last_header());
+        let mut replica = Self {
+            me: ctx.context.me,
+            pbft: Pbft::new(ctx.context.me, Arc::clone(&committee), last_header.into()),
+            pacemaker: Pacemaker::new(ctx.instant(), ctx.context.me, committee),
+            lead: None,
+            chain: BlockTree::new(genesis),
+            epoch_chain,
+            orphans: Orphans::default(),
+            job: None,
+            pool: Pool::default(),
+            waiters: Waiters::default(),
+            catch_up: CatchUp::default(),
+            restart: Restart::new(ctx),
+            has_voted: false,
+            membership: Membership::default(),
+            evidence: BTreeMap::new(),
+            next_relayed_votes: Instant::default(),
+            child_starts: Vec::new(),
+            early: Vec::new(),
+            fence_sync: Ticket(0),
+        };
+        if let Some(snapshot) = snapshot {
+            replica.chain.jump_to(snapshot);
+        }
+        replica.renew_key(ctx);
+        replica.announce_child_rings(Epoch(0));
+        replica
+    }
+
+    pub fn on_member(&mut self, ctx: &mut Ctx, from: ServerId, epoch: Epoch, message: ToMember) {
+        if let Err(why) = self.dispatch(ctx, from, epoch, message) {
+            ctx.blame(Peer::Server(from), why);
+        }
+    }
+
+    fn dispatch(
+        &mut self,
+        ctx: &mut Ctx,
+        from: ServerId,
+        epoch: Epoch,
+        message: ToMember,
+    ) -> Result<(), Invalid> {
+        let current = self.pbft.committee().epoch;
+        match message {
+            // These carry their own proof, or ask for it, so they cross epochs.
+            ToMember::GetSyncInfo { nonce } => self.on_get_sync_info(ctx, from, epoch, nonce),
+            ToMember::SyncInfo(sync_info) => self.on_sync_info(ctx, from, epoch, *sync_info)?,
+            ToMember::Fetched { header, full_blocks } => self.on_fetched(ctx, from, header, full_blocks)?,
+            ToMember::Fetch { header, above } => self.on_fetch(ctx, from, header, above),
+            ToMember::Range { above, full_blocks, certificate } => {
+                self.on_range(ctx, from, above, full_blocks, certificate)?
+            }
+            ToMember::FetchRange { above, up_to } => self.on_fetch_range(ctx, from, above, up_to),
+            ToMember::Forward { update, guaranteed } if self.is_member() => {
+                self.on_forward(ctx, from, update, guaranteed)
+            }
+            ToMember::Forward { .. } => {}
+            message if epoch == current.next() && self.pbft.committee().member(from).is_ok() => {
+                self.keep_for_next_epoch(from, epoch, message)
+            }
+            _ if epoch != current || self.pbft.committee().member(from).is_err() => {}
+            ToMember::RelayedVotes(votes) => self.agree(ctx, |pbft, ctx| pbft.on_relayed_votes(ctx, votes)),
+            ToMember::Have(requests) => self.on_have(ctx, from, requests),
+            ToMember::Wanted(requests) => self.on_wanted(ctx, from, requests),
+            ToMember::Evidence(evidence) => self.on_evidence(ctx, *evidence)?,
+            ToMember::Propose { view, full_block } => {
+                if self.agree(ctx, |pbft, ctx| pbft.on_proposal(ctx, from, view, &full_block.block))? {
+                    self.receive(full_block.block.header.hash(), full_block, Origin::Proposed);
+                }
+            }
+            ToMember::Vote(vote) => self.agree(ctx, |pbft, ctx| pbft.on_vote(ctx, from, vote)),
+            ToMember::Complain(view) => {
+                self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_complaint(ctx, from, view))
+            }
+            ToMember::ViewChange { signed, lock } => {
+                let view = signed.view;
+                self.agree(ctx, |pbft, ctx| pbft.on_view_change(ctx, from, signed, lock))?;
+                // The new view's base may be a handover's certificate, and the next epoch has views of its own.
+                if epoch == self.pbft.committee().epoch {
+                    self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_member_entered(ctx, from, view));
+                }
+            }
+            ToMember::NewView(new_view) => {
+                if self.agree(ctx, |pbft, ctx| pbft.on_new_view(ctx, from, new_view))? {
+                    self.fetch_base(ctx);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_for_next_epoch(&mut self, from: ServerId, epoch: Epoch, message: ToMember) {
+        let small = borsh::object_length(&message).is_ok_and(|bytes| bytes <= EARLY_MESSAGE_BYTES);
+        if small && self.early.iter().filter(|(sender, ..)| *sender == from).count() < EARLY_MESSAGES {
+            self.early.push((from, epoch, message));
+        }
+    }
+
+    fn has_early_messages_due(&self) -> bool {
+        self.early.first().is_some_and(|(_, epoch, _)| *epoch <= self.pbft.committee().epoch)
+    }
+
+    /// Handles the messages that were kept for an epoch that we have now entered.
+    fn dispatch_early_messages(&mut self, ctx: &mut Ctx) {
+        if self.has_early_messages_due() {
+            for (from, epoch, message) in std::mem::take(&mut self.early) {
+                self.on_member(ctx, from, epoch, message);
+            }
+        }
+    }
+
+    pub fn poll(&mut self, ctx: &mut Ctx) {
+        self.dispatch_early_messages(ctx);
+        self.execute_ready(ctx);
+        self.propose(ctx);
+        self.release_held(ctx);
+        self.announce_neglected(ctx);
+        if self.pacemaker.next_look().is_some_and(|due| due <= ctx.instant()) {
+            self.check_leader(ctx, false);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let at_once = (self.has_blocks_to_execute() || self.has_early_messages_due()).then(Instant::default);
+        at_once.or_else(|| {
+            self.next_proposal()
+                .into_iter()
+                .chain(self.pacemaker.next_look())
+                .chain(self.pool.next_release())
+                .min()
+        })
+    }
+
+    fn has_blocks_to_execute(&self) -> bool {
+        self.job.is_none() && self.orphans.any_ready()
+    }
+
+    /// `stalled` says that this server itself has just been unable to run.
+    pub fn tick(&mut self, ctx: &mut Ctx, stalled: bool) {
+        self.tick_restart(ctx);
+        self.tick_membership(ctx);
+        self.tick_catch_up(ctx);
+        self.tick_intake(ctx);
+        self.tick_evidence(ctx);
+        if self.may_vote(ctx) {
+            self.tick_renewal(ctx);
+        }
+        self.agree(ctx, |pbft, ctx| pbft.continue_view_change(ctx));
+        self.check_leader(ctx, stalled);
+    }
+
+    pub fn on_computed(&mut self, ctx: &mut Ctx, output: Output) {
+        let job = self.job.take().expect("only a running job has an output");
+        match output {
+            Output::Checked(blocks) if job.is_on_replaced_state => {
+                blocks.into_iter().for_each(|block| self.put_back(block));
+            }
+            Output::Checked(blocks) => blocks.into_iter().for_each(|block| self.on_checked(ctx, block)),
+            Output::Drafted(drafted) if job.is_on_replaced_state => self.discard_draft(&drafted),
+            Output::Drafted(drafted) => self.on_drafted(ctx, *drafted),
+        }
+    }
+
+    /// One of our own votes or view changes is synced and signed.
+    pub fn on_sealed(&mut self, ctx: &mut Ctx, epoch: Epoch, claim: Claim, batch_signature: BatchSignature) {
+        if epoch != self.pbft.committee().epoch {
+            return;
+        }
+        if let Claim::Vote(phase, vote_target) = claim {
+            if !std::mem::replace(&mut self.has_voted, true) {
+                ctx.out.push(Action::Notice(Notice::FirstVote(self.ring(), epoch)));
+            }
+            if phase == Phase::Commit {
+                self.show_vote_to_clients(
+                    ctx,
+                    &Vote { phase, vote_target, batch_signature: batch_signature.clone() },
+                );
+            }
+        }
+        self.agree(ctx, |pbft, ctx| pbft.on_signed(ctx, claim, batch_signature));
+    }
+}

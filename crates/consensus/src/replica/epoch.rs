@@ -1,0 +1,98 @@
+//! Entering a new epoch, which replaces PBFT's state. After a split, the child rings get their start from here.
+
+use std::iter::successors;
+use std::sync::Arc;
+
+use keel_machine::{RareEvent, Snapshot};
+use keel_proof::{Epoch, EpochChange, Invalid};
+
+use super::{ChildStart, Replica};
+use crate::blocks::Tip;
+use crate::blocks::block_tree::Held;
+use crate::ctx::Ctx;
+use crate::pbft::Pbft;
+use crate::wal::record::ReplicaRecord;
+
+impl Replica {
+    /// Enters the newest epoch that these epoch changes prove.
+    pub(super) fn enter_epoch(
+        &mut self,
+        ctx: &mut Ctx,
+        epoch_changes: &[EpochChange],
+    ) -> Result<(), Invalid> {
+        let old = self.pbft.committee().epoch;
+        let verdict = self.epoch_chain.extend(&ctx.context.verifier, epoch_changes);
+        let new = self.epoch_chain.since(old).to_vec();
+        let Some(last) = new.last() else { return verdict };
+        ctx.rare(self.ring(), RareEvent::EnteredEpoch);
+        for epoch_change in &new {
+            ctx.log(self.ring(), ReplicaRecord::EpochChange(epoch_change.clone()));
+        }
+        self.renew_key(ctx);
+        let (ended, committee) =
+            (Arc::clone(self.pbft.committee()), Arc::clone(self.epoch_chain.committee()));
+        self.lead = None;
+        self.pbft = Pbft::new(self.me, Arc::clone(&committee), Tip::from(last.last_header()));
+        self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
+        self.carry_leader_over(ctx);
+
+        if committee.range != ended.range {
+            self.announce_child_rings(old);
+            self.bequeath_uncertified_splits(ctx);
+            self.send_on_the_disowned(ctx);
+        }
+        if let Some(cut) = last.cut() {
+            self.catch_up.give_up_above(cut.height);
+            self.restart.expect_no_more_than(cut.height);
+        }
+        let ((), certificates) = self.run_pbft(ctx, |pbft, ctx| pbft.resume(ctx, true));
+        assert!(certificates.is_empty(), "a new epoch has no votes to count");
+        verdict
+    }
+
+    /// Tells the pacemaker who led when the last handover was certified, if this epoch has begun in another view.
+    pub(super) fn carry_leader_over(&mut self, ctx: &Ctx) {
+        if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(Epoch(0)).last()
+            && certificate.view != self.pbft.committee().first_view
+            && let Some(ended) = self.epoch_chain.committee_at(certificate.header.epoch)
+        {
+            self.pacemaker.on_handover_certified_under(ctx.instant(), ended.leader(certificate.view).server);
+        }
+    }
+
+    /// Rule S1, for the splits that ended this epoch or later ones.
+    pub(super) fn announce_child_rings(&mut self, since: Epoch) {
+        let in_touch = self.restart.is_done() && self.sat_in(since);
+        let ours = self.epoch_chain.child_rings(since).filter(|it| it.committee().member(self.me).is_ok());
+        self.child_starts.extend(ours.map(|epoch_chain| ChildStart::EpochChain { epoch_chain, in_touch }));
+    }
+
+    fn sat_in(&self, epoch: Epoch) -> bool {
+        self.epoch_chain.committee_at(epoch).is_some_and(|committee| committee.member(self.me).is_ok())
+    }
+
+    /// Rule S2, for a block that has just become final.
+    pub(super) fn bequeath(&mut self, ctx: &Ctx, Held { executed, .. }: &Held) {
+        let snapshot =
+            Snapshot::of_child_ring(ctx.context, &self.epoch_chain, &executed.header, &executed.state);
+        self.child_starts.extend(snapshot.map(ChildStart::State));
+    }
+
+    /// Rule F5. A split that the administrators have completed never becomes final by itself. So its child ring gets our final
+    /// state, and executes the blocks from there to the split again.
+    pub(super) fn bequeath_uncertified_splits(&mut self, ctx: &Ctx) {
+        let last = self.chain.last();
+        for epoch_chain in self.epoch_chain.child_rings(last.header.epoch) {
+            let Some(split @ EpochChange::Recovery(_)) = epoch_chain.since(Epoch(0)).last() else { continue };
+            let held =
+                |hash| self.chain.block(&hash).filter(|block| block.header.height > last.header.height);
+            let blocks = successors(held(split.last_header().hash()), |block| held(block.header.parent));
+            let (ring, full_blocks) =
+                (epoch_chain.ring(), blocks.map(|block| self.full_block(ctx, block)).collect());
+            let state = last.state.branch(ctx.context.disk.nodes(ring));
+            let snapshot = self.snapshot().map(|ours| Snapshot { epoch_chain, state, ..ours });
+            self.child_starts.extend(snapshot.map(ChildStart::State));
+            self.child_starts.push(ChildStart::Blocks(ring, full_blocks));
+        }
+    }
+}

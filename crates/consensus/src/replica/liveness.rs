@@ -1,0 +1,60 @@
+//! Runs one of the pacemaker's rules, and carries out its effects.
+
+use keel_proof::ServerId;
+use keel_wire::consensus::{Progress, ToMember};
+
+use super::Replica;
+use crate::ctx::Ctx;
+use crate::pacemaker::{self, Effect, Pacemaker, Requests};
+
+impl Replica {
+    /// Applies one of the pacemaker's rules.
+    pub(super) fn with_pacemaker(
+        &mut self,
+        ctx: &mut Ctx,
+        rule: impl FnOnce(&mut Pacemaker, &mut pacemaker::Ctx),
+    ) {
+        let mut pacemaker_ctx = self.pacemaker_ctx(ctx);
+        rule(&mut self.pacemaker, &mut pacemaker_ctx);
+        let effects = pacemaker_ctx.effects;
+        self.apply_pacemaker_effects(ctx, effects);
+    }
+
+    pub fn on_heartbeat(&mut self, ctx: &mut Ctx, from: ServerId, progress: Progress) {
+        let height = self.chain.height();
+        self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_heartbeat(ctx, from, progress, height));
+    }
+
+    /// `stalled` says that this server itself has just been unable to run.
+    pub(super) fn check_leader(&mut self, ctx: &mut Ctx, stalled: bool) {
+        let mut pacemaker_ctx = self.pacemaker_ctx(ctx);
+        let requests = Requests { pool: &self.pool, rules: self.rules(ctx), time: ctx.now.time };
+        self.pacemaker.look(&mut pacemaker_ctx, &requests, stalled);
+        let effects = pacemaker_ctx.effects;
+        self.apply_pacemaker_effects(ctx, effects);
+    }
+
+    fn apply_pacemaker_effects(&mut self, ctx: &mut Ctx, effects: Vec<Effect>) {
+        let epoch = self.pbft.committee().epoch;
+        for effect in effects {
+            // Entering a view can bring a certificate that ends the epoch, and the next epoch has views of its own.
+            if self.pbft.committee().epoch != epoch {
+                return;
+            }
+            match effect {
+                Effect::Complain(view) => self.broadcast(ctx, ToMember::Complain(view)),
+                Effect::EnterView(view) if view > self.pbft.view() => {
+                    self.agree(ctx, |pbft, ctx| pbft.enter_view(ctx, view));
+                }
+                Effect::EnterView(_) => {}
+                Effect::RepeatViewChange => self.agree(ctx, |pbft, ctx| pbft.send_view_change(ctx)),
+                Effect::Relay(request) => self.relay(ctx, request),
+                Effect::Forget(request) => self.pool.remove(&request),
+                Effect::StopTiming(request) => self.pool.mark_not_forwarded(&request),
+                Effect::NameAgain(request) => self.pool.unannounced.push(request),
+
+                Effect::Rare(what) => ctx.rare(self.ring(), what),
+            }
+        }
+    }
+}
