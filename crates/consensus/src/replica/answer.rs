@@ -12,7 +12,8 @@ use crate::ctx::Ctx;
 use crate::pool::waiters::Waiter;
 
 impl Replica {
-    /// These requests have their outcomes.
+    /// Removes these requests from the pool, because they have outcomes, and answers the clients that wait for
+    /// them.
     pub(super) fn settle(&mut self, ctx: &mut Ctx, requests: impl IntoIterator<Item = RequestKey>) {
         let mut waiting = Vec::new();
         for request in requests {
@@ -27,7 +28,8 @@ impl Replica {
         }
     }
 
-    /// Looks up every waiting request, after a jump over the blocks that would have settled them.
+    /// Answers every waiting request that has an outcome. Call this after skipping the blocks that would have
+    /// answered them.
     pub(super) fn settle_all(&mut self, ctx: &mut Ctx) {
         let waiting = self.pool.keys().into_iter().chain(self.waiters.requests());
         let decided = Vec::from_iter(waiting.filter(|request| self.is_decided(request)));
@@ -66,13 +68,14 @@ impl Replica {
         ctx.reply(waiter.link, waiter.reply_to.tag, Reply::Answer { answer, freshness: None, slice: None });
     }
 
-    /// Under the final header.
+    /// The Merkle proof of a request's outcome, under the final header.
     fn prove_outcome(&self, request: RequestKey) -> Option<Proof> {
         let last = self.chain.last();
         last.state.prove(&last.header.range, &Query::Outcome(request)).ok().map(|(_, proof)| proof)
     }
 
-    /// Saves a client with no member nearby the detour of its certificate through one.
+    /// Sends our commit vote, with the proof of the outcome, to the clients that asked for it early. A client with
+    /// no member nearby can then assemble the certificate itself, without a detour through one member.
     pub(super) fn show_vote_to_clients(&self, ctx: &mut Ctx, vote: &Vote) {
         let Some(executed) = self.chain.executed(&vote.vote_target.header) else { return };
         for (request, _) in &executed.outcomes {
@@ -91,10 +94,11 @@ impl Replica {
         }
     }
 
-    /// Shows the way to those who wait for keys that are no longer ours.
+    /// Drops the pooled requests whose keys have gone to a child ring, and tells their clients of the split.
     pub(super) fn send_on_the_disowned(&mut self, ctx: &mut Ctx) {
-        // An overloaded ring has thousands of waiters, and a proof of the split for each would fill every member's link.
-        // So each connection gets one, with its newest request, which the client is the least likely to have given up.
+        // An overloaded ring has thousands of waiters, and a proof of the split for each would fill every member's
+        // link. So each connection gets the proof once, with its newest request, which the client is least likely
+        // to have given up on.
         let mut shown = BTreeSet::new();
         for request in self.pool.keys().into_iter().rev() {
             let key = self.pool.get(&request).map(|pending| &pending.update.entry.signed.request.key);
@@ -115,6 +119,7 @@ impl Replica {
         }
     }
 
+    /// Tells a client that its request belongs elsewhere, with the epoch changes that it lacks.
     pub(super) fn send_on(&self, ctx: &mut Ctx, Waiter { link, reply_to, .. }: &Waiter) {
         let epoch_changes = self.epoch_chain.since(reply_to.epoch).to_vec();
         ctx.reply(*link, reply_to.tag, Reply::Declined(Declined::NotHere(epoch_changes)));

@@ -1,8 +1,9 @@
-//! Getting what a member has missed, from any peer.
+//! Catching up: fetching the blocks that a member has missed, from any peer.
 //!
-//! Heartbeats say who is ahead, a `SyncInfo` proves it, and blocks are fetched by hash from the newest
-//! back, so that each is checked by its child before it takes any memory. A gap that one answer does not close
-//! is left to [`super::fetch_ranges`]. A member that is too far behind for either, or whose state is damaged, asks the tree for a copy of a whole state.
+//! Heartbeats say which peers are ahead, and a `SyncInfo` proves it. Blocks are then fetched by hash, from the
+//! newest backwards, so that each block is checked against its child's parent hash before it takes any memory. A
+//! gap that one answer does not close is left to [`super::fetch_ranges`]. A member that is too far behind for
+//! either, or whose state is damaged, asks the reads part for a state transfer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,45 +23,54 @@ use crate::blocks::orphans::{Origin, full_block_bytes};
 use crate::blocks::ranges::Ranges;
 use crate::ctx::Ctx;
 
-/// Beyond the round trip.
+/// How long to wait for the answer to a fetch, beyond the round trip.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// What one peer may fetch from one ring, in bytes a microsecond, and how far it may run ahead of that.
+/// The rate at which one peer may fetch from one ring, in bytes a microsecond, and the burst that is allowed beyond
+/// it.
 const SERVE_RATE: u64 = 64;
 const SERVE_BURST: Duration = Duration::from_millis(100);
 
-/// While proposals come at least this often, and trail the certificates by no more, the rest are on their
-/// way. Fetching them too would double the traffic just when it is heaviest.
+/// While proposals arrive at least this often, and trail the certificates by no more than this, any missing blocks
+/// are assumed to be on their way. Fetching them too would double the traffic just when it is heaviest.
 const FEEDING: Duration = Duration::from_millis(200);
 
+/// The least time between two SYNCs to the peers that are ahead.
 const INQUIRY_SPACING: Duration = Duration::from_millis(100);
 
+/// How often the request for a state transfer is repeated.
 const COPY_REPEAT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
-    /// The certificate that we are fetching the chain of. It stays until reached, or we would never arrive.
+    /// The certificate whose blocks we are fetching. It stays fixed until we reach it, because a goal that kept
+    /// moving might never be reached.
     goal: Option<Verified<Certificate>>,
+    /// The highest certificate whose blocks we lack.
     best: Option<Verified<Certificate>>,
-    /// What was missing at the last tick. It may only have been on its way.
+    /// The block that was missing at the last tick. It may only have been on its way, so it is fetched if it is
+    /// still missing at the next.
     noticed: Option<Wanted>,
+    /// The fetch by hash that is outstanding.
     fetch: Option<Fetch>,
     /// Set while the gap is fetched in ranges, and not by hash.
     pub ranges: Option<Ranges>,
-    /// The ranges that peers have asked of us and not yet been sent, oldest first.
+    /// The ranges that peers have requested and that we have not sent yet, oldest first.
     pub range_requests: Vec<(ServerId, Height, Height)>,
-    /// Picks the peer to ask.
+    /// Selects the peer to ask, and rises with each failure.
     turn: usize,
+    /// How many fetches have failed since we last reached a certificate.
     failures: usize,
     inquiries: usize,
     next_inquiry: Instant,
-    /// When to ask the tree again, while we wait for a copy.
+    /// Set while we wait for a state transfer: when to ask the reads part again.
     copying: Option<Instant>,
+    /// Whether a node of our state's map is missing.
     damaged: bool,
     served_until: BTreeMap<ServerId, Instant>,
-    /// When we last executed a proposal, and its stamp.
+    /// When we last executed a proposal, and the time in its header.
     fed: Option<(Instant, Time)>,
-    /// A proposal came for a block that we held already.
+    /// Whether a proposal has arrived for a block that we already held, so that we may now be able to vote for it.
     pub revisit: bool,
 }
 
@@ -77,6 +87,7 @@ struct Fetch {
 }
 
 impl CatchUp {
+    /// Records a certificate whose blocks we lack.
     pub fn aim_for(&mut self, certificate: Verified<Certificate>) {
         self.goal.get_or_insert_with(|| certificate.clone());
         if self.best.as_ref().is_none_or(|best| best.header.height < certificate.header.height) {
@@ -84,7 +95,7 @@ impl CatchUp {
         }
     }
 
-    /// For when a recovery cuts the chain here: whatever was certified above is lost.
+    /// Forgets the certificates above this height, because a recovery cuts the chain there.
     pub fn give_up_above(&mut self, height: Height) {
         self.ranges = None;
         self.goal.take_if(|goal| goal.header.height > height);
@@ -95,7 +106,7 @@ impl CatchUp {
         self.best.as_ref()
     }
 
-    /// A certificate whose chain is now held.
+    /// Removes and returns a certificate whose block we now hold.
     pub fn take_reached(&mut self, chain: &BlockTree) -> Option<Verified<Certificate>> {
         self.best.take_if(|best| best.header.height <= chain.height());
         if self.goal.as_ref().is_none_or(|goal| goal.header.height <= chain.height()) {
@@ -108,13 +119,15 @@ impl CatchUp {
         Some(reached)
     }
 
+    /// Records that we have executed a proposal whose header has this time.
     pub fn fed(&mut self, now: Instant, stamp: Time) {
         self.fed = Some((now, stamp));
     }
 
+    /// Whether the leader's proposals are keeping us up to date: see [`FEEDING`].
     fn is_being_fed(&self, now: Instant) -> bool {
         let trails = |stamp| self.best.as_ref().is_some_and(|best| best.header.time.since(stamp) > FEEDING);
-        // Proposals that went past our goal without reaching it are on a fork.
+        // Proposals that have passed our goal's time without reaching the goal are on a fork.
         let forked = |stamp| self.goal.as_ref().is_some_and(|goal| goal.header.time < stamp);
         self.fed.is_some_and(|(at, stamp)| now.since(at) <= FEEDING && !trails(stamp) && !forked(stamp))
     }
@@ -133,6 +146,7 @@ impl CatchUp {
         self.failures += 1;
     }
 
+    /// Handles a missing node of our map. We stop leading and voting until a state transfer has repaired the map.
     pub fn on_damage(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
         self.damaged = true;
         self.ask_for_copy(ctx, epoch_chain);
@@ -186,7 +200,8 @@ impl Replica {
     }
 
     fn get_sync_info_of_those_ahead(&mut self, ctx: &mut Ctx) {
-        // Without a replica only a later epoch matters: a wiped server may have a replica in it.
+        // If we have no seat, only a later epoch matters. A server that lost its disk may have a seat in that
+        // epoch.
         let certified = if self.wants_a_replica() { self.highest_certified() } else { Height(u64::MAX) };
         let ahead = self.pacemaker.peers().ahead_of(ctx.instant(), self.pbft.committee().epoch, certified);
         if !ahead.is_empty() && self.catch_up.next_inquiry <= ctx.instant() {
@@ -200,6 +215,7 @@ impl Replica {
         }
     }
 
+    /// Answers a SYNC.
     pub(super) fn on_get_sync_info(&mut self, ctx: &mut Ctx, from: ServerId, epoch: Epoch, nonce: Hash) {
         self.pacemaker.on_inquiry(ctx.instant(), from);
         let sync_info = SyncInfo {
@@ -219,6 +235,8 @@ impl Replica {
         self.send(ctx, from, ToMember::SyncInfo(Box::new(sync_info)));
     }
 
+    /// Handles the answer to a SYNC. It may bring later epochs, certificates, and proof that our own disk was
+    /// rolled back.
     pub(super) fn on_sync_info(
         &mut self,
         ctx: &mut Ctx,
@@ -226,7 +244,7 @@ impl Replica {
         epoch: Epoch,
         sync_info: SyncInfo,
     ) -> Result<(), Invalid> {
-        // An answer to what we asked before a restart may start from an epoch that we have since lost.
+        // An answer to a SYNC from before a restart may begin at an epoch that we have since lost.
         let from_epoch = sync_info.epoch_changes.first().map_or(Ok(epoch), EpochChange::ends)?;
         if from_epoch > self.pbft.committee().epoch {
             return Ok(());
@@ -244,7 +262,7 @@ impl Replica {
         Ok(())
     }
 
-    /// The block that we most need and do not have.
+    /// The block that we most need and do not have. Blocks that a quorum has voted for come first.
     fn wanted(&self) -> Option<Wanted> {
         let locks = self.pbft.lock().into_iter().chain(self.pbft.candidate_bases());
         let prepared = locks.filter(|lock| self.chain.lacks(lock)).map(|lock| &lock.header);
@@ -256,17 +274,20 @@ impl Replica {
         all.find_map(|(tip, origin)| Some(Wanted { hash: self.first_missing(tip.height, tip.hash)?, origin }))
     }
 
-    /// The leader of a view that has just begun is being timed, and must not fail because others withhold its base.
+    /// Fetches the base of a view that has just begun, without the usual wait. The new leader is being timed, and
+    /// must not fail because other members withhold its base.
     pub(super) fn fetch_base(&mut self, ctx: &mut Ctx) {
         let Some(base) = self.pbft.state().tip else { return };
         if let Some(hash) = self.first_missing(base.height, base.hash) {
-            // What we hold above the final header may be the old leader's fork.
+            // Count one failure, so that the fetch asks for everything above the final header. Our candidates may
+            // be the old leader's fork.
             (self.catch_up.fetch, self.catch_up.turn, self.catch_up.failures) = (None, 0, 1);
             self.fetch(ctx, Wanted { hash, origin: Origin::Vouched });
         }
     }
 
-    /// Asks the nearest peer that is in good standing, but a new leader first.
+    /// Fetches a block and its ancestors from one peer. The leader of a new view is asked first, and then the
+    /// nearest peers that are not banned.
     fn fetch(&mut self, ctx: &mut Ctx, wanted: Wanted) {
         let is_fetching = self.catch_up.fetch.is_some() || self.catch_up.ranges.is_some();
         if is_fetching || self.catch_up.damaged || self.is_out_of_reach() {
@@ -283,7 +304,7 @@ impl Replica {
         let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
         let until = ctx.instant() + ctx.delay_to(from) * 2 + FETCH_TIMEOUT;
         self.catch_up.fetch = Some(Fetch { wanted, from, until });
-        // What we hold above the final header is most likely on the same chain, so try that first.
+        // Our candidates are most likely on the same chain, so at first ask only for the blocks above them.
         let highest_held = self.chain.candidates().map(|held| held.block.header.height).max();
         let above = highest_held.filter(|_| self.catch_up.failures == 0).unwrap_or(self.chain.height());
         self.send(ctx, from, ToMember::Fetch { header: wanted.hash, above });
@@ -312,7 +333,7 @@ impl Replica {
             self.receive(hash, full_block, fetch.wanted.origin);
         }
         ctx.rare(self.ring(), RareEvent::FetchedBlocks);
-        // A peer that feeds us drop by drop is as good as none.
+        // A peer that sends much less than it could is no better than a peer that sends nothing.
         if count == 0 || bytes < FETCH_BYTES && self.first_missing(Height(u64::MAX), next).is_some() {
             self.catch_up.try_another_peer();
         }
@@ -335,11 +356,13 @@ impl Replica {
         })
     }
 
+    /// Whether to give up on fetching blocks, and copy a state instead.
     fn is_too_far_behind(&self) -> bool {
         self.is_out_of_reach()
             || self.catch_up.goal.is_some() && self.catch_up.failures >= self.pbft.committee().members.len()
     }
 
+    /// Handles the end of a state transfer.
     pub fn on_copied(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         self.catch_up.copying = None;
         self.catch_up.failures = 0;
@@ -351,12 +374,14 @@ impl Replica {
         self.jump_to(ctx, snapshot);
     }
 
+    /// Makes a snapshot our final state, and skips the blocks in between.
     pub(super) fn jump_to(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) {
         // More than f liars can fork a ring's epochs. That must not stop this server's other rings.
         if self.epoch_chain.conflicts_with(&snapshot.epoch_chain) {
             return ctx.rare(self.ring(), RareEvent::SawForkedEpochs);
         }
-        // The candidates were built on the old state. They may be prepared, so they are executed again.
+        // The candidates were built on the old state. Some may be prepared, so they are kept and executed again
+        // (rule H4).
         let candidates = self.chain.take_candidates();
         self.catch_up.damaged = false;
         self.chain.jump_to(snapshot);

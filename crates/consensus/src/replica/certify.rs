@@ -13,7 +13,7 @@ use crate::ctx::Ctx;
 use crate::pbft::{self, Pbft, VerifiedQuorumCert};
 use crate::wal::record::ReplicaRecord;
 
-/// A certificate can be had again from the others, so not every one is logged.
+/// A certificate can be fetched again from the other members, so only about one in each such period is logged.
 const LOG_SPACING: Duration = Duration::from_millis(100);
 
 impl Replica {
@@ -26,10 +26,12 @@ impl Replica {
         result
     }
 
+    /// Passes a verified quorum certificate to PBFT.
     pub(super) fn learn(&mut self, ctx: &mut Ctx, quorum: &VerifiedQuorumCert) {
         self.agree(ctx, |pbft, ctx| pbft.on_quorum_cert(ctx, quorum));
     }
 
+    /// Verifies a quorum certificate against the committee of its epoch, and passes it to PBFT.
     pub(super) fn learn_unverified(&mut self, ctx: &mut Ctx, quorum: Arc<QuorumCert>) -> Result<(), Invalid> {
         let unknown = Invalid::Epoch { expected: self.pbft.committee().epoch, found: quorum.header.epoch };
         let committee = self.epoch_chain.committee_at(quorum.header.epoch).ok_or(unknown)?;
@@ -48,6 +50,8 @@ impl Replica {
         verdict
     }
 
+    /// Makes a certified header final if we hold it, and otherwise starts to fetch it. A certificate above a
+    /// recovery's cut is ignored. `logged` says whether the certificate is in the vote log already.
     fn on_certificate(&mut self, ctx: &mut Ctx, certificate: Verified<Certificate>, logged: bool) {
         let Header { epoch, height, .. } = certificate.header;
         let lost =
@@ -62,7 +66,7 @@ impl Replica {
         }
     }
 
-    /// Applies the certificates that came before their blocks.
+    /// Applies the certificates that arrived before their blocks, and whose blocks we now hold.
     pub(super) fn finalize_known(&mut self, ctx: &mut Ctx) {
         while let Some(certificate) = self.catch_up.take_reached(&self.chain) {
             self.finalize(ctx, &certificate, false);
@@ -110,7 +114,8 @@ impl Replica {
         self.publish(ctx, finals.into_iter().map(|held| held.block).collect());
     }
 
-    /// Tells the parts that the final header has moved, over blocks of this weight.
+    /// Tells PBFT, the pacemaker and the proposer that the final header has moved, over blocks of this total
+    /// weight.
     pub(super) fn moved_on(&mut self, ctx: &mut Ctx, weight: usize) {
         let height = self.chain.height();
         self.pbft.on_finalized(height);
@@ -118,7 +123,8 @@ impl Replica {
         self.on_proposals_certified(ctx, height);
     }
 
-    /// Tells the rest of the server of the final state, once we are fit to answer for it.
+    /// Tells the reads and chunks parts of the final state. Nothing is told until we have caught up after a start
+    /// (rule R1).
     pub(super) fn publish(&self, ctx: &mut Ctx, blocks: Vec<Arc<Block>>) {
         if let Some(snapshot) = self.snapshot().filter(|_| self.restart.is_done()) {
             let event = Event::Certified { snapshot, blocks };

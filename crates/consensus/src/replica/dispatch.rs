@@ -19,7 +19,7 @@ use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
 
-/// Messages kept from each member that entered the next epoch a moment before we did.
+/// How many messages of the next epoch we keep from each member that entered that epoch a moment before we did.
 const EARLY_MESSAGES: usize = 16;
 
 const EARLY_MESSAGE_BYTES: usize = 256 * 1024;
@@ -61,6 +61,7 @@ impl Replica {
         replica
     }
 
+    /// Handles a message from another primary. An invalid message is held against its sender.
     pub fn on_member(&mut self, ctx: &mut Ctx, from: ServerId, epoch: Epoch, message: ToMember) {
         if let Err(why) = self.dispatch(ctx, from, epoch, message) {
             ctx.blame(Peer::Server(from), why);
@@ -76,7 +77,7 @@ impl Replica {
     ) -> Result<(), Invalid> {
         let current = self.pbft.committee().epoch;
         match message {
-            // These carry their own proof, or ask for it, so they cross epochs.
+            // These messages carry their own proof, or ask for proof, so they are accepted from any epoch.
             ToMember::GetSyncInfo { nonce } => self.on_get_sync_info(ctx, from, epoch, nonce),
             ToMember::SyncInfo(sync_info) => self.on_sync_info(ctx, from, epoch, *sync_info)?,
             ToMember::Fetched { header, full_blocks } => self.on_fetched(ctx, from, header, full_blocks)?,
@@ -109,7 +110,8 @@ impl Replica {
             ToMember::ViewChange { signed, lock } => {
                 let view = signed.view;
                 self.agree(ctx, |pbft, ctx| pbft.on_view_change(ctx, from, signed, lock))?;
-                // The new view's base may be a handover's certificate, and the next epoch has views of its own.
+                // The VIEW-CHANGE may have brought a handover's certificate and ended the epoch. Its view then
+                // means nothing in the next epoch.
                 if epoch == self.pbft.committee().epoch {
                     self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_member_entered(ctx, from, view));
                 }
@@ -195,7 +197,7 @@ impl Replica {
         }
     }
 
-    /// One of our own votes or view changes is synced and signed.
+    /// Sends and counts one of our own votes or VIEW-CHANGEs, which is now synced and signed.
     pub fn on_sealed(&mut self, ctx: &mut Ctx, epoch: Epoch, claim: Claim, batch_signature: BatchSignature) {
         if epoch != self.pbft.committee().epoch {
             return;

@@ -50,7 +50,7 @@ impl Replica {
         match event {
             pbft::Event::EnteredView(view) => self.on_entered_view(ctx, view),
             pbft::Event::BeganView { view, base, lead } => self.on_began_view(ctx, view, base, lead),
-            // The statements may agree, or be forged, and then prove nothing about anyone.
+            // An error is not held against anyone. The two statements may agree, or may be forged.
             pbft::Event::Suspected(evidence) => _ = self.on_evidence(ctx, *evidence),
             pbft::Event::Rare(what) => ctx.rare(self.ring(), what),
         }

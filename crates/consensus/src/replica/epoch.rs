@@ -14,7 +14,7 @@ use crate::pbft::Pbft;
 use crate::wal::record::ReplicaRecord;
 
 impl Replica {
-    /// Enters the newest epoch that these epoch changes prove.
+    /// Verifies these epoch changes, and enters the newest epoch that they prove (rule E3).
     pub(super) fn enter_epoch(
         &mut self,
         ctx: &mut Ctx,
@@ -50,7 +50,8 @@ impl Replica {
         verdict
     }
 
-    /// Tells the pacemaker who led when the last handover was certified, if this epoch has begun in another view.
+    /// Tells the pacemaker which member led when the last handover was certified, if that was not in this epoch's
+    /// first view.
     pub(super) fn carry_leader_over(&mut self, ctx: &Ctx) {
         if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(Epoch(0)).last()
             && certificate.view != self.pbft.committee().first_view
@@ -60,7 +61,7 @@ impl Replica {
         }
     }
 
-    /// Rule S1, for the splits that ended this epoch or later ones.
+    /// Rule S1, for the splits that ended this epoch or a later one.
     pub(super) fn announce_child_rings(&mut self, since: Epoch) {
         let in_touch = self.restart.is_done() && self.sat_in(since);
         let ours = self.epoch_chain.child_rings(since).filter(|it| it.committee().member(self.me).is_ok());
@@ -71,15 +72,15 @@ impl Replica {
         self.epoch_chain.committee_at(epoch).is_some_and(|committee| committee.member(self.me).is_ok())
     }
 
-    /// Rule S2, for a block that has just become final.
+    /// Rule S2: if a block that has just become final is a split, passes its state to the child ring.
     pub(super) fn bequeath(&mut self, ctx: &Ctx, Held { executed, .. }: &Held) {
         let snapshot =
             Snapshot::of_child_ring(ctx.context, &self.epoch_chain, &executed.header, &executed.state);
         self.child_starts.extend(snapshot.map(ChildStart::State));
     }
 
-    /// Rule F5. A split that the administrators have completed never becomes final by itself. So its child ring gets our final
-    /// state, and executes the blocks from there to the split again.
+    /// Rule F5. A split that the administrators have completed never becomes final by itself. So its child ring
+    /// gets our final state, and executes the blocks from there to the split again.
     pub(super) fn bequeath_uncertified_splits(&mut self, ctx: &Ctx) {
         let last = self.chain.last();
         for epoch_chain in self.epoch_chain.child_rings(last.header.epoch) {

@@ -1,4 +1,5 @@
-//! Keeping the proof that a member has signed conflicting statements, and passing it on. PBFT finds such pairs.
+//! Rule A1: keeping the proof that a member has signed conflicting statements, and passing it on. [`crate::pbft`]
+//! finds such pairs.
 
 use std::time::Duration;
 
@@ -22,12 +23,13 @@ impl Replica {
         }
     }
 
-    /// Keeps one proof against each member, and passes it on. A later epoch's takes its place, or a liar
-    /// that had changed its key could never be convicted again.
+    /// Verifies a proof, keeps it, and passes it on. One proof is kept against each member. A proof from a later
+    /// epoch replaces it, since otherwise a liar that had changed its key could never be convicted again.
     pub(super) fn on_evidence(&mut self, ctx: &mut Ctx, evidence: Evidence) -> Result<(), Invalid> {
         if self.evidence.get(&evidence.culprit).is_none_or(|kept| kept.epoch < evidence.epoch) {
             let verified = ctx.context.verifier.evidence(&self.epoch_chain, evidence.clone())?;
-            // Blame counts against a server in all rings, and a stolen ring can make up epochs and keys for any server.
+            // Report a server only once. A report counts against the server in all rings, and whoever has stolen a
+            // ring's keys can make up epochs and keys for any server.
             if self.evidence.insert(evidence.culprit, verified).is_none() {
                 ctx.out.push(Action::Notice(Notice::Misbehaved {
                     peer: Peer::Server(evidence.culprit),

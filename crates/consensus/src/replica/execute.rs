@@ -1,6 +1,7 @@
-//! Step 2, execute (rules H2 and X2). A member checks a block's requests and content, finds the same root, and logs it.
+//! Step 2, execute (rules H2 and X2). A member checks a block's requests and content, computes the same header, and
+//! logs the block.
 //!
-//! Proposed and fetched blocks take the same road: they wait as orphans until their parent is held.
+//! Proposed and fetched blocks take the same path: each waits as an orphan until its parent is held.
 
 use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
@@ -15,25 +16,27 @@ use crate::blocks::orphans::{Origin, Orphan};
 use crate::ctx::Ctx;
 use crate::wal::record::ReplicaRecord;
 
-/// A replica stops executing after this many entries and blocks. All of a server's replicas may have blocks waiting, and
-/// every vote waits for a poll of them all.
+/// In one poll, a replica stops executing after this many entries and blocks. All of a server's replicas may have
+/// blocks waiting, and every vote waits until all of them have been polled.
 const WORK_PER_POLL: usize = 32;
 
-/// Bounds the memory that a leader can fill with blocks that never become final, whether it proposes
-/// them or has them fetched.
+/// The most weight of blocks that we execute in one view before any quorum has voted for them. This bounds the
+/// memory that a leader can fill with blocks that never become final, whether it proposes them or has them fetched.
 const TRUST_WEIGHT: usize = 128 * 1024 * 1024;
 
 /// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
 const JOB_WEIGHT: usize = 256 * ENTRY_WEIGHT;
 
+/// The result of executing one orphan.
 pub(crate) struct Checked {
     hash: Hash,
     orphan: Orphan,
-    /// `None` if an ancestor failed.
+    /// `None` if the block was not executed because an ancestor failed.
     result: Option<Result<Executed, Error>>,
 }
 
 impl Replica {
+    /// Takes in a proposed or fetched block, to be executed once its parent is held.
     pub(super) fn receive(&mut self, hash: Hash, full_block: FullBlock, origin: Origin) {
         if self.chain.holds(&hash) {
             self.catch_up.revisit = true;
@@ -64,8 +67,8 @@ impl Replica {
         self.orphans.take_ready()
     }
 
-    /// Checks a block. A worker also gets the block's waiting descendants, so that a member that is behind does
-    /// not lose two hand-overs between threads for each.
+    /// Executes a block. If that goes to a worker, the block's waiting descendants go with it, so that a member
+    /// that is behind does not pay two thread switches for each block.
     fn check_chain_from(&mut self, ctx: &mut Ctx, hash: Hash, first: Orphan, rules: Rules) {
         let Some(parent) = self.chain.executed(&first.full_block.block.header.parent) else { return };
         let parent = Executed::at(parent.header.clone(), parent.state.clone());
@@ -88,6 +91,7 @@ impl Replica {
         }
     }
 
+    /// Holds a block that was executed successfully, or deals with its failure.
     pub(super) fn on_checked(&mut self, ctx: &mut Ctx, checked: Checked) {
         let block = &checked.orphan.full_block.block;
         let parent_is_held = self.chain.holds(&block.header.parent);
@@ -107,7 +111,8 @@ impl Replica {
                 ctx.blame(Peer::Server(self.pbft.leader()), why);
             }
             Some(Err(Error::Invalid(_))) => self.on_bad_block(ctx),
-            // The nodes of a state that we have dropped may rightly be gone.
+            // A missing node is damage only if we still hold the parent. The nodes of a state that we have dropped
+            // may rightly be gone.
             Some(Err(Error::Missing(_))) if parent_is_held => self.on_damage(ctx),
             _ => self.put_back(checked),
         }
@@ -118,7 +123,7 @@ impl Replica {
         self.receive(hash, orphan.full_block, orphan.origin);
     }
 
-    /// `None` if the orphan is not worth executing, or cannot be executed now.
+    /// The rules to execute an orphan with. `None` if the orphan should not be executed, or cannot be executed now.
     fn rules_for_orphan(&self, ctx: &Ctx, hash: &Hash, orphan: &Orphan) -> Option<Rules> {
         // A leader that has sent one invalid block could keep us busy with more.
         let is_from_a_cheat = orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated();
@@ -132,7 +137,7 @@ impl Replica {
 
     /// The rules of the block's epoch. `None` if the block cannot be executed here and now.
     pub(super) fn rules_for(&self, ctx: &Ctx, Block { header, .. }: &Block) -> Option<Rules> {
-        // An epoch that a recovery ended has no handover to stop its chain from growing.
+        // An epoch that a recovery ended has no handover to stop its chain from growing, so check the height.
         let end = self
             .epoch_chain
             .since(header.epoch)
@@ -144,7 +149,8 @@ impl Replica {
         Some(rules(ctx, self.epoch_chain.committee_at(header.epoch)?))
     }
 
-    /// Logs an executed block with its content, and acts on whatever was waiting for it.
+    /// Logs an executed block with its content, and casts the votes and applies the certificates that were waiting
+    /// for it. `vouched` says whether a quorum has voted for the block or a descendant.
     pub(super) fn hold(
         &mut self,
         ctx: &mut Ctx,
@@ -170,6 +176,7 @@ impl Replica {
         self.finalize_known(ctx);
     }
 
+    /// The newest block on the chain up to this one that we have neither executed nor received.
     pub(super) fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
         let (height, hash) = self.orphans.first_absent((height, hash));
         let is_here =
@@ -177,7 +184,7 @@ impl Replica {
         (height > self.chain.height() && !is_here).then_some(hash)
     }
 
-    /// A peer gave us a block whose batch or content was wrong.
+    /// Handles a fetched block whose batch or content was wrong.
     fn on_bad_block(&mut self, ctx: &mut Ctx) {
         ctx.rare(self.ring(), RareEvent::FetchedInvalidBlock);
         self.catch_up.try_another_peer();
@@ -191,7 +198,8 @@ impl Replica {
     }
 }
 
-/// The content that must ride with a block: its entry's index, its chunk, and what the request says of it.
+/// The content that must travel with a block, which is the inline content of its successful saves (rule X2). Each
+/// item has the entry's index, the chunk's id, and the request's description of the content.
 pub(super) fn saved_inline<'a>(
     block: &'a Block,
     executed: &'a Executed,
@@ -205,8 +213,11 @@ pub(super) fn saved_inline<'a>(
     )
 }
 
-/// ⚠ Before the content is written: the disk may have the same bytes already, on their way to being collected.
-/// The `ring` is the replica's, which may be executing a block of its parent.
+/// Pins a block's content. `ring` is the replica's own ring, which differs from the block's if a child ring
+/// executes a block of its parent.
+///
+/// ⚠ Call this before the content is written. The disk may have the same bytes already, and be about to collect
+/// them.
 pub(super) fn pin(ctx: &mut Ctx, ring: RingId, block: &Block, executed: &Executed) {
     let chunks: Vec<_> = saved_inline(block, executed).map(|(_, chunk, _)| chunk).collect();
     if !chunks.is_empty() {
@@ -218,7 +229,7 @@ fn weight_of(orphan: &Orphan) -> usize {
     ENTRY_WEIGHT + orphan.full_block.block.batch.entries.iter().map(weight).sum::<usize>()
 }
 
-/// Each block is the child of the one before it.
+/// Executes a chain of blocks, each the child of the one before. It stops executing at the first failure.
 fn check_chain(parent: Executed, blocks: Vec<(Hash, Orphan, Rules)>) -> Vec<Checked> {
     let mut parent = Some(parent);
     let check_next = |(hash, orphan, rules)| {
@@ -231,6 +242,7 @@ fn check_chain(parent: Executed, blocks: Vec<(Hash, Orphan, Rules)>) -> Vec<Chec
     blocks.into_iter().map(check_next).collect()
 }
 
+/// Rule H2: executes one block on its parent's state, and checks its content.
 fn check(
     rules: &Rules,
     Executed { header, state, .. }: &Executed,

@@ -13,13 +13,13 @@ use crate::blocks::ranges::Peer;
 use crate::ctx::Ctx;
 
 impl Replica {
-    /// Asks for as many ranges as there is room for. Goes back to fetching by hash once no final block is missing, or
-    /// no peer has the next one.
+    /// Requests as many ranges as there is room for. Goes back to fetching by hash once no final block is missing,
+    /// or once no peer has the next one.
     pub(super) fn fetch_ranges(&mut self, ctx: &mut Ctx) {
         let Some(mut ranges) = self.catch_up.ranges.take() else { return };
         ranges.on_finalized(self.chain.height());
         ranges.fail_silent_peers(ctx.instant());
-        // A block that came with the wrong content has been dropped.
+        // If a block of an arrived range is missing, it came with the wrong content and was dropped.
         let has_lost_a_block = ranges.next_certificate().is_some_and(|it| self.highest_missing(it).is_some());
         if has_lost_a_block && let Some(peer) = ranges.remove_next() {
             ranges.on_failed(peer);
@@ -61,7 +61,7 @@ impl Replica {
         full_blocks: Vec<FullBlock>,
         certificate: Option<Certificate>,
     ) -> Result<(), Invalid> {
-        // A peer that is in a later epoch is of no use until a `SyncInfo` has brought us there.
+        // An answer from a later epoch cannot be verified until a `SyncInfo` has brought us to that epoch.
         let committee = certificate.as_ref().and_then(|it| self.epoch_chain.committee_at(it.header.epoch));
         let Some(ranges) = self.catch_up.ranges.as_mut().filter(|ranges| ranges.expects(from, above)) else {
             return Ok(());
@@ -86,7 +86,7 @@ impl Replica {
     }
 }
 
-/// The full blocks must be the certified block and all its ancestors higher than `above`, oldest first.
+/// Checks that the blocks are the certified block and all its ancestors above `above`, oldest first.
 fn check_range(above: Height, full_blocks: &[FullBlock], certificate: &Certificate) -> Result<(), Invalid> {
     let parent_of = |hash, full_block: &FullBlock| {
         (full_block.block.header.hash() == hash).then_some(full_block.block.header.parent)

@@ -1,11 +1,12 @@
-//! How a member that does not lead gets requests to the leader.
+//! How a member that does not lead gets requests to the leader (rules L1 and L2 of `docs/leaders.md`).
 //!
-//! A client sends each request to the leader and to one other member, its *witness*. An honest leader has proposed
-//! the request by the time that the witness looks, and the witness then does nothing. Otherwise the witness forwards
-//! the request and times the leader on it. So a leader cannot tell which requests it could safely ignore.
+//! A client sends each request to the leader and to one other member, the request's *witness*. The witness holds
+//! the request for about as long as a proposal should take to arrive. If an honest leader has proposed it by then,
+//! the witness sends nothing. Otherwise the witness forwards the request, and times the leader on it. So a leader
+//! cannot tell which requests it could safely ignore.
 //!
-//! Only a guaranteed request is forwarded with its content. Any other is named by its id, since a leader that is
-//! merely behind has the request already, and copies would put it further behind.
+//! Only a guaranteed request is forwarded with its content. For any other, the member sends just the id. A leader
+//! that is merely behind has the request already, and extra copies would put it further behind.
 
 use std::time::Duration;
 
@@ -17,10 +18,11 @@ use super::Replica;
 use crate::ctx::Ctx;
 use crate::pool::{Account, Class};
 
-/// A witness waits for as long as a request takes by way of the leader, and this much more for the leader's next block.
+/// A witness waits for as long as a request takes to come by way of the leader, and this much more for the leader's
+/// next block.
 const WITNESS_SLACK: Duration = Duration::from_millis(30);
 
-/// Held requests fall due on multiples of this, so that they share their wake-ups.
+/// Held requests fall due on multiples of this period, so that they share their wake-ups.
 const HOLD_GRAIN: Duration = Duration::from_millis(10);
 
 const IDS_IN_A_MESSAGE: usize = 256;
@@ -38,7 +40,8 @@ impl Replica {
         }
     }
 
-    /// How much later a request from this site reaches us by way of the leader. The site is the client's word.
+    /// How much later a request from this site reaches us by way of the leader than directly. The site is only the
+    /// client's claim, so the result is capped.
     fn detour(&self, ctx: &Ctx, client: SiteId) -> Duration {
         let (directory, committee) = (&ctx.context.directory, self.pbft.committee());
         let leader = committee.leader(self.pbft.view()).site;
@@ -47,6 +50,7 @@ impl Replica {
         by_the_leader.saturating_sub(directory.delay(client, here)).min(directory.delay(leader, here) * 2)
     }
 
+    /// Forwards the held requests whose time has come.
     pub(super) fn release_held(&mut self, ctx: &mut Ctx) {
         while let Some(request) = self.pool.release(ctx.instant()) {
             let was_neglected = self.pool.get(&request).is_some() && !self.is_proposed(&request);
@@ -59,20 +63,23 @@ impl Replica {
         }
     }
 
-    /// For a request from a client. It takes 2f+1 complaints to replace a leader, so the other members get a few too.
+    /// Forwards a client's request, and may also relay it to all members. It takes 2f+1 complaints to replace a
+    /// leader, so the other members need a sample of the neglected requests too.
     pub(super) fn forward_and_relay(&mut self, ctx: &mut Ctx, request: RequestKey) {
         if self.forward(ctx, request) && self.pacemaker.take_sample(ctx.instant()) {
             self.relay(ctx, request);
         }
     }
 
-    /// Starts the leader's clock on a pooled request, once in each view. Returns whether the leader had to be told.
+    /// Starts timing the leader on a pooled request, at most once in each view. Returns whether the leader had to
+    /// be told of the request.
     pub(super) fn forward(&mut self, ctx: &mut Ctx, request: RequestKey) -> bool {
         let Some(pending) = self.pool.get(&request).filter(|pending| pending.forwarded.is_none()) else {
             return false;
         };
         if self.is_proposed(&request) {
-            // The block may yet come to nothing. The leader has found room for it, so load is no excuse.
+            // Time the request even though it is proposed, since its block may never be certified. The leader has
+            // found room for it, so load is no excuse.
             self.pool.mark_forwarded(ctx.instant(), &request);
             self.pacemaker.on_forwarded(ctx.instant(), request, Class::Guaranteed);
             return false;
@@ -87,17 +94,18 @@ impl Replica {
             Class::BestEffort => self.pool.unannounced.push(request),
         }
         self.pool.mark_forwarded(ctx.instant(), &request);
-        // A leader need not find room for every stranger's request.
+        // A leader need not find room for a stranger's best-effort request, so that is not timed.
         if class == Class::Guaranteed || account != Account::Strangers {
             self.pacemaker.on_forwarded(ctx.instant(), request, class);
         }
         true
     }
 
-    /// A request must fit in our share whole, unless it is alone there. Otherwise the members could together guarantee
-    /// more large saves than a narrow link carries in time.
+    /// Whether we can guarantee a request (rule L2). It must fit in our share whole, unless it is alone there.
+    /// Otherwise the members together could guarantee more large saves than a narrow link carries in time.
     ///
-    /// The administrators' requests need no room in our share, since a leader can keep the share full of its own.
+    /// The administrators' requests need no room in our share, since a faulty leader can keep the share full of its
+    /// own requests.
     pub(super) fn class_to_forward(&self, ctx: &Ctx, account: &Account, weight: usize) -> Class {
         let fits_in_share = || {
             let used = self.pool.weight_guaranteed_by(self.me);
@@ -110,14 +118,17 @@ impl Replica {
         }
     }
 
+    /// Sends the leader the ids of the best-effort requests that we have forwarded since the last poll.
     pub(super) fn announce_neglected(&mut self, ctx: &mut Ctx) {
         for requests in std::mem::take(&mut self.pool.unannounced).chunks(IDS_IN_A_MESSAGE) {
             self.send(ctx, self.pbft.leader(), ToMember::Have(requests.to_vec()));
         }
     }
 
-    /// A busy leader asks for nothing. The client's own copy is probably waiting to be read, and the client retries.
-    /// If the client does not, the member names the request again once we are no longer busy.
+    /// For the leader: asks a member for those of its requests that we lack.
+    ///
+    /// A busy leader asks for nothing. The client's own copy is probably waiting to be read, and the client will
+    /// retry. If it does not, the member sends the id again once we are no longer busy.
     pub(super) fn on_have(&mut self, ctx: &mut Ctx, from: ServerId, mut requests: Vec<RequestKey>) {
         if self.pbft.leader() != self.me || self.is_busy(ctx.instant()) {
             return;
@@ -138,7 +149,7 @@ impl Replica {
         }
     }
 
-    /// Sends a request's content, at most once in each view.
+    /// Sends a request with its content to the leader, at most once in each view.
     fn send_to_leader(&mut self, ctx: &mut Ctx, request: RequestKey) {
         if let Some(pending) = self.pool.mark_sent(&request) {
             let (update, guaranteed) = (pending.update.clone(), pending.is_guaranteed());
@@ -146,6 +157,7 @@ impl Replica {
         }
     }
 
+    /// Whether the request is in a block that we have prepared, or in an ancestor of one.
     fn is_proposed(&self, request: &RequestKey) -> bool {
         let tip = self.pbft.state().tip.and_then(|tip| self.chain.executed(&tip.hash));
         tip.is_some_and(|tip| matches!(tip.state.outcome(request), Ok(Some(_))))
@@ -159,8 +171,9 @@ impl Replica {
         }
     }
 
-    /// For a leader that resigns, or gives way to the home member. Its successor can then put these requests in its
-    /// first block, a round trip sooner. They go again when the view begins, so a long queue waits until then.
+    /// Sends our pool to the next leader, when we resign or give way to the home member. That leader can then put
+    /// these requests in its first block, a round trip sooner. They are forwarded again when the view begins, so a
+    /// long queue is left until then.
     pub(super) fn send_ahead(&self, ctx: &mut Ctx) {
         if !self.pool.has_a_long_queue() {
             for pending in self.pool.keys().iter().filter_map(|request| self.pool.get(request)) {
@@ -170,7 +183,7 @@ impl Replica {
         }
     }
 
-    /// Gives everything that waits to the leader of a view that has just begun.
+    /// Gives every pooled request to the leader of a view that has just begun.
     pub(super) fn resubmit_all(&mut self, ctx: &mut Ctx) {
         self.pool.reset();
         for request in self.pool.keys() {
@@ -182,7 +195,8 @@ impl Replica {
         }
     }
 
-    /// Shows every member a request of this server's own, so that the leader is timed on it.
+    /// Signs a request with this server's identity key, and sends it to every member, so that they all time the
+    /// leader on it.
     pub(super) fn ask_for_epoch(&self, ctx: &mut Ctx, op: Op) {
         if !ctx.batch_signer.key_is_synced() {
             return;

@@ -1,7 +1,7 @@
 //! Taking in clients' requests.
 //!
-//! A request that already has an outcome gets that outcome. Any other valid request goes into the pool: to the
-//! queue if we lead, and otherwise on its way to the leader (see `forward`).
+//! A request that already has an outcome is answered with that outcome. Any other valid request goes into the pool.
+//! If we lead, it is queued for a block, and otherwise it is passed on to the leader (see `forward`).
 
 use keel_execution::{ENTRY_WEIGHT, weight};
 use keel_machine::Link;
@@ -17,7 +17,7 @@ use crate::ctx::Ctx;
 use crate::pool::waiters::Waiter;
 use crate::pool::{Account, Class};
 
-/// Who gave us a request.
+/// Where a request came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
     Client(Intent),
@@ -50,7 +50,8 @@ impl Replica {
         }
     }
 
-    /// `author` is the client's word. It decides only whether we ask for the request.
+    /// Handles a client's retry, which names a request without its content. `author` is only the client's claim,
+    /// and decides only whether we ask for the request.
     pub fn on_offer(
         &mut self,
         ctx: &mut Ctx,
@@ -77,7 +78,8 @@ impl Replica {
         }
     }
 
-    /// For a client whose request we hold. A client believes that the leader is busy only if f+1 members say so.
+    /// What to tell a client whose request we hold, if the leader is busy. A client believes that only if f+1
+    /// members say so.
     fn word_of_backlog(&self, ctx: &Ctx) -> Option<Declined> {
         (self.is_busy(ctx.instant()) || self.pacemaker.leader_is_busy()).then_some(Declined::LeaderIsBusy)
     }
@@ -102,7 +104,7 @@ impl Replica {
         let class = if is_guaranteed { Class::Guaranteed } else { Class::BestEffort };
         let request = update.entry.signed.request.request_key();
         if !self.is_decided(&request) {
-            // The forwarder may be in another epoch, or have another time, so a refusal blames nobody.
+            // The forwarder may be in another epoch or have a different clock, so a refusal is not held against it.
             _ = self.take_in(ctx, request, update, Source::Member(class));
         }
         if is_guaranteed {
@@ -110,8 +112,8 @@ impl Replica {
         }
     }
 
-    /// A member may lie about its share. The leader allows each twice what it reckons the share to be, since they
-    /// measure it at different moments.
+    /// Whether we lead, and this member is within its guaranteed share. A member may lie about its share, so the
+    /// leader checks. It allows twice its own estimate, since the two measure the share at different moments.
     fn honours_guarantee_of(&self, ctx: &Ctx, member: ServerId) -> bool {
         self.pbft.leader() == self.me
             && self.pbft.committee().member(member).is_ok()
@@ -119,7 +121,8 @@ impl Replica {
                 < 2 * self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx))
     }
 
-    /// Answers now if it can. Returns whether the request is still open.
+    /// Answers a client now if the request has an outcome, and otherwise remembers that the client waits. Returns
+    /// whether the request is still undecided.
     fn wait(&mut self, ctx: &mut Ctx, request: RequestKey, waiter: Waiter) -> bool {
         if !self.is_member() {
             self.send_on(ctx, &waiter);
@@ -134,6 +137,7 @@ impl Replica {
         !decided
     }
 
+    /// Checks a request and puts it in the pool. It is then queued if we lead, and otherwise held or forwarded.
     fn take_in(
         &mut self,
         ctx: &mut Ctx,
@@ -141,7 +145,8 @@ impl Replica {
         update: Update,
         source: Source,
     ) -> Result<(), Declined> {
-        // A pooled request is replaced only to renew its receipts.
+        // A pooled request is replaced only by a copy with renewed receipts, and only if the old copy is about to
+        // become invalid.
         match self.pool.get(&request) {
             Some(pending) if pending.update.entry.receipts == update.entry.receipts => return Ok(()),
             Some(pending) if pending.is_owed(&self.rules(ctx), ctx.now.time) => return Ok(()),
@@ -153,8 +158,8 @@ impl Replica {
         if !self.has_room(ctx, &account, weight(&update.entry), source) {
             return Err(Declined::Busy);
         }
-        // If our disk is nearly full, refuse content from clients, but time the leader on what another member relays.
-        // If every disk is full, nobody then times the leader on a request that it must refuse.
+        // If our disk is nearly full, refuse content from clients, but accept it when another member relays it. So
+        // if every disk is full, no member times the leader on a request that the leader must refuse.
         let leads = self.pbft.leader() == self.me;
         let may_refuse = leads || matches!(source, Source::Client(_));
         if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full() {
@@ -196,10 +201,11 @@ impl Replica {
         }
     }
 
-    /// Whose share of the ring's time a valid request uses. Execution alone decides what the request may do.
+    /// The account whose share of the ring a valid request uses. This affects only queueing: execution alone
+    /// decides what the request may do.
     ///
-    /// Anyone may carry a revocation, an order or an enrolment to a ring, under any key. Such a request has a share
-    /// for as long as it would change something, so that no flood of useless requests can crowd it out.
+    /// Anyone may submit a revocation, an order or an enrolment, under any key. Such a request has a share for as
+    /// long as it would change something, so that a flood of useless requests cannot crowd it out.
     fn account_of(&self, ctx: &Ctx, entry: &Entry) -> Account {
         let (Request { author, key, op, .. }, last) = (&entry.signed.request, self.chain.last());
         let has_effect = || self.rules(ctx).has_effect(&last.header, &last.state, entry, ctx.now.time);

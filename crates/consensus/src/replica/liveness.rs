@@ -8,7 +8,7 @@ use crate::ctx::Ctx;
 use crate::pacemaker::{self, Effect, Pacemaker, Requests};
 
 impl Replica {
-    /// Applies one of the pacemaker's rules.
+    /// Runs one of the pacemaker's rules, and carries out its effects.
     pub(super) fn with_pacemaker(
         &mut self,
         ctx: &mut Ctx,
@@ -37,7 +37,8 @@ impl Replica {
     fn apply_pacemaker_effects(&mut self, ctx: &mut Ctx, effects: Vec<Effect>) {
         let epoch = self.pbft.committee().epoch;
         for effect in effects {
-            // Entering a view can bring a certificate that ends the epoch, and the next epoch has views of its own.
+            // Entering a view can bring a certificate that ends the epoch. The remaining effects name views of the
+            // old epoch, so drop them.
             if self.pbft.committee().epoch != epoch {
                 return;
             }

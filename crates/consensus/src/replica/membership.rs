@@ -1,13 +1,13 @@
 //! Joining a ring, leaving it, and stepping down before a stop.
 //!
-//! - M1. A joiner follows the ring as a guest. It asks for its replica only once it holds a recent state and
-//!   the content of every version.
-//! - M2. A server that has no replica deletes the ring's data only on a recent certificate of the epoch that
-//!   left it out. Until then the ring may yet need a recovery, and this copy.
-//! - M3. It also waits until 2f+1 members have all the content from its time. Large files that were saved
-//!   just before the handover rest on the leavers' receipts, and the joiners have yet to fetch them.
-//! - M4. A member asks each silent member where the ring stands. The ring may have replaced it while it was cut off,
-//!   and nobody sends heartbeats to a former member.
+//! - M1. A joiner follows the ring without voting. It asks for its seat only once it has a recent state and the
+//!   content of every version.
+//! - M2. A server that has lost its seat deletes the ring's data only on a recent certificate of an epoch that
+//!   leaves it out. Until then the ring may still need a recovery, and this copy of the data.
+//! - M3. The leaver also waits until 2f+1 members have all the content from its time. Large files that were saved
+//!   just before the handover rely on the leavers' receipts, and the joiners have yet to fetch them.
+//! - M4. A member sends SYNC to each member that is silent. The ring may have replaced it while it was cut off, and
+//!   nobody sends heartbeats to a former member.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,36 +25,44 @@ use crate::blocks::orphans::Orphans;
 use crate::ctx::Ctx;
 use crate::wal::record::ReplicaRecord;
 
-/// A joiner asks for its replica only while its state is at most this old.
+/// A joiner asks for its seat only while its state is at most this old.
 const JOINER_LAG: Duration = Duration::from_secs(3);
 
-/// After this many searches, what a joiner lacks is gone, and staying out would not bring it back.
+/// After this many failed searches, a joiner takes its seat although it lacks some content. That content is gone,
+/// and staying out would not bring it back.
 const SEARCHES: u32 = 3;
 
-/// A liar could show a server that lost its log an epoch from before it joined.
+/// A leaver acts only on a certificate that is at most this old. Otherwise a liar could show a server that lost its
+/// log an epoch from before that server joined.
 const LEAVER_LAG: Duration = Duration::from_secs(30);
 
+/// How often SYNC is sent for rule M4, or by a server that is not a member.
 const VISIT_SPACING: Duration = Duration::from_secs(1);
 
-/// For how many blocks the saved bytes are remembered. The depot's count is a sync and two messages old when it arrives.
+/// For how many blocks the saved bytes are remembered. A count from the chunks part is one sync and two messages
+/// old when it arrives, and must be brought up to date.
 const RECENT_SAVES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Membership {
-    /// The proven order that gives us a replica, for as long as it applies.
+    /// The proven order that gives us a seat, for as long as the order applies.
     pub joining: Option<ProvenOrder>,
-    /// The sync that covers its record. A server that forgot it could retire, and erase the key that it offered.
+    /// The sync that makes `joining` durable. A server that forgot the order in a crash could retire, and erase the
+    /// key that it had offered.
     joining_sync: Ticket,
+    /// The chunks part's last check of the ring's content, plus the bytes saved since.
     pub inventory: Option<Inventory>,
-    /// The bytes that each of the latest blocks with content saved, for those that the depot's next count leaves out.
+    /// The bytes that each of the latest blocks with content saved, to add to the chunks part's next count.
     recent_saves: VecDeque<(Height, u64)>,
+    /// How many requests have become final since the server started.
     pub updates: u64,
-    /// The same, counted in small saves.
+    /// The same, with a heavy request counted as several small saves.
     weighed_updates: u64,
-    /// In a row, that ended with something lacking.
+    /// How many checks of the ring's content in a row have ended with something missing.
     failed_searches: u32,
-    /// We hold nothing of this ring any more.
+    /// Whether we have left the ring, and deleted its data.
     left: bool,
+    /// Whether the server is about to stop.
     pub stopping: bool,
     next_visit: Instant,
     pub next_renewal: Instant,
@@ -77,7 +85,7 @@ impl Membership {
         self.recent_saves.push_back((held.block.header.height, saved));
     }
 
-    /// The depot's count up to `height`, with what was saved since.
+    /// The chunks part's count up to `height`, plus what has been saved since.
     fn with_later_saves(&self, (counted, height): (Inventory, Height)) -> Inventory {
         let later = self.recent_saves.iter().filter(|(at, _)| *at > height).map(|(_, bytes)| *bytes);
         Inventory { bytes: later.fold(counted.bytes, u64::saturating_add), ..counted }
@@ -91,14 +99,14 @@ fn saved_bytes(held: &Held) -> u64 {
     contents.map(|content| content.size).fold(0, u64::saturating_add)
 }
 
-/// Content is left out, since it does not wait in memory for a checkpoint.
+/// An entry's weight, in small saves. Content is left out, since it does not wait in memory for a checkpoint.
 fn in_small_saves(entry: &Entry) -> u64 {
     let content = entry.signed.request.inline_content().map_or(0, |content| content.size);
     (weight(entry) as u64 - content) / ENTRY_WEIGHT as u64
 }
 
 impl Replica {
-    /// How many it has made final since the server started. A heavy update counts as several.
+    /// How many updates this replica has made final since the server started. A heavy update counts as several.
     pub fn weighed_updates(&self) -> u64 {
         self.membership.weighed_updates
     }
@@ -121,7 +129,8 @@ impl Replica {
         if !self.membership.left && self.membership.next_visit <= ctx.instant() {
             self.membership.next_visit = ctx.instant() + VISIT_SPACING;
             let now = ctx.instant();
-            // Rule M4. Asking is also what makes the members send a guest their heartbeats.
+            // Rule M4. A SYNC is also what makes the members send their heartbeats to a server that is not a
+            // member.
             let is_asked =
                 |server: &ServerId| !self.is_member() || !self.pacemaker.peers().is_alive(now, *server);
             for server in self.others().filter(is_asked) {
@@ -139,7 +148,7 @@ impl Replica {
         }
     }
 
-    /// Rule M1.
+    /// Rule M1: asks for our seat, if we are ready for it.
     pub(super) fn ask_to_join(&mut self, ctx: &mut Ctx) {
         let Membership { joining: Some(proven_order), inventory: Some(inventory), .. } = &self.membership
         else {
@@ -155,7 +164,8 @@ impl Replica {
         }
     }
 
-    /// Rule M2. `certified` is a header that some quorum of this ring has certified.
+    /// Rules M2 and M3: deletes the ring's data, if the ring has gone on without us. `certified` is a header that a
+    /// quorum of this ring has certified.
     pub(super) fn consider_departing(&mut self, ctx: &mut Ctx, certified: &Header) {
         let without_us = !self.wants_a_replica() && certified.epoch == self.pbft.committee().epoch;
         let recent = ctx.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
@@ -169,7 +179,7 @@ impl Replica {
         self.on_state_replaced();
         (self.orphans, self.catch_up) = (Orphans::default(), CatchUp::default());
         self.pbft.on_blocks_deleted();
-        // Every server goes on holding the catalog, as its tree follows it.
+        // Every server keeps the catalog's state, since its reads part follows the catalog.
         if self.ring() != RingId::CATALOG {
             ctx.out.push(Action::Write(Write::Abandon(self.ring())));
         }
@@ -177,7 +187,7 @@ impl Replica {
         ctx.out.extend([Part::Reads, Part::Chunks].map(tell));
     }
 
-    /// Rule M3.
+    /// Rule M3: whether 2f+1 members say that they have all the content up to the end of our last epoch.
     fn successors_are_stocked(&self) -> bool {
         let committee = self.pbft.committee();
         let sat_in = |epoch: &Epoch| {
@@ -193,7 +203,8 @@ impl Replica {
         self.membership.left
     }
 
-    /// From now on we say that we are unfit, so that nobody makes us leader. We still vote.
+    /// Prepares for a stop. Our heartbeats now say that we are unfit, so that nobody makes us leader. We still
+    /// vote.
     pub fn step_down(&mut self) {
         self.membership.stopping = true;
     }

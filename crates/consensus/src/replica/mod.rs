@@ -64,35 +64,40 @@ use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
 
+/// One server's state machine for one ring.
 pub(crate) struct Replica {
     me: ServerId,
     epoch_chain: EpochChain,
-    /// For the newest epoch that we know of.
+    /// PBFT's state in the newest epoch that we know of.
     pbft: Pbft,
     pacemaker: Pacemaker,
-    /// Set while we lead.
+    /// Set while we lead, and may propose.
     lead: Option<Proposer>,
     chain: BlockTree,
     orphans: Orphans,
+    /// The execution that is under way, on this thread or on a worker.
     job: Option<RunningJob>,
     pool: Pool,
     waiters: Waiters,
     catch_up: CatchUp,
     restart: Restart,
-    /// Since this process started.
+    /// Whether we have voted since this process started.
     has_voted: bool,
     membership: Membership,
+    /// For each member that was caught lying, the proof.
     evidence: BTreeMap<ServerId, Verified<Evidence>>,
     next_relayed_votes: Instant,
+    /// What this replica has prepared for its child rings, until the host collects it.
     child_starts: Vec<ChildStart>,
     /// Messages that came before we had entered their epoch, oldest first.
     early: Vec<(ServerId, Epoch, ToMember)>,
-    /// The sync that covers our being fenced.
+    /// The sync that makes our fence durable. Until it ends, we do not report that we are fenced (rule F1).
     fence_sync: Ticket,
 }
 
 impl Replica {
-    /// Rule Q3. Tells a fresh read our lock, which is at or past every commit vote that we have cast.
+    /// Rule Q3: signs the position of our lock for a fresh read. The lock is at or past every commit vote that we
+    /// have cast.
     pub fn attest(&self, ctx: &mut Ctx, to: Peer, nonce: Hash) {
         self.vouch(
             ctx,
@@ -102,12 +107,14 @@ impl Replica {
         );
     }
 
+    /// Signs an attestation or a receipt for a peer, if we may vote.
     pub fn vouch(&self, ctx: &mut Ctx, claim: Claim, to: Peer, tag: Tag) {
         if self.may_vote(ctx) {
             ctx.batch_signer.at_once(ctx.now.instant, self.pbft.committee().statement(claim), to, tag);
         }
     }
 
+    /// What our heartbeats say about this ring.
     pub fn progress(&self, ctx: &Ctx) -> Progress {
         Progress {
             ring: self.ring(),
@@ -134,7 +141,7 @@ impl Replica {
         self.pbft.committee().servers().filter(|server| *server != self.me)
     }
 
-    /// Who gets our heartbeats: the other members, and servers that have lately asked where the ring stands.
+    /// The servers that get our heartbeats: the other members, and any server that has lately sent us a SYNC.
     pub fn audience(&self, now: Instant) -> impl Iterator<Item = ServerId> + '_ {
         self.others().chain(
             self.pacemaker.peers().guests(now).filter(|guest| self.pbft.committee().member(*guest).is_err()),
@@ -193,7 +200,7 @@ impl Replica {
         &mut self.chain
     }
 
-    /// The members that have lied with the keys that they still vote with.
+    /// The members that are proven to have lied with the key that they still vote with.
     fn convicted(&self) -> BTreeSet<ServerId> {
         let key_in = |epoch, server| Some(self.epoch_chain.committee_at(epoch)?.member(server).ok()?.voting);
         let current = self.pbft.committee().epoch;
@@ -224,6 +231,7 @@ impl Replica {
         matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
     }
 
+    /// Whether we are a member, or are joining.
     pub fn wants_a_replica(&self) -> bool {
         self.is_member() || self.membership.joining.is_some()
     }

@@ -1,6 +1,6 @@
-//! Where a block is executed: a light block on the ring part's own thread, and a heavy block on a worker.
+//! Where a block is executed: a light block on the consensus part's own thread, and a heavy block on a worker.
 //!
-//! So rings execute side by side, and votes do not wait for execution. A replica has one job at a time. Anything may
+//! So rings execute in parallel, and votes do not wait for execution. A replica has one job at a time. Anything may
 //! happen while the job runs, so `execute` and `propose` check again that its output still applies.
 
 use keel_execution::ENTRY_WEIGHT;
@@ -12,12 +12,13 @@ use super::execute::Checked;
 use super::propose::Drafted;
 use crate::ctx::Ctx;
 
-/// About half a millisecond of execution. For less, waking two threads would cost more than it spares.
+/// The weight from which a block goes to a worker, which is about half a millisecond of execution. For less, waking
+/// two threads would cost more than it saves.
 pub const OFFLOAD_WEIGHT: usize = 32 * ENTRY_WEIGHT;
 
 /// The replica's job that is under way.
 pub(super) struct RunningJob {
-    /// The blocks that it checks, which are neither orphans nor held meanwhile.
+    /// The blocks that the job executes, which are neither orphans nor held meanwhile.
     blocks: Vec<Hash>,
     pub is_on_replaced_state: bool,
 }
@@ -47,7 +48,8 @@ impl Replica {
         None
     }
 
-    /// The state that a running job builds on may have lost nodes, even if the new state has the same header.
+    /// Marks any running job as obsolete. The state that it builds on may have lost nodes, even if the new state
+    /// has the same header.
     pub(super) fn on_state_replaced(&mut self) {
         if let Some(job) = &mut self.job {
             job.is_on_replaced_state = true;

@@ -1,10 +1,10 @@
-//! The administrators' proven orders.
+//! Carrying out the administrators' proven orders.
 //!
-//! - *Replica.* A server that is to join follows the ring as a guest, copies its data, and only then asks
-//!   for the handover: see `membership`.
-//! - *Fence* (rule F1). A member stops voting in this epoch for good, and says so once that is synced. Whatever was
-//!   ever saved is then at or below the highest header that the fenced members have kept.
-//! - *Split.* A member asks the ring for it: see `split`.
+//! - *Change members.* A server that is to join follows the ring without voting, copies its data, and only then
+//!   asks for the handover: see `membership`.
+//! - *Fence* (rule F1). A member stops voting in this epoch for good, and says so once that is synced. Everything
+//!   that was ever saved is then at or below the highest held lock of the fenced members.
+//! - *Split.* A member submits the order to its ring: see `split`.
 //! - *Recover.* The next epoch builds on the header that the administrators name.
 
 use std::sync::Arc;
@@ -16,14 +16,14 @@ use keel_wire::admin::{Activity, Instruction, SeatReport};
 use super::Replica;
 use crate::ctx::Ctx;
 
-/// Whether an order may open a replica in a ring where this server has none.
+/// Whether an order may open a replica of a ring for which this server has none.
 pub(crate) enum Opens {
     Replica,
     Nothing,
 }
 
-/// Checks an order before any replica is opened for it. Anyone can repeat an old order, so only one that makes this
-/// server a member may open a replica.
+/// Checks an order before any replica is opened for it. Anyone can replay an old order, so only an order that makes
+/// this server a member may open a replica.
 pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens, Invalid> {
     let Context { me, verifier, directory, .. } = ctx.context;
     let command =
@@ -44,7 +44,7 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
 }
 
 impl Replica {
-    /// The instruction has passed [`check_order`].
+    /// Carries out an instruction, which must have passed [`check_order`].
     pub fn apply_order(&mut self, ctx: &mut Ctx, instruction: Instruction) -> Result<(), Invalid> {
         let Instruction { proven_order, epoch_changes, prepared, .. } = instruction;
         let (verifier, directory) = (&ctx.context.verifier, &ctx.context.directory);
@@ -72,10 +72,11 @@ impl Replica {
         prepared.map_or(Ok(()), |prepared| self.seek(ctx, prepared))
     }
 
-    /// A fenced member needs its lock only to know what to fetch. The blocks of a higher one may have been
-    /// lost with the others, and must not keep it from the header that the administrators have chosen.
+    /// Makes a fenced member fetch the header that a recovery has chosen, by moving its lock there. Its old lock
+    /// may be higher, but that lock's blocks may have been lost with the other members.
     fn seek(&mut self, ctx: &mut Ctx, prepared: Arc<QuorumCert>) -> Result<(), Invalid> {
-        // The administrators do not sign `prepared`. A lock below what we have kept would hide our own commit votes.
+        // The administrators do not sign `prepared`, so anyone could send a lower one. A lock below our held lock
+        // would hide our own commit votes.
         let is_due = Some(prepared.position()) >= self.pbft.held_lock().map(|kept| kept.position());
         if self.pbft.state().fenced && prepared.header.epoch == self.pbft.committee().epoch && is_due {
             let prepared = ctx.context.verifier.quorum(self.pbft.committee(), prepared)?;
@@ -85,6 +86,7 @@ impl Replica {
         Ok(())
     }
 
+    /// Rule F1.
     fn fence(&mut self, ctx: &mut Ctx, epoch: Epoch) {
         if epoch == self.pbft.committee().epoch && !self.pbft.state().fenced {
             ctx.rare(self.ring(), RareEvent::WasFenced);
@@ -95,6 +97,7 @@ impl Replica {
         }
     }
 
+    /// This replica's report for an operator.
     pub fn report(&self, ctx: &Ctx) -> SeatReport {
         let is_fenced =
             self.pbft.state().fenced || self.is_member() && ctx.fences.carry_into(&self.epoch_chain);

@@ -1,7 +1,8 @@
 //! What a replica [prefetches](keel_machine::Prefetcher) while the disk is cold.
 //!
-//! A request is prefetched before it enters the pool, and a block shortly before it is executed. Every dry run is
-//! on the final state: the nodes that later blocks have changed are in memory, and it has all the others.
+//! A request is prefetched before it enters the pool, and a block shortly before it is executed. Every dry run uses
+//! the final state. That is enough, since the nodes that later blocks have changed are in memory, and the final
+//! state has all the others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,13 +20,15 @@ use crate::blocks::orphans::bytes_with_content;
 use crate::ctx::Ctx;
 use crate::wal::record::ReplicaRecord;
 
-/// How many entries and blocks are prefetched ahead of execution. Many more could be evicted before their turn.
+/// How many entries and blocks are prefetched ahead of execution. With many more, nodes could be evicted before
+/// they are used.
 const LOOKAHEAD: usize = 512;
 
-/// Upkeep is prefetched for a block this much later than the last. Under any load, the next block sweeps less.
+/// Upkeep is prefetched for a block this much later than the last. Under any load the real next block comes sooner,
+/// and so sweeps less.
 const UPKEEP_AHEAD: Duration = Duration::from_millis(250);
 
-/// What waits for a prefetch.
+/// Work that waits for a prefetch.
 pub(crate) enum Prefetching {
     Message(Peer, Box<ToConsensus>),
     Orphan(RingId, Hash),
@@ -41,7 +44,7 @@ struct Base {
 }
 
 impl Replica {
-    /// What handling this message, or proposing its request, will read.
+    /// The lookups that handling this message, or proposing its request, will need.
     pub fn lookups_for(&self, ctx: &Ctx, message: &ToConsensus) -> Vec<Lookup> {
         match message {
             _ if !self.is_member() => Vec::new(),
@@ -78,7 +81,7 @@ impl Replica {
         self.orphans.end_prefetch(hash);
     }
 
-    /// Starts to prefetch what the blocks after this one will sweep or forget.
+    /// Starts to prefetch the nodes that the upkeep of the next blocks will read.
     pub(super) fn prefetch_upkeep(&self, ctx: &mut Ctx, last: &Executed) {
         let time = last.header.time + UPKEEP_AHEAD;
         if ctx.context.disk.is_cold() && has_upkeep(&last.header, &last.state, time) {
@@ -88,7 +91,8 @@ impl Replica {
         }
     }
 
-    /// Prefetches the first blocks of a log that is being replayed, and waits. Gives how many records that covered.
+    /// Prefetches the first blocks of a log that is being replayed, and waits for that. Returns how many records it
+    /// covered.
     pub(super) fn prefetch_log(&self, ctx: &Ctx, records: &[ReplicaRecord]) -> usize {
         let (base, mut lookups) = (Arc::new(self.base(ctx, self.chain.last())), Vec::new());
         let mut covered = 0;
@@ -109,7 +113,7 @@ impl Replica {
         covered
     }
 
-    /// Reads the content of about the blocks that answer a `Fetch`.
+    /// The lookups that read the content of roughly those blocks that will answer a `Fetch`.
     fn read_content(&self, header: Hash, above: Height) -> Vec<Lookup> {
         let (mut lookups, mut bytes, mut next) = (Vec::new(), 0, header);
         while bytes < FETCH_BYTES

@@ -1,6 +1,7 @@
-//! Step 1, propose. The leader executes a batch on top of its last proposal and sends it with its header.
+//! Step 1, propose. The leader executes a batch on top of its last proposal, and sends the block to the members.
 //!
-//! It does not wait for earlier batches, as long as there is room in flight.
+//! Blocks are pipelined: the leader does not wait for earlier blocks to be certified, as long as its window has
+//! room.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,14 +21,14 @@ use crate::pacemaker::HEARTBEAT;
 use crate::pbft::PIPELINE_DEPTH;
 use crate::pool::pacer::Feedback;
 
-/// The spacing of empty blocks while the pipeline is late. They make up for any votes that were lost.
+/// How often the leader proposes an empty block while earlier blocks are late. A later block's certificate makes up
+/// for any votes that were lost (rule C3).
 const LATE_SPACING: Duration = Duration::from_millis(100);
 
-/// Saves of this weight never reach a batch's limits. A block that leaves requests waiting is followed
-/// after the least spacing.
+/// The most weight that a block takes from the queue. Saves of this weight never reach a batch's limits.
 const BLOCK_WEIGHT: usize = BATCH_BYTES / 8 * 7;
 
-/// A queue that has stood for this long is more than a burst.
+/// A queue that has not drained for this long is more than a burst.
 const STANDING_BACKLOG: Duration = Duration::from_millis(50);
 
 /// A leader says that it is busy for this long after it last had a backlog.
@@ -38,7 +39,7 @@ const BUSY_FOR: Duration = Duration::from_millis(300);
 struct Weights {
     all: usize,
     heavy: usize,
-    /// What the requests take on the wire to one member.
+    /// The bytes that the requests take on the wire to one member.
     bytes: usize,
 }
 
@@ -47,7 +48,7 @@ pub(crate) struct Drafted {
     epoch: Epoch,
     view: View,
     parent: Tip,
-    /// All that were taken from the queue for it.
+    /// All the requests that were taken from the queue for the block.
     requests: Vec<RequestKey>,
     weight: Weights,
     result: Result<Filled, MissingNode>,
@@ -56,13 +57,15 @@ pub(crate) struct Drafted {
 struct Filled {
     full_block: FullBlock,
     executed: Executed,
-    /// These have expired, or are in an earlier block.
+    /// The requests that were left out because they have expired, or are in an earlier block.
     invalid: Vec<RequestKey>,
-    /// These came after the batch had closed.
+    /// The requests that were left out because the batch had closed.
     left_over: Vec<RequestKey>,
 }
 
 impl Replica {
+    /// When the next block should be proposed. `None` if we do not lead, or must wait for something other than
+    /// time.
     pub(super) fn next_proposal(&self) -> Option<Instant> {
         let lead = self.lead.as_ref().filter(|_| self.job.is_none())?;
         let parent = &self.chain.executed(&lead.tip.hash)?.header;
@@ -96,8 +99,9 @@ impl Replica {
         }
     }
 
-    /// A queue that waits only for the pacer counts once we are working hard. Members depose a leader that says "busy"
-    /// without hard work, and on a narrow link a client could make a queue stand with a few saves now and then.
+    /// Whether to say that we are busy (rule L3). A queue that waits only for the pacer counts only once we are
+    /// working hard. Members depose a leader that says it is busy without hard work, and on a narrow link a client
+    /// could cause a standing queue with a few saves now and then.
     fn is_overloaded(&self, ctx: &Ctx) -> bool {
         let Some(lead) = self.lead.as_ref().filter(|_| self.pool.any_queued()) else { return false };
         let now = ctx.instant();
@@ -105,6 +109,7 @@ impl Replica {
         lead.window.room() == 0 || queue_stands && ctx.throughput.is_working_hard(now, self.me)
     }
 
+    /// Takes requests from the queue, and starts to execute them as the next block.
     fn draft_block(&mut self, ctx: &mut Ctx) {
         let (rules, view, time) = (self.rules(ctx), self.pbft.view(), ctx.now.time);
         let lead = self.lead.as_ref().expect("only a leader proposes");
@@ -136,8 +141,8 @@ impl Replica {
         }
     }
 
-    /// Takes a block's requests from the queue. Those that a member is timing us on need no room in flight, since
-    /// there are few of them.
+    /// Takes a block's requests from the queue. Guaranteed requests need no room in the window, since there are few
+    /// of them.
     fn take_updates(&mut self, room: Weights) -> (Vec<(RequestKey, Update)>, Weights) {
         let (mut updates, mut weight) = (Vec::new(), Weights::default());
         while weight.all < BLOCK_WEIGHT
@@ -168,7 +173,7 @@ impl Replica {
         let Ok(Filled { full_block, executed, invalid, left_over }) = drafted.result else {
             return self.on_damage(ctx);
         };
-        // An invalid request that still matters will be sent again.
+        // If an invalid request still matters, its client will send it again.
         invalid.iter().for_each(|request| self.pool.remove(request));
         self.requeue(&left_over);
         let tip = Tip::from(&full_block.block.header);
@@ -184,8 +189,9 @@ impl Replica {
         self.hold(ctx, tip.hash, full_block, executed, false);
     }
 
-    /// Returns when the pacer allows our next block. The pacer is charged for what is sent, which leaves out the
-    /// content of refused saves. Otherwise anyone could use up its rate, and make the rate grow past the link's.
+    /// Charges the pacer for a block, and returns when the pacer allows the next. Only the bytes that are sent
+    /// count, which leaves out the content of refused saves. Otherwise anyone could use up the pacer's rate, and
+    /// make that rate grow past the link's.
     fn charge_pacer(&self, ctx: &mut Ctx, full_block: &FullBlock) -> Instant {
         let tcp = &ctx.context.tcp_feedback;
         let feedback = Feedback {
@@ -196,7 +202,8 @@ impl Replica {
         ctx.pacer.on_proposed(ctx.instant(), bytes, feedback)
     }
 
-    /// A member that does not lead has no queue. It gives its whole pool to the next leader.
+    /// Puts a dropped draft's requests back in the queue, if we still lead. A member that does not lead has no
+    /// queue, and gives its whole pool to the next leader.
     pub(super) fn discard_draft(&mut self, drafted: &Drafted) {
         if self.lead.is_some() {
             self.requeue(&drafted.requests);
@@ -212,7 +219,7 @@ impl Replica {
     }
 }
 
-/// Executes the updates into the draft, and ends it.
+/// Executes the updates in the draft, and finishes the block.
 fn fill(mut draft: Draft, updates: Vec<(RequestKey, Update)>) -> Result<Filled, MissingNode> {
     let (mut contents, mut invalid, mut left_over) = (Vec::new(), Vec::new(), Vec::new());
     for (request, Update { entry, content }) in updates {
@@ -231,7 +238,8 @@ fn fill(mut draft: Draft, updates: Vec<(RequestKey, Update)>) -> Result<Filled, 
     Ok(Filled { full_block: FullBlock { block: Arc::new(block), contents }, executed, invalid, left_over })
 }
 
-/// Heartbeats fall on the clock's whole seconds, so that those of many rings share syncs, signatures and packets.
+/// The time until an idle ring's next empty block. Those blocks fall on the clock's whole seconds, so that the
+/// blocks of many rings share syncs, signatures and packets.
 fn until_heartbeat(time: Time) -> Duration {
     let past = Duration::from_micros(time.0 % HEARTBEAT.as_micros() as u64);
     (HEARTBEAT - past).max(HEARTBEAT / 2)

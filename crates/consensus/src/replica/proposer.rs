@@ -10,20 +10,21 @@ use crate::blocks::Tip;
 use crate::ctx::Ctx;
 use crate::pool::window::Window;
 
+/// The leader's state in one view.
 pub(super) struct Proposer {
     pub tip: Tip,
     pub last_proposal: Option<Instant>,
-    /// The block spacing and the pacer allow no requests to be proposed before this.
+    /// No request is proposed before this time, because of the block spacing and the pacer.
     pub next_block: Instant,
     pub next_heartbeat: Instant,
-    /// Of the last block that had requests or was a heartbeat. The lateness of a later block calls for no further
-    /// block, or a slow ring would never fall idle.
+    /// The height of the last block that had requests, or was an idle ring's periodic block. Only the lateness of
+    /// blocks up to here calls for an extra empty block. Otherwise a slow ring would never fall idle.
     pub last_needed: Height,
     pub window: Window,
-    /// The requests of [heavy](crate::pool::Pool::is_heavy) users need room in this as well. It closes first when processors are short,
-    /// and so leaves `window` open for everyone else.
+    /// A second window, in which the requests of [heavy](crate::pool::Pool::is_heavy) users need room as well. It
+    /// closes first when processors are short, and so leaves `window` open for everyone else.
     pub heavy_window: Window,
-    /// What the members allow a block before any slack.
+    /// The time that the members allow a block, before any slack.
     pub expected: Duration,
     /// Since when every block has left requests in the queue.
     pub backlog_since: Option<Instant>,

@@ -1,4 +1,4 @@
-//! Rule E4: a member of the catalog has a new key in each epoch, and erases the last.
+//! Rule E4: a member of the catalog has a new voting key in each epoch, and erases the previous one.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::ctx::Ctx;
 const REPEAT: Duration = Duration::from_secs(2);
 
 impl Replica {
-    /// The epoch chain has grown, and is in the log.
+    /// Brings the keyring up to date with the epoch chain. Call this once the chain's new epochs are in the log.
     pub(super) fn renew_key(&self, ctx: &mut Ctx) {
         ctx.batch_signer.keys.follow(self.me, &self.epoch_chain);
         if self.ring() == RingId::CATALOG && ctx.batch_signer.keys.catalog.follow(self.me, &self.epoch_chain)
@@ -22,7 +22,7 @@ impl Replica {
         }
     }
 
-    /// Keeps the catalog told of our next keys, for its handovers to name.
+    /// Makes sure that the catalog's state lists our next keys, so that its handovers can name them.
     pub(super) fn tick_renewal(&mut self, ctx: &mut Ctx) {
         let seated = self.ring() == RingId::CATALOG && ctx.batch_signer.keys.catalog.seated_in.is_some();
         if !seated || ctx.instant() < self.membership.next_renewal {

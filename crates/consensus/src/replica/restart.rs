@@ -1,12 +1,14 @@
-//! Coming back after a start. A member that forgot a vote and signs again is a liar, so:
+//! Coming back after a start. A member that forgot a vote and signed again would be a liar, so:
 //!
-//! - R1. It replays its log, and then asks the others where the ring stands. It neither votes nor answers
-//!   until all have replied, or 2f after a short grace, and it has caught up with what they showed.
-//! - R2. If they show a signature that it made in this ring, beyond what its log held, the disk was rolled back. It
-//!   then erases its voting keys, and signs nothing in any ring until that ring has admitted a new key.
-//! - R3. A member whose key is not the ring's does not vote. It asks that ring for a new epoch with its newest key.
+//! - R1. The member replays its vote log, and then sends SYNC to the others. It neither votes nor answers until all
+//!   have replied, or 2f have and a short time has passed, and it has caught up with what they showed.
+//! - R2. If a reply shows a statement that the member signed in this ring and that its log does not account for,
+//!   the disk was rolled back. The server then erases its voting keys, and signs nothing in any ring until that
+//!   ring has admitted a new key.
+//! - R3. A member that lacks the key which the committee names does not vote. It asks that ring for a new epoch
+//!   with its newest key.
 //!
-//! [`crate::keyring`] says why R2 reaches every ring, and R3 only one.
+//! [`crate::signer::keyring`] says why R2 affects every ring, and R3 only one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,23 +29,33 @@ use crate::pbft::VoteState;
 use crate::signer::keyring::Keyring;
 use crate::wal::record::ReplicaRecord;
 
+/// How long to wait for the remaining answers to our SYNC, once 2f have arrived.
 const GRACE: Duration = Duration::from_millis(700);
 
+/// How often SYNC is sent again to the members that have not answered.
 const REPEAT: Duration = Duration::from_millis(250);
 
-/// A request for a new epoch is made anew this often, since the ring may refuse one that comes too soon.
+/// How often a request for a new epoch is made again, since the ring may refuse one that comes too soon.
 const EPOCH_REPEAT: Duration = Duration::from_secs(1);
 
+/// How far a replica has come since the server started.
 pub(super) struct Restart {
     stage: Stage,
+    /// Marks the answers to this start's SYNC, so that older answers do not count.
     nonce: Hash,
-    /// The most that our key can have signed, by our log. `None` if it shows nothing for this ring.
+    /// The most that our key can have signed, according to our log. `None` if the log has no vote state for this
+    /// ring.
     high_water: Option<HighWater>,
     next_try: Instant,
 }
 
 enum Stage {
-    Asking { since: Option<Instant>, answered: BTreeSet<ServerId> },
+    /// Waiting for the answers to our SYNC. `since` is when 2f had arrived.
+    Asking {
+        since: Option<Instant>,
+        answered: BTreeSet<ServerId>,
+    },
+    /// Fetching the blocks up to this height, the highest that the answers showed to be certified.
     CatchingUp(Height),
     Done,
 }
@@ -68,6 +80,7 @@ impl Restart {
         matches!(self.stage, Stage::Done)
     }
 
+    /// Skips rule R1, as rule S3 allows for a new child ring.
     pub fn skip(&mut self) {
         self.stage = Stage::Done;
     }
@@ -80,18 +93,20 @@ impl Restart {
         }
     }
 
+    /// Lowers the height that we must catch up to, because a recovery has cut the chain there.
     pub fn expect_no_more_than(&mut self, most: Height) {
         if let Stage::CatchingUp(height) = &mut self.stage {
             *height = most.min(*height);
         }
     }
 
-    /// Whether our log accounts for this claim of ours.
+    /// Whether our log accounts for this statement of ours.
     fn remembers(&self, epoch: Epoch, claim: Claim) -> bool {
         let Some(HighWater { promise, lock }) = self.high_water else { return false };
         match claim {
             _ if epoch != promise.epoch => epoch < promise.epoch,
-            // The fence was logged after every vote of its epoch, and a recovery may since have lowered the lock.
+            // The fence was logged after every vote of its epoch, so no vote can have been lost. And the lock is no
+            // guide, since a recovery may have lowered it.
             _ if promise.fenced => true,
             Claim::Vote(Phase::Prepare, vote_target) => Some(vote_target.position) <= promise.prepared,
             Claim::Vote(Phase::Commit, vote_target) => Some(vote_target.position) <= lock,
@@ -111,7 +126,7 @@ impl Replica {
             }
             let Some(record) = log.next() else { break };
             prefetched = prefetched.saturating_sub(1);
-            // What fails here is merely not recovered, and is fetched from the others.
+            // A record that fails here is simply not recovered. What it held is fetched from the other members.
             match record {
                 ReplicaRecord::Block(block) => self.recover_block(ctx, block),
                 ReplicaRecord::VoteState(promise) => promised = Some(promise),
@@ -137,6 +152,7 @@ impl Replica {
         }
     }
 
+    /// Executes a logged block again, if we hold its parent and its content is on the disk.
     fn recover_block(&mut self, ctx: &mut Ctx, block: Arc<Block>) {
         let hash = block.header.hash();
         if block.header.height > self.chain.height()
@@ -154,15 +170,17 @@ impl Replica {
         }
     }
 
-    /// A start may learn of an epoch from a checkpoint, or by executing its handover again. The log must
-    /// show that epoch by itself before it holds promises made in it, since the state may be lost.
+    /// Logs the whole epoch chain. A restart may learn of an epoch from a checkpoint, or by executing its handover
+    /// again. The log must show that epoch by itself before it holds any vote state of that epoch, since the
+    /// checkpoint may be lost.
     pub(super) fn log_epoch_chain(&self, ctx: &mut Ctx) {
         for epoch_change in self.epoch_chain.since(Epoch(0)) {
             ctx.log(self.ring(), ReplicaRecord::EpochChange(epoch_change.clone()));
         }
     }
 
-    /// Logs again everything that a checkpoint of the final state does not hold.
+    /// Logs again everything that a checkpoint of the final state does not hold, so that the older records can be
+    /// forgotten.
     pub fn restate(&self, ctx: &mut Ctx) {
         let mut blocks: Vec<_> = self.chain.candidates().map(|held| Arc::clone(&held.block)).collect();
         blocks.sort_by_key(|block| block.header.height);
@@ -200,11 +218,12 @@ impl Replica {
         }
     }
 
+    /// Whether enough members have answered our SYNC.
     fn is_in_touch(&self) -> bool {
         !matches!(self.restart.stage, Stage::Asking { .. })
     }
 
-    /// Rule R1.
+    /// Rule R1: sends SYNC to the members that have not answered, until enough have.
     fn call_the_roll(&mut self, ctx: &mut Ctx) {
         let now = ctx.instant();
         let others: Vec<_> = self.others().collect();
@@ -221,8 +240,10 @@ impl Replica {
         }
     }
 
+    /// Starts to vote and to answer, now that we have caught up.
     fn resume(&mut self, ctx: &mut Ctx) {
-        // After a restart we cannot know what we proposed last, so we lead again only in a new view.
+        // After a restart we cannot know what we proposed last. So we lead the present view only if nothing has
+        // happened in this epoch yet.
         let untouched = self.restart.high_water.is_none_or(|high| high.promise.prepared.is_none())
             && self.pbft.view() == View(0)
             && self.pbft.lock().is_none();
@@ -233,9 +254,9 @@ impl Replica {
         self.publish(ctx, Vec::new());
     }
 
-    /// Rule R2.
+    /// Rule R2: erases our keys if a SYNC answer shows a signature of ours that our log does not account for.
     pub(super) fn look_for_lost_votes(&mut self, ctx: &mut Ctx, epoch: Epoch, sync_info: &SyncInfo) {
-        // Once we vote again, our own new votes are past the mark.
+        // Once we vote again, our new votes are rightly past the high-water mark.
         if self.restart.is_done() {
             return;
         }
@@ -261,7 +282,7 @@ impl Replica {
         }
     }
 
-    /// Whether this claim was signed in this ring, by a key that we might still use in it.
+    /// Whether we signed this statement in this ring, with a key that we might still use here.
     fn is_ours(&self, ctx: &Ctx, epoch: Epoch, claim: Claim, batch_signature: &BatchSignature) -> bool {
         // ⚠ A child ring's early epochs are its parent's. Votes in those epochs are in the parent's log, not this one.
         let committee =
@@ -277,13 +298,14 @@ impl Replica {
         })
     }
 
-    /// Rule R3.
+    /// Rule R3: asks the ring for an epoch with our newest key.
     fn ask_for_new_key(&self, ctx: &mut Ctx) {
         if !self.restart.is_done() || self.catch_up.is_copying() {
             return;
         }
-        // A key from a backup may come back again, without its later votes. A key that was made since the start cannot,
-        // and replacing that key would let one ring withdraw the offers that other rings are about to accept.
+        // A key from the log that an earlier epoch named must not be offered again: it may have come from a backup,
+        // without its later votes. A key that was made since the start has no such history. Replacing that one
+        // would let one ring withdraw the offers that other rings are about to accept.
         if ctx.batch_signer.keys.newest_is_from_log() && self.sat_under_this_key(ctx) {
             ctx.rare(self.ring(), RareEvent::CameBackWithRetiredKey);
             ctx.change_keys(Keyring::add_key);
@@ -295,6 +317,7 @@ impl Replica {
         );
     }
 
+    /// Whether an earlier epoch of this ring named our newest key.
     pub fn sat_under_this_key(&self, ctx: &Ctx) -> bool {
         let earlier = (0..self.pbft.committee().epoch.0)
             .filter_map(|epoch| self.epoch_chain.committee_at(Epoch(epoch)));

@@ -12,7 +12,7 @@ use crate::blocks::orphans::{bytes_with_content, full_block_bytes};
 use crate::blocks::ranges::RANGES_AHEAD;
 use crate::ctx::Ctx;
 
-/// An answer to a fetch stops once it has this much.
+/// An answer to a fetch stops once it has this many bytes.
 pub(super) const FETCH_BYTES: usize = 2 * 1024 * 1024;
 
 /// An answer stops at the first certificate after this many bytes, whatever was asked for.
@@ -22,6 +22,7 @@ const ANSWER_BYTES: usize = 3 * 1024 * 1024;
 const MOST_ANSWER_BYTES: usize = FRAME_BYTES / 8 * 7;
 
 impl Replica {
+    /// Answers a fetch by hash, unless the peer is over its rate.
     pub(super) fn on_fetch(&mut self, ctx: &mut Ctx, from: ServerId, header: Hash, above: Height) {
         if !self.catch_up.may_serve(ctx.instant(), from) {
             return;
@@ -40,7 +41,8 @@ impl Replica {
         self.send(ctx, from, ToMember::Fetched { header, full_blocks });
     }
 
-    /// A request that exceeds the peer's rate waits, since the peer would take silence for a failure.
+    /// Queues a peer's request for a range. A request that exceeds the peer's rate is delayed and not dropped,
+    /// since the peer would take silence for a failure.
     pub(super) fn on_fetch_range(&mut self, ctx: &mut Ctx, from: ServerId, above: Height, up_to: Height) {
         let waiting = &mut self.catch_up.range_requests;
         if waiting.iter().filter(|(peer, ..)| *peer == from).count() < RANGES_AHEAD {
@@ -76,7 +78,7 @@ impl Replica {
         (blocks, last.cloned().map(Verified::into_inner))
     }
 
-    /// A block with its content read back from the disk. What was not saved is left empty.
+    /// A block with its inline content, read back from the disk. Content that was not saved is left empty.
     pub(super) fn full_block(&self, ctx: &Ctx, block: &Arc<Block>) -> FullBlock {
         let content = |entry: &Entry| -> Option<Blob> {
             let request = &entry.signed.request;

@@ -17,15 +17,13 @@ use super::Replica;
 use crate::blocks::orphans::Origin;
 use crate::ctx::Ctx;
 
-/// What a replica leaves for the replica of a child ring.
+/// Something that a replica passes to the replica of a child ring.
 pub(crate) enum ChildStart {
-    /// `in_touch` is for rule S3.
-    EpochChain {
-        epoch_chain: EpochChain,
-        in_touch: bool,
-    },
+    /// The child ring exists (rule S1). With `in_touch`, its replica may skip rule R1 (rule S3).
+    EpochChain { epoch_chain: EpochChain, in_touch: bool },
+    /// The child ring's first state (rule S2).
     State(Snapshot),
-    /// For rule F5: those that lead from that state to a split which has no certificate.
+    /// The blocks that lead from that state to a split which has no certificate (rule F5).
     Blocks(RingId, Vec<FullBlock>),
 }
 
@@ -40,7 +38,8 @@ impl Replica {
         }
     }
 
-    /// For a replica that was just opened or recovered. Rule S4.
+    /// The first actions of a replica that was just opened or recovered: it logs its epoch chain, and pins its
+    /// chunks (rule S4).
     pub fn introduce(&self, ctx: &mut Ctx) {
         self.log_epoch_chain(ctx);
         if self.ring() != RingId::CATALOG && (self.is_member() || self.chain.certificate().is_some()) {
@@ -65,7 +64,8 @@ impl Replica {
         }
     }
 
-    /// Takes the state at the split, unless we have it or a later one, or want none.
+    /// Takes the state at the split, unless we have that state or a later one, or want no seat. Returns whether it
+    /// was taken.
     pub fn inherit(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) -> bool {
         // A checkpoint from a fork of the epochs would not fit this replica's log at the next start.
         let is_ours = !self.epoch_chain.conflicts_with(&snapshot.epoch_chain);
