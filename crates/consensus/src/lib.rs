@@ -15,8 +15,11 @@
 //!
 //! To follow one save, read these files in order:
 //!
-//! `replica/intake` → `replica/propose` → `replica/execute` → `pbft/vote` → `signer/batch_signer` →
-//! `replica/certify`
+//! 1. `replica/intake` takes in the request.
+//! 2. `replica/propose` puts it in a block, on the leader.
+//! 3. `replica/execute` checks the block, on the other members.
+//! 4. `pbft/vote` decides on the two votes, and `signer/batch_signer` syncs and signs them.
+//! 5. `replica/certify` makes the block final, and `replica/answer` answers the client.
 //!
 //! In `replica/`, `catch_up` fetches the blocks that a member missed, and `restart` brings a member back after a
 //! restart or a lost disk. `membership`, `split` and `orders` change the ring itself. `offload` executes heavy

@@ -57,8 +57,9 @@ impl Pacemaker {
         self.coming_views().find(|view| self.committee.leader(*view).server == server)
     }
 
-    /// An epoch's first view is fixed when its handover is proposed. If the handover was certified under another `leader`,
-    /// the members ask for that leader at once, and do not wait for the first to fail again.
+    /// Asks for the leader under which the handover was certified. An epoch's first view is fixed when its handover
+    /// is proposed, and that view's leader may have been replaced since. The members then need not wait for it to
+    /// fail again.
     pub fn on_handover_certified_under(&mut self, now: Instant, leader: ServerId) {
         self.carried_view = self.next_view_of(leader);
         self.clocks.look_now(now);

@@ -1,4 +1,4 @@
-//! Answers to the clients that wait for a request: its outcome, our commit vote, or the way to another ring.
+//! Answers to the clients that wait for a request: its outcome, our commit vote, or a redirect to another ring.
 
 use std::collections::BTreeSet;
 

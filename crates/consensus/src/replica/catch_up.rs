@@ -392,7 +392,7 @@ impl Replica {
         }
         self.moved_on(ctx, 0);
         self.follow(ctx, snapshot.epoch_chain.since(self.pbft.committee().epoch))
-            .expect("a lineage is verified");
+            .expect("an epoch chain is verified");
         self.learn(ctx, &snapshot.certificate.as_quorum());
         self.finalize_known(ctx);
         self.settle_all(ctx);

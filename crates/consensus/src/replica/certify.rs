@@ -1,4 +1,4 @@
-//! Step 5, rule C3. A certificate makes its header and every ancestor final, and the waiting clients are answered.
+//! Rule C3: a certificate makes its header and all its ancestors final. The waiting clients are then answered.
 //!
 //! If the header is a handover, the [next epoch](super::epoch) begins.
 
@@ -17,7 +17,7 @@ use crate::wal::record::ReplicaRecord;
 const LOG_SPACING: Duration = Duration::from_millis(100);
 
 impl Replica {
-    /// Applies one of PBFT's rules, and then the certificates that the rule has found.
+    /// Runs one of PBFT's rules, and then applies the certificates that the rule has found.
     pub(super) fn agree<T>(&mut self, ctx: &mut Ctx, rule: impl FnOnce(&mut Pbft, &mut pbft::Ctx) -> T) -> T {
         let (result, certificates) = self.run_pbft(ctx, rule);
         for (certificate, is_logged) in certificates {
@@ -40,7 +40,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Enters the newest epoch that these epoch changes prove, and learns the certificate of the handover to that epoch.
+    /// Enters the newest epoch that these epoch changes prove, and applies the certificate of the handover that
+    /// began that epoch.
     pub(super) fn follow(&mut self, ctx: &mut Ctx, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
         let old = self.pbft.committee().epoch;
         let verdict = self.enter_epoch(ctx, epoch_changes);

@@ -1,4 +1,5 @@
-//! Where a member's message, a job's output, a poll or a tick enters the replica, and goes to the file that handles it.
+//! The replica's entry points. A member's message, a job's output, a poll or a tick comes in here, and goes to the
+//! file that handles it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -171,7 +172,7 @@ impl Replica {
         self.job.is_none() && self.orphans.any_ready()
     }
 
-    /// `stalled` says that this server itself has just been unable to run.
+    /// Runs the periodic work. `stalled` says that this server itself has just been unable to run.
     pub fn tick(&mut self, ctx: &mut Ctx, stalled: bool) {
         self.tick_restart(ctx);
         self.tick_membership(ctx);

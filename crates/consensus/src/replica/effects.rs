@@ -1,6 +1,7 @@
-//! Runs one of PBFT's rules, and carries out its effects on the log, the signer, the network and the leader.
+//! Running one of PBFT's rules, and carrying out its effects on the log, the signer and the network.
 //!
-//! The certificates that a rule finds are returned to [`super::certify`], since a certificate may end the epoch.
+//! The certificates that a rule finds are returned to [`super::certify`], which applies them last because a
+//! certificate may end the epoch.
 
 use keel_machine::{Action, Notice, RareEvent};
 use keel_proof::{Certificate, Verified, View};

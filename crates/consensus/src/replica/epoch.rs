@@ -1,4 +1,5 @@
-//! Entering a new epoch, which replaces PBFT's state. After a split, the child rings get their start from here.
+//! Entering a new epoch, which replaces PBFT's state. After a split, this is also where the child rings are
+//! announced.
 
 use std::iter::successors;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Step 2, execute (rules H2 and X2). A member checks a block's requests and content, computes the same header, and
+//! Executing blocks (rules H2 and X2). A member checks a block's requests and content, computes the same header, and
 //! logs the block.
 //!
 //! Proposed and fetched blocks take the same path: each waits as an orphan until its parent is held.

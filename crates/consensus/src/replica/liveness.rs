@@ -1,4 +1,4 @@
-//! Runs one of the pacemaker's rules, and carries out its effects.
+//! The replica's side of the [`crate::pacemaker`]: it runs the pacemaker's rules, and carries out their effects.
 
 use keel_proof::ServerId;
 use keel_wire::consensus::{Progress, ToMember};
@@ -25,7 +25,8 @@ impl Replica {
         self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_heartbeat(ctx, from, progress, height));
     }
 
-    /// `stalled` says that this server itself has just been unable to run.
+    /// Has the pacemaker check the leader against its deadlines. `stalled` says that this server itself has just
+    /// been unable to run.
     pub(super) fn check_leader(&mut self, ctx: &mut Ctx, stalled: bool) {
         let mut pacemaker_ctx = self.pacemaker_ctx(ctx);
         let requests = Requests { pool: &self.pool, rules: self.rules(ctx), time: ctx.now.time };

@@ -1,12 +1,12 @@
-//! One server's replica in one ring. It connects [`crate::pbft`], the [`crate::pacemaker`], the blocks and the pool.
-//! All but PBFT's state outlives an epoch.
+//! One server's replica of one ring. It connects [`crate::pbft`], the [`crate::pacemaker`], the blocks and the
+//! pool. PBFT's state is replaced with each epoch, and all the rest carries on.
 //!
-//! Calls go one way. A file calls only the files that come later in this table, and this file, which has the state.
+//! Calls go one way. A file calls only the files that come later in this table, and the helpers in this file.
 //!
 //! | files | what they do |
 //! |---|---|
 //! | [`dispatch`], [`orders`], [`split`] | take the inputs |
-//! | [`catch_up`], [`fetch_ranges`], [`restart`], [`membership`] | bring the member level with the ring |
+//! | [`catch_up`], [`fetch_ranges`], [`restart`], [`membership`] | catch up, restart, join and leave |
 //! | [`intake`], [`propose`], [`execute`], [`liveness`] | turn requests into blocks, and time the leader |
 //! | [`certify`], [`epoch`], [`effects`] | run PBFT, and act on its certificates |
 //! | [`renewal`], [`forward`], [`answer`], [`evidence`] | send what the files above have decided |
@@ -89,7 +89,7 @@ pub(crate) struct Replica {
     next_relayed_votes: Instant,
     /// What this replica has prepared for its child rings, until the host collects it.
     child_starts: Vec<ChildStart>,
-    /// Messages that came before we had entered their epoch, oldest first.
+    /// Messages that arrived before we had entered their epoch, oldest first.
     early: Vec<(ServerId, Epoch, ToMember)>,
     /// The sync that makes our fence durable. Until it ends, we do not report that we are fenced (rule F1).
     fence_sync: Ticket,
@@ -182,7 +182,8 @@ impl Replica {
         self.may_sign(ctx) && !self.pbft.state().fenced
     }
 
-    /// Rules R1 to R3: see [`restart`].
+    /// Whether we may sign anything in this ring: we have caught up (rule R1), our state is intact, we have the key
+    /// that the committee names (rule R3), and no fence carries over into this epoch (rule F2).
     fn may_sign(&self, ctx: &Ctx) -> bool {
         let able = self.restart.is_done() && !self.catch_up.is_damaged();
         able && self.holds_the_rings_key(ctx) && !ctx.fences.carry_into(&self.epoch_chain)
@@ -192,6 +193,7 @@ impl Replica {
         ctx.batch_signer.keys.key_in(self.ring()).is_some()
     }
 
+    /// The highest height that we know to be certified, whether or not we hold that block.
     fn highest_certified(&self) -> Height {
         self.catch_up.best().map_or(Height(0), |best| best.header.height).max(self.chain.height())
     }
@@ -227,6 +229,7 @@ impl Replica {
         }
     }
 
+    /// Whether the request has an outcome in the final state.
     fn is_decided(&self, request: &RequestKey) -> bool {
         matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
     }
@@ -243,7 +246,7 @@ impl Replica {
 }
 
 fn genesis(ctx: &Ctx, epoch_chain: &EpochChain) -> Executed {
-    let founders = epoch_chain.committee_at(Epoch(0)).expect("a lineage starts with its founders");
+    let founders = epoch_chain.committee_at(Epoch(0)).expect("an epoch chain starts with its founders");
     rules(ctx, founders).genesis(ctx.context.disk.nodes(epoch_chain.ring()))
 }
 

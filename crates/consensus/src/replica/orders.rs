@@ -35,7 +35,7 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
         ),
         Command::Recover { next, .. } => (next.ring, next.member(*me).is_ok()),
         Command::Fence { ring, .. } | Command::Split(Split { ring, .. }) => (*ring, false),
-        _ => return Err(Invalid::Malformed("the mandate is not for a ring")),
+        _ => return Err(Invalid::Malformed("the order is not for a ring")),
     };
     if ring != instruction.ring {
         return Err(Invalid::Ring { expected: instruction.ring, found: ring });
@@ -67,7 +67,7 @@ impl Replica {
             }
             Command::Fence { ring, epoch } if ring == self.ring() => self.fence(ctx, epoch),
             Command::Recover { .. } => self.follow(ctx, &[EpochChange::Recovery(Box::new(proven_order))])?,
-            _ => return Err(Invalid::Malformed("the mandate is not for this server and ring")),
+            _ => return Err(Invalid::Malformed("the order is not for this server and ring")),
         }
         prepared.map_or(Ok(()), |prepared| self.seek(ctx, prepared))
     }

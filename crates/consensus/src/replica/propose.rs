@@ -1,4 +1,4 @@
-//! Step 1, propose. The leader executes a batch on top of its last proposal, and sends the block to the members.
+//! Proposing. The leader executes a batch on top of its last proposal, and sends the block to the members.
 //!
 //! Blocks are pipelined: the leader does not wait for earlier blocks to be certified, as long as its window has
 //! room.

@@ -12,10 +12,12 @@ use crate::pool::window::Window;
 
 /// The leader's state in one view.
 pub(super) struct Proposer {
+    /// The last block that we proposed, or the view's base.
     pub tip: Tip,
     pub last_proposal: Option<Instant>,
     /// No request is proposed before this time, because of the block spacing and the pacer.
     pub next_block: Instant,
+    /// When the next empty block is due, if the ring stays idle.
     pub next_heartbeat: Instant,
     /// The height of the last block that had requests, or was an idle ring's periodic block. Only the lateness of
     /// blocks up to here calls for an extra empty block. Otherwise a slow ring would never fall idle.

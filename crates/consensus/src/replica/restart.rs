@@ -140,7 +140,7 @@ impl Replica {
         let epoch = self.pbft.committee().epoch;
         assert!(
             promised.is_none_or(|promise| promise.epoch <= epoch),
-            "an epoch is logged before its promises"
+            "an epoch is logged before its vote states"
         );
         if let Some(promise) = promised.filter(|promise| promise.epoch == epoch) {
             self.agree(ctx, |pbft, ctx| pbft.restore(ctx, promise));

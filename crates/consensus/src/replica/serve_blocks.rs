@@ -1,4 +1,4 @@
-//! Sends blocks to a peer that is catching up: by hash from the newest back, or in ranges.
+//! Sending blocks to a peer that is catching up: by hash from the newest backwards, or in ranges.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use crate::ctx::Ctx;
 /// An answer to a fetch stops once it has this many bytes.
 pub(super) const FETCH_BYTES: usize = 2 * 1024 * 1024;
 
-/// An answer stops at the first certificate after this many bytes, whatever was asked for.
+/// An answer to a `FetchRange` stops at the first certificate after this many bytes, whatever was asked for.
 const ANSWER_BYTES: usize = 3 * 1024 * 1024;
 
 /// An answer never has more than this, which leaves room in a frame for the certificate.

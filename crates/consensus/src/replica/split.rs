@@ -1,13 +1,14 @@
-//! A split, as one replica sees it. The rules decide the split, the parent's replica announces it in [`super::epoch`], and
-//! here the child ring's replica gets its start.
+//! A split, as the child ring's replica sees it. Execution decides on the split, the parent's replica announces it
+//! in [`super::epoch`], and this file starts the child ring's replica.
 //!
-//! - S1. A member of a child ring's first epoch opens a replica in it as soon as it learns of the split.
-//! - S2. That replica gets the state at the split when the parent's replica executes it. A member that jumps
-//!   over the split copies the child ring's state from the others, like any member that is behind.
-//! - S3. It calls no roll if the parent's replica had called its own before it learnt of the split. We can
-//!   have voted in the child ring only after the split, and that roll would have shown it.
-//! - S4. ⚠ The halves of a project share its chunks. So a replica pins all of its own from when it is opened until
-//!   the depot knows its versions.
+//! - S1. A member of a child ring's first epoch opens a replica of it as soon as it learns of the split.
+//! - S2. That replica gets the state at the split when the parent's replica executes the handover. A member that
+//!   skips over the split copies the child ring's state from the others, like any member that is behind.
+//! - S3. The new replica skips rule R1 if the parent's replica had finished R1 before it learnt of the split. We
+//!   can have voted in the child ring only after the split, and the answers to that SYNC would have shown the
+//!   split.
+//! - S4. ⚠ The halves of a project share its chunks. So a replica pins all the chunks in its range, from when it is
+//!   opened until the chunks part knows its versions.
 
 use keel_machine::{Action, Pinned, RareEvent, Snapshot, Write};
 use keel_proof::{Epoch, EpochChain, EpochChange, RingId, Time};
@@ -60,7 +61,7 @@ impl Replica {
             self.agree(ctx, |pbft, ctx| pbft.resume(ctx, true));
         }
         if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(Epoch(0)).last() {
-            self.learn_unverified(ctx, certificate.0.clone()).expect("a lineage is verified");
+            self.learn_unverified(ctx, certificate.0.clone()).expect("an epoch chain is verified");
         }
     }
 
