@@ -95,8 +95,8 @@ impl Shared {
 
     /// Measures our own lag from a signature that has just arrived, and that was asked for at `requested`. Two
     /// syncs and two signatures are expected, since each may wait for one that is under way.
-    pub fn time_seal(&mut self, now: Instant, pledged: Instant) {
-        self.delay.lag(now, now.since(pledged + (self.context.sign_time + self.context.sync_time) * 2));
+    pub fn time_signature(&mut self, now: Instant, requested: Instant) {
+        self.delay.lag(now, now.since(requested + (self.context.sign_time + self.context.sync_time) * 2));
     }
 }
 

@@ -71,7 +71,7 @@ impl Consensus {
             &mut shared.ctx(now, &mut pins),
             &recovered.snapshots,
             logs,
-            &mut checkpoints.newborn,
+            &mut checkpoints.child_states,
         );
         pins.retain(|action| matches!(action, Action::Write(Write::Pin(..))));
         Self {
@@ -184,7 +184,7 @@ impl Consensus {
             }
             Event::Stored { to, tag, ring, project, content, expires } => {
                 let claim = Claim::Receipt { project, content, expires };
-                self.replicas.visit(ring, |replica| replica.vouch(ctx, claim, to, tag));
+                self.replicas.visit(ring, |replica| replica.sign_for_peer(ctx, claim, to, tag));
             }
             Event::Counted(ring, counted) => {
                 self.replicas.visit(ring, |replica| replica.on_counted(counted));
@@ -200,7 +200,7 @@ impl Consensus {
 
     /// Delivers a statement that has been signed: a vote or VIEW-CHANGE to its replica, and a receipt or
     /// attestation to the peer that asked.
-    fn on_sealed(
+    fn on_signed(
         &mut self,
         now: Now,
         pending_signature: PendingSignature,
@@ -212,7 +212,7 @@ impl Consensus {
             (ctx.context.me, pending_signature.statement.ring, pending_signature.statement.epoch);
         match (pending_signature.audience, pending_signature.statement.claim) {
             (Audience::Members, claim) => {
-                self.replicas.visit(ring, |replica| replica.on_sealed(ctx, epoch, claim, batch_signature));
+                self.replicas.visit(ring, |replica| replica.on_signed(ctx, epoch, claim, batch_signature));
             }
             (Audience::ReplyTo(to, _), Claim::Fresh { nonce, position }) => {
                 let attestation = Attestation { server, position, batch_signature };
@@ -230,9 +230,9 @@ impl Consensus {
     }
 
     /// Casts the commit votes that are now synced and were signed ahead of time (rule D2).
-    fn cast_signed_ahead(&mut self, now: Now, out: &mut Vec<Action>) {
+    fn cast_presigned_commits(&mut self, now: Now, out: &mut Vec<Action>) {
         for (pending_signature, batch_signature) in self.shared.batch_signer.release() {
-            self.on_sealed(now, pending_signature, batch_signature, out);
+            self.on_signed(now, pending_signature, batch_signature, out);
         }
     }
 
@@ -246,7 +246,7 @@ impl Consensus {
         for replica in self.replicas.iter_mut() {
             replica.tick(ctx, lag > OWN_STALL);
         }
-        self.replicas.hand_down(ctx, &mut self.checkpoints.newborn);
+        self.replicas.pass_on_child_starts(ctx, &mut self.checkpoints.child_states);
         self.checkpoints.tick(ctx, &self.replicas);
         self.replicas.trim_recent_blocks();
         if self.replicas.have_retired(ctx) {
@@ -278,8 +278,8 @@ impl Consensus {
 
     fn start_child_rings(&mut self, now: Now, out: &mut Vec<Action>) {
         let ctx = &mut self.shared.ctx(now, out);
-        self.replicas.hand_down(ctx, &mut self.checkpoints.newborn);
-        self.checkpoints.store_newborn(ctx);
+        self.replicas.pass_on_child_starts(ctx, &mut self.checkpoints.child_states);
+        self.checkpoints.store_child_states(ctx);
     }
 
     /// Takes the first actions after a start. Later calls do nothing.
@@ -295,7 +295,7 @@ impl Consensus {
             ctx.batch_signer.sync_key();
             ctx.rare(RingId::CATALOG, RareEvent::StartedWithoutVoteLog);
         }
-        self.replicas.iter().for_each(|replica| replica.introduce(ctx));
+        self.replicas.iter().for_each(|replica| replica.log_and_pin(ctx));
     }
 }
 
@@ -316,7 +316,7 @@ impl Machine for Consensus {
             Input::Event(event) => self.on_event(now, event, out),
             Input::Synced(ticket) => {
                 self.shared.batch_signer.synced(ticket);
-                self.cast_signed_ahead(now, out);
+                self.cast_presigned_commits(now, out);
             }
             Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.ctx(now, out), ticket),
             Input::Prefetched(ticket) => {
@@ -324,16 +324,16 @@ impl Machine for Consensus {
                 self.resume(now, work, out);
             }
             Input::Signed(signature) => {
-                let sealed = self.shared.batch_signer.signed(signature);
-                if let Some(pledged) =
-                    sealed.iter().map(|(pending_signature, _)| pending_signature.since).min()
+                let batch = self.shared.batch_signer.signed(signature);
+                if let Some(requested) =
+                    batch.iter().map(|(pending_signature, _)| pending_signature.since).min()
                 {
-                    self.shared.time_seal(now.instant, pledged);
+                    self.shared.time_signature(now.instant, requested);
                 }
-                for (pending_signature, batch_signature) in sealed {
-                    self.on_sealed(now, pending_signature, batch_signature, out);
+                for (pending_signature, batch_signature) in batch {
+                    self.on_signed(now, pending_signature, batch_signature, out);
                 }
-                self.cast_signed_ahead(now, out);
+                self.cast_presigned_commits(now, out);
             }
             Input::Computed(output) => {
                 if let Some((ring, output)) = output.take::<(RingId, Output)>() {
@@ -353,7 +353,7 @@ impl Machine for Consensus {
         for (pending_signature, batch_signature) in
             self.shared.batch_signer.sign_for_catalog(&self.shared.context.verifier)
         {
-            self.on_sealed(now, pending_signature, batch_signature, out);
+            self.on_signed(now, pending_signature, batch_signature, out);
         }
         let ctx = &mut self.shared.ctx(now, out);
         for replica in self.replicas.iter_mut() {

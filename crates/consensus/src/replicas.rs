@@ -18,12 +18,12 @@ pub(crate) struct Replicas(BTreeMap<RingId, Replica>);
 
 impl Replicas {
     /// Replays each ring's log on top of its checkpoint. The first states of any new child rings are added to
-    /// `newborn`.
+    /// `child_states`.
     pub fn recover(
         ctx: &mut Ctx,
         snapshots: &[Snapshot],
         logs: BTreeMap<RingId, Vec<ReplicaRecord>>,
-        newborn: &mut Vec<Snapshot>,
+        child_states: &mut Vec<Snapshot>,
     ) -> Self {
         let checkpointed = |it: &Snapshot| (it.ring(), Replica::new(ctx, it.epoch_chain.clone(), Some(it)));
         let mut replicas = Self(snapshots.iter().map(checkpointed).collect());
@@ -42,7 +42,7 @@ impl Replicas {
             if let Some(replica) = replicas.open(ctx, ring) {
                 replica.recover(ctx, log);
             }
-            replicas.hand_down(ctx, newborn);
+            replicas.pass_on_child_starts(ctx, child_states);
         }
         replicas
     }
@@ -88,13 +88,13 @@ impl Replicas {
             && ring != ring.founded()
             && let Ok(epoch_chain) = ctx.context.directory.trace(&ctx.context.verifier, ring, epoch_changes)
         {
-            vacant.insert(Replica::new(ctx, epoch_chain, None)).introduce(ctx);
+            vacant.insert(Replica::new(ctx, epoch_chain, None)).log_and_pin(ctx);
         }
     }
 
     /// Rules S1 and S2: opens the child rings that replicas have learnt of, and gives them their first states.
-    /// Those states are also added to `newborn`, to be checkpointed.
-    pub fn hand_down(&mut self, ctx: &mut Ctx, newborn: &mut Vec<Snapshot>) {
+    /// Those states are also added to `child_states`, to be checkpointed.
+    pub fn pass_on_child_starts(&mut self, ctx: &mut Ctx, child_states: &mut Vec<Snapshot>) {
         let left = |(ring, replica): (&RingId, &mut Replica)| {
             Some((*ring, replica.take_child_starts())).filter(|(_, it)| !it.is_empty())
         };
@@ -117,7 +117,7 @@ impl Replicas {
                             .get_mut(snapshot.ring())
                             .is_some_and(|replica| replica.inherit(ctx, &snapshot))
                         {
-                            newborn.push(snapshot);
+                            child_states.push(snapshot);
                         }
                     }
                 }
@@ -133,10 +133,10 @@ impl Replicas {
     /// Whether this server has left for good: it wants a seat in no ring, and every ring that knew its present key
     /// has gone on without it.
     pub fn have_retired(&self, ctx: &Ctx) -> bool {
-        let sat_in = || self.iter().filter(|replica| replica.sat_under_this_key(ctx));
-        !self.iter().any(Replica::wants_a_replica)
-            && sat_in().next().is_some()
-            && sat_in().all(Replica::has_left)
+        let with_this_key = || self.iter().filter(|replica| replica.was_member_with_newest_key(ctx));
+        !self.iter().any(Replica::wants_a_seat)
+            && with_this_key().next().is_some()
+            && with_this_key().all(Replica::has_left)
     }
 }
 

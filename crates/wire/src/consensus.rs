@@ -181,7 +181,7 @@ pub struct Progress {
     /// The delay that the member measures, and so allows the leader on each save (rule L4).
     pub delay_ms: u16,
     /// The member has synced the content of every version that was saved before this epoch (rule M3).
-    pub stocked: Option<Epoch>,
+    pub has_content_before: Option<Epoch>,
 }
 
 /// Clock readings with which two servers time their round trip by their heartbeats. Each clock counts microseconds

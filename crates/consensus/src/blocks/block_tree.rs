@@ -15,7 +15,7 @@ use keel_execution::Executed;
 use keel_machine::Snapshot;
 use keel_proof::{Block, Certificate, Hash, Height, QuorumCert, Verified, View};
 
-use super::Tip;
+use super::BlockId;
 use super::orphans::bytes_with_content;
 
 /// How long final blocks are kept in memory. A member that is further behind must copy a whole state.
@@ -40,15 +40,15 @@ pub(crate) struct Held {
     pub executed: Executed,
     /// Set if we executed the block before any quorum had voted for it: the view in which we did. Such blocks rest
     /// on the leader's word alone, so each view may fill only so much memory with them.
-    pub on_trust: Option<View>,
+    pub unvouched_in: Option<View>,
     /// About how many bytes of memory the block takes.
     weight: usize,
 }
 
 impl Held {
-    pub fn new(block: Arc<Block>, executed: Executed, on_trust: Option<View>) -> Self {
+    pub fn new(block: Arc<Block>, executed: Executed, unvouched_in: Option<View>) -> Self {
         let weight = block.held_bytes() + ENTRY_OVERHEAD * (4 + block.batch.entries.len());
-        Self { block, executed, on_trust, weight }
+        Self { block, executed, unvouched_in, weight }
     }
 }
 
@@ -154,8 +154,8 @@ impl BlockTree {
     }
 
     /// The weight of the candidates that we executed in this view before any quorum had voted for them.
-    pub fn weight_on_trust(&self, view: View) -> usize {
-        self.candidates().filter(|held| held.on_trust == Some(view)).map(|held| held.weight).sum()
+    pub fn unvouched_weight(&self, view: View) -> usize {
+        self.candidates().filter(|held| held.unvouched_in == Some(view)).map(|held| held.weight).sum()
     }
 
     pub fn hold(&mut self, hash: Hash, held: Held) {
@@ -164,7 +164,7 @@ impl BlockTree {
     }
 
     /// Whether `hash` is held, and is `ancestor` or descends from it.
-    pub fn descends(&self, mut hash: Hash, ancestor: Tip) -> bool {
+    pub fn descends(&self, mut hash: Hash, ancestor: BlockId) -> bool {
         while let Some(Executed { header, .. }) = self.executed(&hash) {
             if header.height <= ancestor.height {
                 return hash == ancestor.hash;
@@ -181,7 +181,7 @@ impl BlockTree {
     /// nothing if the certified header is not a candidate that descends from the final header.
     pub fn finalize(&mut self, certificate: &Verified<Certificate>) -> Vec<Held> {
         let target = certificate.header.hash();
-        let last = Tip { height: self.height(), hash: self.last_hash };
+        let last = BlockId { height: self.height(), hash: self.last_hash };
         if target == last.hash || !self.descends(target, last) {
             return Vec::new();
         }

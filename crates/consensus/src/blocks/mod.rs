@@ -12,12 +12,12 @@ pub(crate) use block_tree::BlockTree;
 
 /// Names a block by its height and the hash of its header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Tip {
+pub(crate) struct BlockId {
     pub height: Height,
     pub hash: Hash,
 }
 
-impl From<&Header> for Tip {
+impl From<&Header> for BlockId {
     fn from(header: &Header) -> Self {
         Self { height: header.height, hash: header.hash() }
     }

@@ -21,7 +21,7 @@ use keel_proof::{RequestKey, Time};
 
 use super::grace::Grace;
 use super::peers::SILENCE;
-use super::{Ctx, Effect, HEARTBEAT, Pacemaker};
+use super::{Ctx, Effect, IDLE_BLOCK_INTERVAL, Pacemaker};
 use crate::heartbeat;
 use crate::pool::{Class, Pool};
 
@@ -58,10 +58,10 @@ const EXTRA_GRACE_LASTS: Duration = Duration::from_secs(2);
 const START_GRACE: Duration = Duration::from_millis(1500);
 
 /// A faulty leader can make its members' heartbeats so rare that they never seem to be in touch with a quorum, and
-/// so never judge it. So once nothing has been certified for `BARREN`, it is enough to have heard a quorum within
+/// so never judge it. So once nothing has been certified for `NO_PROGRESS`, it is enough to have heard a quorum within
 /// `LONG_SILENCE`. The two differ by more than the spacing of heartbeats, so a quorum that is really lost causes no
 /// complaint.
-const BARREN: Duration = Duration::from_secs(5);
+const NO_PROGRESS: Duration = Duration::from_secs(5);
 const LONG_SILENCE: Duration = Duration::from_secs(3);
 
 /// A relayed request costs two messages for each member, so a member relays only this many new requests a second,
@@ -110,7 +110,7 @@ pub(super) struct Clocks {
     /// The time of the first certificate since the leader was last late.
     on_time_since: Option<Instant>,
     /// When the leader's next deadline passes or its grace runs out, which may be between two ticks.
-    next_look: Option<Instant>,
+    next_check: Option<Instant>,
 }
 
 impl Clocks {
@@ -132,7 +132,7 @@ impl Clocks {
             backlog_grace: Grace::new(now, BACKLOG_GRACE.0, BACKLOG_GRACE.1),
             failed_leaders: 0,
             on_time_since: None,
-            next_look: None,
+            next_check: None,
         }
     }
 
@@ -140,12 +140,12 @@ impl Clocks {
     /// and a member that keeps stalling might never see that at a tick.
     pub fn on_heartbeat(&mut self, now: Instant) {
         if self.is_interrupted {
-            self.next_look = Some(now);
+            self.next_check = Some(now);
         }
     }
 
-    pub fn look_now(&mut self, now: Instant) {
-        self.next_look = Some(now);
+    pub fn check_now(&mut self, now: Instant) {
+        self.next_check = Some(now);
     }
 
     pub fn on_caught_up(&mut self, now: Instant) {
@@ -230,15 +230,15 @@ impl Pacemaker {
         take_relay(&mut self.clocks.samples, now)
     }
 
-    /// When to [`Self::look`] next, besides at each tick.
-    pub fn next_look(&self) -> Option<Instant> {
-        self.clocks.next_look
+    /// When to [`Self::check_leader`] next, besides at each tick.
+    pub fn next_check(&self) -> Option<Instant> {
+        self.clocks.next_check
     }
 
     /// Checks the leader against its deadlines, and complains if we want another view for any reason. `stalled`
     /// says that this server itself has just been unable to run.
-    pub fn look(&mut self, ctx: &mut Ctx, requests: &Requests, stalled: bool) {
-        self.clocks.next_look = None;
+    pub fn check_leader(&mut self, ctx: &mut Ctx, requests: &Requests, stalled: bool) {
+        self.clocks.next_check = None;
         if !ctx.may_vote {
             return self.clocks.forget_requests();
         }
@@ -249,9 +249,9 @@ impl Pacemaker {
         if self.should_resign(ctx) {
             ctx.effects.push(Effect::Rare(RareEvent::Resigned));
             self.complain(ctx, self.view.next());
-        } else if let Some(grievance) = self.grievance(ctx, requests) {
+        } else if let Some(reason) = self.reason_to_complain(ctx, requests) {
             if !self.is_complaining(ctx.now) {
-                ctx.effects.push(Effect::Rare(grievance));
+                ctx.effects.push(Effect::Rare(reason));
             }
             self.complain(ctx, self.next_good_view(ctx));
         } else if let Some(view) =
@@ -277,8 +277,9 @@ impl Pacemaker {
             // If everyone was interrupted, the leader has a backlog and cold connections.
             self.clocks.restarted = self.clocks.restarted.max(now + self.save_time(ctx));
         }
-        let is_barren = now.since(self.clocks.last_certified.unwrap_or(self.clocks.view_entered)) > BARREN;
-        has_quorum || is_barren && self.has_heard_a_quorum_within(now, LONG_SILENCE)
+        let has_no_progress =
+            now.since(self.clocks.last_certified.unwrap_or(self.clocks.view_entered)) > NO_PROGRESS;
+        has_quorum || has_no_progress && self.has_heard_a_quorum_within(now, LONG_SILENCE)
     }
 
     fn has_heard_a_quorum_within(&self, now: Instant, period: Duration) -> bool {
@@ -293,7 +294,7 @@ impl Pacemaker {
     }
 
     /// The reason to complain about the leader, if there is one.
-    fn grievance(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
+    fn reason_to_complain(&mut self, ctx: &mut Ctx, requests: &Requests) -> Option<RareEvent> {
         if self.leader_cheated || ctx.convicted.contains(&self.leader()) {
             return Some(RareEvent::ComplainedLeaderCheated);
         }
@@ -330,7 +331,7 @@ impl Pacemaker {
             if self.leader() == self.me { Some(now) } else { self.peers.last_fit(self.leader()) };
         let heartbeat = self.deadline(ctx, last_heartbeat.unwrap_or_default(), heartbeat::SPACING * 2);
         let block = match self.clocks.last_certified {
-            Some(last) => self.deadline(ctx, last, HEARTBEAT + save_time),
+            Some(last) => self.deadline(ctx, last, IDLE_BLOCK_INTERVAL + save_time),
             // A view change adds two one-way delays to the four of a save.
             None => self.deadline(ctx, self.clocks.view_entered, save_time * 3 / 2),
         };
@@ -340,7 +341,7 @@ impl Pacemaker {
             (Some(block), RareEvent::ComplainedNoProgress),
             (request, RareEvent::ComplainedLeaderLate),
         ];
-        let (deadline, grievance) = duties.into_iter().filter_map(|(at, why)| Some((at?, why))).min()?;
+        let (deadline, reason) = duties.into_iter().filter_map(|(at, why)| Some((at?, why))).min()?;
 
         self.clocks.hiccup_grace.spend(now, now.since(deadline));
         if deadline < now {
@@ -348,9 +349,9 @@ impl Pacemaker {
         }
         let grace = self.clocks.hiccup_grace.left();
         if deadline < now && grace.is_zero() {
-            return Some(grievance);
+            return Some(reason);
         }
-        self.clocks.next_look =
+        self.clocks.next_check =
             Some(if deadline < now { now + grace } else { deadline } + Duration::from_millis(1));
         None
     }

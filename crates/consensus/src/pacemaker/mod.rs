@@ -37,7 +37,7 @@ use crate::pool::window::QUEUEING;
 use crate::rate::Rate;
 
 /// An idle ring certifies an empty block this often, so that readers can tell an idle ring from a stale answer.
-pub(crate) const HEARTBEAT: Duration = Duration::from_secs(1);
+pub(crate) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The least weight of requests that a member may have guaranteed at a time (rule L2): eight saves of 4 KiB.
 const LEAST_GUARANTEED: usize = 96 * 1024;
@@ -214,7 +214,7 @@ impl Pacemaker {
 
     /// Called when a server has sent a SYNC. That server then gets our heartbeats for a while, even if it is no
     /// member.
-    pub fn on_inquiry(&mut self, now: Instant, from: ServerId) {
+    pub fn on_sync(&mut self, now: Instant, from: ServerId) {
         self.peers.welcome(now, from);
     }
 

@@ -34,9 +34,9 @@ impl Pacemaker {
     pub(super) fn next_good_view(&self, ctx: &Ctx) -> View {
         let flaws = |view: &View| {
             let leader = self.committee.leader(*view).server;
-            let level_for =
-                if leader == self.me { Some(STEADY) } else { self.peers.level_for(ctx.now, leader) };
-            (level_for.is_none(), self.is_barred(ctx, leader), level_for < Some(STEADY))
+            let kept_up_for =
+                if leader == self.me { Some(STEADY) } else { self.peers.kept_up_for(ctx.now, leader) };
+            (kept_up_for.is_none(), self.is_banned(ctx, leader), kept_up_for < Some(STEADY))
         };
         self.coming_views().min_by_key(flaws).unwrap_or(self.view.next())
     }
@@ -44,9 +44,9 @@ impl Pacemaker {
     /// The home member's next view, if it is time for the home member to lead again.
     pub(super) fn home_view(&self, ctx: &Ctx) -> Option<View> {
         let home = self.committee.members[0].server;
-        let is_fit = home == self.me || self.peers.level_for(ctx.now, home) >= Some(HOME_PROBATION);
+        let is_fit = home == self.me || self.peers.kept_up_for(ctx.now, home) >= Some(HOME_PROBATION);
         let is_settled = !self.is_changing_view && self.clocks.undisturbed_for(ctx.now) > HOME_PROBATION;
-        if !is_fit || !is_settled || self.is_barred(ctx, home) {
+        if !is_fit || !is_settled || self.is_banned(ctx, home) {
             return None;
         }
         self.next_view_of(home)
@@ -62,11 +62,11 @@ impl Pacemaker {
     /// fail again.
     pub fn on_handover_certified_under(&mut self, now: Instant, leader: ServerId) {
         self.carried_view = self.next_view_of(leader);
-        self.clocks.look_now(now);
+        self.clocks.check_now(now);
     }
 
     /// Whether this server should be skipped as leader: it was deposed lately, or is proven to have lied.
-    pub fn is_barred(&self, ctx: &Ctx, server: ServerId) -> bool {
+    pub fn is_banned(&self, ctx: &Ctx, server: ServerId) -> bool {
         self.deposed.contains(ctx.now, server) || ctx.convicted.contains(&server)
     }
 

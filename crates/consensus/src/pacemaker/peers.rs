@@ -70,7 +70,7 @@ impl Peers {
     /// ring's content.
     pub fn for_child_ring(&self) -> Self {
         let mut heard = self.heard.clone();
-        heard.values_mut().for_each(|heard| heard.latest.stocked = None);
+        heard.values_mut().for_each(|heard| heard.latest.has_content_before = None);
         Self { heard, guests: BTreeMap::new() }
     }
 
@@ -99,8 +99,8 @@ impl Peers {
     }
 
     /// The epoch in which this server says that it last found all the ring's content on its disk.
-    pub fn stocked(&self, server: ServerId) -> Option<Epoch> {
-        self.heard.get(&server)?.latest.stocked
+    pub fn has_content_before(&self, server: ServerId) -> Option<Epoch> {
+        self.heard.get(&server)?.latest.has_content_before
     }
 
     pub fn last_fit(&self, server: ServerId) -> Option<Instant> {
@@ -118,7 +118,7 @@ impl Peers {
     }
 
     /// How long the server has been both fit and keeping up with us, if it is fit now.
-    pub fn level_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
+    pub fn kept_up_for(&self, now: Instant, server: ServerId) -> Option<Duration> {
         Some(self.fit_for(now, server)?.min(now.since(self.heard.get(&server)?.trailed)))
     }
 

@@ -32,7 +32,7 @@ use keel_wire::consensus::{ToMember, Vote};
 
 use self::tally::Tally;
 use self::view_change::ViewChanges;
-use crate::blocks::{BlockTree, Tip};
+use crate::blocks::{BlockId, BlockTree};
 
 /// The most blocks that a leader has in flight. Members accept proposals and votes up to twice as far ahead (rule
 /// H1).
@@ -46,7 +46,7 @@ pub(crate) struct Pbft {
     me: ServerId,
     committee: Arc<Committee>,
     /// The header that the epoch builds on.
-    start: Tip,
+    start: BlockId,
     state: VoteState,
     /// The lock: the highest header, by position, that we know to be prepared, with the proof of that.
     lock: Option<VerifiedQuorumCert>,
@@ -67,7 +67,7 @@ pub(crate) struct VoteState {
     /// The member votes in no lower view.
     pub view: View,
     /// In this view the member prepares only descendants of this header. `None` during a view change.
-    pub tip: Option<Tip>,
+    pub tip: Option<BlockId>,
     /// The position of the member's last prepare vote.
     pub prepared: Option<Position>,
     /// Whether the administrators have stopped the member from voting in this epoch, for a recovery (rule F1).
@@ -120,7 +120,7 @@ pub(crate) enum Event {
     EnteredView(View),
     /// The view has its base, and voting starts. `lead` says that we should propose: we are the view's leader, and
     /// have proposed nothing in it yet.
-    BeganView { view: View, base: Tip, lead: bool },
+    BeganView { view: View, base: BlockId, lead: bool },
     /// Two statements of one member that may conflict. Nothing in them is verified yet.
     Suspected(Box<Evidence>),
     /// A rare path was taken, which the log and the metrics should show.
@@ -128,7 +128,7 @@ pub(crate) enum Event {
 }
 
 impl Pbft {
-    pub fn new(me: ServerId, committee: Arc<Committee>, start: Tip) -> Self {
+    pub fn new(me: ServerId, committee: Arc<Committee>, start: BlockId) -> Self {
         let (epoch, view) = (committee.epoch, committee.first_view);
         Self {
             me,
@@ -245,19 +245,19 @@ impl Pbft {
     }
 
     /// Whether this block is the present view's first proposal for its height.
-    pub fn is_proposed(&self, block: Tip) -> bool {
+    pub fn is_proposed(&self, block: BlockId) -> bool {
         self.proposals.get(&block.height) == Some(&block.hash)
     }
 
-    pub fn last_proposal(&self) -> Option<Tip> {
-        self.proposals.last_key_value().map(|(&height, &hash)| Tip { height, hash })
+    pub fn last_proposal(&self) -> Option<BlockId> {
+        self.proposals.last_key_value().map(|(&height, &hash)| BlockId { height, hash })
     }
 
     /// The highest header that f+1 members have voted for in this view. At least one honest member holds it, so it
     /// can be fetched.
-    pub fn highest_seconded(&self) -> Option<Tip> {
-        let (height, hash) = self.tally.highest_seconded(self.view(), self.committee.faults())?;
-        Some(Tip { height, hash })
+    pub fn highest_with_honest_vote(&self) -> Option<BlockId> {
+        let (height, hash) = self.tally.highest_with_honest_vote(self.view(), self.committee.faults())?;
+        Some(BlockId { height, hash })
     }
 
     /// The highest votes that we have from a member. After a restart, that member compares them with its log (rule R2).

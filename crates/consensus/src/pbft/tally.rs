@@ -144,7 +144,7 @@ impl Tally {
     }
 
     /// The highest header that more than `faults` members have voted for in this view.
-    pub fn highest_seconded(&self, view: View, faults: usize) -> Option<(Height, Hash)> {
+    pub fn highest_with_honest_vote(&self, view: View, faults: usize) -> Option<(Height, Hash)> {
         self.slots.iter().rev().filter(|((_, of, _), _)| *of == view).find_map(|((height, ..), slot)| {
             let seconded =
                 |header: &&Hash| slot.votes.iter().filter(|(_, other, _)| other == *header).count() > faults;

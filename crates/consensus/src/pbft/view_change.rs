@@ -13,7 +13,7 @@ use keel_proof::{BatchSignature, Claim, Invalid, QuorumCert, ServerId, Verified,
 use keel_wire::consensus::{NewView, ToMember, ViewChange};
 
 use super::{Ctx, Event, Pbft, Recipient, VerifiedQuorumCert};
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 
 /// A lock with its proof, or `None` for a member that knows of no prepared header in this epoch.
 type Lock = Option<VerifiedQuorumCert>;
@@ -192,7 +192,7 @@ impl Pbft {
     /// Begins the present view on the highest lock of its NEW-VIEW. Without a lock, the base is the header that the
     /// epoch builds on.
     fn begin_on(&mut self, ctx: &mut Ctx, base: Lock, may_lead: bool) {
-        self.begin_view(ctx, base.as_ref().map_or(self.start, |base| Tip::from(&base.header)), may_lead);
+        self.begin_view(ctx, base.as_ref().map_or(self.start, |base| BlockId::from(&base.header)), may_lead);
         if let Some(base) = base {
             self.on_quorum_cert(ctx, &base);
         }
@@ -207,7 +207,7 @@ impl Pbft {
     }
 
     /// Sets the tip to `base`, logs that, and starts voting.
-    pub(super) fn begin_view(&mut self, ctx: &mut Ctx, base: Tip, may_lead: bool) {
+    pub(super) fn begin_view(&mut self, ctx: &mut Ctx, base: BlockId, may_lead: bool) {
         self.state.tip = Some(base);
         self.persist(ctx);
         let lead = may_lead && self.leader() == self.me && self.may_vote(ctx);

@@ -20,7 +20,7 @@ use keel_proof::{Block, Claim, Height, Invalid, Phase, Position, QuorumCert, Ser
 use keel_wire::consensus::Vote;
 
 use super::{Ctx, Event, PIPELINE_DEPTH, Pbft, Record, VerifiedQuorumCert};
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 
 impl Pbft {
     /// Handles a PROPOSE, which is PBFT's PRE-PREPARE, under rule H1. Returns whether to execute the block: it must
@@ -51,7 +51,7 @@ impl Pbft {
 
     /// Records a proposal unless its height has one already. Returns whether this is the view's first proposal for
     /// that height.
-    pub fn note_proposal(&mut self, proposal: Tip) -> bool {
+    pub fn note_proposal(&mut self, proposal: BlockId) -> bool {
         *self.proposals.entry(proposal.height).or_insert(proposal.hash) == proposal.hash
     }
 
@@ -65,7 +65,7 @@ impl Pbft {
 
     /// Casts and counts the votes that were waiting for this block. Call this once the member holds the block: it
     /// has executed the block and its ancestors, and logged them with their content (rule H2).
-    pub fn on_block_held(&mut self, ctx: &mut Ctx, block: Tip) {
+    pub fn on_block_held(&mut self, ctx: &mut Ctx, block: BlockId) {
         if self.lock.as_ref().is_some_and(|lock| self.is_higher_and_held(ctx, lock)) {
             self.held_lock.clone_from(&self.lock);
         }
@@ -90,9 +90,9 @@ impl Pbft {
 
     /// The lowest proposal of this view that we hold, that descends from the tip (rule P1), and whose time is close
     /// to our clock (rule H3).
-    fn next_to_prepare(&self, ctx: &Ctx, tip: Tip) -> Option<Tip> {
+    fn next_to_prepare(&self, ctx: &Ctx, tip: BlockId) -> Option<BlockId> {
         let proposals = self.proposals.range((Bound::Excluded(tip.height), Bound::Unbounded));
-        proposals.map(|(&height, &hash)| Tip { height, hash }).find(|next| {
+        proposals.map(|(&height, &hash)| BlockId { height, hash }).find(|next| {
             ctx.chain.block(&next.hash).is_some_and(|block| {
                 let (stamp, clock) = (block.header.time, ctx.time);
                 // The batch must name this view, because a handover's view becomes the next epoch's first view.
@@ -120,7 +120,7 @@ impl Pbft {
     }
 
     /// Moves the tip to the header, logs that, and asks for the prepare vote to be signed.
-    fn vote_to_prepare(&mut self, ctx: &mut Ctx, header: Tip) {
+    fn vote_to_prepare(&mut self, ctx: &mut Ctx, header: BlockId) {
         let position = Position { view: self.view(), height: header.height };
         assert!(self.state.prepared < Some(position), "a member prepares once at each position");
         self.state.tip = Some(header);
@@ -208,7 +208,7 @@ impl Pbft {
             ctx.effects.events.push(Event::Rare(RareEvent::JoinedViewByVotes));
             self.leave_for(ctx, quorum.view);
         }
-        let prepared = Tip::from(&quorum.header);
+        let prepared = BlockId::from(&quorum.header);
         match self.state.tip {
             None => {
                 self.relay_last_commits(ctx);

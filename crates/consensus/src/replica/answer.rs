@@ -95,7 +95,7 @@ impl Replica {
     }
 
     /// Drops the pooled requests whose keys have gone to a child ring, and tells their clients of the split.
-    pub(super) fn send_on_the_disowned(&mut self, ctx: &mut Ctx) {
+    pub(super) fn redirect_split_off_requests(&mut self, ctx: &mut Ctx) {
         // An overloaded ring has thousands of waiters, and a proof of the split for each would fill every member's
         // link. So each connection gets the proof once, with its newest request, which the client is least likely
         // to have given up on.
@@ -106,7 +106,7 @@ impl Replica {
                 self.pool.remove(&request);
                 for waiter in self.waiters.take(&request) {
                     if shown.insert((waiter.link, waiter.reply_to.epoch)) {
-                        self.send_on(ctx, &waiter);
+                        self.redirect(ctx, &waiter);
                     } else {
                         ctx.reply(
                             waiter.link,
@@ -120,7 +120,7 @@ impl Replica {
     }
 
     /// Tells a client that its request belongs elsewhere, with the epoch changes that it lacks.
-    pub(super) fn send_on(&self, ctx: &mut Ctx, Waiter { link, reply_to, .. }: &Waiter) {
+    pub(super) fn redirect(&self, ctx: &mut Ctx, Waiter { link, reply_to, .. }: &Waiter) {
         let epoch_changes = self.epoch_chain.since(reply_to.epoch).to_vec();
         ctx.reply(*link, reply_to.tag, Reply::Declined(Declined::NotHere(epoch_changes)));
     }

@@ -17,7 +17,7 @@ use keel_wire::consensus::{FullBlock, SyncInfo, ToMember};
 
 use super::Replica;
 use super::serve_blocks::FETCH_BYTES;
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 use crate::blocks::block_tree::{BlockTree, RECENT, RECENT_BLOCKS};
 use crate::blocks::orphans::{Origin, full_block_bytes};
 use crate::blocks::ranges::Ranges;
@@ -33,7 +33,7 @@ const SERVE_BURST: Duration = Duration::from_millis(100);
 
 /// While proposals arrive at least this often, and trail the certificates by no more than this, any missing blocks
 /// are assumed to be on their way. Fetching them too would double the traffic just when it is heaviest.
-const FEEDING: Duration = Duration::from_millis(200);
+const PROPOSALS_FLOWING: Duration = Duration::from_millis(200);
 
 /// The least time between two SYNCs to the peers that are ahead.
 const INQUIRY_SPACING: Duration = Duration::from_millis(100);
@@ -69,7 +69,7 @@ pub(super) struct CatchUp {
     damaged: bool,
     served_until: BTreeMap<ServerId, Instant>,
     /// When we last executed a proposal, and the time in its header.
-    fed: Option<(Instant, Time)>,
+    last_proposal: Option<(Instant, Time)>,
     /// Whether a proposal has arrived for a block that we already held, so that we may now be able to vote for it.
     pub revisit: bool,
 }
@@ -120,16 +120,18 @@ impl CatchUp {
     }
 
     /// Records that we have executed a proposal whose header has this time.
-    pub fn fed(&mut self, now: Instant, stamp: Time) {
-        self.fed = Some((now, stamp));
+    pub fn on_proposal_executed(&mut self, now: Instant, stamp: Time) {
+        self.last_proposal = Some((now, stamp));
     }
 
-    /// Whether the leader's proposals are keeping us up to date: see [`FEEDING`].
-    fn is_being_fed(&self, now: Instant) -> bool {
-        let trails = |stamp| self.best.as_ref().is_some_and(|best| best.header.time.since(stamp) > FEEDING);
+    /// Whether the leader's proposals are keeping us up to date: see [`PROPOSALS_FLOWING`].
+    fn is_kept_up_by_proposals(&self, now: Instant) -> bool {
+        let trails =
+            |stamp| self.best.as_ref().is_some_and(|best| best.header.time.since(stamp) > PROPOSALS_FLOWING);
         // Proposals that have passed our goal's time without reaching the goal are on a fork.
         let forked = |stamp| self.goal.as_ref().is_some_and(|goal| goal.header.time < stamp);
-        self.fed.is_some_and(|(at, stamp)| now.since(at) <= FEEDING && !trails(stamp) && !forked(stamp))
+        self.last_proposal
+            .is_some_and(|(at, stamp)| now.since(at) <= PROPOSALS_FLOWING && !trails(stamp) && !forked(stamp))
     }
 
     pub fn may_serve(&self, now: Instant, peer: ServerId) -> bool {
@@ -174,10 +176,10 @@ impl Replica {
         self.orphans.drop_up_to(self.chain.height());
         self.get_sync_info_of_those_ahead(ctx);
         self.serve_ranges(ctx);
-        if !self.wants_a_replica() || self.catch_up.damaged || self.is_out_of_reach() {
+        if !self.wants_a_seat() || self.catch_up.damaged || self.is_out_of_reach() {
             self.catch_up.ranges = None;
         }
-        if !self.wants_a_replica() {
+        if !self.wants_a_seat() {
             return;
         }
         self.fetch_ranges(ctx);
@@ -192,7 +194,7 @@ impl Replica {
         let noticed = self.catch_up.noticed.take();
         self.catch_up.noticed = self.wanted();
         if let Some(wanted) = self.catch_up.noticed
-            && !self.catch_up.is_being_fed(ctx.instant())
+            && !self.catch_up.is_kept_up_by_proposals(ctx.instant())
             && noticed.is_some_and(|noticed| self.first_missing(Height(u64::MAX), noticed.hash).is_some())
         {
             self.fetch(ctx, wanted);
@@ -202,7 +204,7 @@ impl Replica {
     fn get_sync_info_of_those_ahead(&mut self, ctx: &mut Ctx) {
         // If we have no seat, only a later epoch matters. A server that lost its disk may have a seat in that
         // epoch.
-        let certified = if self.wants_a_replica() { self.highest_certified() } else { Height(u64::MAX) };
+        let certified = if self.wants_a_seat() { self.highest_certified() } else { Height(u64::MAX) };
         let ahead = self.pacemaker.peers().ahead_of(ctx.instant(), self.pbft.committee().epoch, certified);
         if !ahead.is_empty() && self.catch_up.next_inquiry <= ctx.instant() {
             self.catch_up.next_inquiry = ctx.instant() + INQUIRY_SPACING;
@@ -217,7 +219,7 @@ impl Replica {
 
     /// Answers a SYNC.
     pub(super) fn on_get_sync_info(&mut self, ctx: &mut Ctx, from: ServerId, epoch: Epoch, nonce: Hash) {
-        self.pacemaker.on_inquiry(ctx.instant(), from);
+        self.pacemaker.on_sync(ctx.instant(), from);
         let sync_info = SyncInfo {
             nonce,
             epoch_changes: self.epoch_chain.since(epoch).to_vec(),
@@ -252,7 +254,7 @@ impl Replica {
         self.follow(ctx, &sync_info.epoch_changes)?;
         self.look_for_lost_votes(ctx, epoch, &sync_info);
         for quorum in sync_info.certificate.iter().map(|certificate| &certificate.0).chain(&sync_info.lock) {
-            self.learn_unverified(ctx, Arc::clone(quorum))?;
+            self.on_unverified_quorum_cert(ctx, Arc::clone(quorum))?;
         }
         if let Some(certificate) = sync_info.certificate.filter(|it| it.phase == Phase::Commit) {
             self.consider_departing(ctx, &certificate.header);
@@ -267,8 +269,8 @@ impl Replica {
         let locks = self.pbft.lock().into_iter().chain(self.pbft.candidate_bases());
         let prepared = locks.filter(|lock| self.chain.lacks(lock)).map(|lock| &lock.header);
         let certified = self.catch_up.goal.iter().map(|goal| &goal.header);
-        let vouched = certified.chain(prepared).map(Tip::from).chain(self.pbft.state().tip);
-        let unvouched = self.pbft.highest_seconded().into_iter().chain(self.pbft.last_proposal());
+        let vouched = certified.chain(prepared).map(BlockId::from).chain(self.pbft.state().tip);
+        let unvouched = self.pbft.highest_with_honest_vote().into_iter().chain(self.pbft.last_proposal());
         let mut all =
             vouched.map(|tip| (tip, Origin::Vouched)).chain(unvouched.map(|tip| (tip, Origin::Fetched)));
         all.find_map(|(tip, origin)| Some(Wanted { hash: self.first_missing(tip.height, tip.hash)?, origin }))
@@ -299,7 +301,7 @@ impl Replica {
         let pacemaker_ctx = self.pacemaker_ctx(ctx);
         peers.sort_by_key(|&server| {
             let holds_the_base = is_new && server == self.pbft.leader();
-            (!holds_the_base, self.pacemaker.is_barred(&pacemaker_ctx, server), ctx.delay_to(server))
+            (!holds_the_base, self.pacemaker.is_banned(&pacemaker_ctx, server), ctx.delay_to(server))
         });
         let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
         let until = ctx.instant() + ctx.delay_to(from) * 2 + FETCH_TIMEOUT;
@@ -390,10 +392,10 @@ impl Replica {
         for block in candidates {
             self.receive(block.header.hash(), self.full_block(ctx, &block), Origin::Vouched);
         }
-        self.moved_on(ctx, 0);
+        self.on_final_header_moved(ctx, 0);
         self.follow(ctx, snapshot.epoch_chain.since(self.pbft.committee().epoch))
             .expect("an epoch chain is verified");
-        self.learn(ctx, &snapshot.certificate.as_quorum());
+        self.on_quorum_cert(ctx, &snapshot.certificate.as_quorum());
         self.finalize_known(ctx);
         self.settle_all(ctx);
         self.publish(ctx, Vec::new());

@@ -27,16 +27,20 @@ impl Replica {
     }
 
     /// Passes a verified quorum certificate to PBFT.
-    pub(super) fn learn(&mut self, ctx: &mut Ctx, quorum: &VerifiedQuorumCert) {
+    pub(super) fn on_quorum_cert(&mut self, ctx: &mut Ctx, quorum: &VerifiedQuorumCert) {
         self.agree(ctx, |pbft, ctx| pbft.on_quorum_cert(ctx, quorum));
     }
 
     /// Verifies a quorum certificate against the committee of its epoch, and passes it to PBFT.
-    pub(super) fn learn_unverified(&mut self, ctx: &mut Ctx, quorum: Arc<QuorumCert>) -> Result<(), Invalid> {
+    pub(super) fn on_unverified_quorum_cert(
+        &mut self,
+        ctx: &mut Ctx,
+        quorum: Arc<QuorumCert>,
+    ) -> Result<(), Invalid> {
         let unknown = Invalid::Epoch { expected: self.pbft.committee().epoch, found: quorum.header.epoch };
         let committee = self.epoch_chain.committee_at(quorum.header.epoch).ok_or(unknown)?;
         let quorum = ctx.context.verifier.quorum(committee, quorum)?;
-        self.learn(ctx, &quorum);
+        self.on_quorum_cert(ctx, &quorum);
         Ok(())
     }
 
@@ -46,7 +50,7 @@ impl Replica {
         let old = self.pbft.committee().epoch;
         let verdict = self.enter_epoch(ctx, epoch_changes);
         if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(old).last() {
-            self.learn_unverified(ctx, Arc::clone(&certificate.0))?;
+            self.on_unverified_quorum_cert(ctx, Arc::clone(&certificate.0))?;
         }
         verdict
     }
@@ -97,13 +101,13 @@ impl Replica {
             ctx.log(self.ring(), ReplicaRecord::QuorumCert(Arc::clone(&certificate.0)));
         }
         let entries = finals.iter().flat_map(|held| &held.block.batch.entries);
-        self.moved_on(ctx, entries.map(keel_execution::weight).sum());
+        self.on_final_header_moved(ctx, entries.map(keel_execution::weight).sum());
         if let Some(handover) = self.chain.last().handover(certificate) {
             self.enter_epoch(ctx, &[handover])
                 .expect("we executed this handover, and verified its certificate");
         }
         for held in &finals {
-            self.bequeath(ctx, held);
+            self.pass_state_to_child_ring(ctx, held);
             self.membership.count(held);
             ctx.batch_interval.count(ctx.now.instant, self.ring(), held.executed.outcomes.len());
             if let Some(committee) = self.epoch_chain.committee_at(held.block.header.epoch) {
@@ -117,7 +121,7 @@ impl Replica {
 
     /// Tells PBFT, the pacemaker and the proposer that the final header has moved, over blocks of this total
     /// weight.
-    pub(super) fn moved_on(&mut self, ctx: &mut Ctx, weight: usize) {
+    pub(super) fn on_final_header_moved(&mut self, ctx: &mut Ctx, weight: usize) {
         let height = self.chain.height();
         self.pbft.on_finalized(height);
         self.pacemaker.on_finalized(ctx.instant(), self.chain.last().header.epoch, weight);

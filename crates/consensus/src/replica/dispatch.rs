@@ -152,7 +152,7 @@ impl Replica {
         self.propose(ctx);
         self.release_held(ctx);
         self.announce_neglected(ctx);
-        if self.pacemaker.next_look().is_some_and(|due| due <= ctx.instant()) {
+        if self.pacemaker.next_check().is_some_and(|due| due <= ctx.instant()) {
             self.check_leader(ctx, false);
         }
     }
@@ -162,7 +162,7 @@ impl Replica {
         at_once.or_else(|| {
             self.next_proposal()
                 .into_iter()
-                .chain(self.pacemaker.next_look())
+                .chain(self.pacemaker.next_check())
                 .chain(self.pool.next_release())
                 .min()
         })
@@ -199,7 +199,7 @@ impl Replica {
     }
 
     /// Sends and counts one of our own votes or VIEW-CHANGEs, which is now synced and signed.
-    pub fn on_sealed(&mut self, ctx: &mut Ctx, epoch: Epoch, claim: Claim, batch_signature: BatchSignature) {
+    pub fn on_signed(&mut self, ctx: &mut Ctx, epoch: Epoch, claim: Claim, batch_signature: BatchSignature) {
         if epoch != self.pbft.committee().epoch {
             return;
         }

@@ -7,7 +7,7 @@ use keel_machine::{Action, Notice, RareEvent};
 use keel_proof::{Certificate, Verified, View};
 
 use super::Replica;
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 use crate::ctx::Ctx;
 use crate::pbft::{self, Pbft, Recipient};
 use crate::wal::record::ReplicaRecord;
@@ -69,7 +69,7 @@ impl Replica {
         }
     }
 
-    fn on_began_view(&mut self, ctx: &mut Ctx, view: View, base: Tip, lead: bool) {
+    fn on_began_view(&mut self, ctx: &mut Ctx, view: View, base: BlockId, lead: bool) {
         let committee = self.pbft.committee();
         let (epoch, leader) = (committee.epoch, committee.leader(view).server);
         ctx.out.push(Action::Notice(Notice::View { ring: self.ring(), epoch, view, leader }));

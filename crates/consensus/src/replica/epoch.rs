@@ -8,7 +8,7 @@ use keel_machine::{RareEvent, Snapshot};
 use keel_proof::{Epoch, EpochChange, Invalid};
 
 use super::{ChildStart, Replica};
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 use crate::blocks::block_tree::Held;
 use crate::ctx::Ctx;
 use crate::pbft::Pbft;
@@ -33,14 +33,14 @@ impl Replica {
         let (ended, committee) =
             (Arc::clone(self.pbft.committee()), Arc::clone(self.epoch_chain.committee()));
         self.lead = None;
-        self.pbft = Pbft::new(self.me, Arc::clone(&committee), Tip::from(last.last_header()));
+        self.pbft = Pbft::new(self.me, Arc::clone(&committee), BlockId::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
         self.carry_leader_over(ctx);
 
         if committee.range != ended.range {
             self.announce_child_rings(old);
-            self.bequeath_uncertified_splits(ctx);
-            self.send_on_the_disowned(ctx);
+            self.pass_on_uncertified_splits(ctx);
+            self.redirect_split_off_requests(ctx);
         }
         if let Some(cut) = last.cut() {
             self.catch_up.give_up_above(cut.height);
@@ -64,17 +64,17 @@ impl Replica {
 
     /// Rule S1, for the splits that ended this epoch or a later one.
     pub(super) fn announce_child_rings(&mut self, since: Epoch) {
-        let in_touch = self.restart.is_done() && self.sat_in(since);
+        let in_touch = self.restart.is_done() && self.was_member_in(since);
         let ours = self.epoch_chain.child_rings(since).filter(|it| it.committee().member(self.me).is_ok());
         self.child_starts.extend(ours.map(|epoch_chain| ChildStart::EpochChain { epoch_chain, in_touch }));
     }
 
-    fn sat_in(&self, epoch: Epoch) -> bool {
+    fn was_member_in(&self, epoch: Epoch) -> bool {
         self.epoch_chain.committee_at(epoch).is_some_and(|committee| committee.member(self.me).is_ok())
     }
 
     /// Rule S2: if a block that has just become final is a split, passes its state to the child ring.
-    pub(super) fn bequeath(&mut self, ctx: &Ctx, Held { executed, .. }: &Held) {
+    pub(super) fn pass_state_to_child_ring(&mut self, ctx: &Ctx, Held { executed, .. }: &Held) {
         let snapshot =
             Snapshot::of_child_ring(ctx.context, &self.epoch_chain, &executed.header, &executed.state);
         self.child_starts.extend(snapshot.map(ChildStart::State));
@@ -82,7 +82,7 @@ impl Replica {
 
     /// Rule F5. A split that the administrators have completed never becomes final by itself. So its child ring
     /// gets our final state, and executes the blocks from there to the split again.
-    pub(super) fn bequeath_uncertified_splits(&mut self, ctx: &Ctx) {
+    pub(super) fn pass_on_uncertified_splits(&mut self, ctx: &Ctx) {
         let last = self.chain.last();
         for epoch_chain in self.epoch_chain.child_rings(last.header.epoch) {
             let Some(split @ EpochChange::Recovery(_)) = epoch_chain.since(Epoch(0)).last() else { continue };

@@ -10,7 +10,7 @@ use keel_proof::{Block, Hash, Height, Invalid, RingId};
 use keel_wire::consensus::FullBlock;
 
 use super::{Output, Replica, rules};
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 use crate::blocks::block_tree::Held;
 use crate::blocks::orphans::{Origin, Orphan};
 use crate::ctx::Ctx;
@@ -22,7 +22,7 @@ const WORK_PER_POLL: usize = 32;
 
 /// The most weight of blocks that we execute in one view before any quorum has voted for them. This bounds the
 /// memory that a leader can fill with blocks that never become final, whether it proposes them or has them fetched.
-const TRUST_WEIGHT: usize = 128 * 1024 * 1024;
+const UNVOUCHED_WEIGHT: usize = 128 * 1024 * 1024;
 
 /// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
 const JOB_WEIGHT: usize = 256 * ENTRY_WEIGHT;
@@ -127,9 +127,9 @@ impl Replica {
     fn rules_for_orphan(&self, ctx: &Ctx, hash: &Hash, orphan: &Orphan) -> Option<Rules> {
         // A leader that has sent one invalid block could keep us busy with more.
         let is_from_a_cheat = orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated();
-        let is_beyond_trust =
-            orphan.origin != Origin::Vouched && self.chain.weight_on_trust(self.pbft.view()) > TRUST_WEIGHT;
-        if is_from_a_cheat || is_beyond_trust || self.chain.holds(hash) {
+        let is_over_the_limit = orphan.origin != Origin::Vouched
+            && self.chain.unvouched_weight(self.pbft.view()) > UNVOUCHED_WEIGHT;
+        if is_from_a_cheat || is_over_the_limit || self.chain.holds(hash) {
             return None;
         }
         self.rules_for(ctx, &orphan.full_block.block)
@@ -166,9 +166,9 @@ impl Replica {
             ctx.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
         }
         ctx.log(self.ring(), ReplicaRecord::Block(block.clone()));
-        let tip = Tip { height: block.header.height, hash };
+        let tip = BlockId { height: block.header.height, hash };
         if self.pbft.is_proposed(tip) {
-            self.catch_up.fed(ctx.instant(), block.header.time);
+            self.catch_up.on_proposal_executed(ctx.instant(), block.header.time);
         }
         self.chain.hold(hash, Held::new(block, executed, (!vouched).then_some(self.pbft.view())));
         self.orphans.parent_is_held(hash);

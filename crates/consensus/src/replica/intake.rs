@@ -36,7 +36,7 @@ impl Replica {
         let (request, committee) = (update.entry.signed.request.request_key(), self.pbft.committee());
         let waiter = Waiter { link, reply_to, early: false };
         if reply_to.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
-            return self.send_on(ctx, &waiter);
+            return self.redirect(ctx, &waiter);
         }
         let is_open = match intent {
             Intent::Order => self.wait(ctx, request, waiter),
@@ -44,7 +44,7 @@ impl Replica {
         };
         if is_open {
             let refusal = self.take_in(ctx, request, update, Source::Client(intent)).err();
-            if let Some(declined) = refusal.or(self.word_of_backlog(ctx)) {
+            if let Some(declined) = refusal.or(self.backlog_notice(ctx)) {
                 ctx.reply(link, reply_to.tag, Reply::Declined(declined));
             }
         }
@@ -71,7 +71,7 @@ impl Replica {
             if self.pbft.leader() != self.me {
                 self.forward_and_relay(ctx, request);
             }
-            self.word_of_backlog(ctx)
+            self.backlog_notice(ctx)
         };
         if let Some(declined) = declined {
             ctx.reply(link, reply_to.tag, Reply::Declined(declined));
@@ -80,7 +80,7 @@ impl Replica {
 
     /// What to tell a client whose request we hold, if the leader is busy. A client believes that only if f+1
     /// members say so.
-    fn word_of_backlog(&self, ctx: &Ctx) -> Option<Declined> {
+    fn backlog_notice(&self, ctx: &Ctx) -> Option<Declined> {
         (self.is_busy(ctx.instant()) || self.pacemaker.leader_is_busy()).then_some(Declined::LeaderIsBusy)
     }
 
@@ -125,7 +125,7 @@ impl Replica {
     /// whether the request is still undecided.
     fn wait(&mut self, ctx: &mut Ctx, request: RequestKey, waiter: Waiter) -> bool {
         if !self.is_member() {
-            self.send_on(ctx, &waiter);
+            self.redirect(ctx, &waiter);
             return false;
         }
         let decided = self.is_decided(&request);

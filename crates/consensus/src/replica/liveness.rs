@@ -30,7 +30,7 @@ impl Replica {
     pub(super) fn check_leader(&mut self, ctx: &mut Ctx, stalled: bool) {
         let mut pacemaker_ctx = self.pacemaker_ctx(ctx);
         let requests = Requests { pool: &self.pool, rules: self.rules(ctx), time: ctx.now.time };
-        self.pacemaker.look(&mut pacemaker_ctx, &requests, stalled);
+        self.pacemaker.check_leader(&mut pacemaker_ctx, &requests, stalled);
         let effects = pacemaker_ctx.effects;
         self.apply_pacemaker_effects(ctx, effects);
     }

@@ -125,7 +125,7 @@ impl Replica {
             proven_order.member_change().is_some_and(|it| it.applies_to(committee, time))
         };
         self.membership.joining.take_if(|proven_order| !applies(proven_order));
-        self.membership.left &= !self.wants_a_replica();
+        self.membership.left &= !self.wants_a_seat();
         if !self.membership.left && self.membership.next_visit <= ctx.instant() {
             self.membership.next_visit = ctx.instant() + VISIT_SPACING;
             let now = ctx.instant();
@@ -154,10 +154,10 @@ impl Replica {
         else {
             return;
         };
-        let stocked = inventory.lacking == 0 || self.membership.failed_searches >= SEARCHES;
+        let has_content = inventory.lacking == 0 || self.membership.failed_searches >= SEARCHES;
         let recent = ctx.now.time.since(self.chain.last().header.time) <= JOINER_LAG;
         let logged = ctx.batch_signer.is_synced(self.membership.joining_sync);
-        if stocked && recent && logged && self.restart.is_done() && !self.catch_up.is_copying() {
+        if has_content && recent && logged && self.restart.is_done() && !self.catch_up.is_copying() {
             ctx.rare(self.ring(), RareEvent::AskedToJoin);
             let (epoch, voting) = (self.pbft.committee().epoch, ctx.offer(self.ring()));
             self.ask_for_epoch(ctx, Op::Join { proven_order: Box::new(proven_order.clone()), epoch, voting });
@@ -167,9 +167,9 @@ impl Replica {
     /// Rules M2 and M3: deletes the ring's data, if the ring has gone on without us. `certified` is a header that a
     /// quorum of this ring has certified.
     pub(super) fn consider_departing(&mut self, ctx: &mut Ctx, certified: &Header) {
-        let without_us = !self.wants_a_replica() && certified.epoch == self.pbft.committee().epoch;
+        let without_us = !self.wants_a_seat() && certified.epoch == self.pbft.committee().epoch;
         let recent = ctx.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
-        if self.membership.left || !without_us || !recent || !self.successors_are_stocked() {
+        if self.membership.left || !without_us || !recent || !self.successors_have_all_content() {
             return;
         }
         ctx.rare(self.ring(), RareEvent::LeftRing);
@@ -188,13 +188,16 @@ impl Replica {
     }
 
     /// Rule M3: whether 2f+1 members say that they have all the content up to the end of our last epoch.
-    fn successors_are_stocked(&self) -> bool {
+    fn successors_have_all_content(&self) -> bool {
         let committee = self.pbft.committee();
-        let sat_in = |epoch: &Epoch| {
+        let was_member_in = |epoch: &Epoch| {
             self.epoch_chain.committee_at(*epoch).is_some_and(|it| it.member(self.me).is_ok())
         };
-        let Some(last) = (0..committee.epoch.0).map(Epoch).rfind(sat_in) else { return true };
-        committee.servers().filter(|server| self.pacemaker.peers().stocked(*server) > Some(last)).count()
+        let Some(last) = (0..committee.epoch.0).map(Epoch).rfind(was_member_in) else { return true };
+        committee
+            .servers()
+            .filter(|server| self.pacemaker.peers().has_content_before(*server) > Some(last))
+            .count()
             >= committee.quorum()
     }
 

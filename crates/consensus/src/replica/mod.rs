@@ -99,7 +99,7 @@ impl Replica {
     /// Rule Q3: signs the position of our lock for a fresh read. The lock is at or past every commit vote that we
     /// have cast.
     pub fn attest(&self, ctx: &mut Ctx, to: Peer, nonce: Hash) {
-        self.vouch(
+        self.sign_for_peer(
             ctx,
             Claim::Fresh { nonce, position: self.pbft.locked_at().unwrap_or_default() },
             to,
@@ -108,7 +108,7 @@ impl Replica {
     }
 
     /// Signs an attestation or a receipt for a peer, if we may vote.
-    pub fn vouch(&self, ctx: &mut Ctx, claim: Claim, to: Peer, tag: Tag) {
+    pub fn sign_for_peer(&self, ctx: &mut Ctx, claim: Claim, to: Peer, tag: Tag) {
         if self.may_vote(ctx) {
             ctx.batch_signer.at_once(ctx.now.instant, self.pbft.committee().statement(claim), to, tag);
         }
@@ -125,7 +125,11 @@ impl Replica {
             busy: self.is_busy(ctx.instant()),
             link_is_full: ctx.pacer.limit(ctx.instant()).is_some(),
             delay_ms: ctx.delay.on_a_save(ctx.instant(), self.pbft.committee()).as_millis() as u16,
-            stocked: self.membership.inventory.filter(|found| found.lacking == 0).map(|found| found.epoch),
+            has_content_before: self
+                .membership
+                .inventory
+                .filter(|found| found.lacking == 0)
+                .map(|found| found.epoch),
         }
     }
 
@@ -235,7 +239,7 @@ impl Replica {
     }
 
     /// Whether we are a member, or are joining.
-    pub fn wants_a_replica(&self) -> bool {
+    pub fn wants_a_seat(&self) -> bool {
         self.is_member() || self.membership.joining.is_some()
     }
 

@@ -28,7 +28,7 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
     let Context { me, verifier, directory, .. } = ctx.context;
     let command =
         verifier.proven_order(directory.cluster, directory.appointment(), &instruction.proven_order)?;
-    let (ring, replicas_us) = match command.into_inner() {
+    let (ring, gives_us_a_seat) = match command.into_inner() {
         Command::ChangeMembers(member_change) => (
             member_change.ring,
             ctx.now.time <= member_change.expires && member_change.joiners().any(|it| it.server == *me),
@@ -40,7 +40,7 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
     if ring != instruction.ring {
         return Err(Invalid::Ring { expected: instruction.ring, found: ring });
     }
-    Ok(if replicas_us { Opens::Replica } else { Opens::Nothing })
+    Ok(if gives_us_a_seat { Opens::Replica } else { Opens::Nothing })
 }
 
 impl Replica {
@@ -69,12 +69,12 @@ impl Replica {
             Command::Recover { .. } => self.follow(ctx, &[EpochChange::Recovery(Box::new(proven_order))])?,
             _ => return Err(Invalid::Malformed("the order is not for this server and ring")),
         }
-        prepared.map_or(Ok(()), |prepared| self.seek(ctx, prepared))
+        prepared.map_or(Ok(()), |prepared| self.fetch_chosen_header(ctx, prepared))
     }
 
     /// Makes a fenced member fetch the header that a recovery has chosen, by moving its lock there. Its old lock
     /// may be higher, but that lock's blocks may have been lost with the other members.
-    fn seek(&mut self, ctx: &mut Ctx, prepared: Arc<QuorumCert>) -> Result<(), Invalid> {
+    fn fetch_chosen_header(&mut self, ctx: &mut Ctx, prepared: Arc<QuorumCert>) -> Result<(), Invalid> {
         // The administrators do not sign `prepared`, so anyone could send a lower one. A lock below our held lock
         // would hide our own commit votes.
         let is_due = Some(prepared.position()) >= self.pbft.held_lock().map(|kept| kept.position());
@@ -103,7 +103,7 @@ impl Replica {
             self.pbft.state().fenced || self.is_member() && ctx.fences.carry_into(&self.epoch_chain);
         let activity = if is_fenced && ctx.batch_signer.is_synced(self.fence_sync) {
             Activity::Fenced
-        } else if !self.wants_a_replica() {
+        } else if !self.wants_a_seat() {
             Activity::Retired
         } else if self.catch_up.is_copying() {
             Activity::Copying

@@ -15,9 +15,9 @@ use keel_wire::consensus::{FullBlock, ToMember, Update};
 
 use super::{Output, Replica};
 use crate::batch_interval::LEAST_BLOCK_SPACING;
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 use crate::ctx::Ctx;
-use crate::pacemaker::HEARTBEAT;
+use crate::pacemaker::IDLE_BLOCK_INTERVAL;
 use crate::pbft::PIPELINE_DEPTH;
 use crate::pool::pacer::Feedback;
 
@@ -47,7 +47,7 @@ struct Weights {
 pub(crate) struct Drafted {
     epoch: Epoch,
     view: View,
-    parent: Tip,
+    parent: BlockId,
     /// All the requests that were taken from the queue for the block.
     requests: Vec<RequestKey>,
     weight: Weights,
@@ -81,7 +81,7 @@ impl Replica {
         }
         let late =
             lead.window.late_from(lead.expected, lead.last_needed).map(|late| late.max(last + LATE_SPACING));
-        Some(late.map_or(lead.next_heartbeat, |late| late.min(lead.next_heartbeat)))
+        Some(late.map_or(lead.next_idle_block, |late| late.min(lead.next_idle_block)))
     }
 
     pub(super) fn propose(&mut self, ctx: &mut Ctx) {
@@ -121,12 +121,12 @@ impl Replica {
         let spacing =
             if self.pool.any_queued() { LEAST_BLOCK_SPACING } else { ctx.batch_interval.block_spacing() };
         if let Some(lead) = &mut self.lead {
-            if !updates.is_empty() || lead.next_heartbeat <= now {
+            if !updates.is_empty() || lead.next_idle_block <= now {
                 lead.last_needed = parent.height.next();
             }
             lead.last_proposal = Some(now);
             lead.next_block = now + spacing;
-            lead.next_heartbeat = now + until_heartbeat(time);
+            lead.next_idle_block = now + until_idle_block(time);
             lead.backlog_since = self.pool.any_queued().then(|| lead.backlog_since.unwrap_or(now));
         }
         let base = self.chain.executed(&parent.hash).expect("a leader holds its tip");
@@ -176,7 +176,7 @@ impl Replica {
         // If an invalid request still matters, its client will send it again.
         invalid.iter().for_each(|request| self.pool.remove(request));
         self.requeue(&left_over);
-        let tip = Tip::from(&full_block.block.header);
+        let tip = BlockId::from(&full_block.block.header);
         self.broadcast(ctx, ToMember::Propose { view, full_block: full_block.clone() });
         let paced = self.charge_pacer(ctx, &full_block);
         if let Some(lead) = &mut self.lead {
@@ -240,7 +240,7 @@ fn fill(mut draft: Draft, updates: Vec<(RequestKey, Update)>) -> Result<Filled, 
 
 /// The time until an idle ring's next empty block. Those blocks fall on the clock's whole seconds, so that the
 /// blocks of many rings share syncs, signatures and packets.
-fn until_heartbeat(time: Time) -> Duration {
-    let past = Duration::from_micros(time.0 % HEARTBEAT.as_micros() as u64);
-    (HEARTBEAT - past).max(HEARTBEAT / 2)
+fn until_idle_block(time: Time) -> Duration {
+    let past = Duration::from_micros(time.0 % IDLE_BLOCK_INTERVAL.as_micros() as u64);
+    (IDLE_BLOCK_INTERVAL - past).max(IDLE_BLOCK_INTERVAL / 2)
 }

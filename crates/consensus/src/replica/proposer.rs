@@ -6,19 +6,19 @@ use keel_machine::Instant;
 use keel_proof::Height;
 
 use super::Replica;
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 use crate::ctx::Ctx;
 use crate::pool::window::Window;
 
 /// The leader's state in one view.
 pub(super) struct Proposer {
     /// The last block that we proposed, or the view's base.
-    pub tip: Tip,
+    pub tip: BlockId,
     pub last_proposal: Option<Instant>,
     /// No request is proposed before this time, because of the block spacing and the pacer.
     pub next_block: Instant,
     /// When the next empty block is due, if the ring stays idle.
-    pub next_heartbeat: Instant,
+    pub next_idle_block: Instant,
     /// The height of the last block that had requests, or was an idle ring's periodic block. Only the lateness of
     /// blocks up to here calls for an extra empty block. Otherwise a slow ring would never fall idle.
     pub last_needed: Height,
@@ -34,12 +34,12 @@ pub(super) struct Proposer {
 }
 
 impl Replica {
-    pub(super) fn take_the_lead(&mut self, ctx: &Ctx, base: Tip) {
+    pub(super) fn take_the_lead(&mut self, ctx: &Ctx, base: BlockId) {
         self.lead = Some(Proposer {
             tip: base,
             last_proposal: None,
             next_block: ctx.instant(),
-            next_heartbeat: ctx.instant(),
+            next_idle_block: ctx.instant(),
             last_needed: base.height.next(),
             window: Window::default(),
             heavy_window: Window::default(),

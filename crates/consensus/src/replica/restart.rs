@@ -22,7 +22,7 @@ use keel_wire::consensus::{SyncInfo, ToMember};
 
 use super::Replica;
 use super::execute::{pin, saved_inline};
-use crate::blocks::Tip;
+use crate::blocks::BlockId;
 use crate::blocks::block_tree::Held;
 use crate::ctx::Ctx;
 use crate::pbft::VoteState;
@@ -62,7 +62,7 @@ enum Stage {
 
 #[derive(Clone, Copy)]
 struct HighWater {
-    promise: VoteState,
+    vote_state: VoteState,
     lock: Option<Position>,
 }
 
@@ -102,15 +102,15 @@ impl Restart {
 
     /// Whether our log accounts for this statement of ours.
     fn remembers(&self, epoch: Epoch, claim: Claim) -> bool {
-        let Some(HighWater { promise, lock }) = self.high_water else { return false };
+        let Some(HighWater { vote_state, lock }) = self.high_water else { return false };
         match claim {
-            _ if epoch != promise.epoch => epoch < promise.epoch,
+            _ if epoch != vote_state.epoch => epoch < vote_state.epoch,
             // The fence was logged after every vote of its epoch, so no vote can have been lost. And the lock is no
             // guide, since a recovery may have lowered it.
-            _ if promise.fenced => true,
-            Claim::Vote(Phase::Prepare, vote_target) => Some(vote_target.position) <= promise.prepared,
+            _ if vote_state.fenced => true,
+            Claim::Vote(Phase::Prepare, vote_target) => Some(vote_target.position) <= vote_state.prepared,
             Claim::Vote(Phase::Commit, vote_target) => Some(vote_target.position) <= lock,
-            Claim::ViewChange { view, .. } => view <= promise.view,
+            Claim::ViewChange { view, .. } => view <= vote_state.view,
             _ => true,
         }
     }
@@ -119,7 +119,7 @@ impl Restart {
 impl Replica {
     /// Replays this ring's records on top of its checkpoint.
     pub fn recover(&mut self, ctx: &mut Ctx, log: Vec<ReplicaRecord>) {
-        let (mut promised, mut prefetched, mut log) = (None, 0, log.into_iter());
+        let (mut logged_state, mut prefetched, mut log) = (None, 0, log.into_iter());
         loop {
             if prefetched == 0 && ctx.context.disk.is_cold() {
                 prefetched = self.prefetch_log(ctx, log.as_slice());
@@ -129,26 +129,26 @@ impl Replica {
             // A record that fails here is simply not recovered. What it held is fetched from the other members.
             match record {
                 ReplicaRecord::Block(block) => self.recover_block(ctx, block),
-                ReplicaRecord::VoteState(promise) => promised = Some(promise),
-                ReplicaRecord::QuorumCert(quorum) => _ = self.learn_unverified(ctx, quorum),
+                ReplicaRecord::VoteState(vote_state) => logged_state = Some(vote_state),
+                ReplicaRecord::QuorumCert(quorum) => _ = self.on_unverified_quorum_cert(ctx, quorum),
                 ReplicaRecord::EpochChange(epoch_change) => _ = self.follow(ctx, &[epoch_change]),
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
                 ReplicaRecord::Joining(proven_order) => self.membership.joining = Some(*proven_order),
             }
         }
-        self.bequeath_uncertified_splits(ctx);
+        self.pass_on_uncertified_splits(ctx);
         let epoch = self.pbft.committee().epoch;
         assert!(
-            promised.is_none_or(|promise| promise.epoch <= epoch),
+            logged_state.is_none_or(|vote_state| vote_state.epoch <= epoch),
             "an epoch is logged before its vote states"
         );
-        if let Some(promise) = promised.filter(|promise| promise.epoch == epoch) {
-            self.agree(ctx, |pbft, ctx| pbft.restore(ctx, promise));
+        if let Some(vote_state) = logged_state.filter(|vote_state| vote_state.epoch == epoch) {
+            self.agree(ctx, |pbft, ctx| pbft.restore(ctx, vote_state));
             self.pacemaker.on_restored(self.pbft.view(), self.pbft.is_changing_view());
         }
-        if promised.is_some() {
+        if logged_state.is_some() {
             self.restart.high_water =
-                Some(HighWater { promise: self.pbft.state(), lock: self.pbft.locked_at() });
+                Some(HighWater { vote_state: self.pbft.state(), lock: self.pbft.locked_at() });
         }
     }
 
@@ -163,7 +163,7 @@ impl Replica {
             && saved_inline(&block, &executed).all(|(_, chunk, _)| ctx.context.disk.keeps(&chunk))
         {
             pin(ctx, self.ring(), &block, &executed);
-            let tip = Tip { height: block.header.height, hash };
+            let tip = BlockId { height: block.header.height, hash };
             self.chain.hold(hash, Held::new(block, executed, None));
             self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));
             self.finalize_known(ctx);
@@ -181,7 +181,7 @@ impl Replica {
 
     /// Logs again everything that a checkpoint of the final state does not hold, so that the older records can be
     /// forgotten.
-    pub fn restate(&self, ctx: &mut Ctx) {
+    pub fn log_again(&self, ctx: &mut Ctx) {
         let mut blocks: Vec<_> = self.chain.candidates().map(|held| Arc::clone(&held.block)).collect();
         blocks.sort_by_key(|block| block.header.height);
         self.log_epoch_chain(ctx);
@@ -206,7 +206,7 @@ impl Replica {
     }
 
     pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
-        self.call_the_roll(ctx);
+        self.send_sync(ctx);
         if matches!(self.restart.stage, Stage::CatchingUp(height) if self.chain.height() >= height) {
             self.restart.stage = Stage::Done;
             self.resume(ctx);
@@ -224,7 +224,7 @@ impl Replica {
     }
 
     /// Rule R1: sends SYNC to the members that have not answered, until enough have.
-    fn call_the_roll(&mut self, ctx: &mut Ctx) {
+    fn send_sync(&mut self, ctx: &mut Ctx) {
         let now = ctx.instant();
         let others: Vec<_> = self.others().collect();
         let Stage::Asking { since, answered } = &mut self.restart.stage else { return };
@@ -244,10 +244,10 @@ impl Replica {
     fn resume(&mut self, ctx: &mut Ctx) {
         // After a restart we cannot know what we proposed last. So we lead the present view only if nothing has
         // happened in this epoch yet.
-        let untouched = self.restart.high_water.is_none_or(|high| high.promise.prepared.is_none())
+        let untouched = self.restart.high_water.is_none_or(|high| high.vote_state.prepared.is_none())
             && self.pbft.view() == View(0)
             && self.pbft.lock().is_none();
-        let may_lead = untouched && self.pbft.state().tip == Some(Tip::from(&self.chain.last().header));
+        let may_lead = untouched && self.pbft.state().tip == Some(BlockId::from(&self.chain.last().header));
         self.agree(ctx, |pbft, ctx| pbft.resume(ctx, may_lead));
         self.pacemaker.on_caught_up(ctx.instant());
         self.settle_all(ctx);
@@ -306,7 +306,7 @@ impl Replica {
         // A key from the log that an earlier epoch named must not be offered again: it may have come from a backup,
         // without its later votes. A key that was made since the start has no such history. Replacing that one
         // would let one ring withdraw the offers that other rings are about to accept.
-        if ctx.batch_signer.keys.newest_is_from_log() && self.sat_under_this_key(ctx) {
+        if ctx.batch_signer.keys.newest_is_from_log() && self.was_member_with_newest_key(ctx) {
             ctx.rare(self.ring(), RareEvent::CameBackWithRetiredKey);
             ctx.change_keys(Keyring::add_key);
         }
@@ -318,7 +318,7 @@ impl Replica {
     }
 
     /// Whether an earlier epoch of this ring named our newest key.
-    pub fn sat_under_this_key(&self, ctx: &Ctx) -> bool {
+    pub fn was_member_with_newest_key(&self, ctx: &Ctx) -> bool {
         let earlier = (0..self.pbft.committee().epoch.0)
             .filter_map(|epoch| self.epoch_chain.committee_at(Epoch(epoch)));
         earlier

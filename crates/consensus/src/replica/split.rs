@@ -41,7 +41,7 @@ impl Replica {
 
     /// The first actions of a replica that was just opened or recovered: it logs its epoch chain, and pins its
     /// chunks (rule S4).
-    pub fn introduce(&self, ctx: &mut Ctx) {
+    pub fn log_and_pin(&self, ctx: &mut Ctx) {
         self.log_epoch_chain(ctx);
         if self.ring() != RingId::CATALOG && (self.is_member() || self.chain.certificate().is_some()) {
             let all = Pinned::All(self.pbft.committee().range.clone());
@@ -51,7 +51,7 @@ impl Replica {
 
     /// Begins a child ring's first epoch, in a replica that was just opened.
     pub fn begin_child_ring(&mut self, ctx: &mut Ctx, parent: &Self, in_touch: bool) {
-        self.introduce(ctx);
+        self.log_and_pin(ctx);
         self.pacemaker.inherit(&parent.pacemaker);
         self.carry_leader_over(ctx);
         self.membership.stopping = parent.membership.stopping;
@@ -61,7 +61,7 @@ impl Replica {
             self.agree(ctx, |pbft, ctx| pbft.resume(ctx, true));
         }
         if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(Epoch(0)).last() {
-            self.learn_unverified(ctx, certificate.0.clone()).expect("an epoch chain is verified");
+            self.on_unverified_quorum_cert(ctx, certificate.0.clone()).expect("an epoch chain is verified");
         }
     }
 
@@ -71,7 +71,7 @@ impl Replica {
         // A checkpoint from a fork of the epochs would not fit this replica's log at the next start.
         let is_ours = !self.epoch_chain.conflicts_with(&snapshot.epoch_chain);
         let wanted =
-            is_ours && self.wants_a_replica() && self.chain.height() < snapshot.certificate.header.height;
+            is_ours && self.wants_a_seat() && self.chain.height() < snapshot.certificate.header.height;
         if wanted {
             self.jump_to(ctx, snapshot);
         }

@@ -34,7 +34,7 @@ pub(crate) struct Checkpoints {
     marked: Option<Ticket>,
     /// The first states of new child rings. They are stored at once, since a child ring has no log from which to
     /// rebuild its state.
-    pub newborn: Vec<Snapshot>,
+    pub child_states: Vec<Snapshot>,
     /// For each ring in the checkpoint that is being stored, the time of its header.
     storing: Vec<(RingId, Time)>,
 }
@@ -47,7 +47,7 @@ impl Checkpoints {
             last: Ticket(0),
             updates: 0,
             marked: None,
-            newborn: Vec::new(),
+            child_states: Vec::new(),
             due: Some(now + PERIOD * u32::from(phase) / 256),
             storing: Vec::new(),
         }
@@ -64,7 +64,7 @@ impl Checkpoints {
         ctx.log_key();
         ctx.log_fences();
         for replica in replicas.iter() {
-            replica.restate(ctx);
+            replica.log_again(ctx);
         }
         self.last.0 += 1;
         self.marked = Some(self.last);
@@ -75,10 +75,10 @@ impl Checkpoints {
 
     /// Stores the first states of new child rings. This must come before any later checkpoint of a parent ring, and
     /// before a parent's data is abandoned.
-    pub fn store_newborn(&mut self, ctx: &mut Ctx) {
-        if !self.newborn.is_empty() {
+    pub fn store_child_states(&mut self, ctx: &mut Ctx) {
+        if !self.child_states.is_empty() {
             self.last.0 += 1;
-            ctx.out.push(Action::Checkpoint(self.last, std::mem::take(&mut self.newborn)));
+            ctx.out.push(Action::Checkpoint(self.last, std::mem::take(&mut self.child_states)));
         }
     }
 

@@ -94,14 +94,16 @@ mod tests {
     use keel_proof::{Epoch, Hash, Height, Position, View};
 
     use super::*;
-    use crate::blocks::Tip;
+    use crate::blocks::BlockId;
 
     /// If this test fails, old logs can no longer be read: raise the data folder's format along with the change.
     /// The types that a record takes from other crates are pinned by the tests of `keel-wire`.
     #[test]
     fn the_bytes_of_every_record() {
-        let (tip, prepared) =
-            (Tip { height: Height(3), hash: Hash([4; 32]) }, Position { view: View(5), height: Height(6) });
+        let (tip, prepared) = (
+            BlockId { height: Height(3), hash: Hash([4; 32]) },
+            Position { view: View(5), height: Height(6) },
+        );
         let vote_state = VoteState {
             epoch: Epoch(1),
             view: View(2),

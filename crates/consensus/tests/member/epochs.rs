@@ -58,7 +58,7 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_header_and_a
     };
 
     let epoch = next.epoch;
-    let stocked = Progress {
+    let has_content = Progress {
         ring: RING,
         epoch,
         view: View(0),
@@ -67,9 +67,9 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_header_and_a
         busy: false,
         link_is_full: false,
         delay_ms: 0,
-        stocked: Some(epoch),
+        has_content_before: Some(epoch),
     };
-    [0, 2, 3].into_iter().for_each(|member| stage.heartbeat(member, stocked));
+    [0, 2, 3].into_iter().for_each(|member| stage.heartbeat(member, has_content));
     stage.answer(&[0], SyncInfo { epoch_changes, certificate: Some(certificate), ..stage.sync_info() });
     stage.run_for(MOMENT);
     assert!(
@@ -82,7 +82,7 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_header_and_a
     stage.peers.rules.committee = next.into();
     let certificate = Some(Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &first)));
     for (members, leaves) in [(&[0, 2][..], false), (&[0, 2, 3], true)] {
-        members.iter().for_each(|member| stage.heartbeat(*member, stocked));
+        members.iter().for_each(|member| stage.heartbeat(*member, has_content));
         stage.answer(&[0], SyncInfo { certificate: certificate.clone(), ..stage.sync_info() });
         stage.run_for(MOMENT);
         assert_eq!((stage.noticed(RareEvent::LeftRing), has_first_key(&stage)), (leaves, !leaves));
@@ -146,7 +146,7 @@ fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
             busy: false,
             link_is_full: false,
             delay_ms: 0,
-            stocked: None,
+            has_content_before: None,
         },
     );
     stage.run_for(MOMENT);

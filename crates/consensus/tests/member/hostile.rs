@@ -60,7 +60,7 @@ fn a_secondary_cannot_draw_a_members_inquiries() {
         busy: false,
         link_is_full: false,
         delay_ms: 0,
-        stocked: None,
+        has_content_before: None,
     };
     stage.heartbeat(SECONDARY, boast);
     stage.run_for(MOMENT);

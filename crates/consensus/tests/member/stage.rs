@@ -154,7 +154,7 @@ impl Stage {
                 busy: self.all_say_busy,
                 link_is_full: false,
                 delay_ms: 0,
-                stocked: None,
+                has_content_before: None,
             };
             for other in self.others() {
                 self.heartbeat(other, progress);

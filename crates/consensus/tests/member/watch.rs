@@ -281,7 +281,7 @@ fn a_member_complains_of_a_silent_leader_if_a_quorum_is_heard_only_in_turns() {
             busy: false,
             link_is_full: false,
             delay_ms: 0,
-            stocked: None,
+            has_content_before: None,
         };
         for member in heard.repeat(8) {
             stage.run_alone(Duration::from_millis(500));

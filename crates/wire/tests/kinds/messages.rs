@@ -37,7 +37,7 @@ fn to_ring(pins: &mut Pins) {
         busy: false,
         link_is_full: false,
         delay_ms: 9,
-        stocked: Some(Epoch(1)),
+        has_content_before: Some(Epoch(1)),
     };
     let instruction = Instruction {
         ring: RING,

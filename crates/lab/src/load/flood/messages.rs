@@ -300,7 +300,7 @@ impl Messages {
             busy: true,
             link_is_full: false,
             delay_ms: 0,
-            stocked: None,
+            has_content_before: None,
         };
         let rings = self.directory.rings.keys().cycle().take(length).map(progress).collect();
         Message::Consensus(ToConsensus::Heartbeat(rings, Echo::default()))

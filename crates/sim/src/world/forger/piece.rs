@@ -195,7 +195,7 @@ structures! {
     NewView { view, changes, base }
     Outcomes { certificate, nodes, proofs }
     FullBlock { block, contents }
-    Progress { ring, epoch, view, certified, fit, busy, link_is_full, delay_ms, stocked }
+    Progress { ring, epoch, view, certified, fit, busy, link_is_full, delay_ms, has_content_before }
     Push { blocks, tip, more }
     Read { tag, delegation, ring, epoch, floor, not_before, nonce, query, span, patience_ms, held }
     Relay { from, to }
