@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
+use keel_execution::ENTRY_WEIGHT;
 use keel_machine::flow::{BanList, LIAR_BAN};
 use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, RareEvent, Write};
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
-use keel_wire::consensus::Echo;
+use keel_wire::consensus::{Echo, ToConsensus};
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
@@ -14,13 +15,24 @@ use crate::batch_interval::BatchInterval;
 use crate::fences::Fences;
 use crate::pacemaker::{MeasuredDelay, Throughput};
 use crate::pool::pacer::Pacer;
-use crate::replica::{OFFLOAD_WEIGHT, Prefetching};
 use crate::signer::batch_signer::BatchSigner;
 use crate::signer::keyring::Keyring;
 use crate::wal::record::{Record, ReplicaRecord};
 
 /// The delay to a server that our directory does not list yet.
 const UNKNOWN_DELAY: Duration = Duration::from_millis(60);
+
+/// The weight from which a block goes to a worker, which is about half a millisecond of execution. For less, waking
+/// two threads would cost more than it saves.
+pub const OFFLOAD_WEIGHT: usize = 32 * ENTRY_WEIGHT;
+
+/// Work that waits for a prefetch.
+pub(crate) enum Prefetching {
+    Message(Peer, Box<ToConsensus>),
+    Orphan(RingId, Hash),
+    /// Nothing waits for upkeep.
+    Upkeep,
+}
 
 /// A borrowed view of [`Shared`], with the time and the actions.
 pub(crate) struct Ctx<'a> {

@@ -13,9 +13,9 @@ use keel_wire::consensus::{ReplyTo, ToConsensus, ToMember};
 use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
 
-use crate::ctx::{Ctx, Shared};
+use crate::ctx::{Ctx, Prefetching, Shared};
 use crate::heartbeat;
-use crate::replica::{Opens, Output, Prefetching, Replica, check_order};
+use crate::replica::{Opens, Output, Replica, check_order};
 use crate::replicas::Replicas;
 use crate::signer::batch_signer::{Audience, BatchSigner, PendingSignature};
 use crate::signer::keyring::{Keyring, Seeds};

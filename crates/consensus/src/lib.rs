@@ -42,6 +42,6 @@ mod replicas;
 mod signer;
 mod wal;
 
+pub use ctx::OFFLOAD_WEIGHT;
 pub use host::Consensus;
-pub use replica::OFFLOAD_WEIGHT;
 pub use wal::record::{can_read_log, first_record, keys_in};

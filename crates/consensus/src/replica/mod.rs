@@ -48,11 +48,9 @@ use keel_wire::{Message, Tag};
 
 use self::catch_up::CatchUp;
 use self::membership::Membership;
-pub use self::offload::OFFLOAD_WEIGHT;
 pub(crate) use self::offload::Output;
 use self::offload::RunningJob;
 pub(crate) use self::orders::{Opens, check_order};
-pub(crate) use self::prefetch::Prefetching;
 use self::proposer::Proposer;
 use self::restart::Restart;
 pub(crate) use self::split::ChildStart;

@@ -3,7 +3,6 @@
 //! So rings execute in parallel, and votes do not wait for execution. A replica has one job at a time. Anything may
 //! happen while the job runs, so `execute` and `propose` check again that its output still applies.
 
-use keel_execution::ENTRY_WEIGHT;
 use keel_machine::{Action, Job};
 use keel_proof::Hash;
 
@@ -11,10 +10,6 @@ use super::Replica;
 use super::execute::Checked;
 use super::propose::Drafted;
 use crate::ctx::Ctx;
-
-/// The weight from which a block goes to a worker, which is about half a millisecond of execution. For less, waking
-/// two threads would cost more than it saves.
-pub const OFFLOAD_WEIGHT: usize = 32 * ENTRY_WEIGHT;
 
 /// The replica's job that is under way.
 pub(super) struct RunningJob {

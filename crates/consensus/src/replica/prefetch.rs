@@ -8,16 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_execution::{Executed, Rules, has_upkeep};
-use keel_machine::{Lookup, Peer};
+use keel_machine::Lookup;
 use keel_proof::content::ChunkId;
 use keel_proof::state::State;
-use keel_proof::{Block, Entry, Hash, Header, Height, RingId};
+use keel_proof::{Block, Entry, Hash, Header, Height};
 use keel_wire::consensus::{ToConsensus, ToMember};
 
 use super::Replica;
 use super::serve_blocks::FETCH_BYTES;
 use crate::blocks::orphans::bytes_with_content;
-use crate::ctx::Ctx;
+use crate::ctx::{Ctx, Prefetching};
 use crate::wal::record::ReplicaRecord;
 
 /// How many entries and blocks are prefetched ahead of execution. With many more, nodes could be evicted before
@@ -27,14 +27,6 @@ const LOOKAHEAD: usize = 512;
 /// Upkeep is prefetched for a block this much later than the last. Under any load the real next block comes sooner,
 /// and so sweeps less.
 const UPKEEP_AHEAD: Duration = Duration::from_millis(250);
-
-/// Work that waits for a prefetch.
-pub(crate) enum Prefetching {
-    Message(Peer, Box<ToConsensus>),
-    Orphan(RingId, Hash),
-    /// Nothing waits for upkeep.
-    Upkeep,
-}
 
 /// What a dry run starts from.
 struct Base {
