@@ -34,7 +34,9 @@ def untried(calls):
 def run(user, gateways, seed):
     """Goes on until the time is up, the rings have been split and moved, and every operation has succeeded."""
     sdk, recent_answers, stop = Sdk(user, gateways), RecentAnswers(), threading.Event()
-    clients = [Client(f"c{at}", random.Random(f"{seed}/{at}"), sdk, recent_answers) for at in range(CLIENTS + BRIEF_CLIENTS)]
+    clients = [
+        Client(f"c{at}", random.Random(f"{seed}/{at}"), sdk, recent_answers) for at in range(CLIENTS + BRIEF_CLIENTS)
+    ]
     for name in BUCKETS:
         Bucket(user.boto(), name).create_bucket()
     enable = dict(Bucket="versioned", VersioningConfiguration={"Status": "Enabled"})

@@ -32,7 +32,8 @@ class RecentAnswers:
 
 class Client:
     def __init__(self, name, rng, sdk, recent_answers):
-        self.name, self.rng, self.sdk, self.recent_answers, self.saves = name, rng, sdk, recent_answers, 0
+        self.name, self.rng, self.sdk = name, rng, sdk
+        self.recent_answers, self.saves = recent_answers, 0
 
     def work(self):
         """Makes one call in the buckets that are never deleted."""

@@ -61,7 +61,7 @@ pub struct CacheFigures {
     pub wait_with_member: Duration,
     pub wait_without_member: Duration,
     pub percent_from_members: usize,
-    /// How long after the fault a healthy follower last trailed the ring by more than [`BAR`].
+    /// How long after the fault a healthy follower last trailed the ring by more than `BAR`.
     pub current_after: Duration,
 }
 
