@@ -162,7 +162,9 @@ impl SimulatedDisk {
             Write::Unpin(ring, before) => contents.pins.release(*ring, *before),
             Write::Discard(id, _) if contents.pins.hold(id) => {}
             Write::Discard(id, time) => {
-                contents.chunks.retain(|kept, chunk| kept != id || chunk.kept().lease >= Some(*time));
+                if contents.chunks.get(id).is_some_and(|chunk| chunk.kept().lease < Some(*time)) {
+                    contents.chunks.remove(id);
+                }
             }
             Write::Cache(id, bytes) => {
                 assert_eq!(Hash::of_bytes(bytes), id.hash, "a writer checks a chunk's hash");
