@@ -9,8 +9,7 @@ use crate::operator::ORDER_LIFETIME;
 use crate::{Authority, Error, Operator, RingSurvey, Survey, Transport};
 
 const POLL: Duration = Duration::from_millis(500);
-/// How long to wait for a split. It takes one block, but is refused while a ring is still dropping the other half
-/// of its last split.
+/// How long to wait for a split, which takes one block.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a ring is watched to measure its rate of updates.
 const WATCH: Duration = Duration::from_secs(5);
@@ -111,8 +110,7 @@ impl<T: Transport> Operator<T> {
             }
             self.transport.pause(POLL).await;
         }
-        let what =
-            "it to split; it needs a quorum, two files, and to have shed the other half of its last split";
+        let what = "it to split; it needs a quorum and two files";
         Err(Error::Stuck { ring: lower, what: what.into() })
     }
 }

@@ -35,8 +35,8 @@ const JOINS_AT_ONCE: usize = 2;
 /// A joiner needs this much free space, plus twice the size of the rings that it is copying.
 const SPARE_BYTES: u64 = 256 << 20;
 
-/// A decision to split expires after this many periods. A ring that is still dropping the other half of its last
-/// split cannot split again, and the open decision must not keep its seats from moving.
+/// A decision to split expires after this many periods. A ring with a single file cannot split, and the open decision
+/// must not keep its seats from moving.
 const SPLIT_PERIODS: u32 = 5;
 /// A move expires after this many periods, plus the time to copy the ring at [`FIRST_COPY`] bytes a second.
 const MOVE_PERIODS: u32 = 30;

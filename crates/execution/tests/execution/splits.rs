@@ -97,7 +97,6 @@ fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
     for (half, files) in [(&mut lower, middle), (&mut upper, 3000 - middle)] {
         half.idle(1);
         assert!(half.counted().old_versions > files);
-        assert_eq!(half.split(None), OUTDATED);
         half.idle(1);
         let Ledger { files: live, old_versions, .. } = half.counted();
         assert_eq!((live, old_versions, half.counted().bytes()), (files, files, 10 * files));
@@ -107,6 +106,20 @@ fn each_half_sheds_the_other_a_little_at_a_time_and_counts_its_own() {
         half.idle(1);
         assert_eq!(half.tip.header.root, root);
         assert_eq!(half.split(None), DONE);
+    }
+}
+
+/// A busy project has to split several times in a minute, and shedding may take longer.
+#[test]
+fn a_half_that_has_shed_nothing_yet_splits_at_the_middle_of_its_own_files() {
+    let mut lower = Ring::holding(numbered(3000));
+    assert_eq!(lower.split(Some("1000")), DONE);
+    let mut upper = lower.child_ring();
+    for (half, middle) in [(&mut lower, "0300".."0700"), (&mut upper, "1600".."2400")] {
+        assert_eq!(half.counted().files, 3000);
+        assert_eq!(half.split(None), DONE);
+        let at = half.tip.successors[1].range.start.path.as_str();
+        assert!(middle.contains(&at), "{at}");
     }
 }
 

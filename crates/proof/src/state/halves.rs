@@ -3,6 +3,7 @@
 //! Both halves begin with the whole state, so a split takes no longer for a large ring. No answer depends on
 //! what lies outside the range, and each half sheds that at its leisure.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::schema::{self, Note, Part, RING, section};
@@ -13,10 +14,21 @@ use crate::{Key, KeyRange, ProjectId, Version, encode};
 
 /// The middle is sought among this many projects at most.
 const WEIGHED_PROJECTS: usize = 4096;
+/// A project's files are sampled by position, from 0 for the first file up to this for the end.
+const POSITIONS: u32 = 1 << 16;
 /// Where a project's files are sampled, to guess how many there are.
-const SAMPLES: [u16; 4] = [0x2000, 0x6000, 0xa000, 0xe000];
-/// How far a boundary may be from the middle: a sixteenth of the project's files.
-const LEEWAY: u16 = 0x1000;
+const SAMPLES: [u32; 4] = [0x2000, 0x6000, 0xa000, 0xe000];
+/// A boundary may be this fraction of the project's files away from the middle.
+const LEEWAY_ONE_IN: u32 = 16;
+
+/// The part of a project that lies in a range.
+struct Weighed {
+    project: ProjectId,
+    /// The positions of that part's files.
+    within: Range<u32>,
+    /// Roughly in proportion to the number of those files.
+    weight: u128,
+}
 
 /// The entries of one section that lie outside a range, or the first of them.
 struct Surplus {
@@ -113,40 +125,40 @@ impl Changes {
         self.map.remove(name, key)
     }
 
-    /// A key with about half of earlier batches' files below it, between two projects if that will do.
-    /// `None` with no files, or while there is something left to shed.
+    /// A key with about half of the range's files below it, between two projects if that will do. It goes by earlier
+    /// batches, and leaves out the files that are yet to be shed. `None` with no files.
     pub fn middle(&self, range: &KeyRange) -> Result<Option<Key>, MissingNode> {
-        if !self.before().surplus(range, 1)?.is_empty() {
-            return Ok(None);
-        }
-        let weights = self.weigh_projects()?;
-        let total: u128 = weights.iter().map(|(_, files)| files).sum();
+        let projects = self.weigh_projects(range)?;
+        let total: u128 = projects.iter().map(|project| project.weight).sum();
         let mut left = total / 2;
-        for (project, files) in weights {
-            if left >= files {
-                left -= files;
+        for Weighed { project, within, weight } in projects {
+            if left >= weight {
+                left -= weight;
             } else if left <= total / 8 && Key::new(project, "") > range.start {
                 return Ok(Some(Key::new(project, "")));
             } else {
-                return self.boundary_near(project, ((left << 16) / files) as u16).map(Some);
+                let position = within.start + (left * within.len() as u128 / weight) as u32;
+                return self.boundary_near(project, position, within).map(Some);
             }
         }
         Ok(None)
     }
 
-    /// A key with about this share of the project's files below it, out of 65,536.
+    /// A key near this position among the project's files, chosen from the positions `within`.
     ///
     /// ⚠ Every header names its ring's range, so anyone can learn a boundary. This is the shortest prefix that tells apart
     /// two files on either side, so it gives away only one character more than all the files between them share.
-    fn boundary_near(&self, project: ProjectId, share: u16) -> Result<Key, MissingNode> {
-        let mut reader = self.before().0.reader();
-        let mut files = reader.section(&section(project, Part::Files))?;
-        let mut path_at = |share| -> Result<String, MissingNode> {
-            files.sample(&mut reader, share)?.1.map_or(Ok(String::new()), |file| Ok(file.text()?.into()))
-        };
+    fn boundary_near(
+        &self,
+        project: ProjectId,
+        position: u32,
+        within: Range<u32>,
+    ) -> Result<Key, MissingNode> {
+        let (first, last, leeway) = (within.start, within.end - 1, within.len() as u32 / LEEWAY_ONE_IN);
+        let nearby = [position.saturating_sub(leeway).max(first), (position + leeway).min(last)];
         // Among few files, the two nearby samples may be the same file.
-        for [below, above] in [[share.saturating_sub(LEEWAY), share.saturating_add(LEEWAY)], [0, u16::MAX]] {
-            let (below, above) = (path_at(below)?, path_at(above)?);
+        for [below, above] in [nearby, [first, last]] {
+            let (below, above) = (self.sample_file(project, below)?.1, self.sample_file(project, above)?.1);
             let mut prefixes = above.char_indices().map(|(at, char)| &above[..at + char.len_utf8()]);
             if let Some(prefix) = prefixes.find(|prefix| **prefix > *below) {
                 return Ok(Key::new(project, prefix));
@@ -155,21 +167,42 @@ impl Changes {
         Ok(Key::new(project, ""))
     }
 
-    /// In proportion to their files, roughly.
-    fn weigh_projects(&self) -> Result<Vec<(ProjectId, u128)>, MissingNode> {
-        let (mut reader, mut weights) = (self.before().0.reader(), Vec::new());
-        let mut from = Some(ProjectId(0));
-        while let Some(least) = from.filter(|_| weights.len() < WEIGHED_PROJECTS)
+    fn weigh_projects(&self, range: &KeyRange) -> Result<Vec<Weighed>, MissingNode> {
+        let (mut reader, mut projects) = (self.before().0.reader(), Vec::new());
+        let mut from = Some(range.start.project);
+        while let Some(least) = from.filter(|_| projects.len() < WEIGHED_PROJECTS)
             && let Some((name, _)) = reader.section_from(&section(least, Part::Rights))?
-            && let Some(project) = schema::project_of(&name)
+            && let Some(project) = schema::project_of(&name).filter(|project| range.meets(*project))
         {
-            let (mut files, mut weight) = (reader.section(&section(project, Part::Files))?, 0);
-            for share in SAMPLES {
-                weight += u128::from(files.sample(&mut reader, share)?.0);
+            let within = self.position_of(project, &range.start)?..self.position_of(project, &range.end)?;
+            let mut weight = 0;
+            for position in SAMPLES {
+                weight += u128::from(self.sample_file(project, position)?.0) * within.len() as u128;
             }
-            weights.push((project, weight));
+            projects.push(Weighed { project, within, weight });
             from = project.0.checked_add(1).map(ProjectId);
         }
-        Ok(weights)
+        Ok(projects)
+    }
+
+    /// The first position among the project's files whose file is not below `bound`.
+    fn position_of(&self, project: ProjectId, bound: &Key) -> Result<u32, MissingNode> {
+        if bound.project != project {
+            return Ok(if bound.project < project { 0 } else { POSITIONS });
+        }
+        let (mut low, mut high) = (0, POSITIONS);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.sample_file(project, middle)?.1 < bound.path { low = middle + 1 } else { high = middle }
+        }
+        Ok(low)
+    }
+
+    /// A guess at how many files the project has, and the path of the file at this position.
+    fn sample_file(&self, project: ProjectId, position: u32) -> Result<(u64, String), MissingNode> {
+        let mut reader = self.before().0.reader();
+        let mut files = reader.section(&section(project, Part::Files))?;
+        let (count, file) = files.sample(&mut reader, position as u16)?;
+        Ok((count, file.map_or(Ok(String::new()), |file| Ok(file.text()?.into()))?))
     }
 }
