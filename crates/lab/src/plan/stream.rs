@@ -19,7 +19,9 @@ pub(super) struct Stream {
     /// The stream's only project, if it has `project_at`.
     pub only: Option<u32>,
     plan: &'static Plan,
-    due: f64,
+    from: f64,
+    /// How long after `from` the next operation would be due, if the stream had no ramp.
+    due_at_full_rate: f64,
     until: i64,
     projects: WeightedIndex<f64>,
     users: Option<&'static [u32]>,
@@ -43,7 +45,8 @@ impl Stream {
             rng: setup.rng("stream", index),
             only: busiest.filter(|_| traffic.project_at.is_some()).map(|project| project as u32),
             plan,
-            due: traffic.from_s.map_or(-plan.warmup_us(), micros) as f64,
+            from: traffic.from_s.map_or(-plan.warmup_us(), micros) as f64,
+            due_at_full_rate: 0.0,
             until: traffic.until_s.map_or(i64::MAX, micros).min(plan.duration_us()),
             projects: WeightedIndex::new(&audience.projects).expect("the shares add up to 1"),
             users: audience.users.as_deref(),
@@ -55,12 +58,16 @@ impl Stream {
 
     /// When the next operation is due. `None` once the stream has ended.
     pub fn due(&self) -> Option<i64> {
-        (self.due < self.until as f64).then_some(self.due.floor() as i64)
+        // While the rate rises in a straight line, the number of operations grows with the square of the time.
+        let (elapsed, ramp) = (self.due_at_full_rate, self.traffic.ramp_s * 1e6);
+        let due = self.from
+            + if elapsed < ramp / 2.0 { (2.0 * ramp * elapsed).sqrt() } else { elapsed + ramp / 2.0 };
+        (due < self.until as f64).then_some(due.floor() as i64)
     }
 
     pub fn step(&mut self) {
         let gap: f64 = Exp1.sample(&mut self.rng);
-        self.due += gap * 1e6 / self.traffic.per_s;
+        self.due_at_full_rate += gap * 1e6 / self.traffic.per_s;
     }
 
     /// Draws a project, unless one is given, and a user who may use it.

@@ -65,6 +65,16 @@ fn a_stream_keeps_its_rate_its_window_and_its_share_at_home() {
 }
 
 #[test]
+fn a_stream_with_a_ramp_rises_to_its_rate_and_keeps_it() {
+    let plan = plan("traffic = [{ op = 'save', per_s = 4000, from_s = 1, until_s = 7, ramp_s = 4 }]");
+    let jobs: Vec<Job> = Schedule::new(plan).collect();
+    for (second, expected) in (1..).zip([500, 1500, 2500, 3500, 4000, 4000]) {
+        let due = jobs.iter().filter(|job| job.due / 1_000_000 == second).count();
+        assert!(due.abs_diff(expected) < 200, "{due} in second {second}");
+    }
+}
+
+#[test]
 fn every_user_is_used_and_only_where_they_are_a_member() {
     let plan =
         plan("traffic = [{ op = 'read', per_s = 4000, own = 0.2 }, { op = 'save', per_s = 50, users = 3 }]");

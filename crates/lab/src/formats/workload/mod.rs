@@ -111,6 +111,9 @@ pub struct Traffic {
     /// When the stream starts. By default it runs in the warm-up too.
     pub from_s: Option<f64>,
     pub until_s: Option<f64>,
+    /// The rate rises in a straight line from nothing, and reaches `per_s` this long after the stream starts.
+    #[serde(default)]
+    pub ramp_s: f64,
     /// Restricts the stream to the busiest project whose home is at this site.
     pub project_at: Option<String>,
     pub users: Option<u32>,

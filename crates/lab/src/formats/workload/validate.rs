@@ -83,6 +83,7 @@ impl Traffic {
         require(!update || self.recent == 0.0, "recent", "is for reads only")?;
         require(!update || self.own == 0.0, "own", "is for reads only")?;
         require(update || self.lost_reply == 0.0, "lost_reply", "is for updates only")?;
+        require(self.ramp_s.is_finite() && self.ramp_s >= 0.0, "ramp_s", "must be 0 or more")?;
         require(self.users != Some(0), "users", "must be above 0")?;
         require(self.in_flight != Some(0), "in_flight", "must be above 0")?;
         site(self.project_at.as_ref(), "project_at", topology)?;
