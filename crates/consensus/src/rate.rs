@@ -7,7 +7,7 @@ use keel_machine::Instant;
 /// The average is over about this long.
 const MEMORY: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Rate {
     value: f64,
     as_of: Instant,

@@ -55,6 +55,25 @@ fn four_times_what_a_link_holds_replaces_no_leader() {
     assert!((row.bar)(&figures), "{figures:?}");
 }
 
+fn shortage(name: &str) -> Congestion {
+    congestion_rows().into_iter().find(|row| row.name == name).unwrap().trial
+}
+
+/// The ring's thread is a tenth busy here, so holding the project back does not lessen the lag.
+#[test]
+fn a_lag_that_a_busy_project_does_not_cause_does_not_starve_it() {
+    let trial = Congestion { length: Duration::from_secs(4), ..shortage("project: busy, on disks that lag") };
+    let figures = trial.run("tokyo", 0, Detail::Nothing);
+    assert!(figures.excess < Duration::from_millis(150) && figures.leaders_replaced == 0, "{figures:?}");
+}
+
+#[test]
+fn a_burst_by_one_client_waits_no_longer_than_the_leader_takes_to_speed_up() {
+    let trial = Congestion { length: Duration::from_millis(800), ..shortage("burst: one user at home") };
+    let figures = trial.run("tokyo", 0, Detail::Nothing);
+    assert!(figures.excess < Duration::from_millis(1000) && figures.leaders_replaced == 0, "{figures:?}");
+}
+
 #[test]
 fn an_equivocators_honest_successor_keeps_its_place() {
     meets_its_bar("equivocate", 1, 4);

@@ -33,7 +33,6 @@ pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
 pub(crate) use self::throughput::Throughput;
 use self::view_sync::ViewSync;
-use crate::pool::window::QUEUEING;
 use crate::rate::Rate;
 
 /// An idle ring certifies an empty block this often, so that readers can tell an idle ring from a stale answer.
@@ -238,12 +237,15 @@ impl Pacemaker {
         self.save_time(ctx) + delay.min(MOST_DELAY_TO_FILL)
     }
 
-    /// Like [`Self::expected_block_time`], for the window that limits heavy users. When this server lags, the heavy
-    /// users of all its rings are the likely cause. Allowing for the delay would then add to it, so they get only
-    /// the configured time.
+    /// Like [`Self::expected_block_time`], for the window that limits heavy users. It allows for only half of this
+    /// server's lag.
+    ///
+    /// The heavy users may be causing the lag, and allowing for all of the lag would let it grow. But the lag may have
+    /// another cause. It is the worst of late, so about half of it delays every block, and allowing for none would then
+    /// close the window a little with each block, until the heavy users starved.
     pub fn expected_block_time_for_heavy_users(&self, ctx: &Ctx) -> Duration {
-        let is_lagging = ctx.delay.own_lag_on_a_save(ctx.now) > QUEUEING / 2;
-        if is_lagging { self.save_time(ctx) } else { self.expected_block_time(ctx) }
+        let discount = ctx.delay.own_lag_on_a_save(ctx.now) / 2;
+        self.expected_block_time(ctx).saturating_sub(discount).max(self.save_time(ctx))
     }
 
     pub fn peers(&self) -> &Peers {

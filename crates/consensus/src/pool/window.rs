@@ -16,11 +16,11 @@ use keel_proof::Height;
 const LEAST: usize = 128 * 1024;
 const MOST: usize = 128 * 1024 * 1024;
 
-/// The size at the start of a view: room for a burst of 250 saves of 4 KiB.
+/// The least size at the start of a view or an epoch: room for a burst of 250 saves of 4 KiB.
 const FIRST: usize = 3 * 1024 * 1024;
 
 /// The queueing that the window aims for. It leaves most of the members' slack for mistakes.
-pub(crate) const QUEUEING: Duration = Duration::from_millis(30);
+const QUEUEING: Duration = Duration::from_millis(30);
 
 /// The factor by which the window grows in a round trip that meets no queue. When it reaches the limit, it
 /// overshoots by this factor too.
@@ -45,13 +45,15 @@ struct InFlight {
     filled_window: bool,
 }
 
-impl Default for Window {
-    fn default() -> Self {
-        Self { size: FIRST, blocks: VecDeque::new(), weight: 0, quickest: None }
-    }
-}
-
 impl Window {
+    /// For a new leader of a ring that has lately certified this much weight a second. The members have shown that they
+    /// carry that load, and as much again has waited for the view or the epoch to begin.
+    pub fn for_load(weight_per_second: f64, expected: Duration) -> Self {
+        let in_flight = weight_per_second * (expected + QUEUEING).as_secs_f64();
+        let size = ((in_flight * GROWTH) as usize).clamp(FIRST, MOST);
+        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None }
+    }
+
     pub fn on_proposed(&mut self, now: Instant, height: Height, weight: usize) {
         self.weight += weight;
         self.blocks.push_back(InFlight {
@@ -131,7 +133,7 @@ mod tests {
     /// Keeps the window full for 20 s, behind a link that carries this much weight a second. Returns the weight a
     /// second, and the longest that a block took, in the last 10 s.
     fn behind_a_link(per_second: usize, expected: Duration) -> (usize, Duration) {
-        let (mut window, mut link_free) = (Window::default(), Instant::default());
+        let (mut window, mut link_free) = (Window::for_load(0.0, expected), Instant::default());
         let (mut arrivals, mut height) = (VecDeque::<(Instant, Height, Instant)>::new(), Height(0));
         let (mut carried, mut longest) = (0, Duration::ZERO);
         for now in (0..20_000).map(|ms| Instant(Duration::from_millis(ms))) {

@@ -125,6 +125,7 @@ impl Replica {
         let height = self.chain.height();
         self.pbft.on_finalized(height);
         self.pacemaker.on_finalized(ctx.instant(), self.chain.last().header.epoch, weight);
+        self.certified_weight.add(ctx.instant(), weight);
         self.on_proposals_certified(ctx, height);
     }
 

@@ -19,6 +19,7 @@ use crate::pacemaker::Pacemaker;
 use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
+use crate::rate::Rate;
 
 /// How many messages of the next epoch we keep from each member that entered that epoch a moment before we did.
 const EARLY_MESSAGES: usize = 16;
@@ -38,6 +39,7 @@ impl Replica {
             pbft: Pbft::new(ctx.context.me, Arc::clone(&committee), last_header.into()),
             pacemaker: Pacemaker::new(ctx.instant(), ctx.context.me, committee),
             lead: None,
+            certified_weight: Rate::default(),
             chain: BlockTree::new(genesis),
             epoch_chain,
             orphans: Orphans::default(),

@@ -61,6 +61,7 @@ use crate::pacemaker::{self, Pacemaker};
 use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
+use crate::rate::Rate;
 
 /// One server's state machine for one ring.
 pub(crate) struct Replica {
@@ -71,6 +72,8 @@ pub(crate) struct Replica {
     pacemaker: Pacemaker,
     /// Set while we lead, and may propose.
     lead: Option<Proposer>,
+    /// The weight that the ring has lately certified, under any leader.
+    certified_weight: Rate,
     chain: BlockTree,
     orphans: Orphans,
     /// The execution that is under way, on this thread or on a worker.

@@ -35,15 +35,17 @@ pub(super) struct Proposer {
 
 impl Replica {
     pub(super) fn take_the_lead(&mut self, ctx: &Ctx, base: BlockId) {
+        let expected = self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx));
+        let window = || Window::for_load(self.certified_weight.per_second(ctx.instant()), expected);
         self.lead = Some(Proposer {
             tip: base,
             last_proposal: None,
             next_block: ctx.instant(),
             next_idle_block: ctx.instant(),
             last_needed: base.height.next(),
-            window: Window::default(),
-            heavy_window: Window::default(),
-            expected: self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx)),
+            window: window(),
+            heavy_window: window(),
+            expected,
             backlog_since: None,
             busy_until: Instant::default(),
         });

@@ -54,6 +54,7 @@ impl Replica {
         self.log_and_pin(ctx);
         self.pacemaker.inherit(&parent.pacemaker);
         self.carry_leader_over(ctx);
+        self.certified_weight = parent.certified_weight;
         self.membership.stopping = parent.membership.stopping;
         if in_touch {
             ctx.rare(self.ring(), RareEvent::SplitOff);

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use keel_admin::Operator;
 use keel_client::core::Recency;
 use keel_proof::{Condition, Key, ServerId, SiteId};
 
 use super::figures::{excess, p99};
 use super::{HOME, RING, WARM_UP};
-use crate::{Ask, Call, CallId, Capacity, Detail, Processors, Shape, Sim, SiteLink};
+use crate::{Ask, Call, CallId, Capacity, Detail, Processors, Shape, Sim, SimTransport, SiteLink, key};
 
 pub(super) const SAVE_BYTES: usize = 4096;
 const FILES: usize = 2000;
@@ -43,6 +44,8 @@ pub struct Congestion {
 pub enum Load {
     /// An open-loop load. Four saves in five come from the home site. Reads go to a secondary at each site.
     Steady { saves_per_s: u32, reads_per_s: u32 },
+    /// Whatever the answers, from the clients of the site that is `nth` nearest to the home, where 0 is the home itself.
+    FromOneSite { saves_per_s: u32, nth: usize },
     /// The clients of the home site keep this many saves open between them.
     BulkCopy { open: usize },
 }
@@ -52,6 +55,10 @@ pub enum Disruption {
     AllServersPause(Duration),
     /// To the end of the trial.
     HomeDegraded(SiteLink),
+    /// For the whole trial, each sync of each primary takes up to this much longer, whatever the load.
+    DisksLag(Duration),
+    /// The ring splits, and then its upper half moves to other primaries, f seats at a time.
+    Spreads,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -112,6 +119,9 @@ impl Congestion {
         if matches!(self.load, Load::Steady { reads_per_s: 1.., .. }) {
             shape.secondaries = (0..shape.sites() as u16).map(SiteId).collect();
         }
+        if matches!(self.fault, Some(Disruption::Spreads)) {
+            shape.spares = (0..shape.sites() as u16).map(SiteId).collect();
+        }
         let users_a_site = 1 + self.clients_a_site;
         Shape { links: Some(self.links), processors: Some(self.processors), users_a_site, ..shape }
     }
@@ -128,9 +138,25 @@ impl Disruption {
             (Self::HomeDegraded(link), Some(Duration::ZERO)) => {
                 sim.degrade(SiteId(HOME.0 as u16), Some(link))
             }
+            (Self::DisksLag(lag), _) if since_start.is_zero() => {
+                servers.for_each(|server| sim.slow_disk(server, lag))
+            }
+            (Self::Spreads, Some(Duration::ZERO)) => _ = sim.operate(spread),
             _ => {}
         }
     }
+}
+
+/// Takes the steps that balancing takes for a busy ring, without its pauses.
+async fn spread(operator: Operator<SimTransport>) {
+    let administrators = vec![key("administrator", 0)];
+    let split = operator.plan_split(&operator.survey().await, RING, None).expect("the ring has files");
+    let halves = operator.split(&administrators, &[split]).await.and_then(|mut all| all.remove(0));
+    let (upper, survey) = (halves.expect("the ring splits").upper, operator.survey().await);
+    let leavers = Vec::from_iter(survey.rings[&upper].committee().servers());
+    let mut moves = operator.plan_replacement(&survey, &leavers).expect("each site has a spare");
+    moves.retain(|it| it.member_change.ring == upper);
+    operator.carry_out(&administrators, &moves, |_| {}).await.expect("the upper half moves");
 }
 
 impl Run {
@@ -151,6 +177,12 @@ impl Run {
                     let (site, file) = (self.any_site(), self.any_file());
                     let client = self.any_client(site);
                     self.sim.ask(client, Ask::read(file, PLAIN));
+                }
+            }
+            Load::FromOneSite { saves_per_s, nth } => {
+                for _ in 0..self.arrivals(share * f64::from(saves_per_s)) {
+                    let client = self.any_client((home + nth) % self.sim.shape.sites());
+                    self.save(client);
                 }
             }
             Load::BulkCopy { open } => {

@@ -11,6 +11,8 @@ use crate::{Capacity, Detail, Processors, SiteLink};
 /// With these, a ring holds about [`SLOW_PROCESSORS_HOLD`] saves a second.
 const SLOW_PROCESSORS: Processors = Processors { slowdown: 8 };
 const SLOW_PROCESSORS_HOLD: u32 = 2000;
+/// What a ring holds with processors of full speed.
+const PROCESSORS_HOLD: u32 = 16_000;
 
 #[derive(Clone, Copy)]
 pub struct CongestionRow {
@@ -30,6 +32,10 @@ fn is_calm(it: &CongestionFigures) -> bool {
 
 fn copies_at(mbit_s: u64, it: &CongestionFigures) -> bool {
     is_calm(it) && it.goodput >= 0.6 * link_holds(mbit_s) && it.light_excess <= ms(200)
+}
+
+fn absorbs_a_burst(it: &CongestionFigures) -> bool {
+    is_calm(it) && it.excess <= ms(300)
 }
 
 fn recovers(it: &CongestionFigures) -> bool {
@@ -67,6 +73,21 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
     let load = Load::Steady { saves_per_s: 1600, reads_per_s: 1000 };
     let short_of_cores = Congestion { processors: SLOW_PROCESSORS, load, ..stampede };
     let degraded = Disruption::HomeDegraded(SiteLink { mbit_s: Some(100), loss_percent: 1.0 });
+    let burst = |nth, clients_a_site| Congestion {
+        load: Load::FromOneSite { saves_per_s: PROCESSORS_HOLD / 2, nth },
+        clients_a_site,
+        ramps_up: false,
+        length: ms(2000),
+        ..usual
+    };
+    let lagging = Congestion {
+        load: saves(2000),
+        fault: Some(Disruption::DisksLag(ms(40))),
+        length: ms(6000),
+        ..usual
+    };
+    let spreading =
+        Congestion { load: saves(2000), fault: Some(Disruption::Spreads), length: ms(25_000), ..usual };
     let row = |name, trial, bar| CongestionRow { name, trial, bar };
     vec![
         row(
@@ -104,6 +125,12 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         row("cores: four times what they hold", full_cores(4 * SLOW_PROCESSORS_HOLD), |it| {
             it.leaders_replaced == 0 && it.goodput >= 0.8 * f64::from(SLOW_PROCESSORS_HOLD)
         }),
+        row("burst: one user at home", burst(0, 1), absorbs_a_burst),
+        row("burst: 100 users at home", burst(0, 100), absorbs_a_burst),
+        row("burst: one user at the farthest site", burst(6, 1), absorbs_a_burst),
+        row("burst: 100 users at the farthest site", burst(6, 100), absorbs_a_burst),
+        row("project: busy, on disks that lag", lagging, |it| is_calm(it) && it.excess <= ms(150)),
+        row("project: busy, while it splits and moves", spreading, |it| is_calm(it) && it.excess <= ms(150)),
         row("clients: 1,200", crowd, |it| is_calm(it) && it.copies <= 1.2),
         row("clients: 1,200 and a pause", stampede, recovers),
         row("clients: 1,200 and a pause, on slow cores", short_of_cores, recovers),

@@ -8,7 +8,9 @@ use keel_machine::{FairQueue, Instant};
 use keel_proof::PublicKey;
 use keel_wire::Tag;
 
-const FIRST_WIDTH: usize = 512;
+/// As many as a leader queues. A burst makes a leader busy for a moment, and the window does not grow while the leader
+/// is busy, so a narrower window would hold the burst back long after the leader had caught up.
+const FIRST_WIDTH: usize = 4096;
 const LEAST_WIDTH: usize = 16;
 
 pub(crate) struct UpdateWindow {
