@@ -7,7 +7,8 @@ use keel_proof::map::NodeSource;
 use keel_proof::{Blob, RingId, Time};
 use keel_wire::admin::Space;
 
-/// Read access to the server's storage. Every part can read a [`Write`] here once the action has been carried out.
+/// Read access to the server's storage. Every part can read a [`Write`](crate::Write) here once the action has
+/// been carried out.
 ///
 /// A chunk is either *kept*, which means stored durably until it is discarded, or only *cached*.
 pub trait Disk: Send + Sync {
@@ -23,7 +24,7 @@ pub trait Disk: Send + Sync {
         self.chunk(id).is_some()
     }
 
-    /// The scrub's position, as last stored by [`Write::Scrubbed`].
+    /// The scrub's position, as last stored by [`Write::Scrubbed`](crate::Write::Scrubbed).
     fn scrubbed(&self) -> Option<Blob> {
         None
     }
@@ -69,7 +70,7 @@ pub trait Disk: Send + Sync {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Kept {
     pub size: u64,
-    /// When the chunk's last [`Lease`] ends. `None` if it never had one, as with content that came inside a block.
+    /// When the chunk's last lease ends. `None` if it never had one, as with content that came inside a block.
     pub lease: Option<Time>,
 }
 

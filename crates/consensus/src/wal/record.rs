@@ -82,7 +82,7 @@ pub fn first_record(voting: &VotingKeys<SecretKey>) -> Blob {
     encode(&Record::Key(voting.into())).into()
 }
 
-/// The voting keys in an encoded record. Empty for any record but a [`Record::Key`].
+/// The voting keys in an encoded record. Empty for any record but the one that holds them.
 pub fn keys_in(record: &[u8]) -> Vec<SecretKey> {
     // Check the variant's tag first, to avoid decoding the other records, which may be large.
     let Some((0, seeds)) = record.split_first() else { return Vec::new() };
