@@ -29,7 +29,8 @@ pub struct RingSurvey {
     /// The report of every server that has a replica of the ring, whether or not it is a member.
     pub seats: BTreeMap<ServerId, Seat>,
     pub evidence: BTreeMap<ServerId, Verified<Evidence>>,
-    /// Whether the ring certified a new header while it was watched. `None` unless [`Operator::survey_and_watch`] made this.
+    /// Whether the ring certified a new header while it was watched. `None` unless [`Operator::survey_and_watch`]
+    /// made this.
     pub(crate) certifies: Option<bool>,
 }
 

@@ -1,8 +1,9 @@
 //! Prefetching, for a map that is larger than memory.
 //!
 //! A machine reads the disk on its own thread, so one slow read would stall every ring of the server. While the disk
-//! is [cold](crate::Disk::is_cold), a machine therefore sets work aside, and has other threads run its lookups first, many
-//! at once. The lookups' results are thrown away. They only fill the caches, so they cannot change an answer.
+//! is [cold](crate::Disk::is_cold), a machine therefore sets work aside, and has other threads run its lookups
+//! first, many at once. The lookups' results are thrown away. They only fill the caches, so they cannot change an
+//! answer.
 
 use std::collections::BTreeMap;
 

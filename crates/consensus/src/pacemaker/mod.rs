@@ -165,7 +165,8 @@ impl Pacemaker {
         self.leader() == self.me && self.committee.leader(next).server != self.me && is_willing
     }
 
-    /// Called when the member has left its view for `view`, whatever the cause. Returns whether that deposed the last leader.
+    /// Called when the member has left its view for `view`, whatever the cause. Returns whether that deposed the
+    /// last leader.
     pub fn on_entered_view(&mut self, ctx: &Ctx, view: View) -> bool {
         let was_deposed = self.judge_outgoing_leader(ctx, view);
         self.view = view;

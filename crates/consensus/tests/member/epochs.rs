@@ -118,8 +118,8 @@ fn a_repeated_fence_cannot_lower_a_lock_below_the_header_that_the_member_has_kep
     assert_eq!(sync_info.lock.as_ref().unwrap().header, a2);
 }
 
-/// The last VIEW-CHANGE that a leader waits for carries a handover's certificate. Counted in the next epoch too, it would
-/// let f liars send the member into a view alone.
+/// The last VIEW-CHANGE that a leader waits for carries a handover's certificate. Counted in the next epoch too, it
+/// would let f liars send the member into a view alone.
 #[test]
 fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
     let mut stage = Stage::new(1);

@@ -98,7 +98,8 @@ fn r2_signatures_that_the_log_accounts_for_and_forged_ones_prove_nothing() {
     assert!(stage.attestation().is_some());
 }
 
-/// A recovery has a fenced member fetch the header that it has chosen, which may be below the member's last commit vote.
+/// A recovery has a fenced member fetch the header that it has chosen, which may be below the member's last commit
+/// vote.
 #[test]
 fn r2_a_lock_that_a_recovery_has_lowered_does_not_make_a_vote_look_lost() {
     let mut stage = Stage::new(3);

@@ -267,7 +267,8 @@ fn so_does_one_that_hears_the_others_only_now_and_then() {
     }
 }
 
-/// The leader is silent, and keeps the other two members so busy that their heartbeats are rare and never come together.
+/// The leader is silent, and keeps the other two members so busy that their heartbeats are rare and never come
+/// together.
 #[test]
 fn a_member_complains_of_a_silent_leader_if_a_quorum_is_heard_only_in_turns() {
     for (heard, complains) in [([1, 2], true), ([1, 1], false)] {

@@ -17,8 +17,8 @@ use crate::{EpochChain, EpochChange, Order, Proof, ProvenOrder, Time, Verified, 
 /// The most rings in one [`Observation`], which must fit in a request.
 pub const OBSERVED_RINGS: usize = 1024;
 
-/// The most that a proven order with a decision may take. A split's proven order must fit in the request that announces the
-/// split, beside a certificate and two committees.
+/// The most that a proven order with a decision may take. A split's proven order must fit in the request that
+/// announces the split, beside a certificate and two committees.
 const PROVEN_ORDER_BYTES: usize = ENTRY_BYTES / 4 * 3;
 
 /// The administrators' standing order, under which the catalog splits rings and moves seats.
@@ -228,7 +228,8 @@ impl DecisionProof {
 }
 
 impl Verifier {
-    /// The command that the catalog decided on, under the policy that `order` publishes. Both are parts of `proven_order`.
+    /// The command that the catalog decided on, under the policy that `order` publishes. Both are parts of
+    /// `proven_order`.
     pub(crate) fn decision<'a>(
         &self,
         proven_order: &ProvenOrder,

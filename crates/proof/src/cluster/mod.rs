@@ -1,4 +1,5 @@
-//! What a cluster consists of, and who may change it: its servers and users, the catalog's records, and the administrators' orders.
+//! What a cluster consists of, and who may change it: its servers and users, the catalog's records, and the
+//! administrators' orders.
 
 pub mod balance;
 pub mod catalog;

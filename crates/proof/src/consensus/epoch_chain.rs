@@ -22,8 +22,8 @@ pub enum EpochChange {
         /// For a split, the administrators' order.
         split: Option<Box<ProvenOrder>>,
     },
-    /// The ring had no quorum, and the administrators named its last header and next members. If that header is a split, their
-    /// order stands in for its certificate, and names the lower half just as the header does.
+    /// The ring had no quorum, and the administrators named its last header and next members. If that header is a
+    /// split, their order stands in for its certificate, and names the lower half just as the header does.
     Recovery(Box<ProvenOrder>),
 }
 

@@ -54,7 +54,8 @@ pub enum Query {
         prefix: Key,
         from: (String, UploadId),
     },
-    /// A page of the users and groups that have a right in the key's project, from this one on. The path only picks the ring.
+    /// A page of the users and groups that have a right in the key's project, from this one on. The path only picks
+    /// the ring.
     Members {
         key: Key,
         from: PublicKey,
