@@ -41,6 +41,10 @@ impl<Item> Backlog<Item> {
         self.0.push_back(Waiting { item, arrived: now, patience });
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn pop(&mut self, now: Instant) -> Option<Next<Item>> {
         let (oldest, newest) = self.0.front().zip(self.0.back())?;
         let are_reads = oldest.patience.is_some() && newest.patience.is_some();

@@ -117,6 +117,8 @@ pub enum RareEvent {
     DroppedMessage,
     /// Dropped a read that had waited for longer than its client would.
     DroppedStaleRead,
+    /// Dropped an answer to a read, which the link had no room for in time.
+    DroppedStaleAnswer,
 }
 
 impl RareEvent {

@@ -1,5 +1,5 @@
-//! The connections write the figures, and the consensus part reads them to pace its blocks. The figures decide only
-//! when a block is sent, so a wrong figure can cost time but not safety.
+//! The connections write the figures, and the machines read them to pace blocks and answers to reads. The figures
+//! decide only when a message is sent, so a wrong figure can cost time but not safety.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +17,8 @@ struct Figures {
     /// For each other primary, the queueing delay: the recent round trip minus the shortest round trip.
     queueing: BTreeMap<ServerId, Duration>,
     delivered_bytes: u64,
+    /// The same for votes, which a primary sends ten times a second or more, whether or not it leads.
+    queueing_of_votes: BTreeMap<ServerId, Duration>,
 }
 
 impl TcpFeedback {
@@ -34,7 +36,23 @@ impl TcpFeedback {
         delays.into_iter().nth_back(faults).unwrap_or_default()
     }
 
-    /// The bytes that all other primaries together have acknowledged since this server started.
+    pub fn record_votes(&self, to: ServerId, queueing: Duration) {
+        self.0.lock().queueing_of_votes.insert(to, queueing);
+    }
+
+    /// The connection has closed, and its last figure must not count for ever.
+    pub fn forget_votes(&self, to: ServerId) {
+        self.0.lock().queueing_of_votes.remove(&to);
+    }
+
+    /// The median over the other primaries. A queue on this server's own link delays the votes to all of them.
+    pub fn queueing_of_votes(&self) -> Duration {
+        let mut delays = Vec::from_iter(self.0.lock().queueing_of_votes.values().copied());
+        delays.sort_unstable();
+        delays.get(delays.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// The bytes of proposals that all other primaries together have acknowledged since this server started.
     pub fn delivered_bytes(&self) -> u64 {
         self.0.lock().delivered_bytes
     }

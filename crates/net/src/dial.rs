@@ -83,7 +83,7 @@ struct Task {
     /// Whether to send [`padding`], because the connection may have to carry proposals to another site at any
     /// moment.
     is_padded: bool,
-    /// Where to report the queueing delay, if the connection carries proposals.
+    /// Where to report the queueing delay, if the connection carries proposals or votes.
     tcp_feedback: Option<(ServerId, TcpFeedback)>,
     meter: Arc<Meter>,
     traffic: Arc<Traffic>,
@@ -100,14 +100,15 @@ impl Stripe {
         on_event: OnEvent,
     ) -> Self {
         let shared = Arc::new(Shared { outbox: Outbox::sharing(pool), ..Shared::default() });
-        let carries_proposals = hello.lane == Lane::Batches && from.is_primary && to.role == Role::Primary;
+        let is_between_primaries = from.is_primary && to.role == Role::Primary;
         let task = Task {
             shared: Arc::clone(&shared),
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
-            is_padded: carries_proposals && hello.dialer.site != to.site,
-            tcp_feedback: carries_proposals.then(|| (to.id, from.tcp_feedback.clone())),
+            is_padded: is_between_primaries && hello.lane == Lane::Batches && hello.dialer.site != to.site,
+            tcp_feedback: (is_between_primaries && hello.lane != Lane::Bulk)
+                .then(|| (to.id, from.tcp_feedback.clone())),
             lane: hello.lane,
             is_extra_stripe: hello.stripe > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
@@ -182,7 +183,8 @@ impl Task {
         let began = Instant::now();
         let mut stream = timeout(CONNECT, socket::connect(&self.address)).await??;
         stream.bbr_restarts = BbrRestarts::for_lane(self.lane);
-        stream.tcp_feedback = self.tcp_feedback.clone().map(|(to, delays)| TcpSampler::new(to, delays));
+        stream.tcp_feedback =
+            self.tcp_feedback.clone().map(|(to, feedback)| TcpSampler::new(to, self.lane, feedback));
         if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < NEARBY {
             socket::keep_queue_short(&stream)?;
         }

@@ -1,4 +1,4 @@
-//! Reads the kernel's `TCP_INFO` of a connection between primaries, for the leader's pacer.
+//! Reads the kernel's `TCP_INFO` of a connection between primaries, for the pacers of proposals and of answers.
 //!
 //! The kernel times every acknowledgement. So the figures cost no message, and neither a busy thread nor a lost packet
 //! distorts them. Other systems than Linux report nothing, and a leader there is held back by its window alone.
@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use keel_machine::TcpFeedback;
 use keel_proof::ServerId;
+use keel_wire::Lane;
 use tokio::net::TcpStream;
 
 const BETWEEN_SAMPLES: Duration = Duration::from_millis(8);
@@ -14,6 +15,7 @@ const BETWEEN_SAMPLES: Duration = Duration::from_millis(8);
 /// Samples one connection.
 pub(crate) struct TcpSampler {
     to: ServerId,
+    lane: Lane,
     feedback: TcpFeedback,
     due: Instant,
     reported_bytes: u64,
@@ -27,8 +29,8 @@ struct Sample {
 }
 
 impl TcpSampler {
-    pub fn new(to: ServerId, feedback: TcpFeedback) -> Self {
-        Self { to, feedback, due: Instant::now(), reported_bytes: 0 }
+    pub fn new(to: ServerId, lane: Lane, feedback: TcpFeedback) -> Self {
+        Self { to, lane, feedback, due: Instant::now(), reported_bytes: 0 }
     }
 
     /// Writes drive the samples, so an idle connection needs no timer.
@@ -38,10 +40,21 @@ impl TcpSampler {
             return;
         }
         self.due = now + BETWEEN_SAMPLES;
-        if let Some(Sample { queueing, delivered_bytes }) = sample(socket) {
+        let Some(Sample { queueing, delivered_bytes }) = sample(socket) else { return };
+        if self.lane == Lane::Votes {
+            self.feedback.record_votes(self.to, queueing);
+        } else {
             let new_bytes = delivered_bytes.saturating_sub(self.reported_bytes);
             self.reported_bytes += new_bytes;
             self.feedback.record(self.to, queueing, new_bytes);
+        }
+    }
+}
+
+impl Drop for TcpSampler {
+    fn drop(&mut self) {
+        if self.lane == Lane::Votes {
+            self.feedback.forget_votes(self.to);
         }
     }
 }
@@ -82,7 +95,7 @@ mod tests {
         let (listener, feedback) = (listen("127.0.0.1:0").unwrap(), TcpFeedback::default());
         let mut sender = connect(&listener.local_addr().unwrap().to_string()).await.unwrap().socket;
         let mut receiver = listener.accept().await.unwrap().0;
-        let mut sampler = TcpSampler::new(ServerId(1), feedback.clone());
+        let mut sampler = TcpSampler::new(ServerId(1), Lane::Batches, feedback.clone());
         for _ in 0..3 {
             // The reply acknowledges what was sent.
             sender.write_all(&[0; 1000]).await.unwrap();

@@ -6,12 +6,13 @@ use std::time::Duration;
 use keel_machine::admission::KnownUser;
 use keel_machine::flow::{BanList, LIAR_BAN};
 use keel_machine::{Action, Instant, Link, Notice, Now, Peer, RareEvent, Snapshot, Ticket};
-use keel_proof::{Hash, Invalid, RingId, ServerId};
+use keel_proof::{Hash, Invalid, RingId, Role, ServerId};
 use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::budget::Budget;
+use crate::serve::{Answers, Recipient};
 use crate::topology::Topology;
 
 pub struct Ctx<'a> {
@@ -26,6 +27,7 @@ pub struct Ctx<'a> {
 #[derive(Default)]
 pub struct Shared {
     pub budget: Budget,
+    pub answers: Answers,
     /// The servers that were recently caught lying, in any ring.
     pub liars: BanList,
     last_ticket: Ticket,
@@ -56,6 +58,14 @@ impl Ctx<'_> {
             [only] => Action::Send(Peer::Server(only), message),
             _ => Action::Broadcast(to, message),
         });
+    }
+
+    /// For a reply that carries a proof or content. A secondary's link carries no votes, so only a primary paces these.
+    pub fn answer(&mut self, to: Recipient, reply: Reply) {
+        match self.topology.role {
+            Role::Primary => self.shared.answers.send(self.now.instant, self.ring, to, reply, self.out),
+            Role::Secondary => self.reply(to.link, to.tag, reply),
+        }
     }
 
     pub fn reply(&mut self, link: Link, tag: Tag, reply: Reply) {

@@ -290,6 +290,7 @@ impl Machine for ReadServer {
         self.follow_layout(out);
         self.hasten_a_checkpoint();
         self.for_each_mirror(now, out, Mirror::poll);
+        self.shared.answers.poll(now.instant, &self.topology.context.tcp_feedback, out);
         self.trim_blocks();
         self.unpolled = false;
         self.hold_child_rings(now, out);
@@ -299,6 +300,7 @@ impl Machine for ReadServer {
         if self.unpolled {
             return Some(Instant::default());
         }
-        self.mirrors.values().filter_map(|mirror| mirror.deadline(self.shared.budget.opens())).min()
+        let mirrors = self.mirrors.values().filter_map(|mirror| mirror.deadline(self.shared.budget.opens()));
+        mirrors.chain(self.shared.answers.deadline()).min()
     }
 }

@@ -5,14 +5,14 @@
 
 use std::collections::VecDeque;
 
-use keel_machine::{Action, Event, Instant, Link, Part, Write};
+use keel_machine::{Action, Event, Instant, Part, Write};
 use keel_proof::content::{ChunkId, Slice, Slicer};
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Answer, Blob, Certificate, Freshness, Proof, Role, ServerId};
-use keel_wire::Tag;
 use keel_wire::reads::{Purpose, Span, ToMirror};
 use keel_wire::reply::{Declined, Reply};
 
+use super::Recipient;
 use crate::ctx::Ctx;
 use crate::pulls::{Pulls, chunks_a_fetch};
 
@@ -39,8 +39,7 @@ enum Waiter {
 
 /// A reply that lacks only its bytes.
 pub struct Delivery {
-    pub link: Link,
-    pub tag: Tag,
+    pub to: Recipient,
     pub span: Span,
     /// `None` for a read of a bare chunk.
     pub answer: Option<Proved>,
@@ -74,7 +73,7 @@ impl Delivery {
             Some(proved) => proved.into_reply(Some(slice)),
             None => Reply::Slice(slice),
         };
-        ctx.reply(self.link, self.tag, reply);
+        ctx.answer(self.to, reply);
     }
 }
 
@@ -99,7 +98,7 @@ impl Contents {
                 self.keep_hot(chunk, slicer);
             }
             None if self.pulls(purpose).waiting() >= WAITERS => {
-                ctx.decline(delivery.link, delivery.tag, Declined::Busy)
+                ctx.decline(delivery.to.link, delivery.to.tag, Declined::Busy)
             }
             None => self.pulls(purpose).want(ctx.now.instant, chunk, Waiter::Reader(Box::new(delivery))),
         }
@@ -182,7 +181,9 @@ impl Contents {
             for waiter in failure.waiters {
                 match waiter {
                     Waiter::Nobody => {}
-                    Waiter::Reader(delivery) => ctx.decline(delivery.link, delivery.tag, Declined::NoContent),
+                    Waiter::Reader(delivery) => {
+                        ctx.decline(delivery.to.link, delivery.to.tag, Declined::NoContent)
+                    }
                     Waiter::Server(to) => send_chunks(ctx, to, purpose, vec![(failure.chunk, None)]),
                 }
             }

@@ -3,15 +3,17 @@
 //! Honest servers serve a project only to users with a right in it. The newest header always decides that, even if
 //! an older, [`recent`] header proves the answer. A denial is proved like any other answer.
 
+mod answers;
 mod content;
 mod fresh;
+mod pacer;
 mod reader;
 mod recent;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use keel_machine::admission::KnownUser;
+use keel_machine::admission::{Account, KnownUser};
 use keel_machine::{Action, Instant, Link, Notice, Peer, Snapshot};
 use keel_proof::catalog::{Record, user_key};
 use keel_proof::content::ChunkId;
@@ -24,6 +26,7 @@ use keel_wire::reads::{MOST_HELD_NODES, Read, Span};
 use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::Ctx;
+pub use answers::{Answers, Recipient};
 use content::{Contents, Delivery, Proved};
 use fresh::Rounds;
 use reader::Reader;
@@ -123,16 +126,18 @@ impl Reads {
         if !Query::Right(chunk.project, delegation.user).within(&header.range) {
             return ctx.decline(link, tag, Declined::NotHere(snapshot.epoch_chain.since(Epoch(0)).to_vec()));
         }
+        let mut to = Recipient { link, tag, account: Account::Strangers, patience: None };
         match denial(snapshot, Epoch(0), chunk.project, &delegation.user) {
             Ok(None) => {
                 if chunk.project != ProjectId::CATALOG
                     && let Ok(user) = KnownUser::in_project(&snapshot.state, chunk.project, delegation.user)
                 {
                     ctx.recognise(link, user);
+                    to.account = Account::User(user);
                 }
-                self.contents.deliver(ctx, chunk, Delivery { link, tag, span, answer: None });
+                self.contents.deliver(ctx, chunk, Delivery { to, span, answer: None });
             }
-            Ok(Some(answer)) => ctx.reply(link, tag, Reply::Denied { answer, freshness: None }),
+            Ok(Some(answer)) => ctx.answer(to, Reply::Denied { answer, freshness: None }),
             Err(MissingNode(_)) => self.fail(ctx, link, tag),
         }
     }
@@ -198,13 +203,15 @@ impl Reads {
             ctx.decline(link, tag, Declined::NotHere(snapshot.epoch_chain.since(epoch).to_vec()));
             return Ok(());
         }
+        let patience = Some(Duration::from_millis(read.patience_ms.into()));
+        let mut to = Recipient { link, tag, account: Account::Strangers, patience };
         let directory = &ctx.topology.context.directory;
         let is_administrator = directory.administrators.keys.contains(&read.delegation.user);
         let project = query.guarded_project(&read.delegation.user, &directory.administrators);
         if let Some(project) = project
             && let Some(answer) = denial(snapshot, epoch, project, &read.delegation.user)?
         {
-            ctx.reply(link, tag, Reply::Denied { answer, freshness });
+            ctx.answer(to, Reply::Denied { answer, freshness });
             return Ok(());
         }
         let (found, proved) = if freshness.is_none() && may_abridge(read, snapshot) {
@@ -214,24 +221,28 @@ impl Reads {
             (found, Proved::Whole(answer, freshness))
         };
         self.recent.note(ctx.now.instant, snapshot);
-        if is_administrator {
-            ctx.recognise(link, KnownUser::alone(read.delegation.user));
-        } else if let Some(project) = query.project()
-            && is_known(snapshot, read, &found)?
-        {
-            ctx.recognise(link, KnownUser::in_project(&snapshot.state, project, read.delegation.user)?);
+        let user = match query.project() {
+            _ if is_administrator => Some(KnownUser::alone(read.delegation.user)),
+            Some(project) if is_known(snapshot, read, &found)? => {
+                Some(KnownUser::in_project(&snapshot.state, project, read.delegation.user)?)
+            }
+            _ => None,
+        };
+        if let Some(user) = user {
+            ctx.recognise(link, user);
+            to.account = Account::User(user);
         }
         let content = if let Found::Version(Some(version)) = found { version.content } else { None };
         match (project, content.filter(|content| content.depth == 0), read.span) {
             (Some(project), Some(content), Some(span)) => {
-                let delivery = Delivery { link, tag, span, answer: Some(proved) };
+                let delivery = Delivery { to, span, answer: Some(proved) };
                 if span.start < span.end.min(content.size) {
                     self.contents.deliver(ctx, ChunkId { project, hash: content.root }, delivery);
                 } else {
                     delivery.send_nothing(ctx);
                 }
             }
-            _ => ctx.reply(link, tag, proved.into_reply(None)),
+            _ => ctx.answer(to, proved.into_reply(None)),
         }
         Ok(())
     }

@@ -82,7 +82,12 @@ impl Sim {
                 Outcome::Measured(route, queueing, bytes) => {
                     if let (Node::Server(from), Node::Server(to)) = (route.from.node, route.to.node) {
                         let (host, _) = self.hosts_of(from);
-                        self.hosts[host].tcp_feedback.record(to, queueing, bytes);
+                        let feedback = &self.hosts[host].tcp_feedback;
+                        if route.lane == Lane::Votes {
+                            feedback.record_votes(to, queueing);
+                        } else {
+                            feedback.record(to, queueing, bytes);
+                        }
                     }
                 }
             }

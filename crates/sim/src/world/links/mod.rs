@@ -79,7 +79,7 @@ pub enum Step {
 pub enum Outcome<T> {
     Later(Duration, Step),
     Arrived(T),
-    /// The queueing delay that the sender now sees on a connection that carries proposals, and the bytes that
+    /// The queueing delay that the sender now sees on a connection that carries proposals or votes, and the bytes that
     /// it has just learnt were delivered.
     Measured(Route, Duration, u64),
 }
@@ -213,7 +213,7 @@ impl<T> Links<T> {
         match (hop, route.link_at(hop).filter(|link| self.mbit_s(*link).is_some())) {
             (Hop::Receiver, _) => self.receive(id, bytes, out),
             (Hop::Reassembly, _) => {
-                if route.carries_proposals() {
+                if route.is_measured() {
                     out.push(Outcome::Later(route.delay, Step::Delivered(id, bytes)));
                 }
                 let wait = self.wait_for_lost_packets(now, id, route, bytes);
@@ -279,9 +279,7 @@ impl<T> Links<T> {
             let bits = 8 * (bytes + HEADER_BYTES * bytes.div_ceil(PAYLOAD_BYTES));
             *drained_at = now.max(*drained_at) + Duration::from_nanos(1000 * bits / mbit_s);
             let wait = *drained_at - now;
-            if let Some(route) =
-                self.connections.get(&id).map(|it| it.route).filter(|it| it.carries_proposals())
-            {
+            if let Some(route) = self.connections.get(&id).map(|it| it.route).filter(|it| it.is_measured()) {
                 out.push(Outcome::Later(wait + route.round_trip(), Step::Measure(id, link.0, wait)));
             }
             self.move_on(now, wait, id, link.0, bytes, out);
@@ -334,6 +332,10 @@ impl Route {
 
     fn carries_proposals(self) -> bool {
         self.lane == Lane::Batches && self.from.is_primary && self.to.is_primary
+    }
+
+    fn is_measured(self) -> bool {
+        self.lane != Lane::Bulk && self.from.is_primary && self.to.is_primary
     }
 
     fn link_at(self, hop: Hop) -> Option<LinkId> {
