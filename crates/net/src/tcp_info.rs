@@ -18,19 +18,22 @@ pub(crate) struct TcpSampler {
     lane: Lane,
     feedback: TcpFeedback,
     due: Instant,
-    reported_bytes: u64,
+    last: Sample,
 }
 
+#[derive(Clone, Copy, Default)]
 struct Sample {
     /// The smoothed round trip, less the shortest of the last five minutes.
     queueing: Duration,
     /// Includes the bytes that have arrived behind a lost packet.
     delivered_bytes: u64,
+    /// The other end sends nothing but acknowledgements.
+    segments_received: u32,
 }
 
 impl TcpSampler {
     pub fn new(to: ServerId, lane: Lane, feedback: TcpFeedback) -> Self {
-        Self { to, lane, feedback, due: Instant::now(), reported_bytes: 0 }
+        Self { to, lane, feedback, due: Instant::now(), last: Sample::default() }
     }
 
     /// Writes drive the samples, so an idle connection needs no timer.
@@ -40,14 +43,26 @@ impl TcpSampler {
             return;
         }
         self.due = now + BETWEEN_SAMPLES;
-        let Some(Sample { queueing, delivered_bytes }) = sample(socket) else { return };
-        if self.lane == Lane::Votes {
+        let Some(sample) = sample(socket) else { return };
+        let new_bytes = sample.delivered_bytes.saturating_sub(self.last.delivered_bytes);
+        if self.lane != Lane::Votes {
+            self.feedback.record(self.to, sample.queueing, new_bytes);
+        } else if let Some(queueing) = sample.queueing_since(self.last) {
             self.feedback.record_votes(self.to, queueing);
-        } else {
-            let new_bytes = delivered_bytes.saturating_sub(self.reported_bytes);
-            self.reported_bytes += new_bytes;
-            self.feedback.record(self.to, queueing, new_bytes);
         }
+        self.last = Sample { delivered_bytes: self.last.delivered_bytes + new_bytes, ..sample };
+    }
+}
+
+impl Sample {
+    /// The queueing that the acknowledgements since the `earlier` sample met, if there were any.
+    ///
+    /// Each acknowledgement moves the smoothed round trip by an eighth. An idle ring's connection has ten of them a
+    /// second, so its smoothed figure lags by most of a second. This undoes the smoothing.
+    fn queueing_since(self, earlier: Self) -> Option<Duration> {
+        let acks = self.segments_received.wrapping_sub(earlier.segments_received);
+        let kept = 0.875_f64.powf(acks.into());
+        (acks > 0).then(|| self.queueing.saturating_sub(earlier.queueing.mul_f64(kept)).div_f64(1.0 - kept))
     }
 }
 
@@ -75,6 +90,7 @@ fn sample(socket: &TcpStream) -> Option<Sample> {
     (status == 0 && info.tcpi_min_rtt > 0).then(|| Sample {
         queueing: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
         delivered_bytes: info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
+        segments_received: info.tcpi_segs_in,
     })
 }
 
@@ -89,6 +105,18 @@ mod tests {
 
     use super::*;
     use crate::socket::{connect, listen};
+
+    #[test]
+    fn one_acknowledgement_shows_a_new_queue_in_full_and_so_does_the_end_of_the_queue() {
+        let sample = |ms, segments_received| Sample {
+            queueing: Duration::from_millis(ms),
+            segments_received,
+            ..Sample::default()
+        };
+        assert_eq!(sample(10, 1).queueing_since(sample(0, 0)), Some(Duration::from_millis(80)));
+        assert_eq!(sample(49, 2).queueing_since(sample(64, 0)), Some(Duration::ZERO));
+        assert_eq!(sample(64, 0).queueing_since(sample(64, 0)), None);
+    }
 
     #[tokio::test]
     async fn each_delivered_byte_is_reported_once() {

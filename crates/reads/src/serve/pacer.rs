@@ -25,25 +25,28 @@ const FULL_AT: Duration = Duration::from_millis(10);
 /// The rate is adjusted once in each period.
 const PERIOD: Duration = Duration::from_millis(100);
 
-/// A cut is deep enough to drain the queue in this time, which is twice the longest round trip.
-const DRAIN_TIME: Duration = Duration::from_millis(300);
+/// While a queue stands, answers are sent slowly enough to drain it in this time, which is the longest round trip.
+const DRAIN_TIME: Duration = Duration::from_millis(150);
 
-/// The growth in a period starts from nothing after each cut, and rises by this much in each period. So the rate
-/// stays near the link's for long, and still finds a link that has become much faster.
-const GROWTH_STEP: f64 = 0.005;
-/// Doubles the rate in two periods, which is about how long a queue takes to show.
-const MOST_GROWTH: f64 = 0.4;
+/// A queue of a tenth of this time cuts the estimate by about a tenth in each period.
+const CUT_TIME: Duration = Duration::from_secs(1);
+
+/// The estimate's growth in a period starts from nothing after each queue, and rises by this much in each period. So
+/// the estimate stays near the room for long, and still finds room that has become much larger.
+const GROWTH_STEP: f64 = 0.001;
+/// A queue takes two or three periods to show, so faster growth would overshoot the link by more than half.
+const MOST_GROWTH: f64 = 0.2;
 
 const BURST_MS: u64 = 10;
 
 pub struct Pacer {
-    /// In bytes a second.
-    rate: f64,
+    /// The estimate of the bytes a second that the link has for answers. It outlasts idle spells.
+    room: f64,
     growth: f64,
+    /// The rate does not fall below this many bytes a second.
+    least: f64,
     limit: RateLimit<BURST_MS>,
     period: Period,
-    /// The most bytes a second of proposals that the link has delivered in one period.
-    best_of_proposals: f64,
 }
 
 #[derive(Default)]
@@ -58,7 +61,7 @@ struct Period {
 impl Default for Pacer {
     fn default() -> Self {
         let (limit, period) = Default::default();
-        Self { rate: FIRST_RATE, growth: MOST_GROWTH, limit, period, best_of_proposals: 0.0 }
+        Self { room: FIRST_RATE, growth: MOST_GROWTH, least: LEAST_RATE, limit, period }
     }
 }
 
@@ -70,7 +73,7 @@ impl Pacer {
 
     pub fn on_sent(&mut self, now: Instant, bytes: u64) {
         self.period.sent_bytes += bytes;
-        self.limit.spend(now, bytes, self.rate as u64);
+        self.limit.spend(now, bytes, self.least.max(self.room * self.period.part_of_room()) as u64);
     }
 
     pub fn poll(&mut self, now: Instant, tcp: &TcpFeedback) {
@@ -83,30 +86,26 @@ impl Pacer {
         let ended = std::mem::replace(&mut self.period, next);
         let per_second = |bytes: u64| bytes as f64 / elapsed.as_secs_f64();
         let proposals = per_second(delivered_proposal_bytes - ended.delivered_proposal_bytes);
-        self.best_of_proposals = self.best_of_proposals.max(proposals);
+        self.least = self.least.max(SHARE_OF_PROPOSALS * proposals);
         let sent = per_second(ended.sent_bytes);
         if queueing <= FULL_AT {
-            self.grow(sent);
-        } else if queueing > ended.queueing * 15 / 16 {
-            // A queue that is shrinking needs no further cut.
-            self.cut(sent, queueing);
-        }
-    }
-
-    fn grow(&mut self, sent: f64) {
-        if self.rate < FIRST_RATE.max(2.0 * sent) {
-            self.growth = (self.growth + GROWTH_STEP).min(MOST_GROWTH);
-            self.rate *= 1.0 + self.growth;
-        }
-    }
-
-    /// Answers that take less than their share have not caused the queue, and their rate stays as it is.
-    fn cut(&mut self, sent: f64, queueing: Duration) {
-        let least = LEAST_RATE.max(SHARE_OF_PROPOSALS * self.best_of_proposals);
-        if sent > least {
-            self.rate = least.max(self.rate.min(sent) * DRAIN_TIME.div_duration_f64(DRAIN_TIME + queueing));
+            if self.room < FIRST_RATE.max(2.0 * sent) {
+                self.growth = (self.growth + GROWTH_STEP).min(MOST_GROWTH);
+                self.room *= 1.0 + self.growth;
+            }
+        } else if sent > self.least {
             self.growth = 0.0;
+            let is_draining = queueing < ended.queueing * 15 / 16;
+            let cut = if is_draining { 1.0 } else { CUT_TIME.div_duration_f64(CUT_TIME + queueing) };
+            self.room = self.least.max(self.room.min(sent / ended.part_of_room()) * cut);
         }
+    }
+}
+
+impl Period {
+    /// The part of the room that answers may use. The rest drains the queue.
+    fn part_of_room(&self) -> f64 {
+        DRAIN_TIME.div_duration_f64(DRAIN_TIME + self.queueing.saturating_sub(FULL_AT))
     }
 }
 
@@ -119,21 +118,21 @@ mod tests {
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(150);
+    const BUFFER: Duration = Duration::from_millis(100);
 
-    /// Keeps the pacer busy for 40 s, behind a link of this many bytes a second. TCP times a vote this often, and
-    /// smooths the times as Linux does. Returns the rate, and the longest queue, in the last 20 s.
+    /// Keeps the pacer busy for 40 s, behind a link of this many bytes a second. TCP times a vote this often. Returns
+    /// the rate, and the longest queue, in the last 20 s.
     fn behind_a_link(capacity: f64, vote_every_ms: u64) -> (f64, Duration) {
-        let (mut pacer, tcp, mut link_free, mut smoothed) =
-            <(Pacer, TcpFeedback, Instant, Duration)>::default();
+        let (mut pacer, tcp, mut link_free) = <(Pacer, TcpFeedback, Instant)>::default();
         let (mut acks, mut sent, mut longest) = (VecDeque::<(Instant, Duration)>::new(), 0.0, Duration::ZERO);
         for ms in 0..40_000 {
             let (now, answer_bytes) = (Instant(Duration::from_millis(ms)), capacity / 1000.0);
             if ms % vote_every_ms == 0 {
-                acks.push_back((link_free.max(now) + ROUND_TRIP, link_free.since(now)));
+                let queueing = link_free.since(now).min(BUFFER);
+                acks.push_back((now + queueing + ROUND_TRIP, queueing));
             }
             while let Some((_, queueing)) = acks.pop_front_if(|(due, _)| *due <= now) {
-                smoothed = (smoothed * 7 + queueing) / 8;
-                tcp.record_votes(ServerId(0), smoothed);
+                tcp.record_votes(ServerId(0), queueing);
             }
             pacer.poll(now, &tcp);
             while pacer.opens() <= now {
@@ -148,12 +147,29 @@ mod tests {
     }
 
     #[test]
-    fn answers_nearly_fill_a_link_of_any_speed_and_keep_its_queue_short() {
-        for (capacity, vote_every_ms) in
-            [6e6, 12e6, 120e6, 1e9].into_iter().flat_map(|it| [(it, 5), (it, 100)])
-        {
-            let (rate, longest) = behind_a_link(capacity, vote_every_ms);
-            eprintln!("{capacity} {vote_every_ms}: {:.2} {longest:?}", rate / capacity);
+    fn answers_fill_a_link_of_any_speed_and_fit_a_buffer_of_50_ms() {
+        for capacity in [6e6, 12e6, 120e6, 1e9] {
+            for vote_every_ms in [5, 100] {
+                let (rate, longest) = behind_a_link(capacity, vote_every_ms);
+                assert!(rate > 0.9 * capacity, "{rate} of {capacity}");
+                assert!(longest < Duration::from_millis(50), "{longest:?} at {capacity}");
+            }
         }
+    }
+
+    #[test]
+    fn proposals_that_keep_a_queue_peer_health_leave_answers_a_share() {
+        let (mut pacer, tcp, mut sent) = <(Pacer, TcpFeedback, u64)>::default();
+        tcp.record_votes(ServerId(0), BUFFER);
+        for ms in 0..20_000 {
+            let now = Instant(Duration::from_millis(ms));
+            tcp.record(ServerId(0), BUFFER, 40_000);
+            pacer.poll(now, &tcp);
+            while pacer.opens() <= now {
+                pacer.on_sent(now, 1000);
+                sent += 1000 * u64::from(ms >= 10_000);
+            }
+        }
+        assert!((95_000_000..105_000_000).contains(&sent), "{sent} bytes in 10 s");
     }
 }
