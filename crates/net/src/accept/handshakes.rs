@@ -60,12 +60,12 @@ impl Handshakes {
         let source = source_of(from);
         if self.taken >= PLACES {
             let own = self.by_source.get(&source).map_or(0, VecDeque::len);
-            let (&hoarder, places) =
+            let (&largest_source, places) =
                 self.by_source.iter().max_by_key(|(_, places)| (places.len(), Reverse(places[0].began)))?;
             if places.len() <= own + 1 && now < places[0].began + self.protected_for {
                 return None;
             }
-            self.leave(hoarder, places[0].connection);
+            self.leave(largest_source, places[0].connection);
         }
         let (_lease, displaced) = oneshot::channel();
         self.by_source.entry(source).or_default().push_back(Place { connection, began: now, _lease });

@@ -104,7 +104,7 @@ impl<I: Inbox> Acceptor<I> {
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         for number in 0_u64.. {
             if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
-                _ = bulk_runtime::run(&bulk_runtime::HANDSHAKE_RUNTIME, async { Ok(()) }).await;
+                wait_for_handshake_thread().await;
             }
             match listener.accept().await {
                 Ok((stream, address)) => {
@@ -272,6 +272,11 @@ impl<I: Inbox> Acceptor<I> {
             () = idle => Err(LinkError::Idle),
         }
     }
+}
+
+/// Returns when the handshakes' thread has run the tasks that were ready, since an empty task queues behind them.
+async fn wait_for_handshake_thread() {
+    _ = bulk_runtime::run(&bulk_runtime::HANDSHAKE_RUNTIME, async { Ok(()) }).await;
 }
 
 /// Runs one stage of a new connection. It fails if the connection finds no place, is displaced, or takes too long.
