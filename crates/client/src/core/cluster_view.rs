@@ -16,6 +16,7 @@ use super::read::overtaken::Overtaken;
 use super::read::proof_cache::ProofCache;
 use super::read::route::Route;
 use super::save::window::UpdateWindow;
+use super::save::witnesses::Witnesses;
 use super::servers::Servers;
 use super::session::{Floor, Session};
 use crate::{Error, ServerError};
@@ -67,8 +68,7 @@ pub(crate) struct Ring {
     pub busy: BanList,
     /// The members that recently confirmed that the leader is busy.
     pub say_leader_is_busy: BanList,
-    /// Until this time each update gets f witnesses in place of one, because an earlier update was late.
-    pub wary_until: Instant,
+    pub witnesses: Witnesses,
     /// The last certificate verified, with its committee. The next answer often carries the same certificate.
     checked: Option<(Arc<Committee>, Verified<Certificate>)>,
 }
@@ -365,7 +365,7 @@ impl Ring {
             update_window: UpdateWindow::default(),
             busy: BanList::default(),
             say_leader_is_busy: BanList::default(),
-            wary_until: Instant::default(),
+            witnesses: Witnesses::default(),
             checked: None,
         }
     }

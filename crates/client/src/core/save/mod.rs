@@ -5,3 +5,4 @@ pub(crate) mod queued;
 pub(crate) mod tally;
 pub(crate) mod update;
 pub(crate) mod window;
+pub(crate) mod witnesses;

@@ -31,10 +31,6 @@ const BUSY_FOR: Duration = Duration::from_secs(5);
 /// How long a member's report that the leader is busy stays valid.
 const CONFIRMED_FOR: Duration = Duration::from_secs(1);
 
-/// For this long after a late update, each update gets f witnesses, since the nearest member may be colluding with
-/// the leader.
-const WARY_FOR: Duration = Duration::from_secs(60);
-
 pub(crate) struct Update {
     session: Session,
     prepared: SignedUpdate,
@@ -93,13 +89,11 @@ impl Update {
         }
     }
 
-    /// The nearest member, or the nearest f while the client is wary. If the leader is faulty, at least one of any
-    /// f other members is honest.
     fn witnesses(&self, ctx: &mut Ctx) -> Vec<ServerId> {
-        let (now, mut nearest) = (ctx.now.instant, self.untold(ctx));
+        let nearest = self.untold(ctx);
         let ring = ctx.cluster_view.ring(self.ring);
-        nearest.truncate(if now < ring.wary_until { ring.committee().faults() } else { 1 });
-        nearest
+        let places = ring.witnesses.places(ctx.now.instant, ring.committee().faults());
+        nearest.into_iter().take(places.end).skip(places.start).collect()
     }
 
     /// The members that have not been told of the update. Usable members come first, and then the nearest.
@@ -116,7 +110,7 @@ impl Update {
 
     fn retry(&mut self, ctx: &mut Ctx) {
         let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
-        ring.wary_until = now + WARY_FOR;
+        ring.witnesses.on_late(now, self.began);
         let (leader, leader_is_busy) = (ring.leader(), ring.leader_is_known_to_be_busy(now));
         if leader_is_busy && self.retries > 0 {
             ring.update_window.narrow(now, self.began);

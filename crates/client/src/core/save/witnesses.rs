@@ -1,0 +1,61 @@
+//! Which members a client makes the witnesses of its updates to one ring.
+//!
+//! The nearest member is the quickest witness, but may be the leader's accomplice. If the leader lies, one of any f
+//! other members is honest. Each witness costs a copy of the content, though, and a single late update seldom has a liar
+//! behind it: a new connection is enough. So the client first changes its witness, and takes f only if that does not help.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keel_machine::Instant;
+
+/// The client returns to the nearest member alone once no update has been late for this long.
+const WARY_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    wary_since: Instant,
+    wary_until: Instant,
+    /// Whether an update was late although it began after the change of witness.
+    was_late_again: bool,
+}
+
+impl Witnesses {
+    /// An update that `began` then is late.
+    pub fn on_late(&mut self, now: Instant, began: Instant) {
+        if now >= self.wary_until {
+            (self.wary_since, self.was_late_again) = (now, false);
+        }
+        self.was_late_again |= began >= self.wary_since;
+        self.wary_until = now + WARY_FOR;
+    }
+
+    /// The witnesses' places among the members other than the leader, nearest first.
+    pub fn places(&self, now: Instant, faults: usize) -> Range<usize> {
+        if now >= self.wary_until || faults <= 1 {
+            0..1
+        } else if self.was_late_again {
+            0..faults
+        } else {
+            1..2
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_late_spell_changes_the_witness_and_a_second_brings_in_f_of_them() {
+        let (mut witnesses, at) = (Witnesses::default(), |seconds| Instant(Duration::from_secs(seconds)));
+        assert_eq!(witnesses.places(at(1), 2), 0..1);
+        witnesses.on_late(at(2), at(1));
+        witnesses.on_late(at(3), at(1));
+        assert_eq!([1, 2].map(|faults| witnesses.places(at(4), faults)), [0..1, 1..2]);
+        witnesses.on_late(at(5), at(4));
+        assert_eq!([64, 65].map(|seconds| witnesses.places(at(seconds), 2)), [0..2, 0..1]);
+        witnesses.on_late(at(70), at(69));
+        assert_eq!(witnesses.places(at(71), 2), 1..2);
+    }
+}
