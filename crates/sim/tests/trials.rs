@@ -1,17 +1,21 @@
 //! Rows of `cargo xtask sim trials` and `sim caches` that once missed their bar. See
 //! `journal/a-leader-must-earn-its-place.md` and `journal/reading-past-bad-caches.md`.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keel_adversary::Attack;
-use keel_client::core::Session;
+use keel_client::core::{Recency, Session};
 use keel_machine::RareEvent;
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Blob, Condition, Epoch, Op, RingId, ServerId};
+use keel_proof::{Blob, Condition, Epoch, Hash, Height, Op, Query, RingId, ServerId, Time};
 use keel_sim::trial::{CacheTrial, Congestion, Harm, Trial, Victims, congestion_rows, rows};
-use keel_sim::{Ask, Capacity, Detail, Processors, START_TIME, Shape, Sim, key};
+use keel_sim::{Ask, Call, Capacity, Detail, Node, Processors, START_TIME, Shape, Sim, Told, key};
 use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
+use keel_wire::reads::{Held, Read, Span, ToReads};
+use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
 const RING: RingId = RingId(1);
@@ -252,4 +256,67 @@ fn a_copy_of_the_largest_inline_saves_fills_a_narrow_link_and_deposes_no_leader(
     copy(&mut sim, 200, INLINE_BYTES as usize);
     assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
     assert!(sim.now() - began < Duration::from_secs(14), "{:?}", sim.now() - began);
+}
+
+/// For 8 s, a user at the leader's site asks the leader for four times what its link of 100 Mbit/s carries. Another
+/// user there saves and reads 20 times a second. The site has no secondary. The figures are of the last 4 s.
+#[test]
+fn a_flood_of_reads_gets_the_room_on_a_members_link_and_delays_no_other_user() {
+    const FLOODER: u32 = 5;
+    const FLOOD_TAG: Tag = Tag(u32::MAX as u64);
+    let links = Some(Capacity { primary_mbit_s: Some(100), ..Capacity::default() });
+    let mut sim = Sim::new(
+        0,
+        Shape { links, users_a_site: 2, secondaries: Vec::new(), ..Shape::tolerating(1) },
+        Detail::Nothing,
+    );
+    let save = Ask::Save(sim.file("small"), vec![1; 4096].into(), Condition::Always);
+    let read = Ask::read(sim.file("small"), Recency::NEVER_BACKWARD);
+    sim.call(1, Ask::Save(sim.file("large"), vec![1; INLINE_BYTES as usize].into(), Condition::Always));
+    sim.run_for(Duration::from_secs(2));
+    let wait = |call: &Call| call.ended.as_ref().unwrap().0.at - call.began.at;
+    let (usual_save, leader) = (wait(sim.call(1, save.clone())), sim.leader(RING));
+
+    let flood_answers = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&flood_answers);
+    sim.lose(move |_, to, message| {
+        let is_answer = matches!(message, Message::Reply(FLOOD_TAG, Reply::Answer { .. }));
+        counted.update(|count| count + u64::from(is_answer && to == Node::User(FLOODER as usize)));
+        false
+    });
+    let session = Session::new(key("user", FLOODER), sim.directory.cluster, &key("link", FLOODER).public());
+    let mut calls = Vec::new();
+    for tick in 0..160_u32 {
+        if tick == 80 {
+            (calls, _) = (Vec::new(), flood_answers.take());
+        }
+        // Fresh reads wait for a round, and are then answered all at once.
+        for nonce in [None, Some(Hash::of("nonce", &tick))].repeat(20) {
+            let read = Read {
+                tag: FLOOD_TAG,
+                delegation: session.delegation(),
+                ring: RING,
+                epoch: Epoch(0),
+                floor: Height(0),
+                not_before: Time(0),
+                nonce,
+                query: Query::Latest(sim.file("large")),
+                span: Some(Span { start: 0, end: u64::MAX }),
+                patience_ms: u16::MAX,
+                held: Held::default(),
+            };
+            sim.inject_from_user(FLOODER as usize, leader, Message::Reads(ToReads::Read(Box::new(read))));
+        }
+        calls.push([sim.ask(1, save.clone()), sim.ask(1, read.clone())]);
+        sim.run_for(Duration::from_millis(50));
+    }
+    let flood_mbit_s = flood_answers.get() * INLINE_BYTES * 8 / 4_000_000;
+    assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
+    assert!((70..100).contains(&flood_mbit_s), "{flood_mbit_s} Mbit/s");
+    for [save, read] in calls {
+        let (save, read) = (wait(sim.wait(save)), sim.wait(read));
+        assert!(matches!(read.told(), Some(Told::Found(found, _)) if found.server == leader), "{read:?}");
+        assert!(save < usual_save + Duration::from_millis(60), "{save:?} against {usual_save:?}");
+        assert!(wait(read) < Duration::from_millis(60), "{read:?}");
+    }
 }

@@ -12,8 +12,8 @@ use std::time::Duration;
 use keel_machine::flow::RateLimit;
 use keel_machine::{Instant, TcpFeedback};
 
-/// In bytes a second: 200 Mbit/s and 10 Mbit/s.
-const FIRST_RATE: f64 = 25_000_000.0;
+/// In bytes a second: 100 Mbit/s and 10 Mbit/s.
+const FIRST_RATE: f64 = 12_500_000.0;
 const LEAST_RATE: f64 = 1_250_000.0;
 
 /// Proposals may keep a queue standing by themselves. So answers keep this part of the most that proposals have had.
