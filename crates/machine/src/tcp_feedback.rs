@@ -17,8 +17,9 @@ struct Figures {
     /// For each other primary, the queueing delay: the recent round trip minus the shortest round trip.
     queueing: BTreeMap<ServerId, Duration>,
     delivered_bytes: u64,
-    /// The same for votes, which a primary sends ten times a second or more, whether or not it leads.
+    /// The queueing delay of votes and heartbeats, which a primary sends ten times a second or more, whether or not it leads.
     queueing_of_votes: BTreeMap<ServerId, Duration>,
+    nearby_round_trip: Option<Duration>,
 }
 
 impl TcpFeedback {
@@ -50,6 +51,16 @@ impl TcpFeedback {
         let mut delays = Vec::from_iter(self.0.lock().queueing_of_votes.values().copied());
         delays.sort_unstable();
         delays.get(delays.len() / 2).copied().unwrap_or_default()
+    }
+
+    pub fn record_nearby_download(&self, round_trip: Duration) {
+        self.0.lock().nearby_round_trip = Some(round_trip);
+    }
+
+    /// The latest round trip of a download at this server's own site, if there has been one since the last call. The
+    /// queue on this server's own link is no longer than that.
+    pub fn take_nearby_round_trip(&self) -> Option<Duration> {
+        self.0.lock().nearby_round_trip.take()
     }
 
     /// The bytes of proposals that all other primaries together have acknowledged since this server started.

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use keel_machine::TcpFeedback;
-use keel_proof::{Role, Server, ServerId};
+use keel_proof::{Role, Server};
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use tokio::io::AsyncRead;
 use tokio::sync::Notify;
@@ -17,17 +17,13 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use crate::hello::{GREETING_BYTES, Hello, Welcome};
 use crate::outbox::{Outbox, Pool};
 use crate::probe_rtt::BbrRestarts;
-use crate::tcp_info::TcpSampler;
+use crate::tcp_info::{Payload, TcpSampler};
 use crate::traffic::Traffic;
 use crate::{Endpoint, Frame, LinkError, Meter, Refusal, bulk_runtime, entropy, frame, padding, socket, tls};
 
 /// The timeout for connecting. It covers the kernel's first retransmission of a SYN. Later ones are slower than
 /// dialling again.
 const CONNECT: Duration = Duration::from_millis(1800);
-
-/// The longest round trip that counts as within a site. A user may name a site and be far from it, so this is
-/// measured.
-const NEARBY: Duration = Duration::from_millis(4);
 
 /// The timeout for the TLS handshake, and again for the greeting.
 pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
@@ -84,7 +80,7 @@ struct Task {
     /// moment.
     is_padded: bool,
     /// Where to report the queueing delay, if the connection carries proposals or votes.
-    tcp_feedback: Option<(ServerId, TcpFeedback)>,
+    tcp_feedback: Option<(Payload, TcpFeedback)>,
     meter: Arc<Meter>,
     traffic: Arc<Traffic>,
     on_event: OnEvent,
@@ -101,14 +97,18 @@ impl Stripe {
     ) -> Self {
         let shared = Arc::new(Shared { outbox: Outbox::sharing(pool), ..Shared::default() });
         let is_between_primaries = from.is_primary && to.role == Role::Primary;
+        let payload = match hello.lane {
+            Lane::Votes => Some(Payload::Votes(to.id)),
+            Lane::Batches => Some(Payload::Proposals(to.id)),
+            Lane::Bulk => None,
+        };
         let task = Task {
             shared: Arc::clone(&shared),
             address: to.address.clone(),
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
             is_padded: is_between_primaries && hello.lane == Lane::Batches && hello.dialer.site != to.site,
-            tcp_feedback: (is_between_primaries && hello.lane != Lane::Bulk)
-                .then(|| (to.id, from.tcp_feedback.clone())),
+            tcp_feedback: payload.filter(|_| is_between_primaries).map(|it| (it, from.tcp_feedback.clone())),
             lane: hello.lane,
             is_extra_stripe: hello.stripe > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
@@ -184,8 +184,8 @@ impl Task {
         let mut stream = timeout(CONNECT, socket::connect(&self.address)).await??;
         stream.bbr_restarts = BbrRestarts::for_lane(self.lane);
         stream.tcp_feedback =
-            self.tcp_feedback.clone().map(|(to, feedback)| TcpSampler::new(to, self.lane, feedback));
-        if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < NEARBY {
+            self.tcp_feedback.clone().map(|(payload, feedback)| TcpSampler::new(payload, feedback));
+        if self.is_bulk_within_site && self.traffic.quickest_dial(began.elapsed()) < socket::NEARBY {
             socket::keep_queue_short(&stream)?;
         }
         let _counted = self.meter.count_connection();

@@ -19,7 +19,7 @@ pub(crate) struct ReadAhead {
     pub socket: TcpStream,
     /// Set once the connection's lane is known.
     pub bbr_restarts: Option<BbrRestarts>,
-    /// Set on a connection that carries proposals or votes.
+    /// Set on the connections of a primary that its pacers learn from.
     pub tcp_feedback: Option<TcpSampler>,
     buffer: Vec<u8>,
     /// How much of the buffer has been returned to the caller.

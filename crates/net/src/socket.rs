@@ -11,6 +11,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use crate::congestion::{congestion_control, use_congestion_control};
 use crate::read_ahead::ReadAhead;
 
+/// A peer with a shorter round trip than this is at our site. A user may name a site and be far from it.
+pub(crate) const NEARBY: Duration = Duration::from_millis(4);
+
 /// The size of a socket's buffers. Setting it spares a connection the many round trips that the kernel takes to
 /// grow them.
 const BUFFER_BYTES: usize = 4 * 1024 * 1024;

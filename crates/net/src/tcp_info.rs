@@ -1,4 +1,4 @@
-//! Reads the kernel's `TCP_INFO` of a connection between primaries, for the pacers of proposals and of answers.
+//! Reads the kernel's `TCP_INFO` of a primary's connection, for the pacers of proposals and of answers.
 //!
 //! The kernel times every acknowledgement. So the figures cost no message, and neither a busy thread nor a lost packet
 //! distorts them. Other systems than Linux report nothing, and a leader there is held back by its window alone.
@@ -7,15 +7,28 @@ use std::time::{Duration, Instant};
 
 use keel_machine::TcpFeedback;
 use keel_proof::ServerId;
-use keel_wire::Lane;
 use tokio::net::TcpStream;
+
+use crate::socket::NEARBY;
 
 const BETWEEN_SAMPLES: Duration = Duration::from_millis(8);
 
+/// A download's round trip counts only if this much was acknowledged within this time. The kernel keeps the figure of
+/// an idle connection for ever, and a reader could keep such connections ready.
+const RECENT_DOWNLOAD: (u64, Duration) = (128 * 1024, Duration::from_secs(1));
+
+/// What a sampled connection carries.
+#[derive(Clone, Copy)]
+pub(crate) enum Payload {
+    Proposals(ServerId),
+    Votes(ServerId),
+    /// Chunks, to a client on another machine.
+    Downloads,
+}
+
 /// Samples one connection.
 pub(crate) struct TcpSampler {
-    to: ServerId,
-    lane: Lane,
+    payload: Payload,
     feedback: TcpFeedback,
     due: Instant,
     last: Sample,
@@ -23,32 +36,48 @@ pub(crate) struct TcpSampler {
 
 #[derive(Clone, Copy, Default)]
 struct Sample {
-    /// The smoothed round trip, less the shortest of the last five minutes.
+    /// The shortest round trip of the last five minutes.
+    shortest: Duration,
+    /// The smoothed round trip, less the shortest.
     queueing: Duration,
     /// Includes the bytes that have arrived behind a lost packet.
     delivered_bytes: u64,
-    /// The other end sends nothing but acknowledgements.
+    /// On a connection for votes, all of these are acknowledgements.
     segments_received: u32,
 }
 
 impl TcpSampler {
-    pub fn new(to: ServerId, lane: Lane, feedback: TcpFeedback) -> Self {
-        Self { to, lane, feedback, due: Instant::now(), last: Sample::default() }
+    pub fn new(payload: Payload, feedback: TcpFeedback) -> Self {
+        Self { payload, feedback, due: Instant::now(), last: Sample::default() }
     }
 
     /// Writes drive the samples, so an idle connection needs no timer.
     pub fn before_write(&mut self, socket: &TcpStream) {
         let now = Instant::now();
-        if now < self.due {
-            return;
+        if now >= self.due
+            && let Some(sample) = sample(socket)
+        {
+            self.report(now - self.due + BETWEEN_SAMPLES, sample);
+            self.due = now + BETWEEN_SAMPLES;
         }
-        self.due = now + BETWEEN_SAMPLES;
-        let Some(sample) = sample(socket) else { return };
+    }
+
+    /// `elapsed` is the time since the last sample.
+    fn report(&mut self, elapsed: Duration, sample: Sample) {
         let new_bytes = sample.delivered_bytes.saturating_sub(self.last.delivered_bytes);
-        if self.lane != Lane::Votes {
-            self.feedback.record(self.to, sample.queueing, new_bytes);
-        } else if let Some(queueing) = sample.queueing_since(self.last) {
-            self.feedback.record_votes(self.to, queueing);
+        match self.payload {
+            Payload::Proposals(to) => self.feedback.record(to, sample.queueing, new_bytes),
+            Payload::Votes(to) => {
+                if let Some(queueing) = sample.queueing_since(self.last) {
+                    self.feedback.record_votes(to, queueing);
+                }
+            }
+            Payload::Downloads => {
+                if sample.shortest < NEARBY && new_bytes >= RECENT_DOWNLOAD.0 && elapsed <= RECENT_DOWNLOAD.1
+                {
+                    self.feedback.record_nearby_download(sample.shortest + sample.queueing);
+                }
+            }
         }
         self.last = Sample { delivered_bytes: self.last.delivered_bytes + new_bytes, ..sample };
     }
@@ -68,8 +97,8 @@ impl Sample {
 
 impl Drop for TcpSampler {
     fn drop(&mut self) {
-        if self.lane == Lane::Votes {
-            self.feedback.forget_votes(self.to);
+        if let Payload::Votes(to) = self.payload {
+            self.feedback.forget_votes(to);
         }
     }
 }
@@ -88,6 +117,7 @@ fn sample(socket: &TcpStream) -> Option<Sample> {
     };
     // A kernel before 4.6 leaves the shortest round trip at zero.
     (status == 0 && info.tcpi_min_rtt > 0).then(|| Sample {
+        shortest: Duration::from_micros(info.tcpi_min_rtt.into()),
         queueing: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
         delivered_bytes: info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
         segments_received: info.tcpi_segs_in,
@@ -118,12 +148,25 @@ mod tests {
         assert_eq!(sample(64, 0).queueing_since(sample(64, 0)), None);
     }
 
+    #[test]
+    fn only_a_download_that_is_nearby_and_under_way_vouches_for_the_link() {
+        let vouches = |shortest_ms, delivered_bytes, elapsed_ms| {
+            let mut sampler = TcpSampler::new(Payload::Downloads, TcpFeedback::default());
+            let sample =
+                Sample { shortest: Duration::from_millis(shortest_ms), delivered_bytes, ..Sample::default() };
+            sampler.report(Duration::from_millis(elapsed_ms), sample);
+            sampler.feedback.take_nearby_round_trip().is_some()
+        };
+        assert!(vouches(1, 1 << 20, 100));
+        assert!(!vouches(30, 1 << 20, 100) && !vouches(1, 1000, 100) && !vouches(1, 1 << 20, 5000));
+    }
+
     #[tokio::test]
     async fn each_delivered_byte_is_reported_once() {
         let (listener, feedback) = (listen("127.0.0.1:0").unwrap(), TcpFeedback::default());
         let mut sender = connect(&listener.local_addr().unwrap().to_string()).await.unwrap().socket;
         let mut receiver = listener.accept().await.unwrap().0;
-        let mut sampler = TcpSampler::new(ServerId(1), Lane::Batches, feedback.clone());
+        let mut sampler = TcpSampler::new(Payload::Proposals(ServerId(1)), feedback.clone());
         for _ in 0..3 {
             // The reply acknowledges what was sent.
             sender.write_all(&[0; 1000]).await.unwrap();

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use keel_machine::{Link, Peer};
+use keel_machine::{Link, Peer, TcpFeedback};
 use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{FRAME_BYTES, Lane};
 use parking_lot::{Mutex, RwLock};
@@ -40,6 +40,7 @@ use crate::hello::{GREETING_BYTES, Hello};
 use crate::outbox::Outbox;
 use crate::probe_rtt::BbrRestarts;
 use crate::stripes::STRIPES;
+use crate::tcp_info::{Payload, TcpSampler};
 use crate::wan::Path;
 use crate::{
     Buffers, Endpoint, Inbox, LinkError, Meter, Refusal, Wan, bulk_runtime, frame, padding, socket, tls,
@@ -58,6 +59,8 @@ pub(crate) type Servers = Mutex<HashMap<(ServerId, Lane, u8), Lease>>;
 pub(crate) struct Acceptor<I> {
     tls: TlsAcceptor,
     meter: Arc<Meter>,
+    /// `None` on a secondary.
+    tcp_feedback: Option<TcpFeedback>,
     directory: Arc<RwLock<Arc<Directory>>>,
     wan: Option<Arc<dyn Wan>>,
     inbox: Arc<I>,
@@ -87,6 +90,7 @@ impl<I: Inbox> Acceptor<I> {
         Self {
             tls,
             meter,
+            tcp_feedback: endpoint.is_primary.then(|| endpoint.tcp_feedback.clone()),
             directory,
             wan,
             inbox,
@@ -152,7 +156,12 @@ impl<I: Inbox> Acceptor<I> {
             Ok(hello) => hello,
             Err(refusal) => return Err(refuse(connection, refusal).await),
         };
-        connection.get_mut().0.bbr_restarts = BbrRestarts::for_lane(hello.lane);
+        let stream = connection.get_mut().0;
+        stream.bbr_restarts = BbrRestarts::for_lane(hello.lane);
+        let crosses_link = stream.socket.local_addr()?.ip() != from && !from.to_canonical().is_loopback();
+        if hello.lane == Lane::Bulk && hello.dialer.server.is_none() && crosses_link {
+            stream.tcp_feedback = self.tcp_feedback.clone().map(|it| TcpSampler::new(Payload::Downloads, it));
+        }
         let link = Link { number, key };
         if hello.stripe == 0 {
             bulk_runtime::adopt(connection.get_mut().0)?;

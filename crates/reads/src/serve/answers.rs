@@ -114,3 +114,41 @@ impl Answers {
         out.push(Action::Send(Peer::Client(answer.link), answer.message));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_machine::admission::KnownUser;
+    use keel_proof::content::Slice;
+    use keel_proof::{Blob, PublicKey};
+
+    use super::*;
+
+    /// Gives a user this many answers of 1 MiB at time zero. Each user has a link of the same number.
+    fn answer(answers: &mut Answers, (user, sponsor): (u8, u8), count: usize) -> Vec<Action> {
+        let (key, sponsor) = (PublicKey([user; 32]), PublicKey([sponsor; 32]));
+        let (link, account) = (Link { number: user.into(), key }, Account::User(KnownUser { key, sponsor }));
+        let to = Recipient { link, tag: Tag(0), account, patience: Some(Duration::from_secs(1)) };
+        let (reply, mut out) = (Reply::Slice(Slice(Blob::from(vec![0; 1 << 20]))), Vec::new());
+        (0..count).for_each(|_| answers.send(Instant::default(), RingId(1), to, reply.clone(), &mut out));
+        out
+    }
+
+    #[test]
+    fn a_flood_is_declined_or_dropped_and_neither_shuts_out_nor_delays_another_user() {
+        let mut answers = Answers::default();
+        let is_busy =
+            |action: &&Action| matches!(action, Action::Send(_, Message::Reply(_, Reply::Declined(_))));
+        assert_eq!(answer(&mut answers, (1, 1), 200).iter().filter(is_busy).count(), 200 - 97);
+        assert!(answer(&mut answers, (2, 1), 1).is_empty() && answer(&mut answers, (3, 3), 1).is_empty());
+        let mut out = Vec::new();
+        while let Some(due) = answers.deadline() {
+            answers.poll(due, &TcpFeedback::default(), &mut out);
+        }
+        let served = Vec::from_iter(out.iter().filter_map(|action| match action {
+            Action::Send(Peer::Client(link), _) => Some(link.number),
+            _ => None,
+        }));
+        assert!(served[..4].contains(&2) && served[..4].contains(&3) && served.len() < 40, "{served:?}");
+        assert!(answers.backlogs.is_empty() && answers.group_bytes.is_empty());
+    }
+}

@@ -37,6 +37,9 @@ const GROWTH_STEP: f64 = 0.001;
 /// A queue takes two or three periods to show, so faster growth would overshoot the link by more than half.
 const MOST_GROWTH: f64 = 0.2;
 
+/// A download reports its round trip about once for each chunk, so the figure is used for this long.
+const NEARBY_ROUND_TRIP_LASTS: Duration = Duration::from_secs(1);
+
 const BURST_MS: u64 = 10;
 
 pub struct Pacer {
@@ -47,6 +50,8 @@ pub struct Pacer {
     least: f64,
     limit: RateLimit<BURST_MS>,
     period: Period,
+    /// The round trip of a download at this site, and when it was reported.
+    nearby: Option<(Duration, Instant)>,
 }
 
 #[derive(Default)]
@@ -61,7 +66,7 @@ struct Period {
 impl Default for Pacer {
     fn default() -> Self {
         let (limit, period) = Default::default();
-        Self { room: FIRST_RATE, growth: MOST_GROWTH, least: LEAST_RATE, limit, period }
+        Self { room: FIRST_RATE, growth: MOST_GROWTH, least: LEAST_RATE, limit, period, nearby: None }
     }
 }
 
@@ -81,7 +86,7 @@ impl Pacer {
         if elapsed < PERIOD {
             return;
         }
-        let (queueing, delivered_proposal_bytes) = (tcp.queueing_of_votes(), tcp.delivered_bytes());
+        let (queueing, delivered_proposal_bytes) = (self.queueing(now, tcp), tcp.delivered_bytes());
         let next = Period { began: now, queueing, delivered_proposal_bytes, sent_bytes: 0 };
         let ended = std::mem::replace(&mut self.period, next);
         let per_second = |bytes: u64| bytes as f64 / elapsed.as_secs_f64();
@@ -89,15 +94,36 @@ impl Pacer {
         self.least = self.least.max(SHARE_OF_PROPOSALS * proposals);
         let sent = per_second(ended.sent_bytes);
         if queueing <= FULL_AT {
-            if self.room < FIRST_RATE.max(2.0 * sent) {
-                self.growth = (self.growth + GROWTH_STEP).min(MOST_GROWTH);
-                self.room *= 1.0 + self.growth;
-            }
-        } else if sent > self.least {
-            self.growth = 0.0;
+            self.grow(sent);
+        } else {
+            self.cut(sent, &ended);
+        }
+    }
+
+    /// The queue on this server's own link. Votes also meet the queue of the site's link to the other sites, which
+    /// answers to readers at this site never reach. A download at this site tells the two apart.
+    fn queueing(&mut self, now: Instant, tcp: &TcpFeedback) -> Duration {
+        let kept = self.nearby.filter(|(_, reported)| now.since(*reported) < NEARBY_ROUND_TRIP_LASTS);
+        self.nearby = tcp.take_nearby_round_trip().map(|round_trip| (round_trip, now)).or(kept);
+        tcp.queueing_of_votes().min(self.nearby.map_or(Duration::MAX, |(round_trip, _)| round_trip))
+    }
+
+    /// The estimate grows only while it is in use, or back to its first value.
+    fn grow(&mut self, sent: f64) {
+        if self.room < FIRST_RATE.max(2.0 * sent) {
+            self.growth = (self.growth + GROWTH_STEP).min(MOST_GROWTH);
+            self.room *= 1.0 + self.growth;
+        }
+    }
+
+    /// Answers that stay within their share have not caused the queue. A queue that is draining needs no further cut.
+    fn cut(&mut self, sent: f64, ended: &Period) {
+        if sent > self.least {
+            let queueing = self.period.queueing;
             let is_draining = queueing < ended.queueing * 15 / 16;
-            let cut = if is_draining { 1.0 } else { CUT_TIME.div_duration_f64(CUT_TIME + queueing) };
-            self.room = self.least.max(self.room.min(sent / ended.part_of_room()) * cut);
+            let factor = if is_draining { 1.0 } else { CUT_TIME.div_duration_f64(CUT_TIME + queueing) };
+            self.room = self.least.max(self.room.min(sent / ended.part_of_room()) * factor);
+            self.growth = 0.0;
         }
     }
 }
@@ -155,6 +181,22 @@ mod tests {
                 assert!(longest < Duration::from_millis(50), "{longest:?} at {capacity}");
             }
         }
+    }
+
+    #[test]
+    fn a_queue_that_a_nearby_download_does_not_meet_slows_answers_only_after_that_download() {
+        let (mut pacer, tcp) = <(Pacer, TcpFeedback)>::default();
+        tcp.record_votes(ServerId(0), BUFFER);
+        for period in 1..=100 {
+            if period <= 10 {
+                tcp.record_nearby_download(Duration::from_millis(1));
+            }
+            let now = Instant(PERIOD * period);
+            pacer.on_sent(now, (pacer.room / 10.0) as u64);
+            pacer.poll(now, &tcp);
+            assert!(period != 10 || pacer.room > 5.0 * FIRST_RATE);
+        }
+        assert_eq!(pacer.room, LEAST_RATE);
     }
 
     #[test]
