@@ -76,7 +76,7 @@ p99 excess rose from 347 to 709 ms. Shorter spacing of syncs and longer rests of
 
 - **A stampede on links of 1 Gbit/s.** With 12,000 separate clients at the peak, a pause of 2 s sends reads to the primaries. They then sent
   781 MB/s, which is about all that their links carry, replaced 38 leaders, and never recovered. On unlimited links the same run recovered in 6.6 s.
-  Nothing paces a primary's answers to reads. The next thing to try is to decline reads while TCP shows a queue. That needs a figure
+  Answers to reads [are now paced too](pacing-answers-to-reads.md). That needed a figure
   from the connections for votes, since a primary that leads nothing writes no proposals, and its figure would go stale.
 - **A long overload of a narrow link.** With packets of 60,000 bytes, 2.7 times what 100 Mbit/s holds replaced 14 leaders before it settled
   at the link's rate. With a balancing policy and 40 Mbit/s, on a crowded machine, it did not settle. We suspect that a new leader asks
