@@ -388,7 +388,10 @@ fn a_repetitive_file_under_many_names_delays_neither_backfill_nor_reconciliation
 /// Backfill works on 128 saves at a time, so walking each of these would take all its places for over 20 s.
 #[test]
 fn a_repetitive_file_under_more_names_than_backfill_has_places_does_not_delay_it() {
-    let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });
+    let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
+    // Reconciliation would fetch the file too, and so hide a backfill that is held up.
+    shape.periods.rest = secs(3600);
+    let mut sim = cluster(shape);
     let (content, left_out) = (upload_a_repetitive_file(&mut sim, 96), ServerId(3));
     let begin_save = |name| {
         let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
@@ -400,7 +403,7 @@ fn a_repetitive_file_under_more_names_than_backfill_has_places_does_not_delay_it
     save(&mut sim, &noise(1000, MANY_CHUNKS));
     assert!(!sim.holds_all(left_out));
     sim.reconnect();
-    assert!(sim.run_until(secs(8), |sim| sim.holds_all(left_out)), "the fill is held up");
+    assert!(sim.run_until(secs(8), |sim| sim.holds_all(left_out)), "backfill is held up");
 }
 
 #[test]
