@@ -6,6 +6,7 @@ mod mutants;
 mod python;
 mod spec;
 
+use std::num::NonZero;
 use std::process::Command;
 
 use anyhow::ensure;
@@ -37,10 +38,13 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
-    /// Plant protocol bugs in a copy of the tree, one at a time, and show the test that catches each.
+    /// Plant protocol bugs in a copy of the tree, and show the test that catches each.
     Mutants {
         /// Only those whose name contains one of these.
         names: Vec<String>,
+        /// How many to try at once. Each has its own copy of the tree in target/mutants, whose build takes about 3 GB.
+        #[arg(long, default_value = "1")]
+        jobs: NonZero<usize>,
     },
 }
 
@@ -55,7 +59,7 @@ fn main() -> anyhow::Result<()> {
         }
         Task::Dist => dist::make(),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
-        Task::Mutants { names } => mutants::try_all(&names),
+        Task::Mutants { names, jobs } => mutants::try_all(&names, jobs),
     }
 }
 

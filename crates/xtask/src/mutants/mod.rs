@@ -6,10 +6,13 @@
 mod patch;
 mod scratch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZero;
+use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use serde::Deserialize;
 
 use scratch::Scratch;
@@ -26,7 +29,7 @@ struct Mutant {
 
 /// A test's name, written as `crate/target/name`. The target is `lib`, `bin`, or a test program under the crate's
 /// `tests/`.
-#[derive(Deserialize)]
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 #[serde(try_from = "String")]
 struct Test {
     package: String,
@@ -49,30 +52,53 @@ fn all() -> anyhow::Result<BTreeMap<String, Mutant>> {
 }
 
 /// Plants each mutant whose name contains one of `names`, and fails if any survives its test.
-pub fn try_all(names: &[String]) -> anyhow::Result<()> {
+pub fn try_all(names: &[String], jobs: NonZero<usize>) -> anyhow::Result<()> {
     let wanted = |name: &str| names.is_empty() || names.iter().any(|part| name.contains(part));
     let mut mutants = Vec::from_iter(all()?.into_iter().filter(|(name, _)| wanted(name)));
     ensure!(!mutants.is_empty(), "no mutant has such a name; see crates/xtask/mutants.toml");
     // Sorting by file keeps each crate's mutants together, so that little has to be built again.
     mutants.sort_by_key(|(_, mutant)| mutant.file.clone());
 
-    let (began, scratch) = (Instant::now(), Scratch::refresh()?);
+    let began = Instant::now();
+    let scratches: Vec<_> =
+        (0..jobs.get().min(mutants.len())).map(Scratch::refresh).collect::<Result<_, _>>()?;
     eprintln!("Running the tests with no bug planted. The first build takes a few minutes.");
-    for (name, mutant) in &mutants {
-        ensure!(scratch.passes(&mutant.caught_by)?, "the test of {name} fails with no bug planted");
-    }
-    let mut survivors = Vec::new();
-    for (name, mutant) in &mutants {
+    let tests = BTreeSet::from_iter(mutants.iter().map(|(_, mutant)| &mutant.caught_by));
+    for_each_in_parallel(&scratches, tests, |scratch, test| {
+        ensure!(scratch.passes(test)?, "{} fails with no bug planted", test.name);
+        Ok(())
+    })?;
+    let survivors = Mutex::new(Vec::new());
+    for_each_in_parallel(&scratches, &mutants, |scratch, (name, mutant)| {
         let passes = scratch.with(mutant, || scratch.passes(&mutant.caught_by));
         let survived = passes.with_context(|| format!("cannot try {name}"))?;
         println!("{name:<40} {} {}", if survived { "SURVIVED" } else { "caught by" }, mutant.caught_by.name);
         if survived {
-            survivors.push(name.as_str());
+            survivors.lock().push(name.as_str());
         }
-    }
+        Ok(())
+    })?;
+    let survivors = survivors.into_inner();
     println!("{} of {} caught in {:.0?}", mutants.len() - survivors.len(), mutants.len(), began.elapsed());
     ensure!(survivors.is_empty(), "no test stands behind these rules: {}", survivors.join(", "));
     Ok(())
+}
+
+/// Gives each item to the next scratch copy that is free. After an error, no further item is begun.
+fn for_each_in_parallel<T: Send>(
+    scratches: &[Scratch],
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(&Scratch, T) -> anyhow::Result<()> + Sync,
+) -> anyhow::Result<()> {
+    let queue = Mutex::new(VecDeque::from_iter(items));
+    let drain = |scratch| {
+        let mut items = std::iter::from_fn(|| queue.lock().pop_front());
+        items.try_for_each(|item| work(scratch, item)).inspect_err(|_| queue.lock().clear())
+    };
+    thread::scope(|scope| {
+        let workers = Vec::from_iter(scratches.iter().map(|scratch| scope.spawn(|| drain(scratch))));
+        workers.into_iter().try_for_each(|worker| worker.join().expect("running a test does not panic"))
+    })
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! A copy of the tree, in `target/mutants`. It stays between runs, so that builds are incremental.
+//! A copy of the tree, under `target/mutants`. It stays between runs, so that builds are incremental.
 
 use std::fs;
 use std::io;
@@ -16,8 +16,8 @@ pub struct Scratch(PathBuf);
 
 impl Scratch {
     /// Brings the copy up to date. That also removes any patch that an interrupted run left behind.
-    pub fn refresh() -> anyhow::Result<Self> {
-        let copy = root().join("target/mutants");
+    pub fn refresh(number: usize) -> anyhow::Result<Self> {
+        let copy = root().join(format!("target/mutants/{number}"));
         fs::create_dir_all(&copy)?;
         for name in COPIED {
             mirror(&root().join(name), &copy.join(name)).with_context(|| format!("cannot copy {name}"))?;
