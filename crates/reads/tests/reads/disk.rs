@@ -1,6 +1,6 @@
-//! A disk in memory, which insists that nodes come children first.
+//! A disk in memory, which insists that nodes come children first, and only after their state transfer has begun.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -13,6 +13,8 @@ use keel_proof::{Blob, Hash, RingId};
 #[derive(Default)]
 pub struct MemoryDisk {
     nodes: Mutex<BTreeMap<RingId, Arc<MemoryNodes>>>,
+    /// The rings for which a state transfer has begun.
+    copied: Mutex<BTreeSet<RingId>>,
     /// Each chunk, and whether it is stored durably and not just cached.
     pub chunks: Mutex<BTreeMap<ChunkId, (Blob, bool)>>,
     /// How many times a chunk was read or looked up.
@@ -33,6 +35,7 @@ impl MemoryDisk {
                 self.chunks.lock().unwrap().entry(id).or_insert((bytes, false)).1 |= keep;
             }
             Write::Nodes(ring, nodes) => {
+                assert!(self.copied.lock().unwrap().contains(&ring), "a collector could delete these nodes");
                 let map = self.map(ring);
                 for (hash, bytes) in nodes {
                     let node = Node::decode(bytes).unwrap();
@@ -41,7 +44,8 @@ impl MemoryDisk {
                     map.insert(Arc::new(node));
                 }
             }
-            Write::Pin(..) | Write::Adopt(_) | Write::BeginCopy(_) => {}
+            Write::BeginCopy(epoch_chain) => _ = self.copied.lock().unwrap().insert(epoch_chain.ring()),
+            Write::Pin(..) | Write::Adopt(_) => {}
             other => panic!("the tree has no business with {other:?}"),
         }
     }
