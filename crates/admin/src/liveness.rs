@@ -105,7 +105,7 @@ impl RingSurvey {
     /// progress: a liar can hold back a certificate and show it later, but its honest signers had prepared that
     /// header already.
     fn newest_prepared(&self) -> Option<(Epoch, Position)> {
-        let kept = self.seats.values().filter_map(|seat| seat.kept.as_ref());
-        kept.map(|kept| (kept.header.epoch, kept.position())).max().max(self.newest_certified())
+        let locks = self.seats.values().filter_map(|seat| seat.held_lock.as_ref());
+        locks.map(|lock| (lock.header.epoch, lock.position())).max().max(self.newest_certified())
     }
 }

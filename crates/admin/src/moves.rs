@@ -103,7 +103,7 @@ impl Survey {
             (Activity::Retired, _) => Stage::Idle,
             (Activity::Copying, _) => copy.map_or(Stage::CatchingUp, Stage::Copying),
             _ if seat.epoch < surveyed.committee().epoch => Stage::CatchingUp,
-            (Activity::Rejoining, _) => Stage::CatchingUp,
+            (Activity::CatchingUp, _) => Stage::CatchingUp,
             (Activity::Fenced, _) => Stage::Fenced,
             (_, None) => Stage::Checking,
             (_, Some(counted)) if counted.lacking > 0 => Stage::Lacking(counted.lacking),

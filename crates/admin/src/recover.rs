@@ -86,8 +86,8 @@ impl Recovery {
 
     /// The highest header found so far. Fencing may find a higher one.
     pub fn highest(&self) -> Option<Header> {
-        let kept = highest_held(&self.found, &self.holders()).map(|kept| kept.header.clone());
-        kept.or_else(|| self.found.certificate().map(|it| it.header.clone()))
+        let held = highest_held(&self.found, &self.holders()).map(|lock| lock.header.clone());
+        held.or_else(|| self.found.certificate().map(|it| it.header.clone()))
     }
 }
 
@@ -96,7 +96,7 @@ impl Recovery {
 fn highest_held(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<QuorumCert>>> {
     let seats = among.iter().filter_map(|server| ring.seats.get(server));
     let headers =
-        seats.flat_map(|seat| [seat.kept.clone(), seat.certificate.as_ref().map(|it| it.as_quorum())]);
+        seats.flat_map(|seat| [seat.held_lock.clone(), seat.certificate.as_ref().map(|it| it.as_quorum())]);
     headers.flatten().filter(|it| it.header.epoch == ring.committee().epoch).max_by_key(|it| it.position())
 }
 
@@ -260,7 +260,7 @@ impl<T: Transport> Operator<T> {
                 == (!successors.is_empty()).then(|| Header::digest_of_successors(successors))
         };
         let holds = |now: &RingSurvey, server| {
-            highest_held(now, &[server]).is_some_and(|kept| kept.position() >= highest.position())
+            highest_held(now, &[server]).is_some_and(|lock| lock.position() >= highest.position())
                 && (highest.header.handover.is_none() || are_named(&now.seats[&server].successors))
         };
         let sources = self.directory.server_names(holders.iter().copied().filter(|it| holds(&fenced, *it)));

@@ -39,7 +39,7 @@ pub struct RingSurvey {
 pub struct Seat {
     pub certificate: Option<Verified<Certificate>>,
     /// The server's held lock (rule F3), if that is of the ring's newest epoch.
-    pub kept: Option<Verified<Arc<QuorumCert>>>,
+    pub held_lock: Option<Verified<Arc<QuorumCert>>>,
     /// This field and those below are the server's own claims.
     pub successors: Vec<Committee>,
     pub voting: PublicKey,
@@ -241,7 +241,7 @@ impl RingSurvey {
     pub fn keyless(&self, lost: &[ServerId]) -> Vec<ServerId> {
         let survivors = self.survivors(lost);
         let has_data = |server: &ServerId| {
-            self.seats.get(server).is_some_and(|seat| seat.certificate.is_some() || seat.kept.is_some())
+            self.seats.get(server).is_some_and(|seat| seat.certificate.is_some() || seat.held_lock.is_some())
         };
         let others = self.committee().servers().filter(|it| !lost.contains(it) && !survivors.contains(it));
         others.filter(has_data).collect()
@@ -276,7 +276,10 @@ impl Seat {
         };
         Self {
             certificate: report.certificate.clone().and_then(certificate),
-            kept: report.kept.clone().and_then(|kept| verifier.quorum(epoch_chain.committee(), kept).ok()),
+            held_lock: report
+                .held_lock
+                .clone()
+                .and_then(|lock| verifier.quorum(epoch_chain.committee(), lock).ok()),
             successors: report.successors.clone(),
             voting: report.voting,
             epoch: Epoch(report.epoch_changes.len() as u64),

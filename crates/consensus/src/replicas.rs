@@ -127,7 +127,7 @@ impl Replicas {
 
     /// Bounds the memory of all the replicas' recent blocks together.
     pub fn trim_recent_blocks(&mut self) {
-        trim_recent(self.iter_mut().map(Replica::chain_mut).collect());
+        trim_recent(self.iter_mut().map(Replica::blocks_mut).collect());
     }
 
     /// Whether this server has left for good: it wants a seat in no ring, and every ring that knew its present key

@@ -51,8 +51,8 @@ pub struct SeatReport {
     pub certificate: Option<Certificate>,
     /// The server's held lock: the highest prepared header of this epoch that it also holds. A recovery chooses
     /// among these (rule F3).
-    pub kept: Option<Arc<QuorumCert>>,
-    /// The committees that `kept` names, if it is a handover. The header has only their hash.
+    pub held_lock: Option<Arc<QuorumCert>>,
+    /// The committees that `held_lock` names, if it is a handover. The header has only their hash.
     pub successors: Vec<Committee>,
     pub evidence: Vec<Evidence>,
     pub view: View,
@@ -115,7 +115,7 @@ pub struct Copying {
 pub enum Activity {
     Voting,
     /// Waiting for the answers to its SYNC after a start (rule R1), or fetching the blocks that it missed.
-    Rejoining,
+    CatchingUp,
     /// Copying the ring's state and content.
     Copying,
     /// Caught up, and waiting for an epoch that admits its key.

@@ -70,9 +70,9 @@ pub(crate) struct BlockTree {
 }
 
 /// Drops recent blocks from whichever ring keeps the most, until all the rings fit in [`ALL_RECENT_WEIGHT`].
-pub(crate) fn trim_recent(mut chains: Vec<&mut BlockTree>) {
-    while chains.iter().map(|chain| chain.recent_weight).sum::<usize>() > ALL_RECENT_WEIGHT
-        && let Some(largest) = chains.iter_mut().max_by_key(|chain| chain.recent_weight)
+pub(crate) fn trim_recent(mut trees: Vec<&mut BlockTree>) {
+    while trees.iter().map(|tree| tree.recent_weight).sum::<usize>() > ALL_RECENT_WEIGHT
+        && let Some(largest) = trees.iter_mut().max_by_key(|tree| tree.recent_weight)
     {
         largest.forget_oldest();
     }
@@ -258,16 +258,16 @@ mod tests {
         let (parent, batch, root, handover) = (hash, hash, hash, None);
         let header =
             Header { cluster, ring, range, epoch, height, parent, time, batch, root, handover, updates: 0 };
-        let mut chain = BlockTree::new(Executed::at(header, State::empty(Arc::new(MemoryNodes::default()))));
-        chain.recent_order.extend((0..mebibytes).map(|_| (hash, 1 << 20)));
-        chain.recent_weight = (mebibytes as usize) << 20;
-        chain
+        let mut tree = BlockTree::new(Executed::at(header, State::empty(Arc::new(MemoryNodes::default()))));
+        tree.recent_order.extend((0..mebibytes).map(|_| (hash, 1 << 20)));
+        tree.recent_weight = (mebibytes as usize) << 20;
+        tree
     }
 
     #[test]
     fn the_busiest_rings_give_up_their_past_so_that_all_fit_in_one_bound() {
-        let mut chains = [128, 128, 2].map(with_recent_weight);
-        trim_recent(chains.iter_mut().collect());
-        assert_eq!(chains.map(|chain| chain.recent_weight >> 20), [95, 95, 2]);
+        let mut trees = [128, 128, 2].map(with_recent_weight);
+        trim_recent(trees.iter_mut().collect());
+        assert_eq!(trees.map(|tree| tree.recent_weight >> 20), [95, 95, 2]);
     }
 }

@@ -56,7 +56,7 @@ impl Pbft {
 
     /// The votes of our last certificate, if that certificate is of this epoch.
     fn last_commits(&self, ctx: &Ctx) -> Vec<(ServerId, Vote)> {
-        let Some(last) = ctx.chain.certificate().filter(|last| last.header.epoch == self.committee.epoch)
+        let Some(last) = ctx.blocks.certificate().filter(|last| last.header.epoch == self.committee.epoch)
         else {
             return Vec::new();
         };

@@ -77,7 +77,7 @@ pub(crate) struct VoteState {
 /// The rules' read-only view of the rest of the member, and the place for their output.
 pub(crate) struct Ctx<'a> {
     /// The blocks that the member holds.
-    pub chain: &'a BlockTree,
+    pub blocks: &'a BlockTree,
     pub verifier: &'a Verifier,
     /// The member's clock, which a proposal's time must be close to (rule H3).
     pub time: Time,
@@ -118,9 +118,9 @@ pub(crate) enum Recipient {
 pub(crate) enum Event {
     /// We have stopped voting in the views below this one.
     EnteredView(View),
-    /// The view has its base, and voting starts. `lead` says that we should propose: we are the view's leader, and
+    /// The view has its base, and voting starts. `should_propose` says that we should propose: we are the view's leader, and
     /// have proposed nothing in it yet.
-    BeganView { view: View, base: BlockId, lead: bool },
+    BeganView { view: View, base: BlockId, should_propose: bool },
     /// Two statements of one member that may conflict. Nothing in them is verified yet.
     Suspected(Box<Evidence>),
     /// A rare path was taken, which the log and the metrics should show.

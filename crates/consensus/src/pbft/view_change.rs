@@ -144,7 +144,7 @@ impl Pbft {
             return;
         }
         let view = self.view();
-        let is_usable = |lock: &Lock| lock.as_ref().is_none_or(|lock| !ctx.chain.lacks(lock));
+        let is_usable = |lock: &Lock| lock.as_ref().is_none_or(|lock| !ctx.blocks.lacks(lock));
         let statements = self.view_changes.statements.iter();
         let counted: Vec<_> =
             statements.filter(|(_, (signed, lock))| signed.view == view && is_usable(lock)).collect();
@@ -191,27 +191,31 @@ impl Pbft {
 
     /// Begins the present view on the highest lock of its NEW-VIEW. Without a lock, the base is the header that the
     /// epoch builds on.
-    fn begin_on(&mut self, ctx: &mut Ctx, base: Lock, may_lead: bool) {
-        self.begin_view(ctx, base.as_ref().map_or(self.start, |base| BlockId::from(&base.header)), may_lead);
+    fn begin_on(&mut self, ctx: &mut Ctx, base: Lock, may_propose: bool) {
+        self.begin_view(
+            ctx,
+            base.as_ref().map_or(self.start, |base| BlockId::from(&base.header)),
+            may_propose,
+        );
         if let Some(base) = base {
             self.on_quorum_cert(ctx, &base);
         }
     }
 
-    /// Starts voting from the present tip: at the start of an epoch, or after a restart. Set `may_lead` only if the
+    /// Starts voting from the present tip: at the start of an epoch, or after a restart. Set `may_propose` only if the
     /// member is certain to have proposed nothing in this view.
-    pub fn resume(&mut self, ctx: &mut Ctx, may_lead: bool) {
+    pub fn resume(&mut self, ctx: &mut Ctx, may_propose: bool) {
         if let Some(tip) = self.state.tip {
-            self.begin_view(ctx, tip, may_lead);
+            self.begin_view(ctx, tip, may_propose);
         }
     }
 
     /// Sets the tip to `base`, logs that, and starts voting.
-    pub(super) fn begin_view(&mut self, ctx: &mut Ctx, base: BlockId, may_lead: bool) {
+    pub(super) fn begin_view(&mut self, ctx: &mut Ctx, base: BlockId, may_propose: bool) {
         self.state.tip = Some(base);
         self.persist(ctx);
-        let lead = may_lead && self.leader() == self.me && self.may_vote(ctx);
-        ctx.effects.events.push(Event::BeganView { view: self.view(), base, lead });
+        let should_propose = may_propose && self.leader() == self.me && self.may_vote(ctx);
+        ctx.effects.events.push(Event::BeganView { view: self.view(), base, should_propose });
         self.prepare(ctx);
     }
 

@@ -41,7 +41,7 @@ impl Pbft {
             return Err(Invalid::Epoch { expected: self.committee.epoch, found: header.epoch });
         }
         if view != self.view()
-            || header.height <= ctx.chain.height()
+            || header.height <= ctx.blocks.height()
             || !self.is_within_reach(ctx, header.height)
         {
             return Ok(false);
@@ -93,13 +93,13 @@ impl Pbft {
     fn next_to_prepare(&self, ctx: &Ctx, tip: BlockId) -> Option<BlockId> {
         let proposals = self.proposals.range((Bound::Excluded(tip.height), Bound::Unbounded));
         proposals.map(|(&height, &hash)| BlockId { height, hash }).find(|next| {
-            ctx.chain.block(&next.hash).is_some_and(|block| {
+            ctx.blocks.block(&next.hash).is_some_and(|block| {
                 let (stamp, clock) = (block.header.time, ctx.time);
                 // The batch must name this view, because a handover's view becomes the next epoch's first view.
                 // `on_proposal` checks that too, but the block that we hold may have been fetched.
                 block.batch.view == self.view()
                     && stamp.since(clock).max(clock.since(stamp)) <= CLOCK_TOLERANCE
-                    && ctx.chain.descends(next.hash, tip)
+                    && ctx.blocks.descends(next.hash, tip)
             })
         })
     }
@@ -110,7 +110,7 @@ impl Pbft {
         let Some(base) = self.state.tip else { return };
         let has_voted_in_view = self.state.prepared.is_some_and(|prepared| prepared.view >= self.view());
         let base_ends_epoch = ctx
-            .chain
+            .blocks
             .executed(&base.hash)
             .is_some_and(|base| base.header.handover.is_some() && base.header.epoch == self.committee.epoch);
         if base_ends_epoch && !has_voted_in_view {
@@ -141,7 +141,7 @@ impl Pbft {
         }
         self.compare_with_other_vote(ctx, from, &vote);
         self.tally.add(from, vote);
-        if height > ctx.chain.height() {
+        if height > ctx.blocks.height() {
             self.count_votes(ctx, phase, vote_target);
         }
     }
@@ -150,7 +150,7 @@ impl Pbft {
     /// prepare votes raises the lock (rule C2), and we then vote to commit (rule C1). A quorum of commit votes is a
     /// certificate (rule C3).
     fn count_votes(&mut self, ctx: &mut Ctx, phase: Phase, vote_target: VoteTarget) {
-        let held = ctx.chain.executed(&vote_target.header).map(|executed| &executed.header);
+        let held = ctx.blocks.executed(&vote_target.header).map(|executed| &executed.header);
         let Some(header) = held.filter(|header| header.height == vote_target.position.height) else { return };
         let Some(quorum) = self.tally.quorum(ctx.verifier, &self.committee, phase, vote_target, header)
         else {
@@ -195,7 +195,7 @@ impl Pbft {
 
     fn is_higher_and_held(&self, ctx: &Ctx, quorum: &QuorumCert) -> bool {
         Some(quorum.position()) > self.held_lock.as_ref().map(|held| held.position())
-            && ctx.chain.holds(&quorum.header.hash())
+            && ctx.blocks.holds(&quorum.header.hash())
     }
 
     /// Rule P2: moves the tip to a prepared header. If that header's view has not begun for us, the quorum shows

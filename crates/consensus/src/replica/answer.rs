@@ -38,7 +38,7 @@ impl Replica {
 
     /// Answers the waiters of one connection in as few replies as possible.
     fn answer_together(&self, ctx: &mut Ctx, waiting: &[(RequestKey, Waiter)]) {
-        let Some(certificate) = self.chain.certificate() else { return };
+        let Some(certificate) = self.blocks.certificate() else { return };
         let (link, mut replies) = (waiting[0].1.link, Vec::<Outcomes>::new());
         for (request, waiter) in waiting {
             if waiting.len() == 1 || !self.epoch_chain.since(waiter.reply_to.epoch).is_empty() {
@@ -60,7 +60,7 @@ impl Replica {
     }
 
     pub(super) fn answer(&self, ctx: &mut Ctx, request: RequestKey, waiter: &Waiter) {
-        let Some((certificate, proof)) = self.chain.certificate().zip(self.prove_outcome(request)) else {
+        let Some((certificate, proof)) = self.blocks.certificate().zip(self.prove_outcome(request)) else {
             return;
         };
         let epoch_changes = self.epoch_chain.since(waiter.reply_to.epoch).to_vec();
@@ -70,14 +70,14 @@ impl Replica {
 
     /// The Merkle proof of a request's outcome, under the final header.
     fn prove_outcome(&self, request: RequestKey) -> Option<Proof> {
-        let last = self.chain.last();
+        let last = self.blocks.last();
         last.state.prove(&last.header.range, &Query::Outcome(request)).ok().map(|(_, proof)| proof)
     }
 
     /// Sends our commit vote, with the proof of the outcome, to the clients that asked for it early. A client with
     /// no member nearby can then assemble the certificate itself, without a detour through one member.
     pub(super) fn show_vote_to_clients(&self, ctx: &mut Ctx, vote: &Vote) {
-        let Some(executed) = self.chain.executed(&vote.vote_target.header) else { return };
+        let Some(executed) = self.blocks.executed(&vote.vote_target.header) else { return };
         for (request, _) in &executed.outcomes {
             for waiter in self.waiters.of(request).iter().filter(|waiter| waiter.early) {
                 let Ok((_, proof)) = executed.state.prove(&executed.header.range, &Query::Outcome(*request))

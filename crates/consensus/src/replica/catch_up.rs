@@ -107,12 +107,12 @@ impl CatchUp {
     }
 
     /// Removes and returns a certificate whose block we now hold.
-    pub fn take_reached(&mut self, chain: &BlockTree) -> Option<Verified<Certificate>> {
-        self.best.take_if(|best| best.header.height <= chain.height());
-        if self.goal.as_ref().is_none_or(|goal| goal.header.height <= chain.height()) {
+    pub fn take_reached(&mut self, blocks: &BlockTree) -> Option<Verified<Certificate>> {
+        self.best.take_if(|best| best.header.height <= blocks.height());
+        if self.goal.as_ref().is_none_or(|goal| goal.header.height <= blocks.height()) {
             self.goal = self.best.clone();
         }
-        let held = |certificate: &mut Verified<Certificate>| chain.holds(&certificate.header.hash());
+        let held = |certificate: &mut Verified<Certificate>| blocks.holds(&certificate.header.hash());
         let reached = self.best.take_if(held).or_else(|| self.goal.take_if(held))?;
         self.goal = None;
         self.failures = 0;
@@ -173,7 +173,7 @@ impl CatchUp {
 
 impl Replica {
     pub(super) fn tick_catch_up(&mut self, ctx: &mut Ctx) {
-        self.orphans.drop_up_to(self.chain.height());
+        self.orphans.drop_up_to(self.blocks.height());
         self.get_sync_info_of_those_ahead(ctx);
         self.serve_ranges(ctx);
         if !self.wants_a_seat() || self.catch_up.damaged || self.is_out_of_reach() {
@@ -227,7 +227,7 @@ impl Replica {
                 .catch_up
                 .best
                 .as_ref()
-                .or(self.chain.certificate())
+                .or(self.blocks.certificate())
                 .cloned()
                 .map(Verified::into_inner),
             lock: self.pbft.lock().cloned().map(Verified::into_inner),
@@ -267,7 +267,7 @@ impl Replica {
     /// The block that we most need and do not have. Blocks that a quorum has voted for come first.
     fn wanted(&self) -> Option<Wanted> {
         let locks = self.pbft.lock().into_iter().chain(self.pbft.candidate_bases());
-        let prepared = locks.filter(|lock| self.chain.lacks(lock)).map(|lock| &lock.header);
+        let prepared = locks.filter(|lock| self.blocks.lacks(lock)).map(|lock| &lock.header);
         let certified = self.catch_up.goal.iter().map(|goal| &goal.header);
         let vouched = certified.chain(prepared).map(BlockId::from).chain(self.pbft.state().tip);
         let unvouched = self.pbft.highest_with_honest_vote().into_iter().chain(self.pbft.last_proposal());
@@ -307,8 +307,8 @@ impl Replica {
         let until = ctx.instant() + ctx.delay_to(from) * 2 + FETCH_TIMEOUT;
         self.catch_up.fetch = Some(Fetch { wanted, from, until });
         // Our candidates are most likely on the same chain, so at first ask only for the blocks above them.
-        let highest_held = self.chain.candidates().map(|held| held.block.header.height).max();
-        let above = highest_held.filter(|_| self.catch_up.failures == 0).unwrap_or(self.chain.height());
+        let highest_held = self.blocks.candidates().map(|held| held.block.header.height).max();
+        let above = highest_held.filter(|_| self.catch_up.failures == 0).unwrap_or(self.blocks.height());
         self.send(ctx, from, ToMember::Fetch { header: wanted.hash, above });
     }
 
@@ -351,7 +351,7 @@ impl Replica {
 
     /// Whether the blocks that we lack are older than any peer keeps.
     fn is_out_of_reach(&self) -> bool {
-        let last = &self.chain.last().header;
+        let last = &self.blocks.last().header;
         self.catch_up.best.as_ref().is_some_and(|best| {
             best.header.time.since(last.time) > RECENT
                 && best.header.height.0 > last.height.0 + RECENT_BLOCKS as u64
@@ -369,7 +369,7 @@ impl Replica {
         self.catch_up.copying = None;
         self.catch_up.failures = 0;
         let height = snapshot.certificate.header.height;
-        if height < self.chain.height() || height == self.chain.height() && !self.catch_up.damaged {
+        if height < self.blocks.height() || height == self.blocks.height() && !self.catch_up.damaged {
             return;
         }
         ctx.rare(self.ring(), RareEvent::CaughtUpByCopy);
@@ -384,9 +384,9 @@ impl Replica {
         }
         // The candidates were built on the old state. Some may be prepared, so they are kept and executed again
         // (rule H4).
-        let candidates = self.chain.take_candidates();
+        let candidates = self.blocks.take_candidates();
         self.catch_up.damaged = false;
-        self.chain.jump_to(snapshot);
+        self.blocks.jump_to(snapshot);
         self.on_state_replaced();
         self.orphans.parent_is_held(snapshot.certificate.header.hash());
         for block in candidates {

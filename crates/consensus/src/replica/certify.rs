@@ -61,10 +61,10 @@ impl Replica {
         let Header { epoch, height, .. } = certificate.header;
         let lost =
             self.epoch_chain.since(epoch).iter().filter_map(EpochChange::cut).any(|cut| cut.height < height);
-        if height <= self.chain.height() || lost {
+        if height <= self.blocks.height() || lost {
             return;
         }
-        if self.chain.holds(&certificate.header.hash()) {
+        if self.blocks.holds(&certificate.header.hash()) {
             self.finalize(ctx, &certificate, logged);
         } else {
             self.catch_up.aim_for(certificate);
@@ -73,7 +73,7 @@ impl Replica {
 
     /// Applies the certificates that arrived before their blocks, and whose blocks we now hold.
     pub(super) fn finalize_known(&mut self, ctx: &mut Ctx) {
-        while let Some(certificate) = self.catch_up.take_reached(&self.chain) {
+        while let Some(certificate) = self.catch_up.take_reached(&self.blocks) {
             self.finalize(ctx, &certificate, false);
         }
         self.finalize_ranges(ctx);
@@ -82,8 +82,9 @@ impl Replica {
     /// Applies the certificate of each range that has been executed.
     pub(super) fn finalize_ranges(&mut self, ctx: &mut Ctx) {
         while let Some(ranges) = &mut self.catch_up.ranges {
-            ranges.on_finalized(self.chain.height());
-            let is_held = |certificate: &&Verified<Certificate>| self.chain.holds(&certificate.header.hash());
+            ranges.on_finalized(self.blocks.height());
+            let is_held =
+                |certificate: &&Verified<Certificate>| self.blocks.holds(&certificate.header.hash());
             let Some(certificate) = ranges.next_certificate().filter(is_held).cloned() else { return };
             ranges.remove_next();
             self.on_certificate(ctx, certificate, false);
@@ -91,8 +92,8 @@ impl Replica {
     }
 
     fn finalize(&mut self, ctx: &mut Ctx, certificate: &Verified<Certificate>, logged: bool) {
-        let before = self.chain.last().header.time;
-        let finals = self.chain.finalize(certificate);
+        let before = self.blocks.last().header.time;
+        let finals = self.blocks.finalize(certificate);
         if finals.is_empty() {
             return ctx.rare(self.ring(), RareEvent::SawForkedCertificate);
         }
@@ -102,7 +103,7 @@ impl Replica {
         }
         let entries = finals.iter().flat_map(|held| &held.block.batch.entries);
         self.on_final_header_moved(ctx, entries.map(keel_execution::weight).sum());
-        if let Some(handover) = self.chain.last().handover(certificate) {
+        if let Some(handover) = self.blocks.last().handover(certificate) {
             self.enter_epoch(ctx, &[handover])
                 .expect("we executed this handover, and verified its certificate");
         }
@@ -122,9 +123,9 @@ impl Replica {
     /// Tells PBFT, the pacemaker and the proposer that the final header has moved, over blocks of this total
     /// weight.
     pub(super) fn on_final_header_moved(&mut self, ctx: &mut Ctx, weight: usize) {
-        let height = self.chain.height();
+        let height = self.blocks.height();
         self.pbft.on_finalized(height);
-        self.pacemaker.on_finalized(ctx.instant(), self.chain.last().header.epoch, weight);
+        self.pacemaker.on_finalized(ctx.instant(), self.blocks.last().header.epoch, weight);
         self.certified_weight.add(ctx.instant(), weight);
         self.on_proposals_certified(ctx, height);
     }

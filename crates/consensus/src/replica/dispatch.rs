@@ -38,9 +38,9 @@ impl Replica {
             me: ctx.context.me,
             pbft: Pbft::new(ctx.context.me, Arc::clone(&committee), last_header.into()),
             pacemaker: Pacemaker::new(ctx.instant(), ctx.context.me, committee),
-            lead: None,
+            proposer: None,
             certified_weight: Rate::default(),
-            chain: BlockTree::new(genesis),
+            blocks: BlockTree::new(genesis),
             epoch_chain,
             orphans: Orphans::default(),
             job: None,
@@ -57,7 +57,7 @@ impl Replica {
             fence_sync: Ticket(0),
         };
         if let Some(snapshot) = snapshot {
-            replica.chain.jump_to(snapshot);
+            replica.blocks.jump_to(snapshot);
         }
         replica.renew_key(ctx);
         replica.announce_child_rings(Epoch(0));

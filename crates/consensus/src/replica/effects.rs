@@ -20,7 +20,7 @@ impl Replica {
         rule: impl FnOnce(&mut Pbft, &mut pbft::Ctx) -> T,
     ) -> (T, Vec<(Verified<Certificate>, bool)>) {
         let mut pbft_ctx = pbft::Ctx {
-            chain: &self.chain,
+            blocks: &self.blocks,
             verifier: &ctx.context.verifier,
             time: ctx.now.time,
             certified: self.highest_certified(),
@@ -50,7 +50,9 @@ impl Replica {
     fn on_pbft_event(&mut self, ctx: &mut Ctx, event: pbft::Event) {
         match event {
             pbft::Event::EnteredView(view) => self.on_entered_view(ctx, view),
-            pbft::Event::BeganView { view, base, lead } => self.on_began_view(ctx, view, base, lead),
+            pbft::Event::BeganView { view, base, should_propose } => {
+                self.on_began_view(ctx, view, base, should_propose)
+            }
             // An error is not held against anyone. The two statements may agree, or may be forged.
             pbft::Event::Suspected(evidence) => _ = self.on_evidence(ctx, *evidence),
             pbft::Event::Rare(what) => ctx.rare(self.ring(), what),
@@ -64,16 +66,16 @@ impl Replica {
         if self.pacemaker.on_entered_view(&self.pacemaker_ctx(ctx), view) {
             ctx.rare(self.ring(), RareEvent::DeposedLeader);
         }
-        if self.lead.take().is_some() {
+        if self.proposer.take().is_some() {
             ctx.pacer.on_deposed(ctx.now.instant);
         }
     }
 
-    fn on_began_view(&mut self, ctx: &mut Ctx, view: View, base: BlockId, lead: bool) {
+    fn on_began_view(&mut self, ctx: &mut Ctx, view: View, base: BlockId, should_propose: bool) {
         let committee = self.pbft.committee();
         let (epoch, leader) = (committee.epoch, committee.leader(view).server);
         ctx.out.push(Action::Notice(Notice::View { ring: self.ring(), epoch, view, leader }));
-        if lead {
+        if should_propose {
             self.take_the_lead(ctx, base);
         }
         self.pacemaker.on_began_view();

@@ -32,7 +32,7 @@ impl Replica {
         self.renew_key(ctx);
         let (ended, committee) =
             (Arc::clone(self.pbft.committee()), Arc::clone(self.epoch_chain.committee()));
-        self.lead = None;
+        self.proposer = None;
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), BlockId::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
         self.carry_leader_over(ctx);
@@ -83,11 +83,11 @@ impl Replica {
     /// Rule F5. A split that the administrators have completed never becomes final by itself. So its child ring
     /// gets our final state, and executes the blocks from there to the split again.
     pub(super) fn pass_on_uncertified_splits(&mut self, ctx: &Ctx) {
-        let last = self.chain.last();
+        let last = self.blocks.last();
         for epoch_chain in self.epoch_chain.child_rings(last.header.epoch) {
             let Some(split @ EpochChange::Recovery(_)) = epoch_chain.since(Epoch(0)).last() else { continue };
             let held =
-                |hash| self.chain.block(&hash).filter(|block| block.header.height > last.header.height);
+                |hash| self.blocks.block(&hash).filter(|block| block.header.height > last.header.height);
             let blocks = successors(held(split.last_header().hash()), |block| held(block.header.parent));
             let (ring, full_blocks) =
                 (epoch_chain.ring(), blocks.map(|block| self.full_block(ctx, block)).collect());

@@ -38,10 +38,10 @@ pub(crate) struct Checked {
 impl Replica {
     /// Takes in a proposed or fetched block, to be executed once its parent is held.
     pub(super) fn receive(&mut self, hash: Hash, full_block: FullBlock, origin: Origin) {
-        if self.chain.holds(&hash) {
+        if self.blocks.holds(&hash) {
             self.catch_up.revisit = true;
-        } else if full_block.block.header.height > self.chain.height() {
-            let parent_is_held = self.chain.holds(&full_block.block.header.parent);
+        } else if full_block.block.header.height > self.blocks.height() {
+            let parent_is_held = self.blocks.holds(&full_block.block.header.parent);
             self.orphans.insert(hash, full_block, origin, parent_is_held);
         }
     }
@@ -70,7 +70,7 @@ impl Replica {
     /// Executes a block. If that goes to a worker, the block's waiting descendants go with it, so that a member
     /// that is behind does not pay two thread switches for each block.
     fn check_chain_from(&mut self, ctx: &mut Ctx, hash: Hash, first: Orphan, rules: Rules) {
-        let Some(parent) = self.chain.executed(&first.full_block.block.header.parent) else { return };
+        let Some(parent) = self.blocks.executed(&first.full_block.block.header.parent) else { return };
         let parent = Executed::at(parent.header.clone(), parent.state.clone());
         let (mut weight, mut last) = (weight_of(&first), hash);
         let mut blocks = vec![(hash, first, rules)];
@@ -94,11 +94,11 @@ impl Replica {
     /// Holds a block that was executed successfully, or deals with its failure.
     pub(super) fn on_checked(&mut self, ctx: &mut Ctx, checked: Checked) {
         let block = &checked.orphan.full_block.block;
-        let parent_is_held = self.chain.holds(&block.header.parent);
+        let parent_is_held = self.blocks.holds(&block.header.parent);
         // Each epoch has views of its own, and a block may be checked after its epoch has ended.
         let is_of_this_view =
             (block.header.epoch, block.batch.view) == (self.pbft.committee().epoch, self.pbft.view());
-        if self.rules_for(ctx, block).is_none() || self.chain.holds(&checked.hash) {
+        if self.rules_for(ctx, block).is_none() || self.blocks.holds(&checked.hash) {
             return;
         }
         let origin = checked.orphan.origin;
@@ -128,8 +128,8 @@ impl Replica {
         // A leader that has sent one invalid block could keep us busy with more.
         let is_from_a_cheat = orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated();
         let is_over_the_limit = orphan.origin != Origin::Vouched
-            && self.chain.unvouched_weight(self.pbft.view()) > UNVOUCHED_WEIGHT;
-        if is_from_a_cheat || is_over_the_limit || self.chain.holds(hash) {
+            && self.blocks.unvouched_weight(self.pbft.view()) > UNVOUCHED_WEIGHT;
+        if is_from_a_cheat || is_over_the_limit || self.blocks.holds(hash) {
             return None;
         }
         self.rules_for(ctx, &orphan.full_block.block)
@@ -170,7 +170,7 @@ impl Replica {
         if self.pbft.is_proposed(tip) {
             self.catch_up.on_proposal_executed(ctx.instant(), block.header.time);
         }
-        self.chain.hold(hash, Held::new(block, executed, (!vouched).then_some(self.pbft.view())));
+        self.blocks.hold(hash, Held::new(block, executed, (!vouched).then_some(self.pbft.view())));
         self.orphans.parent_is_held(hash);
         self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));
         self.finalize_known(ctx);
@@ -180,8 +180,8 @@ impl Replica {
     pub(super) fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
         let (height, hash) = self.orphans.first_absent((height, hash));
         let is_here =
-            self.chain.block(&hash).is_some() || self.chain.holds(&hash) || self.is_executing(&hash);
-        (height > self.chain.height() && !is_here).then_some(hash)
+            self.blocks.block(&hash).is_some() || self.blocks.holds(&hash) || self.is_executing(&hash);
+        (height > self.blocks.height() && !is_here).then_some(hash)
     }
 
     /// Handles a fetched block whose batch or content was wrong.
@@ -193,7 +193,7 @@ impl Replica {
     pub(super) fn on_damage(&mut self, ctx: &mut Ctx) {
         ctx.rare(self.ring(), RareEvent::FoundStateDamaged);
 
-        self.lead = None;
+        self.proposer = None;
         self.catch_up.on_damage(ctx, &self.epoch_chain);
     }
 }

@@ -17,7 +17,7 @@ impl Replica {
     /// or once no peer has the next one.
     pub(super) fn fetch_ranges(&mut self, ctx: &mut Ctx) {
         let Some(mut ranges) = self.catch_up.ranges.take() else { return };
-        ranges.on_finalized(self.chain.height());
+        ranges.on_finalized(self.blocks.height());
         ranges.fail_silent_peers(ctx.instant());
         // If a block of an arrived range is missing, it came with the wrong content and was dropped.
         let has_lost_a_block = ranges.next_certificate().is_some_and(|it| self.highest_missing(it).is_some());

@@ -159,7 +159,7 @@ impl Replica {
 
     /// Whether the request is in a block that we have prepared, or in an ancestor of one.
     fn is_proposed(&self, request: &RequestKey) -> bool {
-        let tip = self.pbft.state().tip.and_then(|tip| self.chain.executed(&tip.hash));
+        let tip = self.pbft.state().tip.and_then(|tip| self.blocks.executed(&tip.hash));
         tip.is_some_and(|tip| matches!(tip.state.outcome(request), Ok(Some(_))))
     }
 

@@ -207,7 +207,7 @@ impl Replica {
     /// Anyone may submit a revocation, an order or an enrolment, under any key. Such a request has a share for as
     /// long as it would change something, so that a flood of useless requests cannot crowd it out.
     fn account_of(&self, ctx: &Ctx, entry: &Entry) -> Account {
-        let (Request { author, key, op, .. }, last) = (&entry.signed.request, self.chain.last());
+        let (Request { author, key, op, .. }, last) = (&entry.signed.request, self.blocks.last());
         let has_effect = || self.rules(ctx).has_effect(&last.header, &last.state, entry, ctx.now.time);
         let needs_administrators = needs_administrators(op);
         if needs_administrators && has_effect() {

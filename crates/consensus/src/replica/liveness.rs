@@ -21,7 +21,7 @@ impl Replica {
     }
 
     pub fn on_heartbeat(&mut self, ctx: &mut Ctx, from: ServerId, progress: Progress) {
-        let height = self.chain.height();
+        let height = self.blocks.height();
         self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_heartbeat(ctx, from, progress, height));
     }
 

@@ -155,7 +155,7 @@ impl Replica {
             return;
         };
         let has_content = inventory.lacking == 0 || self.membership.failed_searches >= SEARCHES;
-        let recent = ctx.now.time.since(self.chain.last().header.time) <= JOINER_LAG;
+        let recent = ctx.now.time.since(self.blocks.last().header.time) <= JOINER_LAG;
         let logged = ctx.batch_signer.is_synced(self.membership.joining_sync);
         if has_content && recent && logged && self.restart.is_done() && !self.catch_up.is_copying() {
             ctx.rare(self.ring(), RareEvent::AskedToJoin);
@@ -175,7 +175,7 @@ impl Replica {
         ctx.rare(self.ring(), RareEvent::LeftRing);
         self.membership =
             Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };
-        self.chain = BlockTree::new(genesis(ctx, &self.epoch_chain));
+        self.blocks = BlockTree::new(genesis(ctx, &self.epoch_chain));
         self.on_state_replaced();
         (self.orphans, self.catch_up) = (Orphans::default(), CatchUp::default());
         self.pbft.on_blocks_deleted();

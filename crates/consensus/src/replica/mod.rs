@@ -71,10 +71,10 @@ pub(crate) struct Replica {
     pbft: Pbft,
     pacemaker: Pacemaker,
     /// Set while we lead, and may propose.
-    lead: Option<Proposer>,
+    proposer: Option<Proposer>,
     /// The weight that the ring has lately certified, under any leader.
     certified_weight: Rate,
-    chain: BlockTree,
+    blocks: BlockTree,
     orphans: Orphans,
     /// The execution that is under way, on this thread or on a worker.
     job: Option<RunningJob>,
@@ -121,7 +121,7 @@ impl Replica {
             ring: self.ring(),
             epoch: self.pbft.committee().epoch,
             view: self.pbft.view(),
-            certified: self.chain.height(),
+            certified: self.blocks.height(),
             fit: self.may_vote(ctx) && !self.catch_up.is_copying() && !self.membership.stopping,
             busy: self.is_busy(ctx.instant()),
             link_is_full: ctx.pacer.limit(ctx.instant()).is_some(),
@@ -155,11 +155,11 @@ impl Replica {
 
     /// The final state, unless there is none yet or it is damaged.
     pub fn snapshot(&self) -> Option<Snapshot> {
-        let certificate = self.chain.certificate().filter(|_| !self.catch_up.is_damaged())?.clone();
+        let certificate = self.blocks.certificate().filter(|_| !self.catch_up.is_damaged())?.clone();
         Some(Snapshot {
             epoch_chain: self.epoch_chain.clone(),
             certificate,
-            state: self.chain.last().state.clone(),
+            state: self.blocks.last().state.clone(),
         })
     }
 
@@ -200,11 +200,11 @@ impl Replica {
 
     /// The highest height that we know to be certified, whether or not we hold that block.
     fn highest_certified(&self) -> Height {
-        self.catch_up.best().map_or(Height(0), |best| best.header.height).max(self.chain.height())
+        self.catch_up.best().map_or(Height(0), |best| best.header.height).max(self.blocks.height())
     }
 
-    pub fn chain_mut(&mut self) -> &mut BlockTree {
-        &mut self.chain
+    pub fn blocks_mut(&mut self) -> &mut BlockTree {
+        &mut self.blocks
     }
 
     /// The members that are proven to have lied with the key that they still vote with.
@@ -228,7 +228,7 @@ impl Replica {
             convicted: self.convicted(),
             is_caught_up: self.restart.is_done(),
             may_vote: self.may_vote(ctx),
-            is_proposing: self.lead.is_some(),
+            is_proposing: self.proposer.is_some(),
             is_stopping: self.membership.stopping,
             effects: Vec::new(),
         }
@@ -236,7 +236,7 @@ impl Replica {
 
     /// Whether the request has an outcome in the final state.
     fn is_decided(&self, request: &RequestKey) -> bool {
-        matches!(self.chain.last().state.outcome(request), Ok(Some(_)))
+        matches!(self.blocks.last().state.outcome(request), Ok(Some(_)))
     }
 
     /// Whether we are a member, or are joining.
@@ -246,7 +246,7 @@ impl Replica {
 
     /// Whether we lead, and have lately had more requests than we could propose.
     pub fn is_busy(&self, now: Instant) -> bool {
-        self.lead.as_ref().is_some_and(|lead| now < lead.busy_until)
+        self.proposer.as_ref().is_some_and(|proposer| now < proposer.busy_until)
     }
 }
 

@@ -112,23 +112,23 @@ impl Replica {
         } else if self.restart.is_done() {
             Activity::AwaitingEpoch
         } else {
-            Activity::Rejoining
+            Activity::CatchingUp
         };
         let keys = &ctx.batch_signer.keys;
-        let kept = self.pbft.held_lock().and_then(|kept| self.chain.executed(&kept.header.hash()));
+        let kept = self.pbft.held_lock().and_then(|kept| self.blocks.executed(&kept.header.hash()));
         SeatReport {
             ring: self.ring(),
             voting: keys.key_in(self.ring()).unwrap_or(keys.offer(self.ring())).public(),
             epoch_changes: self.epoch_chain.since(Epoch(0)).to_vec(),
-            certificate: self.chain.certificate().cloned().map(Verified::into_inner),
-            kept: self.pbft.held_lock().cloned().map(Verified::into_inner),
+            certificate: self.blocks.certificate().cloned().map(Verified::into_inner),
+            held_lock: self.pbft.held_lock().cloned().map(Verified::into_inner),
             successors: kept.map_or(Vec::new(), |kept| kept.successors.clone()),
             evidence: self.evidence.values().cloned().map(Verified::into_inner).collect(),
             view: self.pbft.view(),
             activity,
             inventory: self.membership.inventory,
             updates: self.membership.updates,
-            full_link_mbit_s: (ctx.pacer.limit(ctx.instant()).filter(|_| self.lead.is_some()))
+            full_link_mbit_s: (ctx.pacer.limit(ctx.instant()).filter(|_| self.proposer.is_some()))
                 .map(|bytes_per_s| (bytes_per_s * 8e-6) as u32),
             unheard: self
                 .others()

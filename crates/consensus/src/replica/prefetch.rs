@@ -42,7 +42,7 @@ impl Replica {
             _ if !self.is_member() => Vec::new(),
             ToConsensus::Submit { update, .. }
             | ToConsensus::Member { message: ToMember::Forward { update, .. }, .. } => {
-                let (base, entry) = (self.base(ctx, self.chain.last()), update.entry.clone());
+                let (base, entry) = (self.base(ctx, self.blocks.last()), update.entry.clone());
                 vec![Lookup::new(move |_| base.dry_run(&entry))]
             }
             ToConsensus::Member { message: ToMember::Fetch { header, above }, .. } => {
@@ -60,7 +60,7 @@ impl Replica {
         if !self.orphans.any_unblocked() || !ctx.context.disk.is_cold() {
             return;
         }
-        let base = Arc::new(self.base(ctx, self.chain.last()));
+        let base = Arc::new(self.base(ctx, self.blocks.last()));
         for (hash, block) in self.orphans.next_to_prefetch(LOOKAHEAD) {
             let (orphan, lookups) = (Prefetching::Orphan(self.ring(), hash), base.dry_runs(&block).collect());
             if ctx.prefetcher.start(orphan, 0, lookups, ctx.out).is_none() {
@@ -86,14 +86,14 @@ impl Replica {
     /// Prefetches the first blocks of a log that is being replayed, and waits for that. Returns how many records it
     /// covered.
     pub(super) fn prefetch_log(&self, ctx: &Ctx, records: &[ReplicaRecord]) -> usize {
-        let (base, mut lookups) = (Arc::new(self.base(ctx, self.chain.last())), Vec::new());
+        let (base, mut lookups) = (Arc::new(self.base(ctx, self.blocks.last())), Vec::new());
         let mut covered = 0;
         while lookups.len() < 2 * LOOKAHEAD
             && let Some(record) = records.get(covered)
         {
             covered += 1;
             if let ReplicaRecord::Block(block) = record
-                && block.header.height > self.chain.height()
+                && block.header.height > self.blocks.height()
             {
                 lookups.extend(base.dry_runs(block));
                 lookups.extend(
@@ -109,7 +109,7 @@ impl Replica {
     fn read_content(&self, header: Hash, above: Height) -> Vec<Lookup> {
         let (mut lookups, mut bytes, mut next) = (Vec::new(), 0, header);
         while bytes < FETCH_BYTES
-            && let Some(block) = self.chain.block(&next).filter(|block| block.header.height > above).cloned()
+            && let Some(block) = self.blocks.block(&next).filter(|block| block.header.height > above).cloned()
         {
             bytes += bytes_with_content(&block);
             next = block.header.parent;

@@ -67,35 +67,38 @@ impl Replica {
     /// When the next block should be proposed. `None` if we do not lead, or must wait for something other than
     /// time.
     pub(super) fn next_proposal(&self) -> Option<Instant> {
-        let lead = self.lead.as_ref().filter(|_| self.job.is_none())?;
-        let parent = &self.chain.executed(&lead.tip.hash)?.header;
+        let proposer = self.proposer.as_ref().filter(|_| self.job.is_none())?;
+        let parent = &self.blocks.executed(&proposer.tip.hash)?.header;
         let epoch_is_ending = parent.handover.is_some() && parent.epoch == self.pbft.committee().epoch;
-        if epoch_is_ending || lead.window.blocks() as u64 >= PIPELINE_DEPTH || self.catch_up.is_damaged() {
+        if epoch_is_ending || proposer.window.blocks() as u64 >= PIPELINE_DEPTH || self.catch_up.is_damaged()
+        {
             return None;
         }
-        let Some(last) = lead.last_proposal else { return Some(Instant::default()) };
+        let Some(last) = proposer.last_proposal else { return Some(Instant::default()) };
         let any_ready =
-            self.pool.any_queued() && lead.heavy_window.room() > 0 || self.pool.any_light_queued();
-        if any_ready && lead.window.room() > 0 || self.pool.any_urgent() {
-            return Some(lead.next_block);
+            self.pool.any_queued() && proposer.heavy_window.room() > 0 || self.pool.any_light_queued();
+        if any_ready && proposer.window.room() > 0 || self.pool.any_urgent() {
+            return Some(proposer.next_block);
         }
-        let late =
-            lead.window.late_from(lead.expected, lead.last_needed).map(|late| late.max(last + LATE_SPACING));
-        Some(late.map_or(lead.next_idle_block, |late| late.min(lead.next_idle_block)))
+        let late = proposer
+            .window
+            .late_from(proposer.expected, proposer.last_needed)
+            .map(|late| late.max(last + LATE_SPACING));
+        Some(late.map_or(proposer.next_idle_block, |late| late.min(proposer.next_idle_block)))
     }
 
     pub(super) fn propose(&mut self, ctx: &mut Ctx) {
         if self.next_proposal().is_some_and(|due| due <= ctx.instant()) {
             if !self.may_vote(ctx) {
-                self.lead = None;
+                self.proposer = None;
             } else {
                 self.draft_block(ctx);
             }
         }
         if self.is_overloaded(ctx)
-            && let Some(lead) = &mut self.lead
+            && let Some(proposer) = &mut self.proposer
         {
-            lead.busy_until = ctx.instant() + BUSY_FOR;
+            proposer.busy_until = ctx.instant() + BUSY_FOR;
         }
     }
 
@@ -103,33 +106,36 @@ impl Replica {
     /// working hard. Members depose a leader that says it is busy without hard work, and on a narrow link a client
     /// could cause a standing queue with a few saves now and then.
     fn is_overloaded(&self, ctx: &Ctx) -> bool {
-        let Some(lead) = self.lead.as_ref().filter(|_| self.pool.any_queued()) else { return false };
+        let Some(proposer) = self.proposer.as_ref().filter(|_| self.pool.any_queued()) else { return false };
         let now = ctx.instant();
-        let queue_stands = lead.backlog_since.is_some_and(|since| now.since(since) > STANDING_BACKLOG);
-        lead.window.room() == 0 || queue_stands && ctx.throughput.is_working_hard(now, self.me)
+        let queue_stands = proposer.backlog_since.is_some_and(|since| now.since(since) > STANDING_BACKLOG);
+        proposer.window.room() == 0 || queue_stands && ctx.throughput.is_working_hard(now, self.me)
     }
 
     /// Takes requests from the queue, and starts to execute them as the next block.
     fn draft_block(&mut self, ctx: &mut Ctx) {
         let (rules, view, time) = (self.rules(ctx), self.pbft.view(), ctx.now.time);
-        let lead = self.lead.as_ref().expect("only a leader proposes");
-        let (parent, followers) = (lead.tip, self.others().count().max(1));
+        let proposer = self.proposer.as_ref().expect("only a leader proposes");
+        let (parent, followers) = (proposer.tip, self.others().count().max(1));
         let bytes = ctx.pacer.block_bytes(ctx.batch_interval.block_spacing()) / followers;
-        let (updates, weight) =
-            self.take_updates(Weights { all: lead.window.room(), heavy: lead.heavy_window.room(), bytes });
+        let (updates, weight) = self.take_updates(Weights {
+            all: proposer.window.room(),
+            heavy: proposer.heavy_window.room(),
+            bytes,
+        });
         let now = ctx.instant();
         let spacing =
             if self.pool.any_queued() { LEAST_BLOCK_SPACING } else { ctx.batch_interval.block_spacing() };
-        if let Some(lead) = &mut self.lead {
-            if !updates.is_empty() || lead.next_idle_block <= now {
-                lead.last_needed = parent.height.next();
+        if let Some(proposer) = &mut self.proposer {
+            if !updates.is_empty() || proposer.next_idle_block <= now {
+                proposer.last_needed = parent.height.next();
             }
-            lead.last_proposal = Some(now);
-            lead.next_block = now + spacing;
-            lead.next_idle_block = now + until_idle_block(time);
-            lead.backlog_since = self.pool.any_queued().then(|| lead.backlog_since.unwrap_or(now));
+            proposer.last_proposal = Some(now);
+            proposer.next_block = now + spacing;
+            proposer.next_idle_block = now + until_idle_block(time);
+            proposer.backlog_since = self.pool.any_queued().then(|| proposer.backlog_since.unwrap_or(now));
         }
-        let base = self.chain.executed(&parent.hash).expect("a leader holds its tip");
+        let base = self.blocks.executed(&parent.hash).expect("a leader holds its tip");
         let (draft, epoch) = (rules.draft(&base.header, &base.state, view, time), rules.committee.epoch);
         let work = move || {
             let requests = updates.iter().map(|(request, _)| *request).collect();
@@ -165,8 +171,8 @@ impl Replica {
     pub(super) fn on_drafted(&mut self, ctx: &mut Ctx, drafted: Drafted) {
         let Drafted { epoch, view, parent, .. } = drafted;
         let is_same_view = (epoch, view) == (self.pbft.committee().epoch, self.pbft.view());
-        let extends_tip =
-            self.lead.as_ref().is_some_and(|lead| lead.tip == parent) && self.chain.holds(&parent.hash);
+        let extends_tip = self.proposer.as_ref().is_some_and(|proposer| proposer.tip == parent)
+            && self.blocks.holds(&parent.hash);
         if !(is_same_view && extends_tip && self.may_vote(ctx)) {
             return self.discard_draft(&drafted);
         }
@@ -179,11 +185,11 @@ impl Replica {
         let tip = BlockId::from(&full_block.block.header);
         self.broadcast(ctx, ToMember::Propose { view, full_block: full_block.clone() });
         let paced = self.charge_pacer(ctx, &full_block);
-        if let Some(lead) = &mut self.lead {
-            lead.tip = tip;
-            lead.next_block = lead.next_block.max(paced);
-            lead.window.on_proposed(ctx.instant(), tip.height, drafted.weight.all);
-            lead.heavy_window.on_proposed(ctx.instant(), tip.height, drafted.weight.heavy);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.tip = tip;
+            proposer.next_block = proposer.next_block.max(paced);
+            proposer.window.on_proposed(ctx.instant(), tip.height, drafted.weight.all);
+            proposer.heavy_window.on_proposed(ctx.instant(), tip.height, drafted.weight.heavy);
         }
         self.pbft.note_proposal(tip);
         self.hold(ctx, tip.hash, full_block, executed, false);
@@ -205,7 +211,7 @@ impl Replica {
     /// Puts a dropped draft's requests back in the queue, if we still lead. A member that does not lead has no
     /// queue, and gives its whole pool to the next leader.
     pub(super) fn discard_draft(&mut self, drafted: &Drafted) {
-        if self.lead.is_some() {
+        if self.proposer.is_some() {
             self.requeue(&drafted.requests);
         }
     }

@@ -37,7 +37,7 @@ impl Replica {
     pub(super) fn take_the_lead(&mut self, ctx: &Ctx, base: BlockId) {
         let expected = self.pacemaker.expected_block_time(&self.pacemaker_ctx(ctx));
         let window = || Window::for_load(self.certified_weight.per_second(ctx.instant()), expected);
-        self.lead = Some(Proposer {
+        self.proposer = Some(Proposer {
             tip: base,
             last_proposal: None,
             next_block: ctx.instant(),
@@ -52,16 +52,16 @@ impl Replica {
     }
 
     pub(super) fn on_proposals_certified(&mut self, ctx: &Ctx, height: Height) {
-        if let Some(mut lead) = self.lead.take() {
+        if let Some(mut proposer) = self.proposer.take() {
             let (now, pacemaker_ctx) = (ctx.instant(), self.pacemaker_ctx(ctx));
-            lead.expected = self.pacemaker.expected_block_time(&pacemaker_ctx);
-            lead.window.on_certified(now, height, lead.expected);
-            lead.heavy_window.on_certified(
+            proposer.expected = self.pacemaker.expected_block_time(&pacemaker_ctx);
+            proposer.window.on_certified(now, height, proposer.expected);
+            proposer.heavy_window.on_certified(
                 now,
                 height,
                 self.pacemaker.expected_block_time_for_heavy_users(&pacemaker_ctx),
             );
-            self.lead = Some(lead);
+            self.proposer = Some(proposer);
         }
     }
 }

@@ -30,7 +30,7 @@ impl Replica {
         }
         self.membership.next_renewal = ctx.instant() + REPEAT;
         let keys = ctx.batch_signer.keys.catalog.all();
-        let noted = self.chain.last().state.note::<Vec<PublicKey>>(Note::NextKeys(self.me));
+        let noted = self.blocks.last().state.note::<Vec<PublicKey>>(Note::NextKeys(self.me));
         if noted.is_ok_and(|noted| noted != Some(keys.iter().map(SecretKey::public).collect())) {
             let identity = ctx.context.identity.public();
             let offers = keys.iter().map(|key| OfferedKey::new(key, identity)).collect();

@@ -155,16 +155,16 @@ impl Replica {
     /// Executes a logged block again, if we hold its parent and its content is on the disk.
     fn recover_block(&mut self, ctx: &mut Ctx, block: Arc<Block>) {
         let hash = block.header.hash();
-        if block.header.height > self.chain.height()
-            && !self.chain.holds(&hash)
+        if block.header.height > self.blocks.height()
+            && !self.blocks.holds(&hash)
             && let Some((rules, parent)) =
-                self.rules_for(ctx, &block).zip(self.chain.executed(&block.header.parent))
+                self.rules_for(ctx, &block).zip(self.blocks.executed(&block.header.parent))
             && let Ok(executed) = rules.replay(&parent.header, &parent.state, &block)
             && saved_inline(&block, &executed).all(|(_, chunk, _)| ctx.context.disk.keeps(&chunk))
         {
             pin(ctx, self.ring(), &block, &executed);
             let tip = BlockId { height: block.header.height, hash };
-            self.chain.hold(hash, Held::new(block, executed, None));
+            self.blocks.hold(hash, Held::new(block, executed, None));
             self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));
             self.finalize_known(ctx);
         }
@@ -182,7 +182,7 @@ impl Replica {
     /// Logs again everything that a checkpoint of the final state does not hold, so that the older records can be
     /// forgotten.
     pub fn log_again(&self, ctx: &mut Ctx) {
-        let mut blocks: Vec<_> = self.chain.candidates().map(|held| Arc::clone(&held.block)).collect();
+        let mut blocks: Vec<_> = self.blocks.candidates().map(|held| Arc::clone(&held.block)).collect();
         blocks.sort_by_key(|block| block.header.height);
         self.log_epoch_chain(ctx);
         let locks = self
@@ -207,7 +207,7 @@ impl Replica {
 
     pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
         self.send_sync(ctx);
-        if matches!(self.restart.stage, Stage::CatchingUp(height) if self.chain.height() >= height) {
+        if matches!(self.restart.stage, Stage::CatchingUp(height) if self.blocks.height() >= height) {
             self.restart.stage = Stage::Done;
             self.resume(ctx);
         }
@@ -247,8 +247,9 @@ impl Replica {
         let untouched = self.restart.high_water.is_none_or(|high| high.vote_state.prepared.is_none())
             && self.pbft.view() == View(0)
             && self.pbft.lock().is_none();
-        let may_lead = untouched && self.pbft.state().tip == Some(BlockId::from(&self.chain.last().header));
-        self.agree(ctx, |pbft, ctx| pbft.resume(ctx, may_lead));
+        let may_propose =
+            untouched && self.pbft.state().tip == Some(BlockId::from(&self.blocks.last().header));
+        self.agree(ctx, |pbft, ctx| pbft.resume(ctx, may_propose));
         self.pacemaker.on_caught_up(ctx.instant());
         self.settle_all(ctx);
         self.publish(ctx, Vec::new());

@@ -30,7 +30,7 @@ impl Replica {
         let (mut full_blocks, mut bytes, mut next) = (Vec::new(), 0, header);
         while bytes < FETCH_BYTES
             && let Some(block) =
-                self.chain.block(&next).filter(|block| full_blocks.is_empty() || block.header.height > above)
+                self.blocks.block(&next).filter(|block| full_blocks.is_empty() || block.header.height > above)
         {
             let full_block = self.full_block(ctx, block);
             bytes += full_block_bytes(&full_block);
@@ -69,7 +69,7 @@ impl Replica {
         let (mut blocks, mut bytes, mut last, mut reached) = (Vec::new(), 0, None, above);
         while reached < up_to
             && bytes < ANSWER_BYTES
-            && let Some((run, certificate)) = self.chain.final_run_above(reached, MOST_ANSWER_BYTES - bytes)
+            && let Some((run, certificate)) = self.blocks.final_run_above(reached, MOST_ANSWER_BYTES - bytes)
         {
             bytes += run.iter().map(|block| bytes_with_content(block)).sum::<usize>();
             blocks.extend(run);

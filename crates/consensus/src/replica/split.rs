@@ -43,7 +43,7 @@ impl Replica {
     /// chunks (rule S4).
     pub fn log_and_pin(&self, ctx: &mut Ctx) {
         self.log_epoch_chain(ctx);
-        if self.ring() != RingId::CATALOG && (self.is_member() || self.chain.certificate().is_some()) {
+        if self.ring() != RingId::CATALOG && (self.is_member() || self.blocks.certificate().is_some()) {
             let all = Pinned::All(self.pbft.committee().range.clone());
             ctx.out.push(Action::Write(Write::Pin(self.ring(), Time::default(), all)));
         }
@@ -72,7 +72,7 @@ impl Replica {
         // A checkpoint from a fork of the epochs would not fit this replica's log at the next start.
         let is_ours = !self.epoch_chain.conflicts_with(&snapshot.epoch_chain);
         let wanted =
-            is_ours && self.wants_a_seat() && self.chain.height() < snapshot.certificate.header.height;
+            is_ours && self.wants_a_seat() && self.blocks.height() < snapshot.certificate.header.height;
         if wanted {
             self.jump_to(ctx, snapshot);
         }

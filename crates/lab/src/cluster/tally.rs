@@ -24,7 +24,7 @@ pub(super) struct Tally {
     /// Each ring's newest view, and that view's leader.
     views: BTreeMap<u64, (u64, u32)>,
     changes: Vec<Change>,
-    rejoining: Vec<Rejoining>,
+    restarted: Vec<Restarted>,
 }
 
 struct Change {
@@ -37,7 +37,7 @@ struct Change {
 }
 
 /// A primary that was restarted, and its progress back to voting.
-struct Rejoining {
+struct Restarted {
     server: &'static PlannedServer,
     started: i64,
     /// The rings in which it has not voted since the restart.
@@ -48,7 +48,7 @@ struct Rejoining {
 impl Tally {
     pub fn new(plan: &'static Plan) -> Self {
         let first_views = plan.directory.rings.iter().map(|(id, ring)| (id.0, (0, ring.members[0].server.0)));
-        let (crashes, stopping, resources, acted, caught, changes, rejoining) = Default::default();
+        let (crashes, stopping, resources, acted, caught, changes, restarted) = Default::default();
         Self {
             plan,
             views: first_views.collect(),
@@ -59,7 +59,7 @@ impl Tally {
             acted,
             caught,
             changes,
-            rejoining,
+            restarted,
         }
     }
 
@@ -67,7 +67,7 @@ impl Tally {
         if server.role == Role::Primary {
             let rings = self.plan.directory.rings.values().filter(|ring| ring.member(server.id).is_ok());
             let absent = rings.map(|ring| ring.ring.0).collect();
-            self.rejoining.push(Rejoining { server, started, absent, last_joined: started });
+            self.restarted.push(Restarted { server, started, absent, last_joined: started });
         }
     }
 
@@ -84,7 +84,7 @@ impl Tally {
                 }
             }
             ServerReport::FirstVote { at, ring } => {
-                if let Some(back) = self.rejoining.iter_mut().rfind(|back| back.server.id == from.id)
+                if let Some(back) = self.restarted.iter_mut().rfind(|back| back.server.id == from.id)
                     && back.absent.remove(&ring)
                 {
                     back.last_joined = at;
@@ -127,7 +127,7 @@ impl Tally {
         info.leader_changes = self.changes.iter().map(record).collect();
         let sent = |(&second, &by_servers)| ContentSent { second, by_servers, by_clients: 0 };
         info.content_sent.extend(self.content_sent.iter().map(sent));
-        info.remarks.extend(self.rejoining.iter().map(Rejoining::remark));
+        info.remarks.extend(self.restarted.iter().map(Restarted::remark));
         info.remarks.extend(self.false_alarms(lies));
         info.void.extend(self.crashes.iter().cloned());
     }
@@ -179,7 +179,7 @@ impl Tally {
     }
 }
 
-impl Rejoining {
+impl Restarted {
     fn remark(&self) -> String {
         let start = format!("{} was started again at {:.1} s", self.server.name, seconds(self.started));
         if self.absent.is_empty() {

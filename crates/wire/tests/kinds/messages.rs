@@ -192,5 +192,5 @@ fn replies(pins: &mut Pins) {
         Declined::LeaderIsBusy,
     ]);
     use Activity::*;
-    pins.variants([Voting, Rejoining, Copying, AwaitingEpoch, Fenced, Retired]);
+    pins.variants([Voting, CatchingUp, Copying, AwaitingEpoch, Fenced, Retired]);
 }

@@ -228,7 +228,7 @@ pub fn report() -> Report {
         ring: RING,
         epoch_changes: epoch_changes(),
         certificate: Some(certificate()),
-        kept: None,
+        held_lock: None,
         successors: Vec::new(),
         evidence: vec![evidence()],
         view: VIEW,
