@@ -44,12 +44,13 @@ impl<T: Transport> Operator<T> {
     pub async fn watch(&self, first: &Survey, rings: &[RingId], lost: &[ServerId]) -> Watched {
         let is_absent = |server| lost.contains(&server) || !first.voting.contains_key(&server);
         let committees = rings.iter().filter_map(|id| first.rings.get(id)).map(RingSurvey::committee);
-        let tests = committees.filter(|it| it.servers().any(is_absent)).map(async |committee| {
-            // The test request is an empty list of appointments. It changes nothing, and anyone may submit it.
-            let is_decided =
-                self.transport.is_decided(committee.range.start.clone(), Op::Appoint(Vec::new()));
-            (!is_decided.await).then_some(committee.ring)
-        });
+        let tests =
+            committees.filter(|committee| committee.servers().any(is_absent)).map(async |committee| {
+                // The test request is an empty list of appointments. It changes nothing, and anyone may submit it.
+                let is_decided =
+                    self.transport.is_decided(committee.range.start.clone(), Op::Appoint(Vec::new()));
+                (!is_decided.await).then_some(committee.ring)
+            });
         let (mut watched, undecided) = join(self.await_new_headers(first, rings), join_all(tests)).await;
         let undecided = Vec::from_iter(undecided.into_iter().flatten());
         if undecided.iter().any(|ring| !watched.stopped.contains_key(ring)) {

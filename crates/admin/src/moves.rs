@@ -98,7 +98,7 @@ impl Survey {
         let Some(seat) = surveyed.seats.get(&server) else {
             return if self.voting.contains_key(&server) { Stage::Idle } else { Stage::Silent };
         };
-        let copy = holdings.and_then(|it| it.rings.iter().find(|held| held.ring == ring)?.copy);
+        let copy = holdings.and_then(|holdings| holdings.rings.iter().find(|held| held.ring == ring)?.copy);
         match (seat.activity, seat.inventory) {
             (Activity::Retired, _) => Stage::Idle,
             (Activity::Copying, _) => copy.map_or(Stage::CatchingUp, Stage::Copying),
@@ -124,7 +124,7 @@ impl<T: Transport> Operator<T> {
     ) -> Result<(), Error> {
         let proven_orders = self.proven_orders(
             authority,
-            moves.iter().map(|it| Command::ChangeMembers(it.member_change.clone())),
+            moves.iter().map(|planned| Command::ChangeMembers(planned.member_change.clone())),
         )?;
         let goal = |(Move { member_change, bytes, .. }, proven_order): (&Move, &ProvenOrder)| Goal {
             ring: member_change.ring,
@@ -197,7 +197,8 @@ impl<T: Transport> Operator<T> {
     fn stalled(&self, all: &[Progress], unreached: Option<RingId>) -> Error {
         let mut waiting = all.iter().filter(|progress| progress.stage != Stage::Voting);
         // A joiner that is ready waits for the other joiners of its ring.
-        let slowest = waiting.clone().find(|it| it.stage != Stage::AwaitingEpoch).or_else(|| waiting.next());
+        let slowest =
+            waiting.clone().find(|joiner| joiner.stage != Stage::AwaitingEpoch).or_else(|| waiting.next());
         let Some(&Progress { ring, server, .. }) = slowest else {
             let what = "its new members to certify a header".into();
             return Error::Stuck { ring: unreached.unwrap_or_default(), what };
@@ -224,14 +225,14 @@ impl<T: Transport> Operator<T> {
         let Means::Handover(proven_order) = &goal.means else { return Ok(false) };
         let applies = proven_order
             .member_change()
-            .is_some_and(|it| it.applies_to(ring.committee(), self.transport.now()));
+            .is_some_and(|change| change.applies_to(ring.committee(), self.transport.now()));
         if !applies && ring.has_quorum() {
             return Err(Error::Overtaken(goal.ring));
         }
         // Tell every joiner that answers, and not only the idle ones. A former member that missed its own removal
         // does not look idle, and needs the epoch changes too.
-        let awake = progress.iter().filter(|it| it.stage != Stage::Silent);
-        let joiners = Vec::from_iter(awake.map(|it| it.server));
+        let awake = progress.iter().filter(|joiner| joiner.stage != Stage::Silent);
+        let joiners = Vec::from_iter(awake.map(|joiner| joiner.server));
         let (proven_order, epoch_changes) = (ProvenOrder::clone(proven_order), ring.epoch_changes());
         self.instruct(
             &joiners,

@@ -55,7 +55,8 @@ impl<T: Transport> Operator<T> {
         authority: &dyn Authority,
         commands: impl IntoIterator<Item = Command>,
     ) -> Result<Vec<ProvenOrder>, Error> {
-        let orders: Vec<_> = commands.into_iter().map(|it| Order::new(self.directory.cluster, it)).collect();
+        let orders: Vec<_> =
+            commands.into_iter().map(|command| Order::new(self.directory.cluster, command)).collect();
         let signed = if orders.is_empty() { orders } else { authority.sign(orders)? };
         signed.into_iter().map(|order| self.proven_order(order)).collect()
     }

@@ -50,7 +50,9 @@ impl<T: Transport> Operator<T> {
         let mut planner = Planner::new(&self.directory, survey, leavers);
         planner.spared.extend(survey.drained());
         for (&ring, surveyed) in &survey.rings {
-            for leaver in surveyed.committee().members.iter().filter(|it| leavers.contains(&it.server)) {
+            for leaver in
+                surveyed.committee().members.iter().filter(|member| leavers.contains(&member.server))
+            {
                 if !surveyed.has_quorum() {
                     return Err(Error::NoQuorum(ring));
                 }
@@ -125,7 +127,8 @@ impl<'a> Planner<'a> {
     fn fill(&mut self, ring: RingId, wanted: Option<SiteId>) -> Option<()> {
         let taken = |site| self.rings[&ring].iter().any(|next_member| next_member.site == site);
         let seats = &self.survey.rings[&ring].seats;
-        let idle = |server: &Server| seats.get(&server.id).is_none_or(|it| it.activity == Activity::Retired);
+        let idle =
+            |server: &Server| seats.get(&server.id).is_none_or(|seat| seat.activity == Activity::Retired);
         let joiner = self.available().filter(|server| !taken(server.site)).min_by_key(|server| {
             (
                 self.spared.contains(&server.id),
@@ -172,7 +175,9 @@ impl<'a> Planner<'a> {
     /// The primaries that answered the survey and are not barred.
     fn available(&self) -> impl Iterator<Item = &'a Server> + use<'a> {
         let Self { directory, survey, barred, .. } = *self;
-        directory.primaries().filter(move |it| survey.voting.contains_key(&it.id) && !barred.contains(&it.id))
+        directory
+            .primaries()
+            .filter(move |server| survey.voting.contains_key(&server.id) && !barred.contains(&server.id))
     }
 
     fn rings_of(&self, server: ServerId) -> impl Iterator<Item = RingId> {
@@ -227,7 +232,7 @@ impl<'a> Planner<'a> {
         let step = |leaver: Option<NextMember>| {
             now.retain(|next_member| Some(*next_member) != leaver);
             let mut free: Vec<_> =
-                wanted.iter().filter(|it| now.iter().all(|other| other.site != it.site)).collect();
+                wanted.iter().filter(|member| now.iter().all(|other| other.site != member.site)).collect();
             free.sort_by_key(|joiner| leaver.is_none_or(|leaver| leaver.site != joiner.site));
             now.extend(free.into_iter().take(wanted.len() - now.len()));
             self.in_order(ring, now.clone())

@@ -87,7 +87,7 @@ impl Recovery {
     /// The highest header found so far. Fencing may find a higher one.
     pub fn highest(&self) -> Option<Header> {
         let held = highest_held(&self.found, &self.holders()).map(|lock| lock.header.clone());
-        held.or_else(|| self.found.certificate().map(|it| it.header.clone()))
+        held.or_else(|| self.found.certificate().map(|certificate| certificate.header.clone()))
     }
 }
 
@@ -95,9 +95,13 @@ impl Recovery {
 /// has lost its log but not its state has no held lock, so its certificate counts too.
 fn highest_held(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<QuorumCert>>> {
     let seats = among.iter().filter_map(|server| ring.seats.get(server));
-    let headers =
-        seats.flat_map(|seat| [seat.held_lock.clone(), seat.certificate.as_ref().map(|it| it.as_quorum())]);
-    headers.flatten().filter(|it| it.header.epoch == ring.committee().epoch).max_by_key(|it| it.position())
+    let headers = seats.flat_map(|seat| {
+        [seat.held_lock.clone(), seat.certificate.as_ref().map(|certificate| certificate.as_quorum())]
+    });
+    headers
+        .flatten()
+        .filter(|quorum| quorum.header.epoch == ring.committee().epoch)
+        .max_by_key(|quorum| quorum.position())
 }
 
 impl<T: Transport> Operator<T> {
@@ -110,7 +114,9 @@ impl<T: Transport> Operator<T> {
     ) -> BTreeMap<RingId, Result<Recovery, Error>> {
         let needs_the_lost = |ring: &RingSurvey| {
             let committee = ring.committee();
-            let left = committee.servers().filter(|it| !lost.contains(it) && first.voting.contains_key(it));
+            let left = committee
+                .servers()
+                .filter(|server| !lost.contains(server) && first.voting.contains_key(server));
             committee.servers().any(|server| lost.contains(&server)) && left.count() < committee.quorum()
         };
         let others = first.rings.iter().filter(|(_, ring)| !needs_the_lost(ring)).map(|(id, _)| *id);
@@ -208,11 +214,11 @@ impl<T: Transport> Operator<T> {
             join_all(plans.iter().zip(fences).map(|(plan, fence)| self.choose_header(plan, fence))).await;
 
         let mut signed: Vec<_> =
-            authority.recoveries().into_iter().flat_map(|it| self.proven_order(it)).collect();
+            authority.recoveries().into_iter().flat_map(|order| self.proven_order(order)).collect();
         let chosen =
             plans.iter().zip(&headers).filter(|(plan, _)| epoch_changes_for(plan, &signed).is_empty());
         let commands: Vec<_> =
-            chosen.flat_map(|(plan, last)| last.iter().flat_map(|it| commands(plan, it))).collect();
+            chosen.flat_map(|(plan, last)| last.iter().flat_map(|header| commands(plan, header))).collect();
         signed.extend(self.proven_orders(authority, commands)?);
 
         let end = async |(plan, header): (&Recovery, Result<Chosen, Error>)| {
@@ -239,7 +245,7 @@ impl<T: Transport> Operator<T> {
         // liar among the rest cannot hold this up.
         let is_enough = |fenced: &[ServerId]| {
             fenced.len() == holders.len()
-                || fenced.iter().filter(|it| survivors.contains(it)).count() >= committee.quorum()
+                || fenced.iter().filter(|server| survivors.contains(server)).count() >= committee.quorum()
         };
         let what = "to be fenced (name with --lost any that is faulty)";
         let fenced = self.repeat_until(found, holders, &instruction, what, is_fenced, is_enough).await?;
@@ -263,14 +269,16 @@ impl<T: Transport> Operator<T> {
             highest_held(now, &[server]).is_some_and(|lock| lock.position() >= highest.position())
                 && (highest.header.handover.is_none() || are_named(&now.seats[&server].successors))
         };
-        let sources = self.directory.server_names(holders.iter().copied().filter(|it| holds(&fenced, *it)));
+        let sources =
+            self.directory.server_names(holders.iter().copied().filter(|server| holds(&fenced, *server)));
         let what =
             format!("to fetch the highest header from {sources} (name with --lost any that is faulty)");
         let needed = holders.len().min(committee.faults() + 1);
         let held = self
             .repeat_until(found, holders, &instruction, &what, holds, |done| done.len() >= needed)
             .await?;
-        let successors = held.seats.into_values().map(|seat| seat.successors).find(|it| are_named(it));
+        let successors =
+            held.seats.into_values().map(|seat| seat.successors).find(|committees| are_named(committees));
         Ok(Chosen { last: highest.header.clone(), successors: successors.unwrap_or_default() })
     }
 
@@ -291,7 +299,8 @@ impl<T: Transport> Operator<T> {
         self.repeat_until(found, &holders, &instruction, what, follows, |done| done == holders).await?;
         let mut survey = self.survey().await;
         let half = |ring| {
-            let found = survey.rings.remove(&ring).filter(|it| it.committee().epoch == next.epoch);
+            let found =
+                survey.rings.remove(&ring).filter(|surveyed| surveyed.committee().epoch == next.epoch);
             let found =
                 found.ok_or_else(|| Error::Stuck { ring, what: "its members to report a split".into() })?;
             let (members, appointment) = (next.members.clone(), next.appointment);
@@ -325,8 +334,10 @@ impl<T: Transport> Operator<T> {
         };
         let is_enough = |entered: &[ServerId]| entered.len() >= next.quorum();
         self.repeat_until(found, &told, &instruction, "to enter the new epoch", follows, is_enough).await?;
-        let joiners =
-            next.servers().filter(|it| !survivors.contains(it) && !absentees.contains(it)).collect();
+        let joiners = next
+            .servers()
+            .filter(|server| !survivors.contains(server) && !absentees.contains(server))
+            .collect();
         let means = Means::Recovery(next.epoch);
         Ok(Ended::Recovered(last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means }))
     }
@@ -384,7 +395,7 @@ impl<T: Transport> Operator<T> {
 fn first_view(found: &RingSurvey, survivors: &[ServerId], next: &Committee) -> View {
     let old = found.committee();
     let followers = |leader: &ServerId| {
-        survivors.iter().filter(|it| old.leader(found.seats[it].view).server == *leader).count()
+        survivors.iter().filter(|survivor| old.leader(found.seats[survivor].view).server == *leader).count()
     };
     let failed = old.servers().max_by_key(followers).filter(|_| survivors.len() >= old.quorum());
     let first = next.servers().position(|server| survivors.contains(&server) && Some(server) != failed);

@@ -264,8 +264,11 @@ impl Judge<'_> {
         self.full_link(ring);
         self.history(ring);
         let current = |server: &ServerId| {
-            let shown =
-                ring.seats.get(server).and_then(|seat| seat.certificate.as_ref()).map(|it| it.header.time);
+            let shown = ring
+                .seats
+                .get(server)
+                .and_then(|seat| seat.certificate.as_ref())
+                .map(|certificate| certificate.header.time);
             shown
                 .zip(ring.certificate())
                 .is_some_and(|(shown, newest)| newest.header.time.since(shown) <= STALE)
@@ -284,7 +287,8 @@ impl Judge<'_> {
             saving: stoppage.is_none(),
             height: ring.certificate().map(|certificate| certificate.header.height.0),
             age_s: age.map(|age| age.as_secs_f64()),
-            leader: certificate.map(|it| directory.server_name(committee.leader(it.view).server)),
+            leader: certificate
+                .map(|certificate| directory.server_name(committee.leader(certificate.view).server)),
             proven_liars: ring.evidence.keys().map(|server| directory.server_name(*server)).collect(),
             claimed: RingClaims { spare, bytes: ring.bytes() },
         }
@@ -307,7 +311,7 @@ impl Judge<'_> {
     fn members(&mut self, surveyed: &RingSurvey) {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
         let (ring, guests) =
-            (committee.ring, surveyed.seats.keys().filter(|it| committee.member(**it).is_err()));
+            (committee.ring, surveyed.seats.keys().filter(|server| committee.member(**server).is_err()));
         for server in committee.servers().chain(guests.copied()) {
             let (name, is_member) = (directory.server_name(server), committee.member(server).is_ok());
             let stage = self.survey.stage(ring, server, self.holdings.get(&server).map(|(held, _)| held));
@@ -365,12 +369,15 @@ impl Judge<'_> {
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
         let announced = surveyed.epoch_chain.committee_at(self.operator.announced(ring));
-        let believed = if ring == RingId::CATALOG { Some(committee) } else { announced.map(|it| &**it) };
-        if believed.is_some_and(|it| it.appointment != directory.appointment()) {
+        let believed =
+            if ring == RingId::CATALOG { Some(committee) } else { announced.map(|committee| &**committee) };
+        if believed.is_some_and(|committee| committee.appointment != directory.appointment()) {
             let text = "retired administrators could still take it over; run `keel admin announce`";
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
-        if ring != RingId::CATALOG && announced.is_some_and(|it| !it.servers().eq(committee.servers())) {
+        if ring != RingId::CATALOG
+            && announced.is_some_and(|announced| !announced.servers().eq(committee.servers()))
+        {
             let (severity, text) = match directory.policy_in_force() {
                 Some(_) => (Severity::Fine, "the catalog is about to be told of its new members"),
                 None => (

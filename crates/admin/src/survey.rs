@@ -134,9 +134,11 @@ impl<T: Transport> Operator<T> {
             epoch_chain
         });
         // Stolen keys could make a longer chain, but not one that agrees with the catalog's announcement.
-        let announced = self.directory.announcements.get(&ring).map(|it| &it.committee);
+        let announced = self.directory.announcements.get(&ring).map(|announcement| &announcement.committee);
         let agrees_with_catalog = |epoch_chain: &EpochChain| {
-            announced.is_some_and(|it| epoch_chain.committee_at(it.epoch).is_some_and(|at| **at == *it))
+            announced.is_some_and(|announced| {
+                epoch_chain.committee_at(announced.epoch).is_some_and(|at| **at == *announced)
+            })
         };
         let best =
             shown.max_by_key(|epoch_chain| (agrees_with_catalog(epoch_chain), epoch_chain.committee().epoch));
@@ -243,7 +245,8 @@ impl RingSurvey {
         let has_data = |server: &ServerId| {
             self.seats.get(server).is_some_and(|seat| seat.certificate.is_some() || seat.held_lock.is_some())
         };
-        let others = self.committee().servers().filter(|it| !lost.contains(it) && !survivors.contains(it));
+        let others =
+            self.committee().servers().filter(|server| !lost.contains(server) && !survivors.contains(server));
         others.filter(has_data).collect()
     }
 

@@ -77,7 +77,8 @@ impl Backfill {
             let until = ctx.receipt_end(ring);
             let options = Options { lease: Some(Lease::Saved(until)), source: None, fetch_from: now + GRACE };
             let group = group_of(ring, ctx);
-            self.gatherings.extend(Gathering::new(ring, project, content, options).map(|it| (group, it)));
+            self.gatherings
+                .extend(Gathering::new(ring, project, content, options).map(|gathering| (group, gathering)));
         }
         let steps = STEPS.min(STEPS_IN_ALL / self.gatherings.len().max(1));
         self.gatherings.retain_mut(|(group, gathering)| {

@@ -69,8 +69,10 @@ impl Purge {
         left.has_leftovers |= left.discarded.drain(..).any(|chunk| ctx.local_chunks.disk.keeps(&chunk));
         let may_scan = left.handoff.has_room() && left.scans_from <= now.instant;
         let mut spent = if may_scan { left.scan(now, ctx) } else { Vec::new() };
-        let announced = ctx.seats.directory.announcements.get(&ring).map(|it| &it.committee);
-        let newest = announced.filter(|it| it.epoch > left.committee.epoch).unwrap_or(&left.committee);
+        let announced =
+            ctx.seats.directory.announcements.get(&ring).map(|announcement| &announcement.committee);
+        let newest =
+            announced.filter(|committee| committee.epoch > left.committee.epoch).unwrap_or(&left.committee);
         spent.extend(left.handoff.poll(now.instant, newest, out));
         // If another of our rings has part of the project, it may need these chunks. Its reconciliation collects
         // them.

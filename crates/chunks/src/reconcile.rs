@@ -363,7 +363,10 @@ impl Pass {
         let gather = |(project, content)| Gathering::new(ring, project, content, Options::default()).ok();
         if self.gatherings.is_empty() {
             if let Some(bookmark) = self.bookmark.take() {
-                match ctx.seats.get(ring).and_then(|it| it.state.contents(&range, &bookmark, STEPS / 2).ok())
+                match ctx
+                    .seats
+                    .get(ring)
+                    .and_then(|snapshot| snapshot.state.contents(&range, &bookmark, STEPS / 2).ok())
                 {
                     Some((contents, next)) => {
                         self.bookmark = next;

@@ -64,8 +64,11 @@ impl Seats {
     /// Our other rings that share a project with this ring, each with its key range within the shared projects.
     pub fn neighbours(&self, Committee { ring, range, .. }: &Committee) -> Vec<(RingId, KeyRange)> {
         let projects = range.whole_projects();
-        let others =
-            self.snapshots.values().map(|it| it.epoch_chain.committee()).filter(|it| it.ring != *ring);
+        let others = self
+            .snapshots
+            .values()
+            .map(|snapshot| snapshot.epoch_chain.committee())
+            .filter(|committee| committee.ring != *ring);
         others.filter_map(|other| Some((other.ring, other.range.overlap(&projects)?))).collect()
     }
 
@@ -125,13 +128,15 @@ impl Seats {
     /// For each past epoch, from the latest backwards: when it ended, and which of its members are no longer
     /// members.
     fn departures(&self, ring: RingId) -> impl Iterator<Item = (Time, Vec<(ServerId, Duration)>)> {
-        let known = self.get(ring).map(|it| &it.epoch_chain).zip(self.directory.servers.get(&self.me));
+        let known =
+            self.get(ring).map(|snapshot| &snapshot.epoch_chain).zip(self.directory.servers.get(&self.me));
         known.into_iter().flat_map(move |(epoch_chain, me)| {
             let now = epoch_chain.committee();
             (0..now.epoch.0).rev().map(Epoch).map_while(move |epoch| {
                 let members = epoch_chain.committee_at(epoch)?.members.iter();
-                let gone = members.filter(|it| it.server != self.me && now.member(it.server).is_err());
-                let gone = gone.map(|it| (it.server, self.directory.delay(me.site, it.site) * 2));
+                let gone =
+                    members.filter(|member| member.server != self.me && now.member(member.server).is_err());
+                let gone = gone.map(|member| (member.server, self.directory.delay(me.site, member.site) * 2));
                 Some((epoch_chain.since(epoch).first()?.last_header().time, gone.collect()))
             })
         })

@@ -87,8 +87,9 @@ impl Driver {
 
     /// Starts connecting to the leader of this key's ring, ahead of a save.
     pub fn dial_leader(self: &Arc<Self>, key: &Key) {
-        let leader = self
-            .cluster_view(|cluster_view| cluster_view.ring_of(key).map(|it| cluster_view.ring(it).leader()));
+        let leader = self.cluster_view(|cluster_view| {
+            cluster_view.ring_of(key).map(|ring| cluster_view.ring(ring).leader())
+        });
         if let Ok(leader) = leader
             && let Some(link) = self.link(leader, Lane::Batches)
         {

@@ -90,7 +90,7 @@ impl Profile {
             let held = |name| fs::exists(folder.join(name))?.then(|| fs::read(folder.join(name))).transpose();
             let seed = seed_of(key);
             let same_cluster = |held: Vec<u8>| {
-                DirectoryFile::from_text(&held).is_ok_and(|it| it.founding == directory_file.founding)
+                DirectoryFile::from_text(&held).is_ok_and(|held| held.founding == directory_file.founding)
             };
             if held(KEY)?.is_some_and(|held| held != seed) || !held(FOUNDING)?.is_none_or(same_cluster) {
                 return Err(io::Error::other("it holds a profile of another user or cluster"));
@@ -161,8 +161,9 @@ impl Profile {
         client.learn(memory.records);
         client.put_off_confirmation(memory.confirmation_due);
         // A child ring becomes known only once its parent's epoch changes have been followed.
-        let (mut epoch_chains, knows) =
-            (memory.epoch_changes, |ring| client.driver().cluster_view(|it| it.knows(ring)));
+        let (mut epoch_chains, knows) = (memory.epoch_changes, |ring| {
+            client.driver().cluster_view(|cluster_view| cluster_view.knows(ring))
+        });
         while let Some((ring, (_, epoch_changes))) =
             epoch_chains.extract_if(.., |ring, _| knows(*ring)).next()
         {

@@ -25,7 +25,9 @@ impl Replicas {
         logs: BTreeMap<RingId, Vec<ReplicaRecord>>,
         child_states: &mut Vec<Snapshot>,
     ) -> Self {
-        let checkpointed = |it: &Snapshot| (it.ring(), Replica::new(ctx, it.epoch_chain.clone(), Some(it)));
+        let checkpointed = |snapshot: &Snapshot| {
+            (snapshot.ring(), Replica::new(ctx, snapshot.epoch_chain.clone(), Some(snapshot)))
+        };
         let mut replicas = Self(snapshots.iter().map(checkpointed).collect());
         replicas.open_founded(ctx);
         // Replay parents before their children, since a child ring's log may build on a state that its parent's log
@@ -77,7 +79,9 @@ impl Replicas {
     /// Opens a replica of each ring whose founding committee includes this server.
     pub fn open_founded(&mut self, ctx: &mut Ctx) {
         let context = ctx.context;
-        for committee in context.directory.rings.values().filter(|it| it.member(context.me).is_ok()) {
+        for committee in
+            context.directory.rings.values().filter(|committee| committee.member(context.me).is_ok())
+        {
             self.open(ctx, committee.ring);
         }
     }

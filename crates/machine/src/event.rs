@@ -42,7 +42,7 @@ impl Snapshot {
         let [EpochChange::Handover { certificate, .. }] = epoch_chain.since(header.epoch) else {
             return None;
         };
-        let certificate = Some(certificate.clone()).filter(|it| it.header == *header)?;
+        let certificate = Some(certificate.clone()).filter(|certificate| certificate.header == *header)?;
         let certificate =
             context.verifier.certificate(parent.committee_at(header.epoch)?, certificate).ok()?;
         Some(Self { state: state.branch(context.disk.nodes(epoch_chain.ring())), epoch_chain, certificate })

@@ -89,8 +89,9 @@ impl Alarms {
 
     fn ring_due(&self) {
         let now = Instant::now();
-        let next =
-            || self.waiting.lock().first_entry().filter(|first| *first.key() <= now).map(|it| it.remove());
+        let next = || {
+            self.waiting.lock().first_entry().filter(|first| *first.key() <= now).map(|entry| entry.remove())
+        };
         for sleeper in std::iter::from_fn(next).flatten() {
             let _ = sleeper.send(());
         }

@@ -121,7 +121,9 @@ impl Mirror {
 
     /// The ring's entry in a status report. `None` if we neither hold the ring nor are trying to get it.
     pub fn report(&self, now: Instant) -> Option<HeldRing> {
-        let served = self.served().map(|it| (it.certificate.header.height, it.certificate.header.time));
+        let served = self
+            .served()
+            .map(|snapshot| (snapshot.certificate.header.height, snapshot.certificate.header.time));
         let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now));
         let held = served.is_some() || copy.is_some() || self.following.is_some();
         held.then_some(HeldRing { ring: self.epoch_chain.committee().ring, served, copy })
@@ -308,7 +310,9 @@ impl Mirror {
             ToMirror::Hurry(height) => self.feed.on_hurry(from, height),
             ToMirror::Push(push) => self.on_push(ctx, from, push),
             ToMirror::Farewell => {
-                if let Some(following) = self.following.as_mut().filter(|it| it.parent.server() == from) {
+                if let Some(following) =
+                    self.following.as_mut().filter(|following| following.parent.server() == from)
+                {
                     following.parent.leave(ctx, Offence::Slow);
                 }
             }

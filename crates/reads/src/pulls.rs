@@ -194,8 +194,9 @@ impl<W> Pulls<W> {
             sources.iter().enumerate().filter(|(_, source)| asks.iter().all(|ask| ask.source != **source));
         let (_, &source) = unasked.min_by_key(|&(at, source)| {
             // A doubted source is tried only if there is a hedge token, with which the pull can move on promptly.
-            let avoided = (self.peer_healths.get(source))
-                .is_some_and(|it| it.is_avoided(now) || it.is_doubted() && !self.hedges.has_token());
+            let avoided = (self.peer_healths.get(source)).is_some_and(|health| {
+                health.is_avoided(now) || health.is_doubted() && !self.hedges.has_token()
+            });
             let load =
                 if at < stripes { self.unanswered.get(source).copied().unwrap_or(0) } else { usize::MAX };
             (ctx.is_liar(*source), avoided, load)

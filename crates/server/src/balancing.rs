@@ -42,7 +42,11 @@ impl Balancing {
 }
 
 async fn run(identity: SecretKey, site: SiteId, mut directory: watch::Receiver<Arc<Directory>>) {
-    let Ok(first) = directory.wait_for(|it| it.policy.is_some()).await.map(|it| Arc::clone(&it)) else {
+    let Ok(first) = directory
+        .wait_for(|directory| directory.policy.is_some())
+        .await
+        .map(|directory| Arc::clone(&directory))
+    else {
         return;
     };
     let Some(mut policy) = first.policy.clone() else { return };

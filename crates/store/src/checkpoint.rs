@@ -97,7 +97,8 @@ impl Checkpointer {
         let inherited_nodes = InheritedNodes::open(index.clone(), Arc::clone(&nodes));
         let stored = index.all(Table::Checkpoints).collect();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| nodes.source(ring));
-        let latest = snapshots.iter().map(|it| (it.ring(), it.certificate.header.clone())).collect();
+        let latest =
+            snapshots.iter().map(|snapshot| (snapshot.ring(), snapshot.certificate.header.clone())).collect();
         let (written, collectors, abandoned) = Default::default();
         (
             Self { index, nodes, collections, latest, written, collectors, abandoned, inherited_nodes },

@@ -17,7 +17,7 @@ pub fn check(folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();
         if let Some(other) =
-            name.to_str().and_then(|name| name.strip_prefix(PREFIX)).filter(|it| *it != FORMAT)
+            name.to_str().and_then(|name| name.strip_prefix(PREFIX)).filter(|format| *format != FORMAT)
         {
             let why =
                 format!("its data is in format {other}, and this version of Keel reads format {FORMAT}");

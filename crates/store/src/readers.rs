@@ -77,7 +77,8 @@ pub fn run_all(disk: &dyn Disk, lookups: &[Lookup]) {
     thread::scope(|scope| {
         for share in lookups.chunks(lookups.len().div_ceil(SMALL_THREADS).max(1)) {
             // If a thread cannot be started, its lookups are skipped, which only makes later reads slower.
-            _ = thread::Builder::new().spawn_scoped(scope, move || share.iter().for_each(|it| it.run(disk)));
+            _ = thread::Builder::new()
+                .spawn_scoped(scope, move || share.iter().for_each(|lookup| lookup.run(disk)));
         }
     });
 }

@@ -33,15 +33,16 @@ mod tests {
         for line in fs::read_to_string(path).unwrap().lines() {
             let Some((_, comment)) = line.split_once("//") else { continue };
             let words =
-                Vec::from_iter(comment.split([' ', ',', '.', ':', '(', ')']).filter(|it| !it.is_empty()));
+                Vec::from_iter(comment.split([' ', ',', '.', ':', '(', ')']).filter(|word| !word.is_empty()));
             for (at, word) in words.iter().enumerate() {
                 let is_item = at == 1
                     && *word == "-"
-                    && words.get(2).is_some_and(|it| comment.contains(&format!("- {it}. ")));
+                    && words.get(2).is_some_and(|word| comment.contains(&format!("- {word}. ")));
                 if is_item || ["rule", "rules"].contains(&&*word.to_lowercase()) {
-                    let list =
-                        words[at + 1..].iter().take_while(|it| is_rule(it) || ["and", "to"].contains(it));
-                    cited.extend(list.filter(|it| is_rule(it)).map(|it| it.to_string()));
+                    let list = words[at + 1..]
+                        .iter()
+                        .take_while(|word| is_rule(word) || ["and", "to"].contains(word));
+                    cited.extend(list.filter(|word| is_rule(word)).map(|word| word.to_string()));
                 }
             }
         }
@@ -50,7 +51,7 @@ mod tests {
     #[test]
     fn the_code_cites_every_rule_of_the_protocol_and_none_that_is_gone() {
         let headings = PROTOCOL.lines().filter_map(|line| line.strip_prefix("**")?.split('.').next());
-        let rules = BTreeSet::from_iter(headings.filter(|it| is_rule(it)).map(String::from));
+        let rules = BTreeSet::from_iter(headings.filter(|word| is_rule(word)).map(String::from));
         let mut cited = BTreeSet::new();
         collect_citations(&crate::command::root().join("crates"), &mut cited);
         // Other documents number their rules under other letters.

@@ -51,8 +51,10 @@ impl Balancer {
         let is_member = catalog.members.iter().any(|member| member.identity == user.key());
         let Some(policy) = operator.directory.policy_in_force().filter(|_| is_member) else { return Ok(()) };
 
-        let (asked, primaries) =
-            (operator.transport.now(), Vec::from_iter(operator.directory.primaries().map(|it| it.id)));
+        let (asked, primaries) = (
+            operator.transport.now(),
+            Vec::from_iter(operator.directory.primaries().map(|server| server.id)),
+        );
         let (survey, holdings) = join(operator.survey(), operator.holdings(&primaries)).await;
         let observation = self.observer.observe(&operator.directory, (asked, &survey), &holdings);
         let (reported, announced, carried, shown) = join4(
@@ -94,7 +96,9 @@ impl Balancer {
         let ready = begun.filter(|ring| {
             let mut child_rings =
                 ring.epoch_chain.child_rings(self.operator.announced(ring.committee().ring));
-            child_rings.all(|it| survey.rings.get(&it.ring()).is_some_and(|it| it.has_certified()))
+            child_rings.all(|child_ring| {
+                survey.rings.get(&child_ring.ring()).is_some_and(|surveyed| surveyed.has_certified())
+            })
         });
         join_all(ready.map(|ring| self.operator.announce(ring))).await.into_iter().collect()
     }
@@ -138,7 +142,7 @@ impl Balancer {
         let order = order.ok_or_else(|| Error::Signing("the catalog has no signed policy".into()))?;
         let mut answer = user.prove(decision_key(change.ring()), Recency::NEVER_BACKWARD).await?.answer;
         let epochs = policy.catalog.epoch..answer.certificate.header.epoch;
-        answer.epoch_changes.retain(|it| it.ends().is_ok_and(|epoch| epochs.contains(&epoch)));
+        answer.epoch_changes.retain(|change| change.ends().is_ok_and(|epoch| epochs.contains(&epoch)));
         let decision = Some(Box::new(DecisionProof::new(change.into_command(), answer)));
         Ok(ProvenOrder { decision, ..self.operator.proven_order(order)? })
     }

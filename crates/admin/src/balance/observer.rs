@@ -47,7 +47,11 @@ impl Observer {
         Observation {
             rings: rings.into_iter().take(OBSERVED_RINGS).collect(),
             free_bytes: survey.voting.keys().filter_map(free).collect(),
-            silent: directory.primaries().map(|it| it.id).filter(|it| survey.is_silent(*it)).collect(),
+            silent: directory
+                .primaries()
+                .map(|server| server.id)
+                .filter(|id| survey.is_silent(*id))
+                .collect(),
             long_histories: survey.long_histories(),
         }
     }
@@ -76,7 +80,7 @@ impl Survey {
         for RingSurvey { epoch_chain, .. } in self.rings.values() {
             let (mut bytes, mut reported) = (0, BTreeMap::new());
             for committee in (0..).map(Epoch).map_while(|epoch| epoch_chain.committee_at(epoch)) {
-                bytes += epoch_chain.since(committee.epoch).first().map_or(0, |it| encode(it).len());
+                bytes += epoch_chain.since(committee.epoch).first().map_or(0, |change| encode(change).len());
                 // A child ring's epoch chain begins with epochs of its parent.
                 if committee.ring == epoch_chain.ring() {
                     reported.extend(committee.servers().map(|server| (server, bytes)));
@@ -121,7 +125,9 @@ impl RingSurvey {
         let committee = self.committee();
         let is_alike = |epoch: &Epoch| {
             let earlier = self.epoch_chain.committee_at(*epoch);
-            earlier.is_some_and(|it| it.range == committee.range && it.servers().eq(committee.servers()))
+            earlier.is_some_and(|before| {
+                before.range == committee.range && before.servers().eq(committee.servers())
+            })
         };
         let unchanged_since = (0..=committee.epoch.0).rev().map(Epoch).take_while(is_alike).last()?;
         let voters = committee.servers().filter(|member| self.is(*member, Activity::Voting));

@@ -111,8 +111,10 @@ impl ClusterView {
         // Every ring is disowned until the directory, or a parent's epoch chain, is found to include it.
         self.rings.values_mut().for_each(|ring| ring.disowned = true);
         let founded = directory.rings.values().map(|founders| (Arc::clone(founders), &[][..]));
-        let announced =
-            directory.announcements.values().map(|it| (Arc::new(it.committee.clone()), &it.cuts[..]));
+        let announced = directory
+            .announcements
+            .values()
+            .map(|announcement| (Arc::new(announcement.committee.clone()), &announcement.cuts[..]));
         for (root, cuts) in founded.chain(announced) {
             let id = root.ring;
             let ring = self
@@ -141,8 +143,9 @@ impl ClusterView {
         let (child_rings, cuts) = (Vec::from_iter(epoch_chain.child_rings(since)), cuts.clone());
         for epoch_chain in child_rings {
             let (id, first) = (epoch_chain.ring(), epoch_chain.committee());
-            let agrees =
-                |known: &Ring| known.epoch_chain.committee_at(first.epoch).is_some_and(|it| it == first);
+            let agrees = |known: &Ring| {
+                known.epoch_chain.committee_at(first.epoch).is_some_and(|committee| committee == first)
+            };
             let is_new_or_contradicted =
                 self.rings.get(&id).is_none_or(|known| known.disowned && !agrees(known));
             if is_new_or_contradicted {
@@ -193,7 +196,7 @@ impl ClusterView {
     pub fn likely_servers(&mut self) -> BTreeSet<ServerId> {
         let mut servers = BTreeSet::new();
         for ring in
-            Vec::from_iter(self.rings.keys().copied().filter(|it| self.in_use.contains(&it.founded())))
+            Vec::from_iter(self.rings.keys().copied().filter(|ring| self.in_use.contains(&ring.founded())))
         {
             servers.extend(self.route(ring, false).0.nearest());
             if ring != RingId::CATALOG {

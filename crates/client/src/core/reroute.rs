@@ -32,8 +32,9 @@ impl Core {
         if !std::mem::take(&mut self.cluster_view.ranges_changed) {
             return;
         }
-        let moved =
-            |it: &Pending| it.call.operation.ring(&self.cluster_view).is_ok_and(|ring| ring != it.ring);
+        let moved = |pending: &Pending| {
+            pending.call.operation.ring(&self.cluster_view).is_ok_and(|ring| ring != pending.ring)
+        };
         let tags = Vec::from_iter(self.pending.iter().filter(|(_, it)| moved(it)).map(|(tag, _)| *tag));
         for call in Vec::from_iter(tags.into_iter().filter_map(|tag| self.end(tag))) {
             self.last_tag.0 += 1;

@@ -109,7 +109,10 @@ impl Client {
     /// removed, this updates the cached name and returns an error that says so. The operation is not retried, since
     /// a new project with that name may be someone else's.
     pub(super) async fn check_not_removed(&self, id: ProjectId) -> Result<(), Error> {
-        let name = lock(&self.0.records).projects().find(|it| it.id == id).map(|it| it.name.clone());
+        let name = lock(&self.0.records)
+            .projects()
+            .find(|project| project.id == id)
+            .map(|project| project.name.clone());
         let Some(name) = name else { return Ok(()) };
         match tokio::time::timeout(LAYOUT_PATIENCE, self.look_up_project(&name, Recency::Fresh)).await {
             Ok(Ok(None)) => Err(Error::no_project(&name)),

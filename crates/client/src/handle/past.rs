@@ -117,7 +117,7 @@ impl User {
         }
         Ok(found
             .filter(|version| version.content.is_some())
-            .map_or(Earlier::Absent, |it| Earlier::Live(it.into())))
+            .map_or(Earlier::Absent, |version| Earlier::Live(version.into())))
     }
 
     /// Saves `old` again as the file's next version, on condition that `latest` is still the latest.

@@ -46,7 +46,7 @@ impl User {
         match commit.await {
             Ok(()) => _ = self.import_removal(&rings).await.map_err(Error::unfinished)?,
             // A commit that went unanswered may have applied, and then the cancellation comes too late.
-            Err(error) if !self.cancel_removal(&rings).await.is_ok_and(|it| it.is_committed()) => {
+            Err(error) if !self.cancel_removal(&rings).await.is_ok_and(|removal| removal.is_committed()) => {
                 return Err(error);
             }
             Err(_) => {}
@@ -136,7 +136,7 @@ impl User {
         let key = removal_key(rings.start.project);
         let found = self.stat(&key, Pick::Latest, Recency::Fresh).await?;
         let Some(Record::Removal(removal)) =
-            found.as_ref().and_then(|it| Record::from_metadata(&it.metadata))
+            found.as_ref().and_then(|version| Record::from_metadata(&version.metadata))
         else {
             return Ok(Removal::begin(rings.start.project, 0));
         };
@@ -150,7 +150,7 @@ impl User {
     pub(super) async fn finish_earlier_removal(&self, name: &str) -> Result<(), Error> {
         let versions = self.history(&project_key(name), None, 3, Recency::NEVER_BACKWARD).await?.value;
         if let Some(Record::Project(last)) =
-            versions.iter().skip(1).find_map(|it| Record::from_metadata(&it.metadata))
+            versions.iter().skip(1).find_map(|version| Record::from_metadata(&version.metadata))
         {
             self.import_removal(&KeyRange::of(last.id)).await?;
         }

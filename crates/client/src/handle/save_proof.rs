@@ -36,8 +36,10 @@ impl User {
         let found = self.stat_stored(key, Pick::Version(number), Recency::Fresh).await?;
         found.as_ref().ok_or_else(|| Error::NotFound(format!("there is no version {number}")))?;
         let (certificate, proof) = found.evidence();
-        let epoch_chain =
-            self.client.driver().cluster_view(|it| it.ring(certificate.header.ring).epoch_chain.clone());
+        let epoch_chain = self
+            .client
+            .driver()
+            .cluster_view(|cluster_view| cluster_view.ring(certificate.header.ring).epoch_chain.clone());
         let (founding, ring) =
             ((*self.client.directory().founding).clone(), self.prove_root(&epoch_chain).await?);
         let answer = Answer { epoch_changes: epoch_chain.since(Epoch(0)).to_vec(), certificate, proof };

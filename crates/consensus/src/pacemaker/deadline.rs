@@ -403,7 +403,9 @@ impl Pacemaker {
             let &(forwarded, request) = self.clocks.timed(class).front()?;
             // A request that was forwarded again, for example with renewed receipts, has a later entry. Skip the
             // old entry.
-            if let Some(pending) = requests.pool.get(&request).filter(|it| it.forwarded == Some(forwarded)) {
+            if let Some(pending) =
+                requests.pool.get(&request).filter(|pending| pending.forwarded == Some(forwarded))
+            {
                 let deadline = self.deadline(ctx, forwarded, cost);
                 if ctx.now <= deadline {
                     return Some(deadline);

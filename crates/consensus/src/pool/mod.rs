@@ -245,7 +245,8 @@ impl Pool {
 
     /// Counts the request against this member's share until it is certified, and puts it first if it is queued.
     pub fn guarantee(&mut self, request: RequestKey, member: ServerId) {
-        let Some(pending) = self.requests.get_mut(&request).filter(|it| it.guarantor.is_none()) else {
+        let Some(pending) = self.requests.get_mut(&request).filter(|pending| pending.guarantor.is_none())
+        else {
             return;
         };
         pending.guarantor = Some(member);

@@ -256,7 +256,7 @@ impl Replica {
         for quorum in sync_info.certificate.iter().map(|certificate| &certificate.0).chain(&sync_info.lock) {
             self.on_unverified_quorum_cert(ctx, Arc::clone(quorum))?;
         }
-        if let Some(certificate) = sync_info.certificate.filter(|it| it.phase == Phase::Commit) {
+        if let Some(certificate) = sync_info.certificate.filter(|quorum| quorum.phase == Phase::Commit) {
             self.consider_departing(ctx, &certificate.header);
         }
         self.restart.answered(from, sync_info.nonce);

@@ -65,7 +65,8 @@ impl Replica {
     /// Rule S1, for the splits that ended this epoch or a later one.
     pub(super) fn announce_child_rings(&mut self, since: Epoch) {
         let in_touch = self.restart.is_done() && self.was_member_in(since);
-        let ours = self.epoch_chain.child_rings(since).filter(|it| it.committee().member(self.me).is_ok());
+        let ours =
+            self.epoch_chain.child_rings(since).filter(|child| child.committee().member(self.me).is_ok());
         self.child_starts.extend(ours.map(|epoch_chain| ChildStart::EpochChain { epoch_chain, in_touch }));
     }
 

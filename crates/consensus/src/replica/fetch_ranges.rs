@@ -20,7 +20,8 @@ impl Replica {
         ranges.on_finalized(self.blocks.height());
         ranges.fail_silent_peers(ctx.instant());
         // If a block of an arrived range is missing, it came with the wrong content and was dropped.
-        let has_lost_a_block = ranges.next_certificate().is_some_and(|it| self.highest_missing(it).is_some());
+        let has_lost_a_block =
+            ranges.next_certificate().is_some_and(|next| self.highest_missing(next).is_some());
         if has_lost_a_block && let Some(peer) = ranges.remove_next() {
             ranges.on_failed(peer);
         }
@@ -62,7 +63,8 @@ impl Replica {
         certificate: Option<Certificate>,
     ) -> Result<(), Invalid> {
         // An answer from a later epoch cannot be verified until a `SyncInfo` has brought us to that epoch.
-        let committee = certificate.as_ref().and_then(|it| self.epoch_chain.committee_at(it.header.epoch));
+        let committee =
+            certificate.as_ref().and_then(|last| self.epoch_chain.committee_at(last.header.epoch));
         let Some(ranges) = self.catch_up.ranges.as_mut().filter(|ranges| ranges.expects(from, above)) else {
             return Ok(());
         };

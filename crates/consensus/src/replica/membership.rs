@@ -122,7 +122,7 @@ impl Replica {
     pub(super) fn tick_membership(&mut self, ctx: &mut Ctx) {
         let (committee, time) = (self.pbft.committee(), ctx.now.time);
         let applies = |proven_order: &ProvenOrder| {
-            proven_order.member_change().is_some_and(|it| it.applies_to(committee, time))
+            proven_order.member_change().is_some_and(|change| change.applies_to(committee, time))
         };
         self.membership.joining.take_if(|proven_order| !applies(proven_order));
         self.membership.left &= !self.wants_a_seat();
@@ -191,7 +191,7 @@ impl Replica {
     fn successors_have_all_content(&self) -> bool {
         let committee = self.pbft.committee();
         let was_member_in = |epoch: &Epoch| {
-            self.epoch_chain.committee_at(*epoch).is_some_and(|it| it.member(self.me).is_ok())
+            self.epoch_chain.committee_at(*epoch).is_some_and(|committee| committee.member(self.me).is_ok())
         };
         let Some(last) = (0..committee.epoch.0).map(Epoch).rfind(was_member_in) else { return true };
         committee

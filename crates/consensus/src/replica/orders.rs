@@ -31,7 +31,8 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
     let (ring, gives_us_a_seat) = match command.into_inner() {
         Command::ChangeMembers(member_change) => (
             member_change.ring,
-            ctx.now.time <= member_change.expires && member_change.joiners().any(|it| it.server == *me),
+            ctx.now.time <= member_change.expires
+                && member_change.joiners().any(|joiner| joiner.server == *me),
         ),
         Command::Recover { next, .. } => (next.ring, next.member(*me).is_ok()),
         Command::Fence { ring, .. } | Command::Split(Split { ring, .. }) => (*ring, false),
@@ -132,7 +133,7 @@ impl Replica {
                 .map(|bytes_per_s| (bytes_per_s * 8e-6) as u32),
             unheard: self
                 .others()
-                .filter(|it| !self.pacemaker.peers().is_alive(ctx.instant(), *it))
+                .filter(|member| !self.pacemaker.peers().is_alive(ctx.instant(), *member))
                 .collect(),
         }
     }

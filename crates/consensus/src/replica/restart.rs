@@ -267,8 +267,9 @@ impl Replica {
             .take(2)
             .map(|vote| (epoch, Claim::Vote(vote.phase, vote.vote_target), &vote.batch_signature));
         let changes = sync_info.your_view_change.iter();
-        let changes = changes
-            .map(|it| (epoch, Claim::ViewChange { view: it.view, lock: it.lock }, &it.batch_signature));
+        let changes = changes.map(|signed| {
+            (epoch, Claim::ViewChange { view: signed.view, lock: signed.lock }, &signed.batch_signature)
+        });
         let quorums = sync_info.certificate.iter().map(|certificate| &certificate.0).chain(&sync_info.lock);
         let in_quorums = quorums.filter_map(|quorum| {
             let (_, batch_signature) = quorum.votes.iter().find(|(server, _)| *server == self.me)?;

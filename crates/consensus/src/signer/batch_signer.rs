@@ -182,7 +182,8 @@ impl BatchSigner {
         if batch.is_empty() {
             return Vec::new();
         }
-        let (root, paths) = merkle_paths(&Vec::from_iter(batch.iter().map(|it| it.statement.digest())));
+        let (root, paths) =
+            merkle_paths(&Vec::from_iter(batch.iter().map(|pending| pending.statement.digest())));
         let signature = verifier.sign(self.keys.catalog.current(), &root);
         batch
             .into_iter()
@@ -203,7 +204,10 @@ impl BatchSigner {
     pub fn release(&mut self) -> Vec<(PendingSignature, BatchSignature)> {
         let mut batch_signatures = Vec::new();
         let signed = |pending: &mut PendingSignature| {
-            self.presigned.release(&pending.statement).map(|it| batch_signatures.push(it)).is_some()
+            self.presigned
+                .release(&pending.statement)
+                .map(|signature| batch_signatures.push(signature))
+                .is_some()
         };
         let batch: Vec<_> = self.ready.extract_if(.., signed).collect();
         batch.into_iter().zip(batch_signatures).collect()
@@ -219,7 +223,8 @@ impl BatchSigner {
             // A batch has one key. If some rings still use an older key, the oldest waiting statement decides which
             // key is next.
             let key = self.ready[0].key.clone();
-            let batch: Vec<_> = self.ready.extract_if(.., |it| it.key.public() == key.public()).collect();
+            let batch: Vec<_> =
+                self.ready.extract_if(.., |pending| pending.key.public() == key.public()).collect();
             let statements: Vec<_> = batch.iter().map(|pending| &pending.statement).collect();
             let (root, paths) = self.presigned.cover(&key, &statements);
             self.signing = Some(batch.into_iter().zip(paths).collect());

@@ -69,7 +69,8 @@ impl Checkpoints {
         self.last.0 += 1;
         self.marked = Some(self.last);
         let snapshots: Vec<_> = replicas.iter().filter_map(Replica::snapshot).collect();
-        self.storing = snapshots.iter().map(|it| (it.ring(), it.certificate.header.time)).collect();
+        self.storing =
+            snapshots.iter().map(|snapshot| (snapshot.ring(), snapshot.certificate.header.time)).collect();
         ctx.out.push(Action::Checkpoint(self.last, snapshots));
     }
 

@@ -186,7 +186,7 @@ impl Admission {
             (Sender::Member(ring, epoch), Role::Primary) => {
                 let committee =
                     self.epoch_chains.get(&ring).and_then(|epoch_chain| epoch_chain.committee_at(epoch));
-                let is_outsider = committee.is_some_and(|it| it.member(server).is_err());
+                let is_outsider = committee.is_some_and(|committee| committee.member(server).is_err());
                 if is_outsider { Err(Refusal::Unexpected) } else { Ok(()) }
             }
             _ => Err(wrong_role),

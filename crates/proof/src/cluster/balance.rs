@@ -152,17 +152,18 @@ impl Limits {
     }
 
     pub fn check(&self) -> Result<(), Invalid> {
-        let flaw = if [self.period_s, self.ring_updates_per_s, self.at_once].contains(&0)
-            || self.ring_bytes == 0
-        {
-            "a policy's period, its limits for a ring and its moves at once must be above 0"
-        } else if self.most_rings as usize > OBSERVED_RINGS {
-            "a policy may allow at most 1024 rings"
-        } else if self.rest_s < self.period_s || self.replace_after_s.is_some_and(|it| it < self.period_s) {
-            "a policy's rest, and its wait for a silent server, must last at least one period"
-        } else {
-            return Ok(());
-        };
+        let flaw =
+            if [self.period_s, self.ring_updates_per_s, self.at_once].contains(&0) || self.ring_bytes == 0 {
+                "a policy's period, its limits for a ring and its moves at once must be above 0"
+            } else if self.most_rings as usize > OBSERVED_RINGS {
+                "a policy may allow at most 1024 rings"
+            } else if self.rest_s < self.period_s
+                || self.replace_after_s.is_some_and(|seconds| seconds < self.period_s)
+            {
+                "a policy's rest, and its wait for a silent server, must last at least one period"
+            } else {
+                return Ok(());
+            };
         Err(Invalid::Malformed(flaw))
     }
 }
@@ -178,7 +179,8 @@ impl Policy {
 
     /// Whether the catalog's epochs since this policy fill half of a proven order. Signing the policy again drops them.
     pub fn is_due_for_renewal(&self, catalog: &[EpochChange]) -> bool {
-        let needed = catalog.iter().filter(|it| it.ends().is_ok_and(|epoch| epoch >= self.catalog.epoch));
+        let needed =
+            catalog.iter().filter(|change| change.ends().is_ok_and(|epoch| epoch >= self.catalog.epoch));
         needed.map(|epoch_change| encode(epoch_change).len()).sum::<usize>() > PROVEN_ORDER_BYTES / 2
     }
 }

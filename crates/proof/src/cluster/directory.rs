@@ -164,7 +164,7 @@ impl Directory {
         for stretch in epoch_chain.since(Epoch(0)).chunk_by(|a, b| a.ring() == b.ring()) {
             let Some(ring) = stretch[0].ring().ok().filter(|ring| *ring != RingId::CATALOG) else { continue };
             let announced = self.announcements.get(&ring).map_or(Epoch(0), |known| known.committee.epoch);
-            let news = stretch.iter().filter(|it| it.ends().is_ok_and(|epoch| epoch >= announced));
+            let news = stretch.iter().filter(|change| change.ends().is_ok_and(|epoch| epoch >= announced));
             let runs = in_runs(news.cloned().collect());
             ops.extend(runs.into_iter().map(|epoch_changes| Op::Announce { ring, epoch_changes }));
         }

@@ -35,9 +35,10 @@ impl Placement {
     }
 
     pub(crate) fn of(directory: &Directory, site: SiteId) -> Self {
-        let here = directory.servers.values().filter(|it| it.site == site && it.role == Role::Secondary);
+        let here =
+            directory.servers.values().filter(|server| server.site == site && server.role == Role::Secondary);
         let secondaries =
-            Vec::from_iter(here.map(|it| (it.id, short_hash("keel/placement/server", it.id.0))));
+            Vec::from_iter(here.map(|server| (server.id, short_hash("keel/placement/server", server.id.0))));
         // Rings of each size are spread over the secondaries separately, since most projects choose the same f.
         let mut least_loaded = BTreeMap::<usize, Vec<_>>::new();
         let rings = directory.rings.iter().filter_map(|(&ring, founders)| {

@@ -29,7 +29,7 @@ impl Move {
                 "a move has 1 to 256 files, and is addressed to its first destination",
             ));
         }
-        let paths = BTreeSet::from_iter(moves.iter().flat_map(|it| [&it.from, &it.to]));
+        let paths = BTreeSet::from_iter(moves.iter().flat_map(|moved| [&moved.from, &moved.to]));
         if paths.len() < 2 * moves.len() {
             return Err(Invalid::Malformed("a move names a path twice"));
         }

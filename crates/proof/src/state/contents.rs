@@ -28,8 +28,9 @@ type Contents = Vec<(ProjectId, Content)>;
 /// The content of the versions in one node, of those saved at or after `since`.
 pub fn contents_of(node: &Node, since: Time) -> Contents {
     let Some(project) = versions_of(node.section()) else { return Vec::new() };
-    let content =
-        |index| borsh::from_slice::<Version>(node.value(index)).ok().filter(|it| it.time >= since)?.content;
+    let content = |index| {
+        borsh::from_slice::<Version>(node.value(index)).ok().filter(|version| version.time >= since)?.content
+    };
     (0..node.len()).filter_map(content).map(|content| (project, content)).collect()
 }
 
@@ -49,7 +50,9 @@ impl State {
             if let Some(project) = versions_of(&section).filter(|project| range.meets(*project)) {
                 let [first, end] = Self::bounds(range, project, &section);
                 let mut item = cursor.seek(&mut reader, start.max(first.as_deref().unwrap_or_default()))?;
-                while let Some(version) = item.filter(|it| end.as_deref().is_none_or(|end| it.key() < end)) {
+                while let Some(version) =
+                    item.filter(|item| end.as_deref().is_none_or(|end| item.key() < end))
+                {
                     if steps >= limit.max(1) {
                         return Ok((contents, Some(Bookmark { section, key: version.key().to_vec() })));
                     }

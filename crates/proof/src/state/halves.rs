@@ -67,7 +67,7 @@ impl State {
             for (first, past) in below.into_iter().chain(end.map(|end| (end, None))) {
                 let mut item = cursor.seek(&mut reader, &first)?;
                 while let Some(entry) =
-                    item.filter(|it| steps > 0 && past.as_deref().is_none_or(|past| it.key() < past))
+                    item.filter(|item| steps > 0 && past.as_deref().is_none_or(|past| item.key() < past))
                 {
                     keys.push(entry.key().to_vec());
                     steps -= 1;

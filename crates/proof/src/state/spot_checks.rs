@@ -56,7 +56,7 @@ impl State {
     pub fn still_keeps(&self, range: &KeyRange, sample_version: &SampleVersion) -> Result<bool, MissingNode> {
         let SampleVersion { content, saved, place, .. } = sample_version;
         let version = self.0.reader().get::<Version>(&place.section, &place.key)?;
-        let same = version.is_some_and(|it| it.content == Some(*content) && it.time == *saved);
+        let same = version.is_some_and(|version| version.content == Some(*content) && version.time == *saved);
         Ok(same && sample_version.is_within(range))
     }
 }

@@ -58,14 +58,16 @@ impl Discovery {
         }
         if age > ORPHANED_AGE {
             let is_outsider = |id: &ServerId| *id != context.me && known.member(*id).is_err();
-            let announced = context.directory.announcements.get(&ctx.ring).map(|it| &it.committee);
+            let announced =
+                context.directory.announcements.get(&ctx.ring).map(|announcement| &announcement.committee);
             let newer = announced.filter(|announced| announced.epoch > known.epoch);
             let successors =
                 Vec::from_iter(newer.into_iter().flat_map(Committee::servers).filter(is_outsider));
             chosen.extend(self.successors.next(&successors, crowd));
 
             // The catalog may not know the new members, or may itself be the ring that moved.
-            let outsiders = Vec::from_iter(context.directory.primaries().map(|it| it.id).filter(is_outsider));
+            let outsiders =
+                Vec::from_iter(context.directory.primaries().map(|server| server.id).filter(is_outsider));
             chosen
                 .extend(self.outsiders.next(&outsiders, crowd * outsiders.len().div_ceil(OUTSIDERS_A_TICK)));
         }

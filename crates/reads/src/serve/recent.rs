@@ -20,7 +20,7 @@ pub struct RecentHeaders(VecDeque<(Instant, Snapshot)>);
 
 impl RecentHeaders {
     pub fn get(&self, named: (Epoch, Height)) -> Option<&Snapshot> {
-        self.0.iter().rev().map(|(_, snapshot)| snapshot).find(|it| name_of(it) == named)
+        self.0.iter().rev().map(|(_, snapshot)| snapshot).find(|snapshot| name_of(snapshot) == named)
     }
 
     pub fn note(&mut self, now: Instant, newest: &Snapshot) {

@@ -119,9 +119,12 @@ pub async fn create_bucket(
     let site = directory.sites.values().find(|site| Some(region_of(&site.name)) == region);
     let home = site.map_or(client.site(), |site| site.id);
     // A creation that was cut short keeps its home, which another gateway may have chosen.
-    let (home, faults) = claimed.map_or((home, directory.usual_faults(home)), |it| (it.home, it.faults));
+    let (home, faults) =
+        claimed.map_or((home, directory.usual_faults(home)), |project| (project.home, project.faults));
     match user.create_project(&name, home, faults).await {
-        Err(Error::NameTaken(_)) if client.known_project(&name).is_none_or(|it| it.owner == user.key()) => {
+        Err(Error::NameTaken(_))
+            if client.known_project(&name).is_none_or(|project| project.owner == user.key()) =>
+        {
             fail!(OperationAborted, "another of your requests is creating or deleting the bucket; try again")
         }
         Err(Error::Invalid(Invalid::Malformed(flaw))) => fail!(InvalidBucketName, "{flaw}"),

@@ -68,8 +68,9 @@ pub async fn list_multipart_uploads(
         let page = bucket.user.uploads(&bucket.key(prefix), from, bucket.recency).await?;
         next = page.next;
         for (path, upload) in page.uploads {
-            let folder = delimiter
-                .and_then(|it| Some(format!("{prefix}{}{it}", path[prefix.len()..].split_once(it)?.0)));
+            let folder = delimiter.and_then(|delimiter| {
+                Some(format!("{prefix}{}{delimiter}", path[prefix.len()..].split_once(delimiter)?.0))
+            });
             let place = folder.map_or((path, Some(upload.id)), |folder| (folder, None));
             if place <= last || place.0 == last.0 && last.1.is_none() {
                 continue;

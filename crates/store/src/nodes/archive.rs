@@ -75,7 +75,9 @@ impl Archive {
 
     pub fn open(folder: PathBuf, files: Arc<Files>) -> io::Result<Self> {
         let (archive, mut places) = (Self::empty(folder, files), Vec::new());
-        for number in device::numbers_in(&archive.folder)?.into_iter().filter_map(|it| it.try_into().ok()) {
+        for number in
+            device::numbers_in(&archive.folder)?.into_iter().filter_map(|number| number.try_into().ok())
+        {
             let table = archive.table(number)?;
             places.extend(table.labels.iter().map(|label| (*label, number)));
             archive.list(number, &table);
@@ -132,7 +134,7 @@ impl Archive {
     }
 
     pub fn retired_bytes(&self) -> u64 {
-        self.segments.lock().values().filter(|segment| segment.is_retired).map(|it| it.length).sum()
+        self.segments.lock().values().filter(|segment| segment.is_retired).map(|segment| segment.length).sum()
     }
 
     /// Each closed segment, with the bytes of its nodes that have one of these tags.
@@ -172,8 +174,9 @@ impl Archive {
             // Read the nodes one by one, so that a bad sector loses only its own.
             return labels.iter().filter_map(|label| self.read_at(*label, number).transpose()).collect();
         };
-        let decode =
-            |it: &Label| it.decode(bytes[(it.offset - first.offset) as usize..][..it.size as usize].to_vec());
+        let decode = |label: &Label| {
+            label.decode(bytes[(label.offset - first.offset) as usize..][..label.size as usize].to_vec())
+        };
         Ok(labels.iter().filter_map(decode).collect())
     }
 
@@ -204,7 +207,7 @@ impl Archive {
         let _places = std::mem::take(&mut *self.places.write());
         let closed = std::mem::take(&mut *self.segments.lock()).into_keys();
         closed
-            .chain(writer.take().map(|it| it.number))
+            .chain(writer.take().map(|writer| writer.number))
             .for_each(|number| drop(self.files.readers.remove(&number)));
         device::remove_folder(&self.folder)
     }

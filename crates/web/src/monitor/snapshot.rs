@@ -125,6 +125,6 @@ fn repairs(survey: &Survey, holdings: &AllHoldings) -> Vec<Progress> {
         Progress { ring: id, server, stage, bytes: ring.bytes() }
     });
     progress
-        .filter(|it| !matches!(it.stage, Stage::Voting | Stage::Idle | Stage::Silent | Stage::Fenced))
+        .filter(|seat| !matches!(seat.stage, Stage::Voting | Stage::Idle | Stage::Silent | Stage::Fenced))
         .collect()
 }

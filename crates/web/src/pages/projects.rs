@@ -44,7 +44,9 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
     let (mut all, is_current) = list(&account).await?;
     all.retain(|project| project.name.contains(&search.name.trim().to_lowercase()));
     // The projects that the user created or has opened before come first.
-    all.sort_by_key(|it| it.owner != account.user.key() && client.known_project(&it.name).is_none());
+    all.sort_by_key(|project| {
+        project.owner != account.user.key() && client.known_project(&project.name).is_none()
+    });
     let shown = Vec::from_iter(all.iter().skip(search.skip).take(PAGE_PROJECTS));
     let accesses = join_all(shown.iter().map(|project| access(&account, project))).await;
     let (closed, open): (Vec<_>, Vec<_>) =

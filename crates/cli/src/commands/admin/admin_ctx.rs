@@ -46,7 +46,8 @@ impl AdminCtx {
         let (directory, mut found) = (self.directory(), Vec::new());
         for name in names {
             let (site, before) = (directory.site_named(name), found.len());
-            let named = directory.servers.values().filter(|it| it.name == *name || Some(it.site) == site);
+            let named =
+                directory.servers.values().filter(|server| server.name == *name || Some(server.site) == site);
             found.extend(named.map(|server| server.id));
             if found.len() == before {
                 return usage(format!(

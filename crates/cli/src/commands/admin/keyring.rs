@@ -117,7 +117,9 @@ impl Keyring {
         let mut orders = signed().map_or(orders, |Orders(orders)| orders);
         for order in &mut orders {
             let signers = self.signers(order);
-            let entitled = |key: &&SecretKey| signers.iter().any(|it| it.keys.contains(&key.public()));
+            let entitled = |key: &&SecretKey| {
+                signers.iter().any(|administrators| administrators.keys.contains(&key.public()))
+            };
             add_signatures(order, self.keys.iter().filter(entitled));
         }
         files::write(&file, &Orders(orders.clone()).to_text())?;
@@ -151,7 +153,9 @@ impl Keyring {
     fn shortfall(&self, orders: &[Order]) -> Option<keel_proof::Invalid> {
         let verifier = Verifier::default();
         let check = |order| {
-            self.signers(order).iter().find_map(|it| verifier.order(self.directory.cluster, it, order).err())
+            self.signers(order).iter().find_map(|administrators| {
+                verifier.order(self.directory.cluster, administrators, order).err()
+            })
         };
         orders.iter().find_map(check)
     }

@@ -80,7 +80,10 @@ pub async fn rebalance(admin_ctx: &AdminCtx, args: &Rebalance) -> Result<()> {
 
 fn joiners_among(admin_ctx: &AdminCtx, servers: &[ServerId], moves: &[Move]) -> Vec<String> {
     let joins = |server: &&ServerId| {
-        moves.iter().flat_map(|it| it.member_change.joiners()).any(|it| it.server == **server)
+        moves
+            .iter()
+            .flat_map(|planned| planned.member_change.joiners())
+            .any(|joiner| joiner.server == **server)
     };
     servers.iter().filter(joins).map(|server| admin_ctx.directory().server_name(*server)).collect()
 }
@@ -105,7 +108,9 @@ async fn carry_out(admin_ctx: &AdminCtx, moves: &[Move], drained: &[ServerId]) -
     for planned in moves {
         say!("{}, {}", words::change(directory, &planned.member_change), size(planned.bytes));
     }
-    let copies = Vec::from_iter(moves.iter().flat_map(|it| it.member_change.joiners().map(|_| it.bytes)));
+    let copies = Vec::from_iter(
+        moves.iter().flat_map(|planned| planned.member_change.joiners().map(|_| planned.bytes)),
+    );
     let (seats, bytes) = (copies.len(), size(copies.into_iter().fold(0, u64::saturating_add)));
     admin_ctx.confirm(&format!("Copy {bytes} for {seats} seats?"))?;
     balance::except(admin_ctx, drained).await;

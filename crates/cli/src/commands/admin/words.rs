@@ -142,7 +142,7 @@ fn next_members(directory: &Directory, next_members: impl Iterator<Item = NextMe
 pub fn change(directory: &Directory, member_change: &MemberChange) -> String {
     let (ring, joiners) = (
         ring(directory, member_change.ring),
-        directory.server_names(member_change.joiners().map(|it| it.server)),
+        directory.server_names(member_change.joiners().map(|joiner| joiner.server)),
     );
     match directory.server_names(member_change.leavers()) {
         leavers if leavers.is_empty() => format!("{ring}: add {joiners}"),

@@ -139,7 +139,8 @@ async fn look_at_destination(user_ctx: &UserCtx, file: Stored, to: Address, if_a
         .await
         .with_context(|| to.to_string())?
         .value;
-    let (replaces, live) = latest.map_or((VersionNumber(0), false), |it| (it.number, it.content.is_some()));
+    let (replaces, live) =
+        latest.map_or((VersionNumber(0), false), |version| (version.number, version.content.is_some()));
     // Two folders of the same name are merged, so an existing marker is no conflict.
     if if_absent && live && !to.is_folder() {
         return Err(Error::Conflict { latest: replaces, live })

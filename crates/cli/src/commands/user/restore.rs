@@ -182,8 +182,9 @@ impl Step {
         let Self { address, old, latest } = self;
         let Some(old) = old else { return rm::delete(user_ctx, address, Condition::Version(*latest)).await };
         let outcome = user_ctx.user.restore(&user_ctx.key(address).await?, old, *latest).await;
-        let line =
-            outcome.and_then(|it| show::update(&user_ctx.user.client().directory(), "saved", address, &it));
+        let line = outcome.and_then(|outcome| {
+            show::update(&user_ctx.user.client().directory(), "saved", address, &outcome)
+        });
         let mut line = line.with_context(|| address.to_string())?;
         line.json["restored"] = old.number.0.into();
         Ok(Line { text: format!("brought back version {}: {}", old.number, line.text), ..line })

@@ -60,8 +60,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
 
 pub async fn delete(user_ctx: &UserCtx, address: &Address, condition: Condition) -> Result<Line> {
     let outcome = user_ctx.user.delete(&user_ctx.key(address).await?, condition).await;
-    let line =
-        outcome.and_then(|it| show::update(&user_ctx.user.client().directory(), "deleted", address, &it));
+    let line = outcome
+        .and_then(|outcome| show::update(&user_ctx.user.client().directory(), "deleted", address, &outcome));
     line.with_context(|| address.to_string())
 }
 

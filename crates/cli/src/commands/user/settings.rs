@@ -116,7 +116,9 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         Versioning::Enabled => "enabled",
         Versioning::Suspended => "suspended",
     };
-    let room = Vec::from_iter(parts.iter().filter_map(|it| Some(it.allowance()?.saturating_sub(it.bytes()))));
+    let room = Vec::from_iter(
+        parts.iter().filter_map(|ledger| Some(ledger.allowance()?.saturating_sub(ledger.bytes()))),
+    );
     let divided = match Vec::from_iter(room.iter().copied().map(show::size)).join(", ") {
         sizes if room.len() > 1 => {
             let remedy = if cap.bytes.is_some() { "`keel admin set-quota`" } else { "`keel project set`" };

@@ -78,8 +78,11 @@ async fn grant(user_ctx: &UserCtx, target: &Target, right: Option<Right>, effect
     if is_private {
         private::check_target(user_ctx, &project, &target.user, key, right).await?;
     }
-    let outcome =
-        user_ctx.user.share(project.id, vec![(key, right)]).await.and_then(|it| it.saved().map(|_| it));
+    let outcome = user_ctx
+        .user
+        .share(project.id, vec![(key, right)])
+        .await
+        .and_then(|outcome| outcome.saved().map(|_| outcome));
     let outcome = outcome.map_err(|error| explain(error, is_private && right.is_some()))?;
     let json = json!({
         "project": project.name,

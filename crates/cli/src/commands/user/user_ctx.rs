@@ -98,7 +98,9 @@ impl UserCtx {
             (self.key(address).await?, number.map(VersionNumber).map_or(Pick::Latest, Pick::Version));
         let found = self.user.stat(&key, pick, self.recency).await.with_context(|| address.to_string())?;
         self.remember()?;
-        if let Some(file) = found.value.clone().and_then(|it| Stored::of(address.clone(), key.project, it)) {
+        if let Some(file) =
+            found.value.clone().and_then(|version| Stored::of(address.clone(), key.project, version))
+        {
             return Ok((file, found));
         }
         let why = match (&found.value, number) {

@@ -135,7 +135,11 @@ fn plan(
     let is_fit = |ctx: &Ctx, server| {
         ctx.cluster_view.is_usable(now, server)
             && !ctx.cluster_view.poor_relays.contains(now, server)
-            && !ctx.cluster_view.detours.get(&committee.ring).is_some_and(|it| it.avoids(now, server))
+            && !ctx
+                .cluster_view
+                .detours
+                .get(&committee.ring)
+                .is_some_and(|detours| detours.avoids(now, server))
             && !passed_over(server)
     };
     // If every member is under suspicion, forget the suspicions. Otherwise the nearest member would always be the

@@ -71,7 +71,10 @@ impl ProofCache {
 impl CachedParts {
     pub fn names(&self) -> Held {
         Held {
-            header: self.certificate.as_ref().map(|it| (it.header.epoch, it.header.height)),
+            header: self
+                .certificate
+                .as_ref()
+                .map(|certificate| (certificate.header.epoch, certificate.header.height)),
             nodes: self.nodes.iter().map(|node| NodeId::of(&node.hash())).collect(),
         }
     }

@@ -49,8 +49,8 @@ impl Read {
         let ring = ctx.cluster_view.ring_of(&key)?;
         // ⚠ The user's floor for this key may be in a child ring that this client has not heard of. Then only a
         // fresh read is sure not to go backward.
-        let saw_unknown_ring =
-            session.saw_child_ring(|it| it.founded() == ring.founded() && !ctx.cluster_view.knows(it));
+        let saw_unknown_ring = session
+            .saw_child_ring(|child| child.founded() == ring.founded() && !ctx.cluster_view.knows(child));
         let recency = if saw_unknown_ring { Recency::Fresh } else { recency };
         let (not_before, nonce) = match recency {
             Recency::Fresh => (Time(0), Some(ctx.cluster_view.draw())),

@@ -82,8 +82,10 @@ fn sites(servers: &[Machine]) -> String {
             let of_role = || here.iter().filter(|server| server.primary == primary);
             format!("{} of {}", of_role().filter(|server| server.answers).count(), of_role().count())
         };
-        let fullest =
-            here.iter().filter_map(|it| it.claimed.disk_used_percent.zip(it.claimed.disk_free_bytes)).max();
+        let fullest = here
+            .iter()
+            .filter_map(|server| server.claimed.disk_used_percent.zip(server.claimed.disk_free_bytes))
+            .max();
         let disk = fullest.map_or("-".into(), |(used, free)| format!("{used}%, {} free", size(free)));
         let seats: usize = here.iter().map(|server| server.seats).sum();
         let versions =

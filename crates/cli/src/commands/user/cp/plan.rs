@@ -126,7 +126,7 @@ impl Plan {
             match top.below(&name, Kind::Folder) {
                 Ok(path) => self.local_folders.push((path, folder.attributes())),
                 Err(error) => {
-                    self.failures.extend(folder.stored().map(|it| error.context(it.address.to_string())))
+                    self.failures.extend(folder.stored().map(|file| error.context(file.address.to_string())))
                 }
             }
         }

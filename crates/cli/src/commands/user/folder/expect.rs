@@ -79,7 +79,9 @@ impl Target<'_> {
         renameat(self.folder, self.name, self.folder, &aside).map_err(io::Error::from)?;
         let removed = match expect {
             Expect::Unchanged(stamp) if !self.is_unchanged(&aside, stamp) => Err(Conflict::Raced.into()),
-            _ => unlinkat(self.folder, &aside, AtFlags::empty()).map_err(|it| io::Error::from(it).into()),
+            _ => {
+                unlinkat(self.folder, &aside, AtFlags::empty()).map_err(|errno| io::Error::from(errno).into())
+            }
         };
         if removed.is_err() {
             self.put_back(&aside, RenameFlags::NOREPLACE)?;

@@ -30,7 +30,8 @@ impl Applier<'_> {
     pub async fn run(&self, plan: Plan, batch: &mut Batch<'_>) -> Result<()> {
         let Plan { obstacles, updates, strays, .. } = plan;
         let (folders, mut updates) = self.split_local_folders(updates, [&obstacles, &strays]);
-        let (mut existing, mut new): (Vec<_>, Vec<_>) = folders.into_iter().partition(|it| it.old.is_some());
+        let (mut existing, mut new): (Vec<_>, Vec<_>) =
+            folders.into_iter().partition(|folder| folder.old.is_some());
         self.prepare_folders(&mut existing, batch);
 
         let blocked = self.remove(obstacles, batch).await;
@@ -39,7 +40,9 @@ impl Applier<'_> {
         updates.retain(|update| !blocked.hold(&update.name));
 
         self.prepare_folders(&mut new, batch);
-        batch.run(updates.into_iter().map(|it| (it.source.size(), self.update(it))).collect()).await;
+        batch
+            .run(updates.into_iter().map(|update| (update.source.size(), self.update(update))).collect())
+            .await;
         self.report_folders(existing.iter().chain(&new), batch);
         batch.summarize("copied")?;
 
@@ -63,8 +66,8 @@ impl Applier<'_> {
     ) -> (Vec<Update>, Vec<Update>) {
         let is_change = |update: &Update| !matches!(update.action, Action::Keep(_));
         let is_local = matches!(self.args.destination, Place::Local(_));
-        let changed = updates.iter().filter(|it| is_change(it)).map(|it| &it.name);
-        let changed = changed.chain(removals.into_iter().flatten().map(|it| &it.name));
+        let changed = updates.iter().filter(|update| is_change(update)).map(|update| &update.name);
+        let changed = changed.chain(removals.into_iter().flatten().map(|removal| &removal.name));
         let touched: BTreeSet<String> =
             changed.flat_map(|name| folders_above(name).chain([name.as_str(), ""])).map(Into::into).collect();
         let (mut folders, mut copies): (Vec<_>, Vec<_>) =
@@ -78,19 +81,19 @@ impl Applier<'_> {
     fn prepare_folders(&self, folders: &mut Vec<Update>, batch: &mut Batch) {
         folders.retain(|Update { name, source, .. }| {
             let prepared =
-                self.local_path(name, Kind::Folder).and_then(|it| it.prepare_folder(source.attributes()));
+                self.local_path(name, Kind::Folder).and_then(|path| path.prepare_folder(source.attributes()));
             let failed = || format!("cannot create the folder {}", printable(name));
             prepared.with_context(failed).map_err(|error| batch.add_error(error)).is_ok()
         });
     }
 
     fn report_folders<'a>(&self, folders: impl Iterator<Item = &'a Update>, batch: &mut Batch) {
-        for folder in
-            folders.filter(|it| !matches!(it.action, Action::Keep(_)) && !it.is_only_a_folders_time())
+        for folder in folders
+            .filter(|folder| !matches!(folder.action, Action::Keep(_)) && !folder.is_only_a_folders_time())
         {
             let did = if folder.old.is_some() { "updated" } else { "made" };
             batch.add(
-                self.local_path(&folder.name, Kind::Folder).map(|it| local_line(did, &it, Kind::Folder)),
+                self.local_path(&folder.name, Kind::Folder).map(|path| local_line(did, &path, Kind::Folder)),
             );
         }
     }
@@ -154,7 +157,7 @@ impl Applier<'_> {
     /// Removes these entries, files before the local folders that hold them. Returns the names that are still
     /// there.
     async fn remove(&self, removals: Vec<Removal>, batch: &mut Batch<'_>) -> Subtrees {
-        let mut left: BTreeSet<_> = removals.iter().map(|it| it.name.clone()).collect();
+        let mut left: BTreeSet<_> = removals.iter().map(|removal| removal.name.clone()).collect();
         let (mut folders, mut others) = (Vec::new(), Vec::new());
         for Removal { name, entry } in removals {
             match entry {

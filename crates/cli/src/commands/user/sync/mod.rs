@@ -121,14 +121,15 @@ async fn carry_out(
 }
 
 fn intentions(plan: &Plan) -> impl Iterator<Item = Line> {
-    let updates = plan.updates.iter().filter(|it| !it.name.is_empty() && !it.is_only_a_folders_time());
+    let updates =
+        plan.updates.iter().filter(|update| !update.name.is_empty() && !update.is_only_a_folders_time());
     let updates = updates.filter_map(|update| match update.action {
         Action::Keep(_) => None,
         Action::SetAttributes(_) => Some(("update", &update.name)),
         Action::Copy => Some(("copy", &update.name)),
     });
-    let obstacles = plan.obstacles.iter().map(|it| ("delete", &it.name));
-    let strays = plan.strays.iter().map(|it| ("delete", &it.name));
+    let obstacles = plan.obstacles.iter().map(|obstacle| ("delete", &obstacle.name));
+    let strays = plan.strays.iter().map(|stray| ("delete", &stray.name));
     obstacles.chain(updates).chain(strays).map(|(action, name)| Line {
         text: format!("would {action} {}", printable(name)),
         json: json!({ "would": action, "path": name }),

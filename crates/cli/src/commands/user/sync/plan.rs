@@ -57,7 +57,7 @@ impl Plan {
         // A source that is missing is an error, never a reason to delete everything.
         let (mut source, destination) = (source?, destination?);
         let source_time =
-            source.entries.values().filter(|it| !it.is_folder()).filter_map(earliest_time).min();
+            source.entries.values().filter(|entry| !entry.is_folder()).filter_map(earliest_time).min();
         let ((Place::Keel(in_keel), _) | (_, Place::Keel(in_keel))) = (&args.source, &args.destination)
         else {
             unreachable!("one side of a sync is in Keel")
@@ -85,7 +85,7 @@ impl Plan {
         let strays = old.extract_if(.., |name, _| !source.entries.contains_key(name)).collect();
         let mut blocked = plan.add_removals(args, &judge, record, strays, &source, &destination).await;
         for unreadable in
-            destination.unstorable.iter().filter(|it| has_name(&source, &it.name) && !args.force)
+            destination.unstorable.iter().filter(|entry| has_name(&source, &entry.name) && !args.force)
         {
             plan.errors.push(anyhow::Error::new(Conflict::Unreadable).context(printable(&unreadable.name)));
             blocked.insert(&unreadable.name);
@@ -138,11 +138,12 @@ impl Plan {
     ) -> Subtrees {
         // If a source name could not be listed, nothing at or below it is deleted from the destination.
         let (mut unknown, mut blocked) = (Subtrees::default(), Subtrees::default());
-        source.unstorable.iter().for_each(|it| unknown.insert(&it.name));
-        let unlisted = destination.excluded.iter().chain(destination.unstorable.iter().map(|it| &it.name));
+        source.unstorable.iter().for_each(|entry| unknown.insert(&entry.name));
+        let unlisted =
+            destination.excluded.iter().chain(destination.unstorable.iter().map(|entry| &entry.name));
         // The folders that hold something that stays.
         let mut occupied: BTreeSet<String> =
-            unlisted.flat_map(|it| folders_above(it)).map(Into::into).collect();
+            unlisted.flat_map(|name| folders_above(name)).map(Into::into).collect();
         // Backward, so that a folder is judged after all that it holds.
         for (name, entry) in strays.into_iter().rev().filter(|(name, _)| !unknown.hold(name)) {
             let obstructed = obstructed_name(&name, source);
@@ -161,7 +162,7 @@ impl Plan {
                 Ok(()) if obstructed.is_some() => self.obstacles.push(Removal { name, entry }),
                 Ok(()) => self.strays.push(Removal { name, entry }),
                 Err(error) => {
-                    obstructed.into_iter().for_each(|it| blocked.insert(it));
+                    obstructed.into_iter().for_each(|name| blocked.insert(name));
                     occupied.extend(folders_above(&name).map(Into::into));
                     self.errors.push(error.context(printable(&name)));
                 }

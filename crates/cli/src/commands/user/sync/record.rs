@@ -112,7 +112,8 @@ impl Record {
     /// Notes what the two sides now hold under this name. `None` forgets the name.
     pub fn note(&mut self, name: &str, agreed: Option<Agreed>) {
         if self.get(name) != agreed || self.unwritten.contains_key(name) {
-            self.unwritten.insert(name.into(), agreed.map(|it| self.orient([it.source, it.destination])));
+            self.unwritten
+                .insert(name.into(), agreed.map(|agreed| self.orient([agreed.source, agreed.destination])));
         }
     }
 
@@ -190,7 +191,7 @@ async fn identity(user_ctx: &UserCtx, place: &Place) -> Result<Vec<u8>> {
 fn local_identity(top: &Path, machine: &[u8]) -> io::Result<Vec<u8>> {
     let top = resolve(&std::path::absolute(top)?);
     let file_system = top.ancestors().find_map(|folder| rustix::fs::statfs(folder).ok());
-    let is_local = file_system.is_some_and(|it| LOCAL_FILE_SYSTEMS.contains(&(it.f_type as u32)));
+    let is_local = file_system.is_some_and(|stat| LOCAL_FILE_SYSTEMS.contains(&(stat.f_type as u32)));
     Ok(encode(&("local", is_local.then_some(machine), top.as_os_str().as_encoded_bytes())))
 }
 

@@ -109,7 +109,8 @@ fn report(
     for evidence in &headers {
         let (header, signers) = (&evidence.certificate.header, show::signers(&directory, evidence));
         let committee = user_ctx.user.client().committee(header.ring);
-        let members: Vec<_> = committee.members.iter().map(|it| directory.site_name(it.site)).collect();
+        let members: Vec<_> =
+            committee.members.iter().map(|member| directory.site_name(member.site)).collect();
         let faults = committee.faults();
         rows.push(("ring", members.join(", ")));
         rows.push(("signed by", format!("{}, at {}", signers.join(", "), show::date(header.time))));
@@ -126,14 +127,16 @@ fn report(
     if let Some(local) = args.local.as_ref().filter(|_| unsaved.is_empty()) {
         let but = if args.excludes.is_empty() { "" } else { ", but for what is excluded" };
         rows.push(("local", format!("{} is in Keel, byte for byte{but}", local.display())));
-        let bare =
-            files.iter().map(Stored::attributes).filter(|it| it.mode.is_none() || it.modified.is_none());
+        let bare = files
+            .iter()
+            .map(Stored::attributes)
+            .filter(|attributes| attributes.mode.is_none() || attributes.modified.is_none());
         if let bare @ 1.. = bare.count() {
             rows.push(("note", format!("{bare} of the files were saved without permissions or a time")));
         }
     }
-    let paths: Vec<_> = unsaved.iter().map(|it| it.path.to_path().display().to_string()).collect();
-    let reasons: Vec<_> = unsaved.iter().map(|it| &it.why).collect();
+    let paths: Vec<_> = unsaved.iter().map(|file| file.path.to_path().display().to_string()).collect();
+    let reasons: Vec<_> = unsaved.iter().map(|file| &file.why).collect();
     let json = json!({
         "url": args.address.url(),
         "files": count,
