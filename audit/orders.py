@@ -19,7 +19,7 @@ NOTES = "audit-notes"
 TOPOLOGY = Path(__file__).resolve().parent.parent / "lab" / "tidewater.toml"
 SERVER_FILES = ["founding.keel", "server.toml"]
 TRIES, PATIENCE_S = 8, 90
-NOTICE_S = 15  # `keel status` calls a ring stopped only once its head is some seconds old.
+NOTICE_S = 15  # `keel status` calls a ring stopped only once its header is some seconds old.
 NOT_SAVING, NEEDS_ATTENTION = 5, 8
 
 

@@ -9,7 +9,7 @@ groups:
       - alert: KeelMemberLied
         expr: max by (ring) (delta(keel_ring_liars[1h])) > 0
         labels: { severity: page }
-        annotations: { summary: "A member of ring {{ $labels.ring }} signed two heads. Run `keel admin evidence list`." }
+        annotations: { summary: "A member of ring {{ $labels.ring }} signed two headers. Run `keel admin evidence list`." }
       - alert: KeelContentLacking
         expr: keel_ring_lacking_versions > 0
         for: 15m
