@@ -1,5 +1,6 @@
 //! The project's development tasks, run as `cargo xtask`.
 
+mod bench;
 mod command;
 mod dist;
 mod mutants;
@@ -32,6 +33,8 @@ enum Task {
     },
     /// Build a stripped binary, and pack it as a tarball, a Debian package and a Python wheel, in target/packages.
     Dist,
+    /// Repeat the benchmarks that fit one machine, and draw their plots. It takes about 20 minutes, 32 cores and root.
+    Bench(bench::Args),
     /// Run the simulator: `--seeds N` for many seeds, or `--seed S` to replay one.
     #[command(disable_help_flag = true)]
     Sim {
@@ -57,6 +60,7 @@ fn main() -> anyhow::Result<()> {
             build_programs()?;
             python::test("web", &arguments)
         }
+        Task::Bench(args) => bench::command(&args),
         Task::Dist => dist::make(),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
         Task::Mutants { names, jobs } => mutants::try_all(&names, jobs),
