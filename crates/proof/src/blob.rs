@@ -39,7 +39,8 @@ fn append_one(reader: &mut impl io::Read, buffer: &mut Vec<u8>) -> io::Result<us
     append(reader, length, buffer).map(|()| length)
 }
 
-/// Borsh would fill the buffer with zeros first, which costs a large chunk as much as the copy.
+/// Appends `length` bytes from the reader. Borsh would fill the buffer with zeros first, which for a large chunk
+/// costs as much as the copy.
 fn append(reader: &mut impl io::Read, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
     if reader.take(length as u64).read_to_end(buffer)? < length {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "some bytes are cut short"));

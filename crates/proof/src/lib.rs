@@ -1,6 +1,6 @@
 //! Everything that a client checks: keys, headers, certificates, versions, the Merkle map, chunk trees.
 //!
-//! Nothing here does IO or reads a clock. A value from outside is a claim until the [`Verifier`] has
+//! Nothing here does IO or reads a clock. A value from outside is untrusted until the [`Verifier`] has checked it and
 //! wrapped it in [`Verified`].
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]

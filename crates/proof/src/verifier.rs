@@ -1,8 +1,8 @@
-//! The one place where a claim becomes a fact.
+//! The [`Verifier`], and the [`Verified`] type that only it can make.
 //!
-//! [`Verified`] has no public constructor and cannot be decoded. The [`Verifier`] remembers what it has
-//! found good, which changes no answer. So any thread may check a signature ahead of the protocol
-//! logic, which then repeats the check for the price of a lookup.
+//! [`Verified`] has no public constructor and cannot be decoded. The [`Verifier`] caches the checks that have passed,
+//! which changes no result. So any thread may check a signature ahead of the protocol logic, which then repeats the
+//! check for the price of a lookup.
 
 use std::{ops::Deref, sync::Arc};
 
@@ -29,7 +29,7 @@ impl<T> Deref for Verified<T> {
     }
 }
 
-/// Why something from outside was not believed.
+/// Why something from outside failed verification.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Invalid {
     #[error("a signature does not verify")]
@@ -77,7 +77,8 @@ impl Default for Verifier {
 }
 
 impl Verifier {
-    /// What it forgets beyond this many checks differs from run to run, and so does the [`Work`] of checking again.
+    /// A verifier that caches this many checks. Which checks it evicts differs from run to run, and so does the
+    /// [`Work`] of repeating them.
     pub fn remembering(checks: usize) -> Self {
         Self { good: Arc::new(Cache::new(checks)), keys: Arc::new(Cache::new(1 << 12)) }
     }
@@ -86,7 +87,8 @@ impl Verifier {
         self.signatures(vec![(*key, *digest, *signature)])
     }
 
-    /// As [`Self::signature`] on each, for less work. It does not say which one is bad.
+    /// Checks all these signatures as a batch, which is cheaper than checking each. An error does not say which
+    /// signature is bad.
     pub(crate) fn signatures(&self, mut claims: Vec<Signed>) -> Result<(), Invalid> {
         claims.retain(|claim| !self.remembers(claim));
         Work::count(|work| work.signatures_checked += claims.len() as u64);

@@ -17,16 +17,16 @@ use crate::{EpochChain, EpochChange, Order, Proof, ProvenOrder, Time, Verified, 
 /// The most rings in one [`Observation`], which must fit in a request.
 pub const OBSERVED_RINGS: usize = 1024;
 
-/// The most that a proven order with a decision may take. A split's proven order must fit in the request that
+/// The largest size of a proven order that carries a decision. A split's proven order must fit in the request that
 /// announces the split, beside a certificate and two committees.
 const PROVEN_ORDER_BYTES: usize = ENTRY_BYTES / 4 * 3;
 
-/// The administrators' standing order, under which the catalog splits rings and moves seats.
+/// The administrators' policy, under which the catalog splits rings and moves seats by itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Policy {
     /// The catalog's committee when the policy was written. A decision is verified from this epoch on.
     pub catalog: Committee,
-    /// While it is set, the catalog decides nothing new.
+    /// While this is set, the catalog decides nothing new.
     pub paused: bool,
     pub limits: Limits,
     /// These servers are given no seat.
@@ -41,13 +41,13 @@ pub struct Limits {
     pub ring_updates_per_s: u32,
     /// A ring whose versions take more bytes than this is split.
     pub ring_bytes: u64,
-    /// No ring is split once the cluster has this many.
+    /// No ring is split once the cluster has this many rings.
     pub most_rings: u32,
-    /// How many rings may be moving at one time. As many again may be splitting.
+    /// How many rings may be moving at one time. The same number may be splitting.
     pub at_once: u32,
     /// A seat that has moved stays where it is for this long, unless its server dies.
     pub rest_s: u32,
-    /// A server that has been silent for this long loses its seats. `None` is never.
+    /// A server that has been silent for this long loses its seats. With `None`, no server ever does.
     pub replace_after_s: Option<u32>,
 }
 
@@ -56,9 +56,9 @@ pub struct Limits {
 pub struct Observation {
     /// The rings that are saving, and in which 2f+1 members have all the content.
     pub rings: BTreeMap<RingId, Measurement>,
-    /// The free disk space of each primary that answered, by its own word.
+    /// The free disk space that each primary reported. The figures are not verified.
     pub free_bytes: BTreeMap<ServerId, u64>,
-    /// The primaries that did not answer, and that their fellow members do not hear either.
+    /// The primaries that did not answer, and that the other members of their rings do not hear either.
     pub silent: BTreeSet<ServerId>,
     /// The primaries whose rings have had so many epochs that more could make them too large to survey.
     pub long_histories: BTreeSet<ServerId>,
@@ -72,9 +72,9 @@ pub struct Measurement {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Load {
-    /// From [`crate::Header::updates`] in two certificates.
+    /// The difference between [`crate::Header::updates`] in two certificates, for each second between them.
     pub updates_per_s: u32,
-    /// The median of the members' word.
+    /// The median of the sizes that the members report.
     pub bytes: u64,
 }
 
@@ -108,7 +108,7 @@ pub enum Reason {
 pub enum Status {
     Open,
     Done,
-    /// It expired, or some other change came first.
+    /// The decision expired, or some other change to the ring came first.
     Abandoned,
 }
 
@@ -120,7 +120,7 @@ pub struct DecisionProof {
     /// epoch change may hold a proven order, and decoding must not nest without bound.
     pub epoch_changes: Blob,
     pub certificate: Certificate,
-    /// For [`Query::Latest`] of the ring's decision.
+    /// The Merkle proof that answers [`Query::Latest`] for the ring's decision record.
     pub proof: Proof,
 }
 
@@ -177,7 +177,8 @@ impl Policy {
             .find_map(|(_, record)| if let Record::Policy(policy) = record { Some(policy) } else { None })
     }
 
-    /// Whether the catalog's epochs since this policy fill half of a proven order. Signing the policy again drops them.
+    /// Whether the catalog's epoch changes since this policy fill half of a proven order. Once the administrators
+    /// sign the policy again, proofs no longer need those epoch changes.
     pub fn is_due_for_renewal(&self, catalog: &[EpochChange]) -> bool {
         let needed =
             catalog.iter().filter(|change| change.ends().is_ok_and(|epoch| epoch >= self.catalog.epoch));
@@ -216,7 +217,8 @@ impl DecisionProof {
         self.catalog_epoch_changes().is_ok_and(|all| all.iter().any(begins_it))
     }
 
-    /// No epoch of the catalog rests on a decision's proof. Checking such a proof would nest without bound.
+    /// Decodes the catalog's epoch changes. It refuses a split, or a recovery that carries a decision: the catalog
+    /// has neither, and verifying them could recurse without bound.
     fn catalog_epoch_changes(&self) -> Result<Vec<EpochChange>, Invalid> {
         let is_plain = |epoch_change: &EpochChange| match epoch_change {
             EpochChange::Handover { split, .. } => split.is_none(),
@@ -230,8 +232,8 @@ impl DecisionProof {
 }
 
 impl Verifier {
-    /// The command that the catalog decided on, under the policy that `order` publishes. Both are parts of
-    /// `proven_order`.
+    /// Verifies that the catalog decided on a command under the policy that `order` publishes, and returns the
+    /// command. `order` and `decision` are both parts of `proven_order`.
     pub(crate) fn decision<'a>(
         &self,
         proven_order: &ProvenOrder,
@@ -240,7 +242,8 @@ impl Verifier {
     ) -> Result<Verified<&'a Command>, Invalid> {
         let policy = Policy::published_by(order.into_inner()).filter(|policy| !policy.paused);
         let policy = policy.ok_or(Invalid::Malformed("a decision rests on no policy"))?;
-        // Its signers may be enough of the next administrators too.
+        // The policy's signers may also be a threshold of the next administrators, so valid signatures alone do not
+        // show that the policy still holds.
         if policy.catalog.appointment != proven_order.rotations.last().map(Order::digest) {
             return Err(Invalid::Malformed("the policy lapsed when the administrators changed"));
         }
@@ -257,7 +260,8 @@ impl Verifier {
             ));
         }
         catalog.extend(self, &epoch_changes)?;
-        // An epoch chain passes over an epoch change of an earlier epoch without verifying it.
+        // An epoch chain skips an epoch change of an earlier epoch without verifying it, so such changes could be
+        // padding.
         if catalog.since(policy.catalog.epoch).len() != epoch_changes.len() {
             return Err(Invalid::Malformed("a decision's proof holds epochs that it does not need"));
         }

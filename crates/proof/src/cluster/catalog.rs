@@ -32,11 +32,11 @@ pub enum Record {
     Ring(RingPlan),
     User(User),
     Project(Project),
-    /// Takes the place of a server's record. Its id is never used again.
+    /// Replaces the record of a server that was removed. The server's id is never used again.
     Departure(ServerId),
     Announcement(Announcement),
-    /// The catalog's own copy of the order that appointed this generation of administrators, for proven orders
-    /// to show. It is kept encoded, since an order holds records.
+    /// The order that appointed this generation of administrators. The catalog keeps it so that proven orders can
+    /// include it. It is kept encoded, since an order holds records, and decoding must not nest without bound.
     Rotation {
         generation: u64,
         order: Blob,
@@ -46,12 +46,12 @@ pub enum Record {
     Group(Group),
     Membership(Membership),
     Policy(Policy),
-    /// The catalog's own copy of the order that published the policy, for proven orders to show. It is kept encoded.
+    /// The encoded order that published the policy. The catalog keeps it so that proven orders can include it.
     PolicyOrder(Blob),
     Decision(Decision),
 }
 
-/// The newest epoch of a ring that the catalog has been shown. Whoever knows it believes no earlier one.
+/// The newest epoch of a ring that the catalog has been shown. A client that knows it accepts no earlier epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
     pub committee: Committee,
@@ -64,7 +64,7 @@ pub struct Announcement {
 pub struct Invitation {
     pub ticket: PublicKey,
     pub name: String,
-    /// Using it or withdrawing it sets this to zero.
+    /// Set to zero when the invitation is used or withdrawn.
     pub expires: Time,
     /// `None` if the administrators issued it.
     pub inviter: Option<Inviter>,
@@ -85,20 +85,21 @@ pub struct Project {
     pub home: SiteId,
     pub faults: u8,
     pub owner: PublicKey,
-    /// What the id was made with, so that nobody can claim another's id.
+    /// The salt from which the id was hashed. The catalog computes the id again, so nobody can claim another
+    /// project's id.
     pub salt: u64,
 }
 
-/// A record with its proof, which a ring can check knowing only the founding document.
+/// A catalog record with its proof, which a ring can verify knowing only the founding document.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fact {
     pub path: String,
-    /// To [`crate::Query::Latest`] of that path, with the catalog's epoch changes from its founding.
+    /// The answer to [`crate::Query::Latest`] for that path, with the catalog's epoch changes since its founding.
     pub answer: Answer,
 }
 
 impl Fact {
-    /// The operations that bring this into a ring, in order. There is one, unless the catalog has had more
+    /// The operations that import this record into a ring, in order. One is enough, unless the catalog has had more
     /// epochs than fit in a request.
     pub fn into_imports(mut self) -> Vec<Op> {
         let epoch = self.answer.certificate.header.epoch;

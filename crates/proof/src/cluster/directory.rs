@@ -1,4 +1,4 @@
-//! Who and where everyone is: the founding document, amended by the catalog's records.
+//! The cluster's sites, servers and rings: the founding document, amended by the catalog's records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -13,7 +13,7 @@ use crate::{
 };
 use crate::{Epoch, EpochChange, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Verifier};
 
-/// Assumed between sites whose round trip nobody configured.
+/// The round trip that is assumed between two sites if none is configured.
 const DEFAULT_ROUND_TRIP_MS: u16 = 150;
 
 #[derive(Clone, Debug)]
@@ -25,21 +25,21 @@ pub struct Directory {
     pub servers: BTreeMap<ServerId, Server>,
     /// Each ring as it was founded. Its [`EpochChain`] leads from there to the present.
     pub rings: BTreeMap<RingId, Arc<Committee>>,
-    /// For the rings that the catalog knows to have changed since.
+    /// The latest announced epoch of each ring that the catalog knows to have changed since its founding.
     pub announcements: BTreeMap<RingId, Announcement>,
     /// The servers that were removed.
     pub departed: BTreeSet<ServerId>,
     /// The orders that appointed new administrators, by generation.
     pub rotations: BTreeMap<u64, Order>,
-    /// For automatic balancing.
+    /// The policy for automatic balancing.
     pub policy: Option<Policy>,
     amendments: BTreeMap<Key, Record>,
-    /// Each is worked out when it is first needed, and then serves all who share this directory.
+    /// Each site's placement, computed when it is first needed.
     placements: BTreeMap<SiteId, OnceLock<Placement>>,
 }
 
-/// A directory as a file. The cluster's id covers the founding only: the amendments are as trustworthy as
-/// whoever handed the file over, until the catalog has been read.
+/// A directory as a file. The cluster's id covers only the founding document. Until the catalog has been read, the
+/// amendments are only as trustworthy as whoever supplied the file.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DirectoryFile {
     pub founding: Founding,
@@ -89,7 +89,7 @@ impl Directory {
         Ok(directory)
     }
 
-    /// Takes in a record that the caller has verified to be the catalog's latest.
+    /// Applies a record. The caller must have verified that it is the catalog's latest.
     pub fn amend(&mut self, record: Record) {
         match record.clone() {
             Record::Administrators(administrators) => self.administrators = administrators,
@@ -129,7 +129,7 @@ impl Directory {
         self.rotations.values().last().map(Order::digest)
     }
 
-    /// A policy lapses with the administrators who signed it.
+    /// The policy, unless the administrators who signed it have been replaced.
     pub fn policy_in_force(&self) -> Option<&Policy> {
         self.policy.as_ref().filter(|policy| policy.catalog.appointment == self.appointment())
     }
@@ -145,7 +145,8 @@ impl Directory {
         self.rings.get(&ring).cloned().map(EpochChain::new)
     }
 
-    /// The epoch chain of any ring, founded or split off, by its epoch changes from the founding on.
+    /// Verifies the epoch changes from a ring's founding on, and returns the ring's epoch chain. The ring may be a
+    /// founded ring or a child ring.
     pub fn trace(
         &self,
         verifier: &Verifier,
@@ -157,7 +158,7 @@ impl Directory {
         founded.trace(verifier, ring, epoch_changes)
     }
 
-    /// The operations that tell the catalog of the epochs in this epoch chain that it had not announced when it was read.
+    /// The operations that announce to the catalog each epoch in this chain that the directory does not list yet.
     pub fn unannounced(&self, epoch_chain: &EpochChain) -> Vec<Op> {
         let mut ops = Vec::new();
         // The catalog learns of a child ring from its parent's epoch changes, which come first.
@@ -171,12 +172,13 @@ impl Directory {
         ops
     }
 
-    /// The ring in which this key's project was born.
+    /// The founded ring in which this key's project was created. A split may have moved the key to a child ring
+    /// since.
     pub fn ring_of(&self, key: &Key) -> Option<RingId> {
         self.rings.values().find(|committee| committee.range.contains(key)).map(|committee| committee.ring)
     }
 
-    /// The rings in which a project with this home and f may be born.
+    /// The rings in which a project with this home and f may be created.
     pub fn rings_for(&self, home: SiteId, faults: u8) -> Vec<RingId> {
         let fits = |ring: &&Arc<Committee>| {
             ring.ring != RingId::CATALOG
@@ -186,12 +188,12 @@ impl Directory {
         self.rings.values().filter(fits).map(|ring| ring.ring).collect()
     }
 
-    /// The f of a project with this home, unless its owner chooses.
+    /// The default f of a project with this home.
     pub fn usual_faults(&self, home: SiteId) -> u8 {
         if self.rings_for(home, 2).is_empty() { 1 } else { 2 }
     }
 
-    /// Of [`Self::rings_for`], the one that a project of this name goes to, unless its owner chooses.
+    /// The default ring of a new project: one of [`Self::rings_for`], picked by the hash of the project's name.
     pub fn ring_for(&self, name: &str, home: SiteId, faults: u8) -> Option<RingId> {
         let (rings, hash) = (self.rings_for(home, faults), Hash::of_bytes(name.as_bytes()).0);
         usize::from(u16::from_le_bytes([hash[0], hash[1]])).checked_rem(rings.len()).map(|at| rings[at])
@@ -211,7 +213,7 @@ impl Directory {
         self.servers.get(&id).map_or_else(|| format!("server {id}"), |server| server.name.clone())
     }
 
-    /// As a list for a person to read.
+    /// The servers' names, as a list for a person to read.
     pub fn server_names(&self, ids: impl IntoIterator<Item = ServerId>) -> String {
         Vec::from_iter(ids.into_iter().map(|id| self.server_name(id))).join(", ")
     }
@@ -224,14 +226,14 @@ impl Directory {
         self.sites.values().find(|site| site.name == name).map(|site| site.id)
     }
 
-    /// The usual one-way delay.
+    /// The configured one-way delay between two sites.
     pub fn delay(&self, a: SiteId, b: SiteId) -> Duration {
         Duration::from_millis(round_trip_ms(|id| self.sites.get(&id), a, b).into()) / 2
     }
 
-    /// What the network alone makes a save wait: to the leader, propose, prepare, and the commit votes
-    /// back to `client`, with `voters` members answering each step. 2f+1 gives the best case, and
-    /// 3f+1 the case in which the f nearest are silent.
+    /// The network delay of a save: the request to the leader, the proposal, the prepare votes, and the commit votes
+    /// back to `client`. Each round waits for `voters` members. 2f+1 gives the best case, and 3f+1 the case in which
+    /// the f nearest members are silent.
     pub fn save_time(
         &self,
         committee: &Committee,
@@ -254,7 +256,7 @@ impl Directory {
     }
 }
 
-/// Either site may list it.
+/// The configured round trip between two sites, which either site's record may list.
 pub(crate) fn round_trip_ms<'a>(site: impl Fn(SiteId) -> Option<&'a Site>, a: SiteId, b: SiteId) -> u16 {
     let listed = |from, to| site(from)?.round_trips_ms.iter().find(|(id, _)| *id == to).map(|(_, ms)| *ms);
     if a == b { 0 } else { listed(a, b).or_else(|| listed(b, a)).unwrap_or(DEFAULT_ROUND_TRIP_MS) }

@@ -11,9 +11,9 @@ const LINE_BYTES: usize = 38;
 const CHECKSUM_BYTES: usize = 8;
 
 pub trait Document: BorshSerialize + BorshDeserialize {
-    /// One word.
+    /// The kind of document, as one word.
     const KIND: &'static str;
-    /// Rises with any change to the type's bytes.
+    /// The format's number. Raise it with any change to the type's bytes.
     const FORMAT: u32;
 
     fn to_text(&self) -> String {

@@ -14,7 +14,7 @@ pub struct Founding {
     pub administrators: Administrators,
     pub sites: Vec<Site>,
     pub servers: Vec<Server>,
-    /// [`RingId::CATALOG`] among them.
+    /// The first rings, including [`RingId::CATALOG`].
     pub rings: Vec<RingPlan>,
 }
 
@@ -22,7 +22,7 @@ pub struct Founding {
 pub struct Site {
     pub id: SiteId,
     pub name: String,
-    /// The usual round trip to other sites. It is configured, not measured, so no liar can stretch it.
+    /// The usual round trip to each other site. It is configured and not measured, so no liar can inflate it.
     pub round_trips_ms: Vec<(SiteId, u16)>,
 }
 
@@ -43,7 +43,7 @@ pub enum Role {
     Secondary,
 }
 
-/// A ring's first members, the one at its home first.
+/// A ring's first members, beginning with the home member.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RingPlan {
     pub ring: RingId,

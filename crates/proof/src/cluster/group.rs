@@ -18,7 +18,7 @@ pub const INVITATION_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Group {
     pub name: String,
-    /// Each may add and remove members, and invite new users.
+    /// The users who may add and remove members, and invite new users.
     pub managers: BTreeSet<PublicKey>,
     /// How many more users the managers may invite.
     pub invitations: u32,
@@ -40,7 +40,7 @@ pub struct Inviter {
 }
 
 impl Group {
-    /// A hash of the name, so nobody can sign with this key.
+    /// The key by which rights name a group. It is a hash of the group's name, so nobody can sign with it.
     pub fn key_of(name: &str) -> PublicKey {
         PublicKey(Hash::of("keel/group/1", &name).0)
     }
@@ -49,14 +49,16 @@ impl Group {
         Self::key_of(&self.name)
     }
 
-    /// A group's name has no dot, so the `NAME@GROUP` of an invitee is never the mail address of another user.
+    /// Checks the group's name. It may have no dot, so the `NAME@GROUP` of an invitee is never the mail address of
+    /// another user.
     pub fn check(&self) -> Result<(), Invalid> {
         (is_plain_name(&self.name) && !self.name.contains('.')).then_some(()).ok_or(Invalid::Malformed(
             "a group's name has 1 to 63 of a-z, 0-9, '_' and '-', and starts with a letter or digit",
         ))
     }
 
-    /// A manager's invitation names its user `NAME@GROUP`, so it cannot imitate someone from another group.
+    /// Checks that an invitee's name has the form `NAME@GROUP`, so that a manager cannot imitate someone from another
+    /// group.
     pub fn check_invitee(&self, name: &str) -> Result<(), Invalid> {
         let is_ours =
             name.split_once('@').is_some_and(|(user, group)| is_plain_name(user) && group == self.name);

@@ -1,4 +1,4 @@
-//! From sites and servers to a founding document: which rings there are, and who sits in them.
+//! Makes a founding document from the sites and servers: it decides which rings there are, and their members.
 //!
 //! Every site is home to rings of each f that the number of sites allows. A ring's members are at the
 //! 3f+1 sites nearest its home, nearest first. Where sites have k primaries, each home has k rings of
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use crate::{Administrators, Directory, Founding, Invalid, Member, RingId, RingPlan};
 use crate::{Role, Server, ServerId, Site, SiteId, Time, VotingKeys};
 
-/// A larger f would cost every save more round trips than it buys.
+/// The largest f of a founded ring. A larger f would make every save wait for more distant sites, for little gain.
 const MOST_FAULTS: usize = 2;
 
 #[derive(Clone, Debug)]

@@ -17,15 +17,16 @@ pub struct Administrators {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Command {
-    /// Writes records to the catalog. Each names the version that it replaces, or 0, against replay.
+    /// Writes records to the catalog. Each record names the version that it replaces, or 0, so the order cannot be
+    /// replayed.
     Publish(Vec<(VersionNumber, Record)>),
     ChangeMembers(MemberChange),
-    /// The members are to stop voting in this epoch for good.
+    /// Stops the members from voting in this epoch for good (rule F1).
     Fence {
         ring: RingId,
         epoch: Epoch,
     },
-    /// After a fence: the ring goes on from `last`, with these members.
+    /// Follows a fence: the ring goes on from the header `last`, with the committee `next`.
     Recover {
         last: Box<Header>,
         next: Box<Committee>,
@@ -35,7 +36,7 @@ pub enum Command {
     SetCap(SetCap),
 }
 
-/// A user is to become an owner of a project, whose owners may all be gone. Nobody else's right changes.
+/// Makes a user an owner of a project, whose owners may all be gone. Nobody else's right changes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SetOwner {
     /// The whole record, so that an administrator with no network can check which project the id stands for.
@@ -57,7 +58,7 @@ pub struct SetCap {
     pub expires: Time,
 }
 
-/// A ring's lasting note of a [`SetOwner`] that it has obeyed, which every member of the project can read.
+/// A ring's permanent record that it has applied a [`SetOwner`]. Every user with a right in the project can read it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Takeover {
     /// The order's digest.
@@ -66,18 +67,18 @@ pub struct Takeover {
     pub time: Time,
 }
 
-/// A ring is to give its upper keys to a new ring of the same members.
+/// Orders a ring to give its upper keys to a child ring with the same members.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Split {
     pub ring: RingId,
     /// The order applies only while this is the ring's range, and so only once.
     pub range: KeyRange,
-    /// The new ring's first key. With none, the ring takes the middle of its files.
+    /// The child ring's first key. With `None`, the ring splits at the middle of its files.
     pub at: Option<Key>,
     pub expires: Time,
 }
 
-/// A ring is to change its members, once all who are new to it have copied its data.
+/// Orders a ring to change its members, once all the joiners have copied its data.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MemberChange {
     pub ring: RingId,
@@ -169,7 +170,8 @@ impl Verifier {
         if order.cluster != cluster {
             return Err(Invalid::Cluster);
         }
-        // Whoever passes an order on could otherwise pad it, and orders are kept for good in rings' epoch chains.
+        // Without this limit, anyone who relays an order could pad it, and rings keep orders in their epoch chains
+        // for good.
         if order.signatures.len() > ORDER_SIGNATURES {
             return Err(Invalid::Malformed("an order has too many signatures"));
         }

@@ -1,11 +1,11 @@
-//! How a site's secondaries share the rings. Clients and servers work it out alike, asking no one.
+//! Which of a site's secondaries serve which ring. Every client and server computes the same result by itself.
 //!
-//! It is rendezvous hashing with bounded loads: a ring ranks the secondaries by hash, and its first choice
-//! is the best of those that have the fewest rings so far. Hashing alone splits eight rings between two
-//! secondaries six to two, or worse, at 29% of sites.
+//! The method is rendezvous hashing with bounded loads. Each ring ranks the secondaries by hash, and its first choice
+//! is the best ranked among the secondaries that have the fewest rings so far. With hashing alone, 29% of sites would
+//! divide eight rings between two secondaries six to two, or worse.
 //!
-//! The work grows with rings times secondaries, and a command that saves one file does it for every site.
-//! So a pair costs one multiplication, and only the rings that are asked for are ranked in full.
+//! The work grows with rings times secondaries, and even a command that saves one file does it for every site. So
+//! each pair costs one multiplication, and a ring is ranked in full only when it is asked for.
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -54,8 +54,8 @@ impl Placement {
         Self { rings: rings.collect(), secondaries }
     }
 
-    /// All the site's secondaries, the one to ask first at the front. A child ring has its parent's, which
-    /// hold its state already and learn of it by following the parent.
+    /// All the site's secondaries, in the order in which to ask them. A child ring has its parent's ranking, since
+    /// those secondaries hold its state already, and learn of the split by following the parent.
     pub fn ranked(&self, ring: RingId) -> &[ServerId] {
         let Some(Ranking { hash, first, all }) = self.rings.get(&ring.founded()) else { return &[] };
         all.get_or_init(|| {

@@ -3,8 +3,8 @@
 //! A cluster's id commits to its founding administrators. A proven order opens that commitment, and then
 //! shows each change of administrators since. So it can be checked knowing only the id.
 //!
-//! ⚠ A chain cannot show that it is the newest. So each epoch of a ring names the change that it knows of, and a
-//! proven order must pass through that one.
+//! ⚠ A list of changes cannot show that it is complete. So each committee names the latest change of administrators
+//! that it knows of, and a proven order must include that change.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -29,7 +29,8 @@ pub struct ProvenOrder {
     /// The orders that published new administrators, oldest first.
     pub rotations: Vec<Order>,
     pub order: Order,
-    /// If the order is a policy: what the catalog decided under it. That command is then the one to obey.
+    /// If the order is a policy: the catalog's decision under that policy. The decision's command is then the one to
+    /// apply.
     pub decision: Option<Box<DecisionProof>>,
 }
 
@@ -53,8 +54,9 @@ impl ProvenOrder {
         self.decision.as_ref().map(|decision| &decision.certificate.header)
     }
 
-    /// Whether this verified proven order rests on no epoch of the catalog before `known`, and on no fork from before it.
-    /// Whoever has stolen the keys of an ended epoch can certify any number of later epochs.
+    /// Whether this verified proven order is consistent with `known`, a committee of the catalog. A decision must not
+    /// come from an earlier epoch, or from a fork before `known`, because whoever has stolen the keys of an ended
+    /// epoch can certify any number of later epochs.
     pub fn agrees_with(&self, known: &Committee) -> bool {
         let (Some(decision), Some(policy)) = (&self.decision, Policy::published_by(&self.order.command))
         else {
@@ -67,7 +69,8 @@ impl ProvenOrder {
     /// the ring would refuse. So a decision displaces only an earlier decision, and never the administrators' order.
     pub fn supersedes(&self, held: &Self) -> bool {
         match (self.catalog_header(), held.catalog_header()) {
-            // Each member of the catalog brings its own proof of one decision. Only a later epoch's is worth having.
+            // Each member of the catalog brings its own proof of the same decision. Within an epoch, only a later and
+            // different decision is worth taking.
             (Some(new), Some(old)) if new.epoch == old.epoch => {
                 new.height > old.height && self.command() != held.command()
             }
@@ -116,7 +119,8 @@ impl Verifier {
         }
     }
 
-    /// The administrators that these changes lead to, from the founders and by way of `appointment`.
+    /// Verifies a series of changes of administrators, from the founders on, and returns the last administrators. The
+    /// series must include the change that `appointment` names.
     pub fn rotations<'a>(
         &self,
         cluster: ClusterId,

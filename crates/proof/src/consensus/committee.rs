@@ -1,4 +1,4 @@
-//! A ring during one epoch: its keys' range, its 3f+1 members, and who leads which view.
+//! A ring during one epoch: its range of file keys, its 3f+1 members, and who leads which view.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use crate::{
 pub struct Member {
     pub server: ServerId,
     pub site: SiteId,
-    /// The server's lasting key, which vouches for a new voting key.
+    /// The server's permanent key, with which it signs the request for a new voting key.
     pub identity: PublicKey,
     /// The key that signs the member's statements. It is stored in the vote log, and is lost with that log.
     pub voting: PublicKey,
@@ -51,7 +51,7 @@ impl VotingKeys {
 }
 
 impl VotingKeys<SecretKey> {
-    /// Neither key may follow from the other, since they are erased at different times.
+    /// Makes both keys. Neither may be derivable from the other, since they are erased at different times.
     pub fn make(mut key_for: impl FnMut(&'static str) -> SecretKey) -> Self {
         Self { rings: key_for("voting"), catalog: key_for("catalog") }
     }

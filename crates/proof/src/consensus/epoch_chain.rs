@@ -23,11 +23,11 @@ pub enum EpochChange {
         split: Option<Box<ProvenOrder>>,
     },
     /// The ring had no quorum, and the administrators named its last header and next members. If that header is a
-    /// split, their order stands in for its certificate, and names the lower half just as the header does.
+    /// split, their order takes the place of its certificate, and names the same lower half as the header (rule F5).
     Recovery(Box<ProvenOrder>),
 }
 
-/// Where a recovery cut a ring's chain. Whoever saw a higher header before `epoch` saw one that is lost.
+/// Where a recovery cut a ring's chain. Any higher header from before `epoch` is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
     /// The epoch that the recovery began.
@@ -105,7 +105,7 @@ fn recovery(command: &Command) -> Result<(&Header, &Committee), Invalid> {
     }
 }
 
-/// Whether `next` is all of the `current` ring, recovered from `last`.
+/// Whether `next` recovers the whole of the `current` ring from the header `last`.
 fn goes_on_from(last: &Header, current: &Committee, next: &Committee) -> bool {
     // A child ring that has certified nothing goes on from a header of its parent.
     (last.ring.founded(), next.cluster, &next.range)
@@ -114,7 +114,7 @@ fn goes_on_from(last: &Header, current: &Committee, next: &Committee) -> bool {
         && next.recovered_from == Some(last.hash())
 }
 
-/// Rule F5. Whether these are the halves of the `current` ring, and the very ones that `last` names.
+/// Rule F5: whether these are the halves of the `current` ring, and exactly those that `last` names.
 fn is_split_by(last: &Header, current: &Committee, halves: [Committee; 2]) -> bool {
     (last.ring, last.epoch) == (current.ring, current.epoch)
         && last.handover == Some(Header::digest_of_successors(&halves))
@@ -141,7 +141,7 @@ impl EpochChain {
         self.committee().ring
     }
 
-    /// The rings that split off from this one, by the epochs from `since` on, each as it began.
+    /// The epoch chain of each ring that split off from this one in epoch `since` or later, as it was at that split.
     pub fn child_rings(&self, since: Epoch) -> impl Iterator<Item = Self> {
         let first = self.epoch_changes.len() - self.since(since).len();
         (first..self.epoch_changes.len()).filter(|at| self.committees[*at].ring == self.ring()).filter_map(
@@ -156,7 +156,7 @@ impl EpochChain {
         )
     }
 
-    /// Whether a recovery has gone on from below this header.
+    /// Whether a recovery cut the chain below this header, so that the header is lost.
     pub fn has_lost(&self, epoch: Epoch, height: Height) -> bool {
         self.since(epoch).iter().any(|next| next.last_header().height < height)
     }
@@ -263,8 +263,10 @@ impl Verifier {
         Ok(Some(Verified(next.clone())))
     }
 
-    /// ⚠ Whoever has 2f+1 keys of a ring can certify any handover. So that they can harm no other ring, the successors
-    /// must have exactly this ring's range between them, and only the administrators may make a new ring.
+    /// Checks the ranges of a handover's successors.
+    ///
+    /// ⚠ An attacker with 2f+1 keys of a ring can certify any handover. To keep that from harming other rings, the
+    /// successors together must have exactly this ring's range, and only the administrators may make a new ring.
     fn check_ranges(
         &self,
         current: &Committee,

@@ -1,4 +1,4 @@
-//! Proof that a member lied (rule A1): its signatures on two claims that no honest member makes both of.
+//! Proof that a member lied (rule A1): its signatures on two claims, which no honest member would both make.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,12 +9,13 @@ pub struct Evidence {
     pub ring: RingId,
     pub epoch: Epoch,
     pub culprit: ServerId,
-    /// A vote, and then what belies it.
+    /// A vote, and then the claim that contradicts it.
     pub claims: [(Claim, BatchSignature); 2],
 }
 
 impl Claim {
-    /// A fork within a view takes votes for two headers. One across views takes a view change that hides a commit.
+    /// Whether `other` contradicts this vote. A fork within a view needs votes for two headers at one position. A
+    /// fork across views needs a VIEW-CHANGE whose lock is below an earlier commit vote.
     pub fn is_belied_by(&self, other: &Self) -> bool {
         match (*self, *other) {
             (Self::Vote(phase, one), Self::Vote(same, other)) => {

@@ -1,8 +1,9 @@
-//! Rule Q4: evidence that a certificate reflects every update saved before a read began.
+//! Rule Q4: the proof that a certificate reflects every update that was saved before a read began.
 //!
-//! Whoever cast a commit vote attests a position at or past it. A saved update has 2f+1 such voters,
-//! so any 2f+1 attestations include an honest one of them. A certificate at or past all 2f+1 is
-//! therefore fresh. A liar that attests too high a position is simply left out, like a silent one.
+//! A member attests to the position of its lock, which is at or past each of its commit votes. A saved update has
+//! commit votes from 2f+1 members, so any 2f+1 attestations include an honest one of those voters. A certificate at
+//! or past all 2f+1 attestations is therefore fresh. A liar that attests to too high a position is left out, like a
+//! silent member.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -11,6 +12,7 @@ use crate::{
     Verifier,
 };
 
+/// A member's signature on a nonce and on the position of its lock (rule Q3).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attestation {
     pub server: ServerId,
@@ -18,11 +20,12 @@ pub struct Attestation {
     pub batch_signature: BatchSignature,
 }
 
+/// What a server adds to its answer to a fresh read.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Freshness {
-    /// From the reader's nonce to the root that the members signed.
+    /// The Merkle path from the reader's nonce to the root that the members signed.
     pub path: MerklePath,
-    /// In rising order of server.
+    /// The attestations of 2f+1 members, sorted by server.
     pub attestations: Vec<Attestation>,
 }
 
@@ -49,7 +52,8 @@ impl Verifier {
         self.signatures(attestations.iter().map(claim).collect::<Result<_, Invalid>>()?)
     }
 
-    /// `committee` is the one that `certificate` was verified against.
+    /// Verifies that the certificate is fresh for the reader that chose `nonce`. `committee` must be the one that
+    /// `certificate` was verified against.
     pub fn freshness(
         &self,
         committee: &Committee,
@@ -57,7 +61,7 @@ impl Verifier {
         nonce: &Hash,
         freshness: &Freshness,
     ) -> Result<(), Invalid> {
-        // The next epoch may have saved more, and these members would not know.
+        // After a handover the next epoch may have saved more, and these members would not know of that.
         if certificate.header.handover.is_some() || certificate.header.epoch != committee.epoch {
             return Err(Invalid::NotFresh);
         }

@@ -1,4 +1,5 @@
-//! A ring's history is a chain of blocks: a batch of requests, and the header that it ends in.
+//! A ring's history is a chain of blocks. A block is a batch of requests, with the header that results from executing
+//! it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -21,7 +22,8 @@ pub struct Header {
     pub root: Hash,
     /// Set on the last header of an epoch: the [`Header::digest_of_successors`] of what follows it.
     pub handover: Option<Hash>,
-    /// How many updates of files the ring has applied, those before a split included. Two certificates give its load.
+    /// How many updates of files the ring has applied, including those before a split. The difference between two
+    /// certified headers proves the ring's load.
     pub updates: u64,
 }
 
@@ -33,7 +35,7 @@ pub struct Batch {
     pub entries: Vec<Entry>,
 }
 
-/// Content is not part of a block: the requests name it by hash.
+/// A header with its batch. Content is not part of a block: the requests name it by hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Block {
     pub header: Header,
@@ -57,8 +59,9 @@ impl Header {
 }
 
 impl Block {
-    /// For bounds on memory: decoded, the block takes up to twice this. That is its encoded size, but for the labels
-    /// of metadata, which may take ten bytes on the wire and a hundred in a map.
+    /// An estimate of the block's size, for bounds on memory. The decoded block takes up to twice this. The estimate
+    /// is the encoded size plus an allowance for each label of metadata, which may take ten bytes on the wire and a
+    /// hundred in memory.
     pub fn held_bytes(&self) -> usize {
         const LABEL_BYTES: usize = 48;
         let metadata = self.batch.entries.iter().filter_map(|entry| entry.signed.request.metadata());

@@ -1,4 +1,5 @@
-//! 2f+1 votes of one phase and one view on one header. With commit votes, that is a certificate.
+//! Quorum certificates. A quorum of prepare votes proves that a header is prepared, and a quorum of commit votes is a
+//! *certificate*, which makes the header final.
 
 use std::sync::Arc;
 
@@ -7,16 +8,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{BatchSignature, Claim, Committee, Hash, Header, Invalid, Phase, Position, ServerId, VoteTarget};
 use crate::{Verified, Verifier, View};
 
+/// 2f+1 votes of one phase and one view for one header.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct QuorumCert {
     pub phase: Phase,
     pub view: View,
     pub header: Header,
-    /// In rising order of server.
+    /// The votes, sorted by server.
     pub votes: Vec<(ServerId, BatchSignature)>,
 }
 
-/// A quorum that claims to be of commit votes. Only a `Verified<Certificate>` is known to be.
+/// A quorum certificate that claims to hold commit votes. Only a `Verified<Certificate>` is known to hold them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate(pub Arc<QuorumCert>);
 
@@ -52,6 +54,7 @@ impl Verified<Arc<QuorumCert>> {
 }
 
 impl Verifier {
+    /// Rule Q1: verifies that 2f+1 members of this committee voted to commit the header.
     pub fn certificate(
         &self,
         committee: &Committee,

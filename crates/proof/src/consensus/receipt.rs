@@ -1,4 +1,5 @@
-//! A member's word that it has synced every chunk of some content. It is a lease, and names its end.
+//! A receipt: a member's signed promise that it has synced every chunk of some content, and keeps the chunks until a
+//! given time (rule X2).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -18,7 +19,7 @@ pub struct Receipt {
 }
 
 impl Verifier {
-    /// Checks one receipt for a header stamped `at`.
+    /// Checks one receipt, for a header whose time is `at`.
     pub fn receipt(
         &self,
         committee: &Committee,

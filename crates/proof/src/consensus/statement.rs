@@ -22,7 +22,7 @@ pub enum Claim {
         view: View,
         lock: Option<VoteTarget>,
     },
-    /// "After this nonce was made, I had cast no commit vote past this position."
+    /// "At some moment after this nonce was made, I had cast no commit vote past this position."
     Fresh {
         nonce: Hash,
         position: Position,

@@ -11,7 +11,8 @@ const MAX_BYTES: usize = CHUNK_BYTES as usize;
 const USUAL_BYTES: usize = MAX_BYTES / 2;
 const MIN_BYTES: usize = MAX_BYTES / 4;
 
-/// The same bytes make the same chunks, however they are pushed. Children come out before parents.
+/// Cuts a stream into chunks. The same bytes make the same chunks, in whatever pieces they are pushed. A chunk comes
+/// out before the index that lists it.
 #[derive(Default)]
 pub struct Builder {
     uncut: Vec<u8>,

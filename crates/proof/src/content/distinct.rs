@@ -3,8 +3,8 @@
 //! A writer can list one chunk many times, so a few kB of indexes can describe terabytes, and can save that
 //! content under many names. The walks of one job therefore share a [`Visited`] set, and open each index once.
 //!
-//! The last index of each level is not remembered, or the set would have an entry for every file. Only that index
-//! may be short, as a builder leaves it. So a walk repeats at most one index of each level.
+//! The last index of each level is not remembered, or the set would have an entry for every file. Only that index may
+//! have few children. So a walk repeats at most one index of each level.
 
 use std::collections::BTreeSet;
 
@@ -12,22 +12,24 @@ use super::index::{self, MIN_CHILDREN};
 use super::{ChunkId, Content};
 use crate::{Hash, Invalid, ProjectId};
 
-/// More different indexes than a builder makes for the largest content.
+/// The most indexes that one walk opens. A builder makes fewer distinct indexes even for the largest content.
 const MAX_INDEXES: usize = 400_000;
 
-/// The indexes that some walk has reached. Each costs 32 bytes here, and its writer at least 1.9 kB of disk.
+/// The indexes that some walk has reached. Each takes 32 bytes here, and at least 1.9 kB of disk, which limits what a
+/// writer can make us remember.
 ///
-/// ⚠ Other walks skip all that is below them. So if a walk is dropped before its end, the set must be cleared.
+/// ⚠ Other walks skip everything below these indexes. So if a walk is dropped before its end, the set must be
+/// cleared.
 #[derive(Default)]
 pub struct Visited(BTreeSet<Hash>);
 
-/// Goes through the chunks of some content, parents first. The caller fetches; the walk checks.
+/// Goes through the chunks of some content, parents first. The caller fetches each index, and the walk verifies it.
 #[derive(Clone, Debug)]
 pub struct DistinctWalk {
     project: ProjectId,
     /// The subtrees still to visit, each with whether it is the last of its level. The next to visit is on top.
     ahead: Vec<(Content, bool)>,
-    /// Whether the subtree on top was told, and waits to be opened.
+    /// Whether [`Self::need`] has returned the subtree on top, which now waits to be opened.
     is_waiting: bool,
     opened: usize,
 }
@@ -50,8 +52,8 @@ impl DistinctWalk {
         self.project
     }
 
-    /// The next chunk, with its size if it is data, or `None` at the end. A data chunk is told once for each
-    /// index that lists it. An index is told until it is opened.
+    /// The next chunk, with its size if it is data, or `None` at the end. A data chunk is returned once for each
+    /// index that lists it. An index is returned again and again, until it is opened or skipped.
     pub fn need(&mut self, visited: &mut Visited) -> Option<(ChunkId, Option<u64>)> {
         loop {
             let &(subtree, is_last) = self.ahead.last()?;
@@ -67,8 +69,8 @@ impl DistinctWalk {
         }
     }
 
-    /// Takes the index that is needed. [`Invalid::Content`] blames whoever sent these bytes, and any
-    /// other error the content's author. Neither moves the walk.
+    /// Opens the index that [`Self::need`] returned. [`Invalid::Content`] is the fault of whoever sent these bytes,
+    /// and any other error is the fault of the content's author. After an error the walk stays where it was.
     pub fn open(&mut self, index: &[u8]) -> Result<(), Invalid> {
         let &(parent, is_last) = self.ahead.last().ok_or(Invalid::Content)?;
         let children = index::children(parent, index)?;

@@ -3,12 +3,13 @@
 use super::{Chunk, Content};
 use crate::{Hash, Invalid, encode};
 
-/// At 40 bytes a child, both edges of any range in a terabyte cost under 64 KiB of index.
+/// The most children of an index. At 40 bytes a child, finding both ends of any range in a terabyte takes under 64
+/// KiB of indexes.
 const MAX_CHILDREN: usize = 192;
-/// Only the last index of a level has fewer.
+/// The fewest children of an index. Only the last index of a level may have fewer.
 pub(super) const MIN_CHILDREN: usize = 48;
 
-/// Past the least, one child in this many ends its index.
+/// Once an index has [`MIN_CHILDREN`], about one child in this many ends it, depending on that child's hash.
 const ENDING_ODDS: u8 = 64;
 
 /// The children of `parent`, from its index chunk.
@@ -38,7 +39,7 @@ pub(super) fn parse(parent: Content, index: &[u8]) -> Result<Vec<Content>, Inval
 
 /// Takes each index that an [`Indexer`] makes.
 pub trait IndexSink {
-    /// Gives the hash of the chunk that holds the index.
+    /// Stores the index as a chunk, and returns the chunk's hash.
     fn store(&mut self, index: Vec<u8>) -> Hash;
 }
 
@@ -50,7 +51,7 @@ impl IndexSink for Vec<Chunk> {
 
 /// Makes the indexes over a stream of data chunks, holding one unfinished index for each level.
 ///
-/// An index ends where a child's hash says, so one more chunk does not shift all the indexes after it.
+/// The children's hashes decide where an index ends, so inserting a chunk does not shift all the indexes after it.
 #[derive(Default)]
 pub struct Indexer {
     /// The subtrees of each depth that no index lists yet.

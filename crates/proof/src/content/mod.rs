@@ -1,9 +1,9 @@
 //! A file's bytes, as a tree of chunks named by their BLAKE3 hashes.
 //!
 //! - A file of up to [`CHUNK_BYTES`] is one data chunk, so its root is what `b3sum` prints.
-//! - A larger one is cut where its bytes say ([`Builder`]), so that an edit makes few new chunks.
-//! - An index chunk lists the hash and size of each child. Its author may be hostile: a reader's [`Walk`]
-//!   and a keeper's [`DistinctWalk`] check every index that they open.
+//! - A larger file is cut by content-defined chunking ([`Builder`]), so that an edit makes few new chunks.
+//! - An index chunk lists the hash and size of each child. Its author may be hostile, so a reader's [`Walk`] and a
+//!   server's [`DistinctWalk`] check every index that they open.
 //! - Any range of a chunk verifies without the rest ([`Slice`]).
 
 mod build;

@@ -1,7 +1,8 @@
 //! A range of one chunk that verifies against the chunk's plain BLAKE3 hash.
 //!
-//! A whole chunk, and any range of a small one, travels as the chunk itself. Other ranges travel in
-//! bao's encoding. Both ends know the size and the range, so the slice need not say which it is.
+//! A whole chunk, or any range of a small chunk, is sent as the chunk itself. Other ranges are sent in Bao's
+//! encoding, with the inner hashes that prove them. Both ends know the size and the range, so the slice need not say
+//! which form it has.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -15,13 +16,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::CHUNK_BYTES;
 use crate::{Blob, Hash, Invalid, Verified};
 
-/// 16 KiB.
+/// The smallest piece that has an inner hash of its own: 16 KiB.
 const GROUP: BlockSize = BlockSize::from_chunk_log(4);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Slice(pub Blob);
 
-/// A chunk that remembers its inner hashes, so that only the first slice of it hashes all of it.
+/// A chunk with its inner hashes cached, so that only the first slice has to hash the whole chunk.
 pub struct Slicer {
     chunk: Blob,
     inner_hashes: OnceLock<PreOrderMemOutboard>,
@@ -60,7 +61,8 @@ impl Slice {
         Slicer::new(chunk.clone()).cut(range)
     }
 
-    /// Exactly the bytes of `range`, clamped to the chunk of this hash and size.
+    /// Verifies the slice against the chunk of this hash and size, and returns the bytes of `range`, clamped to the
+    /// chunk.
     pub fn verify(&self, hash: Hash, size: u64, range: Range<u64>) -> Result<Verified<Blob>, Invalid> {
         if size > CHUNK_BYTES {
             return Err(Invalid::Malformed("a chunk is too large"));
@@ -102,7 +104,7 @@ fn travels_whole(range: &Range<u64>, size: u64) -> bool {
     size <= GROUP.bytes() as u64 || *range == (0..size)
 }
 
-/// BLAKE3's own leaves, of 1 KiB.
+/// The BLAKE3 leaves, of 1 KiB each, that cover the range.
 fn leaves(range: &Range<u64>) -> ChunkRanges {
     ChunkRanges::from(ChunkNum::full_chunks(range.start)..ChunkNum::chunks(range.end))
 }

@@ -1,4 +1,5 @@
-//! Which chunks some content, or a range of it, is made of. The caller fetches; the walk checks.
+//! Finds the chunks that make up some content, or a range of it. The caller fetches each index, and the walk verifies
+//! it.
 
 use std::ops::Range;
 
@@ -24,9 +25,9 @@ pub enum Need {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     pub hash: Hash,
-    /// Of the whole chunk.
+    /// The size of the whole chunk.
     pub size: u64,
-    /// Within the chunk.
+    /// The piece's range within the chunk.
     pub range: Range<u64>,
     /// Where `range` starts in the file.
     pub offset: u64,
@@ -41,7 +42,8 @@ impl Walk {
         Ok(Self { range, ahead })
     }
 
-    /// `None` at the end. A data chunk is told once; an index until it is opened.
+    /// The next chunk to fetch, or `None` at the end. A data chunk is returned once. An index is returned again and
+    /// again, until it is opened.
     pub fn need(&mut self) -> Option<Need> {
         let &(offset, subtree) = self.ahead.last()?;
         if subtree.depth > 0 {
@@ -53,8 +55,8 @@ impl Walk {
         Some(Need::Data(Piece { hash: subtree.root, size: subtree.size, range, offset }))
     }
 
-    /// Takes the index that is needed. [`Invalid::Content`] blames whoever sent these bytes, and any
-    /// other error the content's author. Neither moves the walk.
+    /// Opens the index that [`Self::need`] returned. [`Invalid::Content`] is the fault of whoever sent these bytes,
+    /// and any other error is the fault of the content's author. After an error the walk stays where it was.
     pub fn open(&mut self, index: &[u8]) -> Result<(), Invalid> {
         self.descend(|parent| index::children(parent, index))
     }

@@ -1,4 +1,4 @@
-//! One signature for many statements: sign the root of a Merkle tree, and give each its path.
+//! One signature for many statements: the signer signs the root of a Merkle tree, and gives each statement its path.
 //!
 //! Leaves and inner nodes are hashed under different domains, and an odd node is carried up unchanged,
 //! so no two lists share a root.
@@ -37,7 +37,7 @@ enum Sibling {
     Right(Hash),
 }
 
-/// The root over at least one leaf, and the path of each.
+/// The root of the tree over these leaves, and each leaf's path. There must be at least one leaf.
 pub fn merkle_paths(leaves: &[Hash]) -> (Hash, Vec<MerklePath>) {
     let mut paths = vec![MerklePath::default(); leaves.len()];
     let mut level: Vec<Hash> = leaves.iter().map(leaf).collect();

@@ -1,7 +1,7 @@
-//! Checks several signatures in one equation, which shares the doublings of the curve between them.
+//! Batch verification of Ed25519 signatures: one equation checks them all, and they share its point doublings.
 //!
-//! ZIP-215 makes the answer the same as that of checking each. The equation needs weights that no signer
-//! can choose. They are drawn from a hash of all that is checked, so no randomness is used.
+//! Under ZIP-215 the result is the same as that of checking each signature. The equation needs weights that no signer
+//! can choose. They are derived from a hash of everything that is checked, so no randomness is needed.
 
 use std::convert::Infallible;
 

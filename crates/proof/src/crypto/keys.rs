@@ -9,8 +9,8 @@ use ed25519_zebra::{SigningKey, VerificationKey};
 
 use crate::Hash;
 
-/// Every way to write a point of small order, without its sign bit. A list, because a batch may grant
-/// rights to thousands of keys, and curve arithmetic on each would stall it.
+/// Every encoding of a point of small order, without its sign bit. We compare with a list because one batch may grant
+/// rights to thousands of keys, and curve arithmetic on each key would stall execution.
 const SMALL_ORDER: [&[u8; 64]; 7] = [
     b"0000000000000000000000000000000000000000000000000000000000000000",
     b"0100000000000000000000000000000000000000000000000000000000000000",
@@ -65,7 +65,7 @@ impl ParsedKey {
 }
 
 impl PublicKey {
-    /// This is a tenth of the work of checking a signature.
+    /// Decompresses the key. That is a tenth of the work of checking a signature, so the verifier caches the result.
     pub(crate) fn parse(&self) -> Option<ParsedKey> {
         VerificationKey::try_from(self.0).ok().map(ParsedKey)
     }

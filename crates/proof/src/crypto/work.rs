@@ -21,7 +21,7 @@ thread_local! {
 }
 
 impl Work {
-    /// All that `run` does on this thread. Calls do not nest.
+    /// Counts the work that `run` does on this thread. Calls must not nest.
     pub fn of(run: impl FnOnce()) -> Self {
         DONE.take();
         run();

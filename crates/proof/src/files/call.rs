@@ -1,4 +1,4 @@
-//! Calls: the updates that S3's operations become, and what the ring says that each did.
+//! Calls: the updates that S3's operations become, and their effects as the ring records them.
 //!
 //! A request applies at most once, but only its signer can send it again. An SDK's retry may reach another
 //! gateway, which signs a new request. So the attempts of one call share a token, and the ring remembers the
@@ -19,7 +19,8 @@ pub const CALL_RETENTION: Duration = Duration::from_secs(3600);
 pub struct Call {
     /// Of one author's calls on one file with the same token, at most one has an effect.
     pub token: Option<Hash>,
-    /// A second token, for calls that count as the same once one has succeeded. A cancellation does not spend it.
+    /// A second token, shared by different calls that count as the same once one of them has succeeded. A
+    /// cancellation does not use it up.
     pub alias: Option<Hash>,
     pub action: Action,
 }
@@ -55,7 +56,7 @@ pub enum Action {
         content: Content,
         metadata: Metadata,
     },
-    /// The upload's author or an owner may.
+    /// Ends an upload without saving a file. The upload's author or an owner may do so.
     AbortUpload(UploadId),
     /// As [`crate::Op::Configure`].
     Configure(Setting),
@@ -63,7 +64,8 @@ pub enum Action {
     Recall,
     /// Asks for the token's effect. If there is none yet, no later attempt will have one.
     Cancel,
-    /// Deletes the file, and is refused as outdated if the project has versioning, where that would make a marker.
+    /// Deletes the file. If the project has versioning, where a delete would make a delete marker, it is refused as
+    /// outdated.
     DeleteUnversioned {
         condition: Condition,
     },

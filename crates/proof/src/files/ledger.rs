@@ -1,4 +1,4 @@
-//! What a project keeps, and how much of it there is.
+//! A project's *ledger* in one ring: its settings, its limits, and how much it stores.
 
 use std::time::Duration;
 
@@ -9,13 +9,14 @@ use crate::{Time, Version, Versioning};
 
 const THIRTY_DAYS: u64 = 30 * 24 * 3600;
 
-/// An owner's choices. An old version is kept only while both limits allow it. The latest is always kept.
+/// The settings that a project's owners choose. An old version is kept only while both limits allow it. The latest
+/// version is always kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settings {
     /// How long an old version is kept, counted from when it was replaced and not from when it was saved. `None` is
     /// for ever.
     pub keep_seconds: Option<u64>,
-    /// A version is kept while at most this many versions have followed it, rolled back ones aside.
+    /// A version is kept while at most this many versions have followed it, not counting those that were rolled back.
     pub keep_versions: Option<u64>,
     /// The owners' limit on [`Ledger::bytes`], summed over all the project's rings.
     pub quota: Option<u64>,
@@ -41,7 +42,8 @@ pub struct Cap {
     pub bytes: Option<u64>,
     /// How much of the cap belongs to the project's other rings.
     pub reserved: u64,
-    /// When the order that set this cap expires. The ring obeys only orders that expire later, which stops a replay.
+    /// When the order that set this cap expires. The ring accepts only orders that expire later, which stops a
+    /// replay.
     pub order_expires: Time,
 }
 
@@ -55,7 +57,7 @@ pub struct Ledger {
     pub removal_attempt: u64,
     /// Whether the ring refuses every change to the project until the catalog has decided that attempt.
     pub frozen: bool,
-    /// Live files.
+    /// The number of files whose latest version is not a delete.
     pub files: u64,
     /// The sizes of the latest versions and of the parts of unfinished uploads, together.
     pub live_bytes: u64,
@@ -63,7 +65,8 @@ pub struct Ledger {
     pub old_bytes: u64,
     /// Unfinished uploads and their parts. Each takes room in the ring's state, even if it has no content.
     pub upload_records: u64,
-    /// When the project's turn in the ring's queue of sweeps comes, if it is in it.
+    /// When the ring next looks for expired versions in this project. `None` if the project is not in the queue of
+    /// sweeps.
     pub next_sweep: Option<Time>,
 }
 
@@ -125,7 +128,8 @@ impl Ledger {
         }
     }
 
-    /// An old version that is restored counts as the latest, and not as old too.
+    /// Counts `version` as the file's latest, in place of `previous`. An old version that is restored counts as the
+    /// latest, and no longer as old.
     pub fn replace_latest(&mut self, previous: Option<&Version>, version: &Version) {
         previous.inspect(|previous| self.remove_latest(previous));
         self.files += files_in(version);
@@ -143,7 +147,7 @@ impl Ledger {
         }
     }
 
-    /// Counts a part of this size, or with 0 an upload that has just begun.
+    /// Counts an upload's part of this size. An upload that has just begun is counted with size 0.
     pub fn add_upload_record(&mut self, bytes: u64) {
         self.upload_records += 1;
         self.live_bytes = self.live_bytes.saturating_add(bytes);

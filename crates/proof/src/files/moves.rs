@@ -22,7 +22,8 @@ pub struct Move {
 }
 
 impl Move {
-    /// `path` is the request's, and must be the first destination, since the outcome is that file's new version.
+    /// Refuses a list of moves that no ring would accept. `path` is the request's path. It must be the first
+    /// destination, since the outcome is that file's new version.
     pub(crate) fn check_shape(moves: &[Self], path: &str) -> Result<(), Invalid> {
         if moves.len() > MOVED_FILES || moves.first().is_none_or(|first| first.to != path) {
             return Err(Invalid::Malformed(

@@ -1,7 +1,7 @@
 //! What can be asked of a ring's state, and the one form that every answer takes.
 //!
-//! Rule Q1: an answer is a certificate and the nodes that a lookup visits. To verify it is to run the same
-//! lookup over those nodes.
+//! Rule Q1: an answer is a certificate and the nodes of the Merkle map that a lookup visits. The client verifies the
+//! answer by running the same lookup over those nodes.
 
 use std::io;
 use std::sync::Arc;
@@ -19,7 +19,8 @@ use crate::{
 pub enum Query {
     Latest(Key),
     Version(Key, VersionNumber),
-    /// Newest first, from the version below `before`. A page may be short; only an empty one is the last.
+    /// A page of a file's versions, newest first, from the version below `before`. A page may be short without being
+    /// the last.
     History {
         key: Key,
         before: Option<VersionNumber>,
@@ -31,14 +32,14 @@ pub enum Query {
         prefix: Key,
         from: String,
         delimiter: Option<String>,
-        /// Also the files whose latest version is a delete.
+        /// Whether to list the files whose latest version is a delete, too.
         deleted: bool,
         limit: u32,
     },
     Outcome(RequestKey),
     /// A user's right in a project, whether it is the user's own or a group's. It also proves a denial.
     Right(ProjectId, PublicKey),
-    /// Of the key's project. The path only picks the ring.
+    /// The ledger of the key's project. The path only picks the ring.
     Ledger(Key),
     /// Each time that the administrators gave the key's project an owner, oldest first. The path only picks the ring.
     Takeovers(Key),
@@ -67,9 +68,10 @@ pub enum Query {
     },
 }
 
+/// The result of a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
-    /// To `Latest` and `Version`. A delete is a version.
+    /// The result of `Latest` or `Version`. A delete is a version too.
     Version(Option<Version>),
     History(Vec<Version>),
     /// `next` is the `from` of the following page. A page may be short, or empty, and not the last.
@@ -79,11 +81,11 @@ pub enum Found {
     },
     Outcome(Option<Outcome>),
     Right(Option<Right>),
-    /// To `Version`: it was saved once, and has expired or been erased since.
+    /// A result of `Version`: that version was saved once, and has expired or been erased since.
     Gone(VersionNumber),
     Ledger(Ledger),
     Takeovers(Vec<Takeover>),
-    /// Revoked users are among them. `next` is the `from` of the following page.
+    /// The users and groups with a right, including revoked users. `next` is the `from` of the following page.
     Members {
         members: Vec<(PublicKey, Right)>,
         next: Option<PublicKey>,
@@ -107,23 +109,25 @@ pub enum Listed {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Proof(pub Vec<Blob>);
 
-/// The nodes share one buffer.
+/// The decoded nodes share one buffer.
 impl BorshDeserialize for Proof {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Blob::deserialize_many(reader).map(Self)
     }
 }
 
+/// A server's answer to a query or an update, with all that the client needs to verify it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Answer {
-    /// From the epoch that the client knew to the newest that the server knows.
+    /// The epoch changes from the epoch that the client knew to the newest that the server knows.
     pub epoch_changes: Vec<EpochChange>,
     pub certificate: Certificate,
     pub proof: Proof,
 }
 
 impl Query {
-    /// The key whose ring to ask. An outcome is asked of the ring of its request's key.
+    /// The key that decides which ring to ask. `None` for an outcome, which is asked of the ring that has its
+    /// request's file.
     pub fn key(&self) -> Option<Key> {
         match self {
             Self::Latest(key)
@@ -141,7 +145,7 @@ impl Query {
         }
     }
 
-    /// The project that it asks about. An outcome is of none.
+    /// The project that the query is about. `None` for an outcome.
     pub fn project(&self) -> Option<ProjectId> {
         match self {
             Self::Latest(key)
@@ -156,8 +160,9 @@ impl Query {
         }
     }
 
-    /// The project that `user` must be a reader of. Anyone may ask for their own right, and for the outcome of a
-    /// request whose id they know. An administrator may ask how much a project holds.
+    /// The project in which `user` needs the right to read, or `None` if the query needs no right. Anyone may ask for
+    /// their own right, and for the outcome of a request whose id they know. An administrator may ask how much a
+    /// project holds.
     pub fn guarded_project(&self, user: &PublicKey, administrators: &Administrators) -> Option<ProjectId> {
         match self {
             Self::Right(_, whose) if whose == user => None,
@@ -171,7 +176,8 @@ impl Query {
         matches!(self, Self::Latest(_) | Self::Version(..))
     }
 
-    /// Whether a ring with this range may answer. Otherwise one that gave a file away could prove it absent.
+    /// Whether a ring with this range may answer the query. Without this check, a ring that gave a file away in a
+    /// split could prove it absent.
     pub fn within(&self, range: &KeyRange) -> bool {
         match self {
             Self::Latest(key)
@@ -192,12 +198,14 @@ impl Query {
 }
 
 impl Verified<Certificate> {
-    /// What the certified state says to `query`. A query outside the header's range is invalid.
+    /// Verifies the proof against this certificate's root, and returns the query's result. A query outside the
+    /// header's range is invalid.
     pub fn lookup(&self, query: &Query, proof: &Proof) -> Result<Verified<Found>, Invalid> {
         Ok(self.lookup_holding(query, proof, &[])?.0)
     }
 
-    /// As [`Self::lookup`], for a proof that leaves out the `held` nodes. Also gives all the nodes of the whole proof.
+    /// Like [`Self::lookup`], for a proof that leaves out the `held` nodes, which the client has cached. It also
+    /// returns every node that the lookup visited.
     pub fn lookup_holding(
         &self,
         query: &Query,

@@ -24,7 +24,7 @@ pub enum Progress {
     Committed,
 }
 
-/// Whether a removal may take old versions with it.
+/// Whether a removal may erase the project's old versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum History {
     MustBeEmpty,
@@ -42,7 +42,7 @@ pub struct FreezeProof {
 }
 
 impl Removal {
-    /// An attempt of which the catalog has seen no freeze yet.
+    /// A new attempt, for which the catalog has seen no freeze yet.
     pub fn begin(project: ProjectId, attempt: u64) -> Self {
         Self { project, attempt, progress: Progress::FrozenBelow(String::new()) }
     }

@@ -1,7 +1,7 @@
-//! An update as its author signs it, and how it can end.
+//! An update as its author signs it, and its possible outcomes.
 //!
-//! A request's id is the hash of the signed bytes, and a retry never signs anew. Receipts travel
-//! outside those bytes, so that they can be renewed without making a second request.
+//! A request's id is the hash of the request without its signature, and a retry sends the same request again.
+//! Receipts are not covered by the id, so they can be renewed without making a second request.
 
 use std::fmt;
 use std::str::FromStr;
@@ -30,7 +30,8 @@ pub struct Request {
     pub expires: Time,
     /// Tells apart two requests that are otherwise the same.
     pub nonce: u64,
-    /// The file. For an operation on a whole project or ring, any key of it, which picks the ring.
+    /// The file. For an operation on a whole project or ring, any key in that project or ring, which only picks the
+    /// ring.
     pub key: Key,
     pub op: Op,
 }
@@ -67,7 +68,7 @@ pub enum Op {
     },
     /// Brings the ring up to date with the catalog's epochs, when they are too many for one import.
     FollowCatalog(Vec<EpochChange>),
-    /// Shows the catalog how a ring has gone on since it was last announced. Anyone may.
+    /// Shows the catalog a ring's epoch changes since its last announcement. Anyone may submit it.
     Announce {
         ring: RingId,
         epoch_changes: Vec<EpochChange>,
@@ -84,9 +85,10 @@ pub enum Op {
     Freeze(History),
     /// A member asks, under its identity key, for the split that the administrators have ordered.
     Split(Box<ProvenOrder>),
-    /// A member of the catalog names, under its identity key, its voting key and those that are to follow it.
+    /// A member of the catalog names, under its identity key, its voting keys for this epoch and the next few.
     NextKeys(Vec<OfferedKey>),
-    /// Shows a ring every change of administrators, to end the epoch in which retired ones had a say. Anyone may.
+    /// Shows a ring every change of administrators. That ends the epoch in which the retired administrators had
+    /// authority. Anyone may submit it.
     Appoint(Vec<Order>),
     /// An owner copies the first ring's settings to a ring of a split project, if its ledger still has this revision.
     CopySettings {
@@ -103,11 +105,12 @@ pub enum Op {
     Remove(Box<FreezeProof>),
     /// A writer has the catalog cancel the attempt for which a ring has frozen the project.
     CancelRemoval(Box<FreezeProof>),
-    /// Carries the administrators' order to give the project an owner. Anyone may.
+    /// Carries the administrators' order to give the project an owner. Anyone may submit it.
     SetOwner(Box<ProvenOrder>),
     /// Moves all of these files, or none.
     Move(Vec<Move>),
-    /// As [`Op::Share`], and appends an entry to the project's keyring, if that ends just before this position.
+    /// Like [`Op::Share`], and also appends an entry to the project's keyring, if `position` is the keyring's next
+    /// position.
     AppendToKeyring {
         position: u64,
         entry: Blob,
@@ -117,12 +120,14 @@ pub enum Op {
     Invite(Box<Invitation>),
     /// A group's manager adds a user to the group, or removes a member.
     SetMember(Membership),
-    /// Carries the administrators' order that sets the project's cap. Anyone may.
+    /// Carries the administrators' order that sets the project's cap. Anyone may submit it.
     SetCap(Box<ProvenOrder>),
-    /// A member of the catalog reports, under its identity key, how it found the rings and the primaries.
+    /// A member of the catalog reports, under its identity key, the state in which it found the rings and the
+    /// primaries.
     Observe(Box<Observation>),
 }
 
+/// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Condition {
     Always,
@@ -150,11 +155,13 @@ pub struct SignedRequest {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub signed: SignedRequest,
-    /// For content too large to ride along: from 2f+1 members, in rising order of server.
+    /// For content that is too large to travel with its block: the receipts of 2f+1 members, sorted by server (rule
+    /// X2).
     pub receipts: Vec<Receipt>,
 }
 
-/// Where a request's outcome is kept. Expiry comes first, so inserts stay local and pruning is a range.
+/// The key under which a ring keeps a request's outcome. The expiry comes first, so new outcomes are close together
+/// in the map, and the expired outcomes form one range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RequestKey {
     pub expires: Time,
@@ -214,7 +221,7 @@ pub enum Refusal {
     SpansRings,
 }
 
-/// As a person passes it around: `ID@EXPIRY`.
+/// The form that is shown to people: `ID@EXPIRY`.
 impl fmt::Display for RequestKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}@{}", self.id, self.expires.0)
@@ -254,12 +261,12 @@ impl Request {
         }
     }
 
-    /// The content that must ride in this request's batch, if any.
+    /// The content that is small enough to travel with this request's block, if any.
     pub fn inline_content(&self) -> Option<Content> {
         self.content().filter(|content| content.size <= INLINE_BYTES)
     }
 
-    /// The content that must have receipts instead, if any.
+    /// The content that is too large for a block and needs receipts, if any.
     pub fn large_content(&self) -> Option<Content> {
         self.content().filter(|content| content.size > INLINE_BYTES)
     }
@@ -305,7 +312,7 @@ impl Request {
 }
 
 impl Verifier {
-    /// Checks a request's shape and signature, and gives its key.
+    /// Checks a request's shape and signature, and returns its key.
     pub fn request(
         &self,
         cluster: ClusterId,
@@ -321,7 +328,7 @@ impl Verifier {
         Ok(Verified(key))
     }
 
-    /// Checks these entries' signatures together, so that [`Self::request`] finds them in memory.
+    /// Checks these entries' signatures as a batch, so that [`Self::request`] later finds them in the cache.
     pub fn preverify<'a>(&self, entries: impl IntoIterator<Item = &'a Entry>) -> Result<(), Invalid> {
         let claim =
             |Entry { signed, .. }: &Entry| (signed.request.author, signed.request.id().0, signed.signature);

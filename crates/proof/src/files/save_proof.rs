@@ -17,7 +17,8 @@ pub struct SaveProof {
     pub founding: Founding,
     /// The project's record, which gives it its name.
     pub project: Fact,
-    /// The record of the committee that the answer's epoch changes begin from, unless it is a founder.
+    /// The catalog's record of the committee that the answer's epoch changes begin from. `None` if that committee is
+    /// in the founding document.
     pub ring: Option<Fact>,
     pub path: String,
     pub number: VersionNumber,
@@ -38,7 +39,8 @@ impl Document for SaveProof {
 }
 
 impl Verifier {
-    /// The caller must still compare the founding document's hash with the cluster that they trust.
+    /// Verifies a certificate file. The caller must still check that the founding document's hash is the id of the
+    /// cluster that it trusts.
     pub fn save_proof(&self, save_proof: &SaveProof) -> Result<Verified<ProvenSave>, Invalid> {
         let directory = Directory::new(save_proof.founding.clone())?;
         let misplaced = Invalid::Malformed("a record is not the one that it stands for");

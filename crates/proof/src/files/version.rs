@@ -33,16 +33,19 @@ pub enum Versioning {
     Suspended,
 }
 
-/// How a version stands to the file's others. The ring alone sets this, so no writer can save or copy it.
+/// A version's place among the file's other versions, as S3's versioning needs it. Only the ring sets this, so no
+/// writer can forge or copy it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StackInfo {
-    /// The project's state when the version was made.
+    /// The project's versioning state when the version was made.
     pub versioning: Versioning,
     /// See [`Version::null_version`]. `None` in the null version itself.
     pub earlier_null: Option<VersionNumber>,
-    /// How many of the file's numbers, up to this one, went to rollbacks and to the versions that they removed.
+    /// How many of the file's version numbers, up to this one, belong to rollbacks or to the versions that rollbacks
+    /// removed.
     pub undone: u32,
-    /// Set in a restoration: the latest entry that a rollback makes, which stands for an old version.
+    /// Set in a *restoration*: the version that a rollback adds, which stands for the old version that is current
+    /// again.
     pub restores: Option<Restored>,
     /// Set in an old version that was restored and then replaced again. Its age runs from that time.
     pub replaced_again: Option<Time>,
@@ -56,7 +59,7 @@ pub struct Restored {
 }
 
 impl StackInfo {
-    /// For a save or a delete that follows `previous`.
+    /// The `StackInfo` of a save or a delete that follows `previous`.
     pub fn after(previous: Option<&Version>, versioning: Versioning) -> Self {
         Self {
             versioning,
@@ -70,7 +73,8 @@ impl StackInfo {
     }
 }
 
-/// Accepts what borsh does, without first gathering and sorting. A listing decodes hundreds of these.
+/// Decodes metadata. It accepts exactly what borsh accepts, but does not first collect and sort the labels, since a
+/// listing decodes hundreds of versions.
 fn decode_metadata(reader: &mut impl io::Read) -> io::Result<Metadata> {
     let mut metadata = Metadata::new();
     for _ in 0..u32::deserialize_reader(reader)? {
@@ -84,7 +88,7 @@ fn decode_metadata(reader: &mut impl io::Read) -> io::Result<Metadata> {
 }
 
 impl Version {
-    /// 0 for a delete.
+    /// The content's size in bytes, or 0 for a delete.
     pub fn size(&self) -> u64 {
         self.content.map_or(0, |content| content.size)
     }
@@ -93,12 +97,12 @@ impl Version {
         self.stack.restores.is_some()
     }
 
-    /// The number of the version that a restoration stands for, and otherwise its own.
+    /// For a restoration, the number of the version that it stands for. Otherwise this version's own number.
     pub fn original_number(&self) -> VersionNumber {
         self.stack.restores.map_or(self.number, |restored| restored.number)
     }
 
-    /// When the version that a restoration stands for was made, and otherwise when this one was.
+    /// For a restoration, the time of the version that it stands for. Otherwise this version's own time.
     pub fn original_time(&self) -> Time {
         self.stack.restores.map_or(self.time, |restored| restored.time)
     }
@@ -116,7 +120,7 @@ impl Version {
         depth(self).saturating_sub(depth(older))
     }
 
-    /// For the restoration of `old` that takes this version's place.
+    /// The `StackInfo` of a restoration of `old` that replaces this version.
     pub fn stack_of_restoration(&self, old: Option<&Self>) -> StackInfo {
         let restored = old.map(|old| Restored { number: old.number, time: old.time });
         StackInfo {

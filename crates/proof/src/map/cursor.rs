@@ -49,7 +49,7 @@ impl<F: Fetch> Reader<F> {
         Ok(found.map(|item| (item.key().to_vec(), Cursor::new(item.link()))))
     }
 
-    /// The name of the section that [`Cursor::pick`] comes to.
+    /// The name of the section that [`Cursor::pick`] reaches with these choices.
     pub(crate) fn pick_section(
         &mut self,
         choose: impl FnMut(usize) -> usize,
@@ -120,8 +120,8 @@ impl Cursor {
         self.settle(fetch)
     }
 
-    /// Moves to the item that is about `share` 65,536ths of the way through the tree, and gives how many
-    /// items the tree would have if all its nodes were as full as those on the way.
+    /// Moves to the item that is about `share` 65,536ths of the way through the tree. It also returns an estimate of
+    /// the number of items, which assumes that all nodes are as full as those on the way.
     pub(crate) fn sample(
         &mut self,
         fetch: &mut impl Fetch,
@@ -136,7 +136,8 @@ impl Cursor {
         Ok((items, item))
     }
 
-    /// Goes down from the root. `choose` is told how many entries each node has, and names one.
+    /// Goes down from the root to one item. At each node, `choose` gets the number of entries and returns the index
+    /// to take.
     pub(crate) fn pick(
         &mut self,
         fetch: &mut impl Fetch,
@@ -154,7 +155,7 @@ impl Cursor {
         Ok(self.item())
     }
 
-    /// Goes to where `key` belongs in its leaf, and keeps the part of the path that leads there too.
+    /// Goes to where `key` belongs in its leaf. It reuses as much of the present path as also leads there.
     fn descend(&mut self, fetch: &mut impl Fetch, key: &[u8]) -> Result<(), MissingNode> {
         let Some(root) = &self.root else { return Ok(()) };
         if self.path.is_empty() {

@@ -7,11 +7,12 @@ use super::open::{Cut, Open, Reached, Tree, Value};
 use super::{Cursor, Link, Map, MissingNode, NodeSource};
 use crate::{Work, encode};
 
-/// The root that it ends in depends on the changes and their order, and never on what was read.
+/// A map with changes that are not hashed yet. The final root depends on the changes and their order, and never on
+/// what was read.
 pub(crate) struct Editor {
     base: Map,
     sections: Tree,
-    /// Of the node numbered last, if any has been.
+    /// The serial number that was given out last, if any has been.
     serial: Option<u64>,
 }
 
@@ -65,7 +66,7 @@ impl Editor {
             .transpose()
     }
 
-    /// A section begins with its first key. Its name has 1 to 255 bytes.
+    /// Sets a key's value, and creates the section if necessary. A section's name has 1 to 255 bytes.
     pub(crate) fn insert(
         &mut self,
         section: &[u8],
@@ -105,7 +106,8 @@ impl Editor {
         self.sections.remove(&*self.base.nodes, section, Cut::At)
     }
 
-    /// Further changes end in the same root as if this editor had finished, and a new one made them.
+    /// Gives serial numbers to the changed nodes, without hashing them. Further changes then end in the same root as
+    /// if this editor had finished and a new editor had made them.
     pub(crate) fn number(&mut self) -> Result<(), MissingNode> {
         // A root is made last, so it has the highest number so far.
         let of_base = || self.base.root.load(&*self.base.nodes).map(|root| root.serial());

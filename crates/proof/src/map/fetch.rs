@@ -15,7 +15,7 @@ impl Fetch for &dyn NodeSource {
     }
 }
 
-/// Keeps the bytes of each node that it fetches, but for the nodes that the verifier holds.
+/// Makes a proof: records the bytes of each node that it fetches, except for the nodes that the client already holds.
 pub(crate) struct Recorder<'a> {
     nodes: &'a dyn NodeSource,
     held: &'a [NodeId],
@@ -38,8 +38,9 @@ impl Fetch for Recorder<'_> {
     }
 }
 
-/// Hands out a held node if that has the hash asked for, and otherwise the proof's next node, if that has. No node
-/// of the proof is used twice, so without held nodes the work is in proportion to the proof, whatever is in it.
+/// Verifies a proof: returns the held node with the wanted hash, or else the proof's next node, which must have that
+/// hash. No node of the proof is used twice, so without held nodes the work is in proportion to the proof's size,
+/// whatever it contains.
 pub(crate) struct Replay<'a> {
     proof: std::slice::Iter<'a, Blob>,
     held: &'a [Arc<Node>],

@@ -1,4 +1,4 @@
-//! What a disk needs to know of a map: which nodes are new, and which it still needs.
+//! What the store needs to know of a map: which nodes are new, and which nodes the map still uses.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,8 +27,8 @@ impl Map {
         Arc::new(Pinned { unflushed, nodes: Arc::clone(&self.nodes) })
     }
 
-    /// The same map, to be changed and flushed to `nodes` apart from this one. What is flushed already is
-    /// not copied: it is read from this map's source for as long as `nodes` lacks it.
+    /// A copy of the map that is changed independently, and flushed to `nodes`. Nodes that are already flushed are
+    /// not copied. They are read from this map's source for as long as `nodes` lacks them.
     pub fn branch(&self, nodes: Arc<dyn NodeSource>) -> Self {
         let held = self.root.held.as_ref().and_then(|root| root.unflushed_copy());
         let nodes = Arc::new(Borrowing { own: nodes, lender: Arc::clone(&self.nodes) });
@@ -36,7 +36,8 @@ impl Map {
     }
 }
 
-/// Names every node of a stored map. It reads no leaf of a section, unless that is all the section has.
+/// Calls `visit` with the hash of every node of a stored map. It reads a section's leaf only if that leaf is the
+/// section's root.
 pub fn each_hash(
     nodes: &dyn NodeSource,
     root: Hash,

@@ -2,8 +2,8 @@
 //!
 //! - A proof is the nodes that a lookup fetches, in order. It shows nothing of other sections but their
 //!   names and hashes.
-//! - Every node has a serial number, one more than the node made before it. So no hash occurs twice in a
-//!   map, and one that a map has dropped never returns: a disk can delete it without counting references.
+//! - Every node has a serial number, one more than the node made before it. So no hash occurs twice in a map, and a
+//!   hash that a map has dropped never returns. The store can therefore delete a node without counting references.
 //! - A node holds its new children by pointer until it is flushed. After that they are fetched by hash, so
 //!   memory grows with the changes since the last flush, and not with the map.
 

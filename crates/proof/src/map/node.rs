@@ -5,9 +5,9 @@
 //! entry = length:u16 length:u16 key value
 //! ```
 //!
-//! A leaf of a section names it, and its values are the user's. Every other node names none, and its
-//! values are its children's hashes. In a branch, a key is the least that its child may hold, and the
-//! first key means nothing.
+//! A section's leaf has the section's name, and its values are the stored values. Every other node has an empty name,
+//! and its values are its children's hashes. In a branch, each key is the least that its child may hold, and the
+//! first key is ignored.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -31,8 +31,8 @@ pub struct Node {
     flushed: AtomicBool,
 }
 
-/// Half of a node's hash, by which a reader says that it holds the node. Nothing is believed on an id: if two nodes
-/// had the same, a proof would fail.
+/// Half of a node's hash, by which a client says that it has the node cached. No check relies on an id: if two nodes
+/// had the same id, a proof would only fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct NodeId(u128);
 
@@ -94,14 +94,15 @@ impl Node {
         (0..self.len()).filter_map(|index| self.child_hash(index))
     }
 
-    /// Says that the map's source now has this node and all below it. Every map that shares the node
-    /// lets go of its children.
+    /// Records that the map's source now has this node and everything below it. The node drops its pointers to its
+    /// children, in every map that shares it.
     pub fn mark_flushed(&self) {
         self.flushed.store(true, Ordering::Release);
         *self.held.write().unwrap_or_else(PoisonError::into_inner) = Vec::new();
     }
 
-    /// A copy of this node and those it holds, to be flushed apart from them. `None` if it is flushed.
+    /// A copy of this node and its unflushed descendants, which can be flushed independently. `None` if this node is
+    /// flushed.
     pub(super) fn unflushed_copy(&self) -> Option<Arc<Self>> {
         let held: Vec<_> = self.held().iter().map(|child| child.as_ref()?.unflushed_copy()).collect();
         let (bytes, offsets) = (self.bytes.clone(), self.offsets);
@@ -118,12 +119,13 @@ impl Node {
         self.bytes[0]
     }
 
-    /// A node of a later map was in an earlier one too, if its serial is at most that of the earlier root.
+    /// The node's serial number. A node of a later map was also in an earlier map if its serial is at most that of
+    /// the earlier root.
     pub fn serial(&self) -> u64 {
         u64::from_le_bytes(*self.bytes[1..].first_chunk().expect("the header was checked"))
     }
 
-    /// Empty unless this node holds values.
+    /// The name of the node's section. Empty unless the node is a section's leaf.
     pub(crate) fn section(&self) -> &[u8] {
         &self.bytes[HEADER_BYTES..self.offsets.at[0] as usize]
     }
@@ -195,7 +197,7 @@ pub(super) fn key_and_value(entry: &[u8]) -> (&[u8], &[u8]) {
     rest.split_at(lengths(header).0)
 }
 
-/// Gives where the entry is.
+/// Appends an entry, and returns its range in `bytes`.
 pub(super) fn append_entry(bytes: &mut Vec<u8>, key: &[u8], value: &[u8]) -> Range<usize> {
     let length = |part: &[u8]| u16::try_from(part.len()).expect("the rules bound sizes").to_le_bytes();
     let start = bytes.len();
@@ -203,8 +205,8 @@ pub(super) fn append_entry(bytes: &mut Vec<u8>, key: &[u8], value: &[u8]) -> Ran
     start..bytes.len()
 }
 
-/// Where `key` belongs among `len` sorted keys: in a leaf, the first that is not less; in a branch, the
-/// child that may hold it.
+/// Where `key` belongs among `len` sorted keys. In a leaf, that is the first key that is not less. In a branch, it is
+/// the child that may hold the key.
 pub(super) fn place<'a>(level: u8, len: usize, key_at: impl Fn(usize) -> &'a [u8], key: &[u8]) -> usize {
     let skipped = usize::from(level > 0);
     let (mut low, mut high) = (skipped, len);

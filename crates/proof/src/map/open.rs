@@ -1,7 +1,8 @@
-//! The B+tree's changes, made on nodes that are open: copied, and not yet hashed.
+//! Changes to the B+tree. They are made on *open* nodes, which have been copied and are not yet hashed. A *sealed*
+//! node is hashed and immutable.
 //!
-//! A full node splits in half. Nodes are never merged, only dropped when empty: a tree then stays as
-//! shallow as its insertions made it, and a removal touches one path.
+//! A full node splits in half. Nodes are never merged, and are dropped only when empty. So a tree is never deeper
+//! than its insertions made it, and a removal touches one path.
 
 use std::ops::Range;
 
@@ -9,10 +10,10 @@ use super::node::{append_entry, key_and_value, place};
 use super::{FANOUT, Link, MissingNode, Node, NodeSource};
 use crate::Hash;
 
-/// A leaf splits past this size, since every proof carries a whole one.
+/// A leaf splits past this size, since every proof carries a whole leaf.
 const LEAF_BYTES: usize = 2048;
 
-/// Room for an entry or two, so that most copies are never moved.
+/// Spare room in an open node for an entry or two, so that most open nodes are never reallocated.
 const SPARE_BYTES: usize = 256;
 
 /// The right half of a node that split, and the least key that it may hold.
@@ -27,15 +28,15 @@ pub(super) enum Tree {
 #[derive(Default)]
 pub(super) struct Open {
     level: u8,
-    /// `None` if it has been opened since it was last numbered. Then so has its parent.
+    /// `None` if the node has been opened since it was last numbered. Its parent's serial is then `None` too.
     serial: Option<u64>,
-    /// The node as it was copied, and then each entry that was added.
+    /// The node's bytes as they were copied, followed by each entry that was added.
     bytes: Vec<u8>,
     slots: Vec<Slot>,
 }
 
 struct Slot {
-    /// Where it is among the node's bytes. The hash in it is out of date while the child is open.
+    /// The entry's range in the node's bytes. A child's hash in it is out of date while that child is open.
     entry: Range<usize>,
     /// `None` for a value.
     child: Option<Tree>,
@@ -95,7 +96,8 @@ impl Tree {
         children.map(|child| child.last_before(nodes, key)).find_map(Result::transpose).transpose()
     }
 
-    /// Opens the way to a key, and gives the tree that hangs from it.
+    /// Opens the nodes on the path to a key, and returns the key's subtree. In the table of sections, that is a
+    /// section's tree.
     pub(super) fn nested(
         &mut self,
         nodes: &dyn NodeSource,
@@ -124,10 +126,11 @@ impl Tree {
         Ok(())
     }
 
-    /// Removes `key` itself, or else a range that ends before it.
+    /// Removes `key` itself, or a range that ends before it, as `cut` says.
     pub(super) fn remove(&mut self, nodes: &dyn NodeSource, key: &[u8], cut: Cut) -> Result<(), MissingNode> {
         self.open(nodes)?.remove(nodes, key, cut)?;
-        // A node that is numbered counts as sealed, or the root would depend on which batches were hashed.
+        // Replace a root that has one child with that child. A numbered node counts as sealed here, or the root would
+        // depend on which batches were hashed.
         while let Self::Open(root @ Open { serial: None, .. }) = self
             && root.level > 0
             && root.slots.len() < 2
@@ -137,7 +140,7 @@ impl Tree {
         Ok(())
     }
 
-    /// Numbers the nodes that were opened since the last time, children first, on from `last`.
+    /// Gives serial numbers after `last` to the nodes that were opened since the last call, children first.
     pub(super) fn number(&mut self, last: &mut u64) {
         if let Self::Open(Open { serial: serial @ None, slots, .. }) = self {
             slots.iter_mut().filter_map(|slot| slot.child.as_mut()).for_each(|child| child.number(last));
@@ -202,7 +205,7 @@ impl Open {
         Self { level: node.level(), serial: None, bytes, slots }
     }
 
-    /// Adds an entry's bytes. The caller finds it a place.
+    /// Appends an entry's bytes, and returns a slot for the caller to insert.
     fn slot(&mut self, key: &[u8], value: Value) -> Slot {
         let (value, child) = match value {
             Value::Bytes(value) => (value, None),
@@ -227,7 +230,7 @@ impl Open {
         index < self.slots.len() && self.key(index) == key
     }
 
-    /// Gives the new right sibling if this node had to split.
+    /// Sets a key's value. Returns the new right sibling if this node had to split.
     fn insert(
         &mut self,
         nodes: &dyn NodeSource,
@@ -259,7 +262,7 @@ impl Open {
     fn split(&mut self) -> Sibling {
         let middle = self.slots.len() / 2;
         let (last, first) = (self.key(middle - 1), self.key(middle));
-        // Between leaves, the shortest key that tells them apart will do.
+        // Between leaves, the separator is the shortest key that tells them apart.
         let shared = last.iter().zip(first).take_while(|(a, b)| a == b).count();
         let separator = if self.level == 0 { &first[..=shared] } else { first }.to_vec();
         let mut right = Self { level: self.level, slots: self.slots.split_off(middle), ..Self::default() };
@@ -281,7 +284,7 @@ impl Open {
             self.slots.drain(first..last + usize::from(cut == Cut::At && self.holds(last, key)));
             return Ok(());
         }
-        // The children between these two go whole, unread.
+        // The children between the first and the last are dropped whole, without being read.
         self.remove_in_child(nodes, last, key, cut)?;
         if first < last {
             self.slots.drain(first + 1..last);

@@ -1,7 +1,7 @@
-//! The effects of recent calls. Both halves of a split carry them on.
+//! The effects of recent [calls](crate::call). Both halves of a split keep them.
 //!
-//! They are filed by the period in which they applied. So a lookup tries a few keys, and forgetting a period is
-//! one removal.
+//! An effect's key begins with the period in which it applied. So a lookup tries only a few keys, and dropping a
+//! period takes one removal.
 
 use super::Changes;
 use super::schema::CALLS;

@@ -1,4 +1,5 @@
-//! The state while a batch changes it. This keeps the schema; what is allowed is for the rules to say.
+//! The state while a batch changes it. This module knows only the schema, and `keel_execution` decides what is
+//! allowed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -8,10 +9,12 @@ use crate::catalog::Record;
 use crate::map::{Editor, MissingNode};
 use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Takeover, Time, Version, encode};
 
-/// Reads see the changes so far. After an error from a write, it must be dropped.
+/// A state with changes that are not hashed yet. Reads see the changes so far. After a write has failed, the value
+/// must be dropped.
 pub struct Changes {
     pub(super) base: State,
-    /// Whether `base` is from before an earlier batch than this one.
+    /// Whether earlier batches' changes are not hashed either, so that `base` is older than the state before this
+    /// batch.
     carried: bool,
     pub(super) map: Editor,
 }
@@ -27,7 +30,8 @@ impl Changes {
         self.map.get(&section(key.project, Part::Files), key.path.as_bytes())
     }
 
-    /// `previous` is the file's latest version so far, if it is to move into its history.
+    /// Makes `version` the file's latest. `previous` is the latest version so far, if that should move into the
+    /// file's history.
     pub fn add_version(
         &mut self,
         key: &Key,
@@ -117,8 +121,8 @@ impl Changes {
         self.map.insert(RING, &encode(&note), value)
     }
 
-    /// Ends a batch without hashing it. The root is the same in the end, but the next batch cannot look
-    /// at the state that it began with, and [`Self::first_sweep`] goes on giving the same answer.
+    /// Ends a batch without hashing its changes. The final root is the same. But the next batch cannot read the state
+    /// that it began with, and [`Self::first_sweep`] goes on giving the same answer.
     pub fn carry_on(mut self) -> Result<Self, MissingNode> {
         self.map.number()?;
         Ok(Self { carried: true, ..self })

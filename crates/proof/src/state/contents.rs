@@ -1,4 +1,4 @@
-//! The content that a state refers to, for those who copy, check or collect it.
+//! Lists the content that a state refers to, for copying, checking and garbage collection.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -8,8 +8,8 @@ use crate::content::Content;
 use crate::map::{MissingNode, Node};
 use crate::{Key, KeyRange, ProjectId, Time, Version};
 
-/// Where a walk over a state's versions goes on. It may go on in a later state, but then misses what was
-/// put behind it. The default is the start.
+/// Where a walk over a state's versions resumes. It may resume in a later state, but then misses the versions that
+/// were added before the bookmark. The default is the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bookmark {
     pub(super) section: Vec<u8>,
@@ -25,7 +25,7 @@ impl Bookmark {
 
 type Contents = Vec<(ProjectId, Content)>;
 
-/// The content of the versions in one node, of those saved at or after `since`.
+/// The content of each version in this node that was saved at or after `since`.
 pub fn contents_of(node: &Node, since: Time) -> Contents {
     let Some(project) = versions_of(node.section()) else { return Vec::new() };
     let content = |index| {

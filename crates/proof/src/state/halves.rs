@@ -1,7 +1,8 @@
-//! What a split needs of the state: a place to cut, a state for each half, and the dropping of the other half.
+//! What a split needs from the state: a key to split at, a state for each half, and a way to drop the other half's
+//! entries.
 //!
-//! Both halves begin with the whole state, so a split takes no longer for a large ring. No answer depends on
-//! what lies outside the range, and each half sheds that at its leisure.
+//! Both halves begin with the whole state, so a split takes no longer for a large ring. No answer depends on entries
+//! outside the ring's range, and each half *sheds* those entries a few at a time.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,11 +31,12 @@ struct Weighed {
     weight: u128,
 }
 
-/// The entries of one section that lie outside a range, or the first of them.
+/// Some or all of one section's entries that lie outside a range.
 struct Surplus {
     section: Vec<u8>,
     keys: Vec<Vec<u8>>,
-    /// The project, if this is the last of the section and the ring has no part in it.
+    /// Set to the section's project if these are the section's last entries, and the range has no part of that
+    /// project.
     spent: Option<ProjectId>,
 }
 
@@ -50,7 +52,7 @@ impl State {
             .map(|bound| schema::place_of(&bound.path, section).filter(|_| bound.project == project))
     }
 
-    /// What lies outside the range, as far as `steps` go.
+    /// The entries that lie outside the range, up to about `steps` of them.
     fn surplus(&self, range: &KeyRange, mut steps: usize) -> Result<Vec<Surplus>, MissingNode> {
         let (mut reader, mut found) = (self.0.reader(), Vec::new());
         let mut from = section(ProjectId(0), Part::Rights).to_vec();
@@ -98,7 +100,8 @@ impl Changes {
         Ok(())
     }
 
-    /// A project that we keep a part of has a ledger, which goes on to count that part alone.
+    /// Removes one entry. If the range still has part of the entry's project, the project's ledger is lowered, so
+    /// that it ends up counting only that part.
     fn shed_entry(&mut self, range: &KeyRange, name: &[u8], key: &[u8]) -> Result<(), MissingNode> {
         if let Some(project) = schema::versions_of(name).filter(|project| range.meets(*project))
             && let Some(version) = self.map.get::<Version>(name, key)?
@@ -125,8 +128,9 @@ impl Changes {
         self.map.remove(name, key)
     }
 
-    /// A key with about half of the range's files below it, between two projects if that will do. It goes by earlier
-    /// batches, and leaves out the files that are yet to be shed. `None` with no files.
+    /// A key with about half of the range's files below it. A boundary between two projects is preferred if it is
+    /// close enough. It uses the state before this batch, and ignores the files that are yet to be shed. `None` if
+    /// there are no files.
     pub fn middle(&self, range: &KeyRange) -> Result<Option<Key>, MissingNode> {
         let projects = self.weigh_projects(range)?;
         let total: u128 = projects.iter().map(|project| project.weight).sum();

@@ -59,7 +59,8 @@ fn members(map: &mut Reader<impl Fetch>, project: ProjectId, from: &PublicKey) -
     Ok(Found::Members { members, next: None })
 }
 
-/// Numbers run from 1 without a gap, so one below the latest that is not in the history was there once.
+/// One version of a file. Version numbers run from 1 without a gap. So if a number below the latest is not in the
+/// history, that version has expired or been erased.
 pub(super) fn version(map: &mut Reader<impl Fetch>, key: &Key, number: VersionNumber) -> Lookup<Found> {
     match latest(map, key)? {
         Some(latest) if (1..latest.number.0).contains(&number.0) => {
@@ -92,7 +93,7 @@ fn history(
     Ok(versions)
 }
 
-/// A page also ends on the size of its proof, since deleted files cost work and fill no page.
+/// Whether a page should end. The proof's size counts too, since a deleted file adds to the proof and adds no item.
 pub(super) fn is_full(map: &Reader<impl Fetch>, items: usize, limit: u32) -> bool {
     items >= limit.clamp(1, PAGE_ITEMS) as usize || map.fetched_bytes() > PAGE_PROOF_BYTES
 }
@@ -143,7 +144,7 @@ impl Listing<'_> {
         path.starts_with(&self.prefix.path)
     }
 
-    /// Up to and including the first delimiter after the prefix.
+    /// The folder that a path is listed under: the path up to and including the first delimiter after the prefix.
     fn folder_of<'p>(&self, path: &'p str) -> Option<&'p str> {
         let (start, delimiter) = (self.prefix.path.len(), self.delimiter?);
         path[start..].find(delimiter).map(|at| &path[..start + at + delimiter.len()])

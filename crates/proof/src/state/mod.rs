@@ -47,7 +47,8 @@ impl State {
         &self.0
     }
 
-    /// No verifier accepts the proof unless the query is [`Query::within`] the range.
+    /// Runs a query, and returns the result with its proof. No verifier accepts the proof unless the query is
+    /// [`Query::within`] the range.
     pub fn prove(&self, range: &KeyRange, query: &Query) -> Result<(Found, Proof), MissingNode> {
         self.prove_without(range, query, &[])
     }
@@ -104,14 +105,15 @@ impl State {
         self.0.reader().get(schema::RING, &crate::encode(&Note::Founder(project)))
     }
 
-    /// `None` for a stranger, a revoked user, or no such project. Anyone may read the catalog.
+    /// The user's right in the project. `None` if the user has no right or is revoked, or if there is no such
+    /// project. Anyone may read the catalog.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
         rights::right(&mut self.0.reader(), project, user)
     }
 }
 
-/// Runs the lookup that [`State::prove_without`] ran, over the proof's nodes and the held ones alone. Also gives the
-/// nodes that it visited.
+/// Verifies a proof: runs the lookup that [`State::prove_without`] ran, over only the proof's nodes and the held
+/// nodes. It also returns the nodes that the lookup visited.
 pub(crate) fn verify(
     header: &Header,
     query: &Query,
@@ -121,7 +123,8 @@ pub(crate) fn verify(
     if !query.within(&header.range) {
         return Err(Invalid::Range);
     }
-    // A scan could visit held nodes any number of times, in a graph that liars had certified.
+    // Only a query for one version may use held nodes. If more than f liars certified a graph that is no tree, a scan
+    // could visit held nodes without end.
     let held = if query.is_of_one_version() { held } else { &[] };
     let mut reader = Reader::new(Link::stored(header.root), Replay::new(proof, held));
     let found = lookup::answer(&mut reader, &header.range, query).ok();

@@ -13,7 +13,7 @@ use crate::{ProjectId, PublicKey, Right, VersionNumber};
 /// For each group that a user is in or has left: the version of the catalog's record, and whether the user is in.
 type Groups = BTreeMap<PublicKey, (VersionNumber, bool)>;
 
-/// Lets a proof and an executing batch share one rule.
+/// Reading one entry, from a proof or from a batch's changes, so that both use the same [`right`].
 pub(super) trait Entries {
     fn entry<T: BorshDeserialize>(&mut self, section: &[u8], key: &[u8]) -> Result<Option<T>, MissingNode>;
 }
@@ -30,7 +30,8 @@ impl Entries for &Editor {
     }
 }
 
-/// A group gives at most the right to write. Otherwise the group's manager could take the project over.
+/// The user's right in the project. A group gives at most the right to write. Otherwise the group's manager could
+/// take the project over.
 pub(super) fn right(
     map: &mut impl Entries,
     project: ProjectId,
@@ -54,7 +55,8 @@ pub(super) fn right(
 }
 
 impl Changes {
-    /// `None` for a stranger, a revoked user, or no such project.
+    /// The user's right in the project. `None` if the user has no right or is revoked, or if there is no such
+    /// project.
     pub fn right(&self, project: ProjectId, user: &PublicKey) -> Result<Option<Right>, MissingNode> {
         right(&mut &self.map, project, user)
     }

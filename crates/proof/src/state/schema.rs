@@ -17,7 +17,8 @@
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
 //!
-//! Rights have a section of their own because a stranger is shown the proof that they have none.
+//! Rights have a section of their own because a user without a right is shown the proof of that, which must reveal no
+//! files.
 
 use crate::upload::UploadId;
 use crate::{ProjectId, PublicKey, RequestKey, ServerId, Time, VersionNumber};
@@ -33,7 +34,7 @@ pub(super) const MEMBERSHIPS: &[u8] = &[6];
 /// A key in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
 
-/// Above every key of a project: a user's key is shorter, and no path has this byte.
+/// A key above every key in a project's sections: a user's key is shorter, and no path has the byte 255.
 pub(super) const PAST_ALL: &[u8] = &[u8::MAX; 33];
 
 #[derive(Clone, Copy)]
@@ -53,7 +54,7 @@ impl Part {
     }
 }
 
-/// What the rules remember for themselves. No query reads a note.
+/// The keys of execution's own bookkeeping. No query reads a note.
 #[derive(Clone, Copy, Debug, borsh::BorshSerialize)]
 pub enum Note {
     /// The newest committee of the catalog that the ring has been shown.
@@ -74,7 +75,7 @@ pub enum Note {
     Observation(ServerId),
     /// In the catalog: what the balancer remembers between observations.
     Balancer,
-    /// The time of the catalog's header that proved the last decision that the ring obeyed.
+    /// The time of the catalog's header that proved the last decision that the ring applied.
     LastDecision,
     /// In the catalog: the last version of a group's record that the administrators published.
     GroupOrder(PublicKey),
@@ -122,8 +123,8 @@ pub(super) fn expiry_key(expires: Time) -> [u8; 8] {
     expires.0.to_be_bytes()
 }
 
-/// What the keys of one file's earlier versions start with, and no other file's do. UTF-8 has no byte
-/// 255, so adding one frees 0 to end the path, and keeps the paths in order.
+/// The prefix of the keys of one file's earlier versions, which no other file's keys share. UTF-8 has no byte 255. So
+/// adding one to each byte keeps the paths in order, and frees 0 to end the path.
 pub(super) fn history_prefix(path: &str) -> Vec<u8> {
     path.bytes().map(|byte| byte + 1).chain([0]).collect()
 }

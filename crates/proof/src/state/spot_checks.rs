@@ -1,4 +1,4 @@
-//! Reading a state to check a disk: all of it in turn, or a version at random.
+//! Reading a state to check a disk: the whole state piece by piece, or one version at random.
 
 use super::schema::versions_of;
 use super::{Bookmark, State};
@@ -16,7 +16,8 @@ pub struct SampleVersion {
 }
 
 impl State {
-    /// Fetches the nodes of the next `limit` entries, of any kind. Gives their bytes, and where to go on.
+    /// Fetches the nodes of the next `limit` entries, of any kind. Returns the number of bytes fetched, and where to
+    /// resume.
     pub fn read_back(&self, from: &Bookmark, limit: usize) -> Result<(usize, Option<Bookmark>), MissingNode> {
         let (mut reader, mut steps, mut next_section) = (self.0.reader(), 0, from.section.clone());
         while let Some((section, mut cursor)) = reader.section_from(&next_section)? {
@@ -35,7 +36,8 @@ impl State {
         Ok((reader.fetched_bytes(), None))
     }
 
-    /// Some project's version, as `choose` decides among so many at each node. `None` if it leads to no content.
+    /// Picks a version of some project. At each node, `choose` gets the number of entries and returns the index to
+    /// take. `None` if the choices lead to no content.
     pub fn sample_version(
         &self,
         range: &KeyRange,
@@ -52,7 +54,8 @@ impl State {
         Ok(sample_version.filter(|sample_version| sample_version.is_within(range)))
     }
 
-    /// For a specimen of an earlier state. False too for a file's latest version that has since been replaced.
+    /// Whether this state still keeps a version that was sampled from an earlier state. It is also false for a file's
+    /// latest version that has since been replaced.
     pub fn still_keeps(&self, range: &KeyRange, sample_version: &SampleVersion) -> Result<bool, MissingNode> {
         let SampleVersion { content, saved, place, .. } = sample_version;
         let version = self.0.reader().get::<Version>(&place.section, &place.key)?;
@@ -62,7 +65,7 @@ impl State {
 }
 
 impl SampleVersion {
-    /// After a split, a map keeps the other half's versions for a while.
+    /// Whether the version is in the range. After a split, a map keeps the other half's versions for a while.
     fn is_within(&self, range: &KeyRange) -> bool {
         let Bookmark { section, key } = &self.place;
         let [first, end] = State::bounds(range, self.project, section);

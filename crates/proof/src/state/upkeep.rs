@@ -7,7 +7,8 @@ use super::schema::{self, Part, SWEEPS, section};
 use crate::map::MissingNode;
 use crate::{Key, Ledger, ProjectId, Time, Version, VersionNumber};
 
-/// A project's place in the queue.
+/// A project's entry in the queue of sweeps. A *sweep* goes through a project's old versions, and drops those that
+/// have expired.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Sweep {
     pub due: Time,
@@ -66,7 +67,8 @@ impl Changes {
         Ok(versions)
     }
 
-    /// Removes a project's rights, versions and uploads, for the price of five removals.
+    /// Removes a project's rights, versions, uploads and keyring. That takes one removal for each section, however
+    /// large.
     pub fn clear_project(&mut self, project: ProjectId) -> Result<(), MissingNode> {
         let parts =
             [Part::Rights, Part::Files, Part::History, Part::Uploads, Part::UploadParts, Part::Keyring];
@@ -75,7 +77,7 @@ impl Changes {
             .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))
     }
 
-    /// The head of the queue as it was before this batch.
+    /// The first entry in the queue of sweeps, as the queue was before this batch.
     pub fn first_sweep(&self) -> Result<Option<Sweep>, MissingNode> {
         let mut reader = self.base.0.reader();
         reader.section(SWEEPS)?.seek(&mut reader, &[])?.map(|first| first.decode()).transpose()

@@ -30,7 +30,7 @@ impl Changes {
         self.map.insert(&section(key.project, Part::UploadParts), &part_key(&key.path, id, number), part)
     }
 
-    /// Removes its parts too. That takes no longer for many parts than for few.
+    /// Removes an upload and its parts. That takes no longer for many parts than for few.
     pub fn remove_upload(&mut self, key: &Key, id: UploadId) -> Result<(), MissingNode> {
         let [first, past] = [0, u16::MAX].map(|number| part_key(&key.path, id, number));
         self.map.remove_range(&section(key.project, Part::UploadParts), &first, &past)?;
