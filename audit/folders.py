@@ -48,16 +48,16 @@ def download(user, gateway, tool, name):
         return copy(user, gateway, "download", tool, name, Path(local))
 
 
-def work(user, gateway, dice, until):
+def work(user, gateway, rng, until):
     """Gives the names of the folders that were copied in."""
     names = []
     while time.monotonic() < until:
-        name, (first, second) = f"{dice.getrandbits(32):08x}", dice.sample(list(TOOLS), 2)
+        name, (first, second) = f"{rng.getrandbits(32):08x}", rng.sample(list(TOOLS), 2)
         with tempfile.TemporaryDirectory(dir=user.profile.parent) as local:
-            for number, size in enumerate(dice.choices(SIZES, k=12) + [IN_PARTS] * (dice.random() < 0.2)):
+            for number, size in enumerate(rng.choices(SIZES, k=12) + [IN_PARTS] * (rng.random() < 0.2)):
                 path = Path(local, f"run {number % 3}", f"größe+{number}")
                 path.parent.mkdir(exist_ok=True)
-                path.write_bytes(dice.randbytes(size))
+                path.write_bytes(rng.randbytes(size))
             if persist(lambda: copy(user, gateway, "upload", first, name, Path(local))):
                 names.append(name)
                 download(user, gateway, second, name)
@@ -65,30 +65,30 @@ def work(user, gateway, dice, until):
     return names
 
 
-def restore_to_a_moment(user, dice, until):
+def restore_to_a_moment(user, rng, until):
     """Saves a folder, changes it, and has `keel restore -r --at` bring it back. A round ends early if a sync fails."""
 
     def succeeds(*words):
         return keel(user.profile, *words)[0] == 0
 
     while time.monotonic() < until:
-        name = f"{dice.getrandbits(32):08x}"
+        name = f"{rng.getrandbits(32):08x}"
         remote = f"keel://{RESTORED}/{name}"
         with tempfile.TemporaryDirectory(dir=user.profile.parent) as scratch:
             local, back = Path(scratch, "local"), Path(scratch, "back")
             local.mkdir()
             for number in range(BULK_FILES):
-                Path(local, f"file-{number}").write_bytes(dice.randbytes(dice.choice(SIZES[:3])))
+                Path(local, f"file-{number}").write_bytes(rng.randbytes(rng.choice(SIZES[:3])))
             line = {**user.begin("restored_folder", (RESTORED, name)), "sent": fingerprint(local)}
             if not succeeds("sync", local, remote):
                 continue
             time.sleep(STAMP_MARGIN_S)
             moment = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
             time.sleep(STAMP_MARGIN_S)
-            for number in dice.sample(range(BULK_FILES), 20):
+            for number in rng.sample(range(BULK_FILES), 20):
                 Path(local, f"file-{number}").unlink()
-            for number in dice.sample(range(BULK_FILES + 30), 60):
-                Path(local, f"file-{number}").write_bytes(dice.randbytes(900))
+            for number in rng.sample(range(BULK_FILES + 30), 60):
+                Path(local, f"file-{number}").write_bytes(rng.randbytes(900))
             if not succeeds("sync", "--delete", local, remote):
                 continue
             line["start_us"] = now_us()

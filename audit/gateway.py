@@ -171,53 +171,53 @@ def described(content):
     return {"size": len(content), "hash": digest(content)}
 
 
-def work(client, buckets, dice, until):
+def work(client, buckets, rng, until):
     while time.monotonic() < until:
-        file, content = (dice.choice(buckets), dice.choice(PATHS)), dice.randbytes(dice.choice(SIZES))
-        act = "parts" if dice.random() < 0.02 else dice.choice(ACTS)
+        file, content = (rng.choice(buckets), rng.choice(PATHS)), rng.randbytes(rng.choice(SIZES))
+        act = "parts" if rng.random() < 0.02 else rng.choice(ACTS)
         seen = client.get(file) if act in ("race", "get", "copy") else {}
-        client.gateway.call.loses_reply = act == "lost reply" or dice.random() < 0.1
+        client.gateway.call.loses_reply = act == "lost reply" or rng.random() < 0.1
         if act in ("put", "lost reply"):
             saved = client.put(file, content)
             client.gateway.call.loses_reply = False
             if saved["outcome"] == "ok" and content:
-                first = dice.randrange(len(content))
-                client.get_range(file, saved["version"], content, first, dice.randrange(first, len(content)))
+                first = rng.randrange(len(content))
+                client.get_range(file, saved["version"], content, first, rng.randrange(first, len(content)))
         elif act == "race" and seen["outcome"] != "failed":
             client.put_if(file, content, seen)
         elif act == "copy" and seen["outcome"] == "ok":
-            client.copy(seen, dice.choice(PATHS))
+            client.copy(seen, rng.choice(PATHS))
         elif act == "parts":
-            client.put_in_parts(file, dice.randbytes(PART + len(content) + 1))
+            client.put_in_parts(file, rng.randbytes(PART + len(content) + 1))
         elif act == "delete":
             client.delete(file)
         client.gateway.call.loses_reply = False
-        time.sleep(dice.uniform(0, 0.4))
+        time.sleep(rng.uniform(0, 0.4))
 
 
-def take_turns(client, buckets, dice, until):
+def take_turns(client, buckets, rng, until):
     """A gateway and commands share one profile, so each must show all that the other, or an earlier gateway, has."""
     user, gateway = client.user, client.gateway
     writers, readers = [client.put, client.put, user.update], [client.get, lambda file: user.read(file, gateway.stale)]
     while time.monotonic() < until:
-        file = dice.choice(buckets), dice.choice(PATHS)
-        dice.choice(writers)(file, dice.randbytes(40))
-        if dice.random() < 0.6:
+        file = rng.choice(buckets), rng.choice(PATHS)
+        rng.choice(writers)(file, rng.randbytes(40))
+        if rng.random() < 0.6:
             gateway.restart()
-        for read in dice.sample(readers, 2):
+        for read in rng.sample(readers, 2):
             read(file)
 
 
-def relay(client, buckets, dice, until):
+def relay(client, buckets, rng, until):
     """Each gateway saves once, and the next reads that back."""
     while time.monotonic() < until:
-        file = dice.choice(buckets), dice.choice(PATHS[:2])
-        client.put(file, dice.randbytes(40))
+        file = rng.choice(buckets), rng.choice(PATHS[:2])
+        client.put(file, rng.randbytes(40))
         client.gateway.restart()
         client.get(file)
 
 
-def harass(gateway, dice, until):
-    while time.monotonic() + (pause := dice.uniform(5, 15)) < until:
+def harass(gateway, rng, until):
+    while time.monotonic() + (pause := rng.uniform(5, 15)) < until:
         time.sleep(pause)
         gateway.restart()

@@ -216,12 +216,12 @@ def power_all(world):
 
 
 def power_random(world):
-    dice = random.Random(1)
+    rng = random.Random(1)
     for second in range(3, DURATION_S - 3, 4):
-        world.reach(second + dice.random())
-        sites = dice.sample(SITES, dice.randint(1, 3))
+        world.reach(second + rng.random())
+        sites = rng.sample(SITES, rng.randint(1, 3))
         world.cut_power(sites)
-        time.sleep(dice.uniform(0, 2))
+        time.sleep(rng.uniform(0, 2))
         world.restore_power(sites)
 
 

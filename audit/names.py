@@ -25,8 +25,8 @@ def run(profile, *words, content=b"", kill_after_s=UNKILLED_S):
     return line, output
 
 
-def patience(dice, longest_s):
-    return dice.choice([UNKILLED_S, dice.uniform(0, longest_s)])
+def patience(rng, longest_s):
+    return rng.choice([UNKILLED_S, rng.uniform(0, longest_s)])
 
 
 class Mover:
@@ -38,10 +38,10 @@ class Mover:
     def add(self, op, line, **more):
         self.user.history.add({**line, "op": op, "user": self.user.name, **more})
 
-    def fill(self, dice):
+    def fill(self, rng):
         with tempfile.TemporaryDirectory(dir=self.user.profile.parent) as local:
             for number, size in enumerate(SIZES):
-                Path(local, f"file-{number}").write_bytes(dice.randbytes(size))
+                Path(local, f"file-{number}").write_bytes(rng.randbytes(size))
             self.hashes = {path.name: digest(path.read_bytes()) for path in Path(local).iterdir()}
             insist(self.user.profile, "sync", local, f"{self.root}/0-a")
 
@@ -59,14 +59,14 @@ class Mover:
         line, _ = run(self.user.profile, "mv", "-r", f"{self.root}/{source}", f"{self.root}/{target}", kill_after_s=kill_after_s)
         self.add("move", line, source_folder=source, target=target)
 
-    def work(self, dice, until):
-        self.fill(dice)
+    def work(self, rng, until):
+        self.fill(rng)
         with ThreadPoolExecutor() as pool:
             while time.monotonic() < until:
                 if source := self.look(fresh=True):
-                    moves = [pool.submit(self.move, source, letter, patience(dice, 1.5)) for letter in "ab"]
+                    moves = [pool.submit(self.move, source, letter, patience(rng, 1.5)) for letter in "ab"]
                     while not all(move.done() for move in moves):
-                        self.look(fresh=dice.random() < 0.5)
+                        self.look(fresh=rng.random() < 0.5)
                         time.sleep(0.2)
                     for move in moves:
                         move.result()
@@ -85,14 +85,14 @@ class Remover:
     def __init__(self, owner, name, history):
         self.owner, self.name, self.history, self.races = owner, name, history, []
 
-    def work(self, dice, until):
+    def work(self, rng, until):
         with ThreadPoolExecutor() as pool:
             while time.monotonic() < until:
-                project, content = f"doomed-{self.name}-{dice.getrandbits(24):06x}", dice.randbytes(40)
+                project, content = f"doomed-{self.name}-{rng.getrandbits(24):06x}", rng.randbytes(40)
                 if keel(self.owner, "project", "create", project, "--faults", 2)[0]:
                     continue
-                removal = pool.submit(run, self.owner, "project", "rm", project, kill_after_s=patience(dice, 2.5))
-                time.sleep(dice.uniform(0, 2.5))
+                removal = pool.submit(run, self.owner, "project", "rm", project, kill_after_s=patience(rng, 2.5))
+                time.sleep(rng.uniform(0, 2.5))
                 save, _ = run(self.owner, "cp", "-", f"keel://{project}/file", content=content)
                 self.races.append({"project": project, "sent": digest(content), "save": save, "removal": removal.result()[0]})
 

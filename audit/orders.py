@@ -162,19 +162,19 @@ def note_cuts(line, words):
         line["outcome"] = "ok"
 
 
-def erase_now_and_then(owner, project, dice, until):
+def erase_now_and_then(owner, project, rng, until):
     while time.monotonic() < until:
-        file = project, dice.choice(PATHS)
+        file = project, rng.choice(PATHS)
         if (latest := owner.read(file).get("version") or 0) > 1:
-            owner.erase(file, max(1, latest - dice.randint(1, 2)))
+            owner.erase(file, max(1, latest - rng.randint(1, 2)))
         time.sleep(3)
 
 
-def share_and_unshare(operator, guest, project, dice, until):
+def share_and_unshare(operator, guest, project, rng, until):
     """Once either command has succeeded, it holds in every ring of the project."""
     while time.monotonic() < until:
         for words in (["unshare", project, guest.key], ["share", project, guest.key, "--right", "write"]):
             operator.order(*words)
             for path in (PATHS[0], PATHS[-1]):
-                guest.update((project, path), dice.randbytes(100), without_right=words[0] == "unshare")
+                guest.update((project, path), rng.randbytes(100), without_right=words[0] == "unshare")
         time.sleep(2)

@@ -216,43 +216,43 @@ def url(file):
     return "keel://{}/{}".format(*file)
 
 
-def work(user, dice, until, acts=ACTS):
+def work(user, rng, until, acts=ACTS):
     while time.monotonic() < until:
-        file = dice.choice(list(user.projects)), dice.choice(PATHS)
-        content, stale = dice.randbytes(dice.choice(SIZES)), dice.choice(MAX_STALE_S)
-        act = dice.choice(acts)
+        file = rng.choice(list(user.projects)), rng.choice(PATHS)
+        content, stale = rng.randbytes(rng.choice(SIZES)), rng.choice(MAX_STALE_S)
+        act = rng.choice(acts)
         if act == "save":
             saved = user.update(file, content)
             user.read(file, stale)
             if saved["outcome"] == "ok" and content:
-                first = dice.randrange(len(content))
-                user.read_range(file, saved["version"], content, first, dice.randrange(first, len(content)))
+                first = rng.randrange(len(content))
+                user.read_range(file, saved["version"], content, first, rng.randrange(first, len(content)))
         elif act == "race":
-            race(user, dice, file, content)
+            race(user, rng, file, content)
         elif act == "delete":
             user.update(file, None)
         elif act == "old":
-            user.read(file, stale, dice.randint(1, user.read(file, stale).get("version") or 1))
+            user.read(file, stale, rng.randint(1, user.read(file, stale).get("version") or 1))
         elif act == "impatient":
-            user.save_impatiently(file, dice.randbytes(900), round(dice.uniform(0.2, 0.6), 2))
+            user.save_impatiently(file, rng.randbytes(900), round(rng.uniform(0.2, 0.6), 2))
         elif act == "restore":
-            old = user.read(file, stale, max(1, (user.read(file, stale).get("version") or 1) - dice.randint(1, 4)))
+            old = user.read(file, stale, max(1, (user.read(file, stale).get("version") or 1) - rng.randint(1, 4)))
             if old["outcome"] == "ok":
                 user.restore(file, old)
         elif act == "list":
-            user.list(file[0], dice.choice([None, stale]))
+            user.list(file[0], rng.choice([None, stale]))
         elif act == "log":
             user.log(file)
         else:
             user.read(file, None if act == "fresh" else stale)
-        time.sleep(dice.uniform(0, 0.2))
+        time.sleep(rng.uniform(0, 0.2))
 
 
-def race(user, dice, file, content):
+def race(user, rng, file, content):
     """Two guarded updates from one version, at once. Half of the time they are the same command, run twice."""
     version = user.read(file).get("version")
     if version is not None:
-        rival = dice.choice([content, content, dice.randbytes(100), None])
+        rival = rng.choice([content, content, rng.randbytes(100), None])
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda sent: user.update(file, sent, version), [content, rival]))
 

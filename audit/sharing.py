@@ -91,7 +91,7 @@ def join_and_leave(operator, manager, member, until):
                     member.update((GROUPED, path), MARKS["public"], without_right=verb == "remove")
 
 
-def fill_the_quota(operator, dice, until):
+def fill_the_quota(operator, rng, until):
     """Saves three files at a time, at a rate that would pass the administrators' quota in the middle of the storm."""
 
     def save(path, content):
@@ -103,7 +103,7 @@ def fill_the_quota(operator, dice, until):
     if operator.order("admin", "set-quota", CAPPED, f"{CAP_BYTES}B"):
         with ThreadPoolExecutor() as pool:
             while time.monotonic() < until:
-                list(pool.map(save, dice.sample(PATHS, 3), [dice.randbytes(15_000) for _ in range(3)]))
+                list(pool.map(save, rng.sample(PATHS, 3), [rng.randbytes(15_000) for _ in range(3)]))
                 time.sleep(1)
 
 

@@ -64,10 +64,10 @@ LIARS = [
 
 def faults(seed, full):
     """What is to be done from outside, in order. A power cut takes a site's servers, and spares its users."""
-    dice, america, asia = random.Random(seed), SITES[:3], SITES[6:]
+    rng, america, asia = random.Random(seed), SITES[:3], SITES[6:]
     plan = [{"at_s": 30, "do": "power", "sites": SITES, "for_s": 1}]
     for second in range(40, 70, 6):
-        plan.append({"at_s": second, "do": "power", "sites": dice.sample(SITES, dice.randint(1, 3)), "for_s": 2})
+        plan.append({"at_s": second, "do": "power", "sites": rng.sample(SITES, rng.randint(1, 3)), "for_s": 2})
     for second, side, one_way in [(72, america, True), (84, SITES[:4], False), (96, asia + ["lisbon"], True)]:
         plan.append({"at_s": second, "do": "partition", "sites": side, "one_way": one_way, "for_s": 6})
     left = [site for site in SITES if site != LOST]
@@ -138,19 +138,19 @@ class Desk(Storm):
             gateways = {user: gateway.Gateway(user.profile, max_stale) for user, max_stale in gateways.items()}
             gateways["second"] = gateway.Gateway(roaming.profile)
             gateways[roaming].alternate_with(gateways["second"])
-            jobs = [pool.submit(folders.work, tools, gateways[tools], self.dice(), until)]
+            jobs = [pool.submit(folders.work, tools, gateways[tools], self.rng(), until)]
             for user in (ann, ann, bob, bob):
                 user.projects = PROJECTS
-                jobs.append(pool.submit(record.work, user, self.dice(), until, record.ACTS + ["impatient", "restore"]))
+                jobs.append(pool.submit(record.work, user, self.rng(), until, record.ACTS + ["impatient", "restore"]))
             for user in (fresh, fresh, stale, stale, roaming):
                 client = gateway.Client(user, gateways[user])
-                jobs.append(pool.submit(gateway.work, client, list(record.PROJECTS), self.dice(), until))
-            jobs += [pool.submit(gateway.harass, it, self.dice(), until) for it in gateways.values()]
+                jobs.append(pool.submit(gateway.work, client, list(record.PROJECTS), self.rng(), until))
+            jobs += [pool.submit(gateway.harass, it, self.rng(), until) for it in gateways.values()]
             for user, job in [(both, gateway.take_turns), (brief, gateway.relay)]:
                 gateways[user] = gateway.Gateway(user.profile, 3600)
-                jobs.append(pool.submit(job, gateway.Client(user, gateways[user]), list(record.PROJECTS), self.dice(), until))
+                jobs.append(pool.submit(job, gateway.Client(user, gateways[user]), list(record.PROJECTS), self.rng(), until))
             renamers = [names.Mover(mover), names.Remover(self.owner, self.mine["users"], self.history)]
-            jobs += [pool.submit(it.work, self.dice(), until) for it in renamers]
+            jobs += [pool.submit(it.work, self.rng(), until) for it in renamers]
             jobs += self.operate(pool, until) if operates else []
             jobs += [pool.submit(self.use_all_features, operates, until)] if self.args.full else []
             copied, *_ = [job.result() for job in jobs]
@@ -181,7 +181,7 @@ class Desk(Storm):
             it.kill()
         return True
 
-    def dice(self):
+    def rng(self):
         self.throws = getattr(self, "throws", 0) + 1
         return random.Random(f"{self.args.seed} {self.args.me} {self.throws}")
 
@@ -199,14 +199,14 @@ class Desk(Storm):
         return owner
 
     def use_all_features(self, operates, until):
-        """What the full storm adds on each machine of users. Its dice are apart, so the other users' are as in the storm."""
+        """What the full storm adds on each machine of users. It has its own random numbers, so the storm's do not change."""
         import folders
         import gateway
 
-        def dice(name):
+        def rng(name):
             return sharing.MarkedDice(f"{self.args.seed} {self.args.me} {name}")
 
-        def plain_dice(name):
+        def plain_rng(name):
             return random.Random(f"{self.args.seed} {self.args.me} {name}")
 
         def private_user(name):
@@ -215,22 +215,22 @@ class Desk(Storm):
         operator = orders.Operator(self.owner, self.out, self.history)
         with ThreadPoolExecutor(16) as pool:
             restorer = self.user("restorer", {folders.RESTORED: 2})
-            jobs = [pool.submit(folders.restore_to_a_moment, restorer, plain_dice("restorer"), until)]
+            jobs = [pool.submit(folders.restore_to_a_moment, restorer, plain_rng("restorer"), until)]
             if operates:
                 group = [self.stranger(name, SHARED) for name in ("manager", "member")]
                 jobs += [
                     pool.submit(self.balance, operator),
                     pool.submit(self.split_shared, operator),
                     pool.submit(sharing.join_and_leave, operator, *group, until),
-                    pool.submit(sharing.fill_the_quota, operator, plain_dice("quota"), until),
+                    pool.submit(sharing.fill_the_quota, operator, plain_rng("quota"), until),
                     pool.submit(lambda: sharing.change_the_key(operator, self.owner_as_user(), private_user("former"), until)),
                 ]
             insider, piped = private_user("insider"), private_user("insider-s3")
             door = gateway.Gateway(piped.profile, 3600)
             jobs += [
-                pool.submit(record.work, insider, dice("insider"), until, record.ACTS + ["restore"]),
-                pool.submit(gateway.work, gateway.Client(piped, door), [sharing.PRIVATE], dice("s3"), until),
-                pool.submit(gateway.harass, door, dice("harass"), until),
+                pool.submit(record.work, insider, rng("insider"), until, record.ACTS + ["restore"]),
+                pool.submit(gateway.work, gateway.Client(piped, door), [sharing.PRIVATE], rng("s3"), until),
+                pool.submit(gateway.harass, door, rng("harass"), until),
             ]
             for job in jobs:
                 job.result()
@@ -273,8 +273,8 @@ class Desk(Storm):
             pool.submit(self.move, operator),
             pool.submit(self.split, operator),
             pool.submit(self.limit, operator),
-            pool.submit(orders.erase_now_and_then, self.owner_as_user(), "audit-counted", self.dice(), until),
-            pool.submit(lambda dice: orders.share_and_unshare(operator, self.user("guest"), "audit-f2", dice, until), self.dice()),
+            pool.submit(orders.erase_now_and_then, self.owner_as_user(), "audit-counted", self.rng(), until),
+            pool.submit(lambda rng: orders.share_and_unshare(operator, self.user("guest"), "audit-f2", rng, until), self.rng()),
         ]
 
     def move(self, operator):

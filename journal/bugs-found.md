@@ -403,7 +403,7 @@ profile before each request and writes it before each answer, with one write for
 - **Fix.** The stretch no longer moves the bound. It is patience, spent while the leader is late, so any leader gets 2.8 s of
   lateness in all (now `consensus/src/pacemaker/grace.rs`). A network that really is slow is now measured (now `consensus/src/pacemaker/delay.rs`).
 - **Test.** `a_leader_cannot_keep_its_backoff_by_making_every_block_slow` in `crates/sim/tests/views.rs`, and the planted bug
-  `watch-stretch-is-never-spent`. The fix changes the seed's course, so its passing now shows little.
+  `liveness-backoff-is-never-spent`. The fix changes the seed's course, so its passing now shows little.
 
 ## A slow leader starved a ring whose members were short of cores
 

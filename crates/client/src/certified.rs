@@ -21,7 +21,7 @@ pub struct Certified<T> {
 
 impl<T> Certified<T> {
     /// What someone else needs in order to check the value.
-    pub fn evidence(&self) -> (Certificate, Proof) {
+    pub fn certificate_and_proof(&self) -> (Certificate, Proof) {
         ((*self.certificate).clone(), self.proof.clone())
     }
 

@@ -205,7 +205,7 @@ impl Mirror {
 
     /// Why a read cannot be served, if it cannot.
     fn admit(&self, ctx: &Ctx, known: Epoch) -> Option<Declined> {
-        if !may_follow(ctx.topology, ctx.ring) && !ctx.topology.sits_in(self.epoch_chain.committee()) {
+        if !may_follow(ctx.topology, ctx.ring) && !ctx.topology.has_seat_in(self.epoch_chain.committee()) {
             return Some(Declined::NotHere(self.epoch_chain.since(known).to_vec()));
         }
         (!self.current).then_some(Declined::Behind(None))
@@ -318,8 +318,8 @@ impl Mirror {
             }
             ToMirror::Compare(epoch) => {
                 // A member that has left the ring still answers, so that followers can learn who replaced it.
-                let left =
-                    ctx.topology.role == Role::Primary && !ctx.topology.sits_in(self.epoch_chain.committee());
+                let left = ctx.topology.role == Role::Primary
+                    && !ctx.topology.has_seat_in(self.epoch_chain.committee());
                 if (self.current || left)
                     && let Some(chain) = &self.chain
                 {
@@ -465,7 +465,7 @@ impl Mirror {
         let wanted = may_follow(topology, ring)
             && self.hosted_until.is_none()
             && (self.demand.lasts(ctx.now.instant) || topology.always_follows(ring))
-            && !topology.sits_in(self.epoch_chain.committee());
+            && !topology.has_seat_in(self.epoch_chain.committee());
         if wanted && self.following.is_none() && self.transfer.is_none() {
             self.following = Some(Following {
                 parent: Parent::new(ctx, &self.epoch_chain),

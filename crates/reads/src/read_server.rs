@@ -56,7 +56,7 @@ impl ReadServer {
             let mirror = Mirror::new(snapshot.epoch_chain.clone(), Some(snapshot));
             read_server.mirrors.insert(snapshot.ring(), mirror);
         }
-        read_server.hold_our_share();
+        read_server.add_permanent_mirrors();
         read_server
     }
 
@@ -71,7 +71,7 @@ impl ReadServer {
     }
 
     /// Makes a mirror for each ring that this server follows even without readers.
-    fn hold_our_share(&mut self) {
+    fn add_permanent_mirrors(&mut self) {
         let directory = &self.topology.context.directory;
         for &ring in directory.rings.keys().filter(|ring| self.topology.always_follows(**ring)) {
             let founded = directory.epoch_chain(ring).expect("the ring is in the directory");
@@ -82,18 +82,18 @@ impl ReadServer {
 
     /// Makes a mirror for this ring, if there is none. The directory lacks a child ring's history, so a child ring
     /// gets its mirror only once its epoch chain is known.
-    fn hold(&mut self, epoch_chain: &EpochChain) {
+    fn add_mirror(&mut self, epoch_chain: &EpochChain) {
         self.mirrors.entry(epoch_chain.ring()).or_insert_with(|| Mirror::new(epoch_chain.clone(), None));
     }
 
-    fn hold_child_rings(&mut self, now: Now, out: &mut Vec<Action>) {
+    fn add_child_ring_mirrors(&mut self, now: Now, out: &mut Vec<Action>) {
         for (epoch_chain, first) in
             Vec::from_iter(self.mirrors.values_mut().flat_map(Mirror::take_child_rings))
         {
-            self.hold(&epoch_chain);
+            self.add_mirror(&epoch_chain);
             self.unpolled = true;
             if let Some(first) = first
-                && let Some((mirror, mut ctx)) = self.enter(now, epoch_chain.ring(), out)
+                && let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, epoch_chain.ring(), out)
             {
                 mirror.inherit(&mut ctx, first);
             }
@@ -101,7 +101,7 @@ impl ReadServer {
     }
 
     /// A ring's mirror, with a context for it. `None` for a ring that we have never heard of.
-    fn enter<'a>(
+    fn mirror_and_ctx<'a>(
         &'a mut self,
         now: Now,
         ring: RingId,
@@ -152,7 +152,7 @@ impl ReadServer {
             }
         };
         let stopping = self.stopping;
-        let Some((mirror, mut ctx)) = self.enter(now, ring, out) else {
+        let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) else {
             let unknown = |tag| Message::Reply(tag, Reply::Declined(Declined::NotHere(Vec::new())));
             return out.extend(tag.map(|tag| Action::Send(from, unknown(tag))));
         };
@@ -187,19 +187,19 @@ impl ReadServer {
     fn on_event(&mut self, now: Now, event: Event, out: &mut Vec<Action>) {
         match event {
             Event::Certified { snapshot, blocks } => {
-                self.hold(&snapshot.epoch_chain);
-                if let Some((mirror, mut ctx)) = self.enter(now, snapshot.ring(), out) {
+                self.add_mirror(&snapshot.epoch_chain);
+                if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, snapshot.ring(), out) {
                     mirror.on_certified(&mut ctx, snapshot, blocks);
                 }
             }
             Event::Behind { epoch_chain, damaged } => {
-                self.hold(&epoch_chain);
-                if let Some((mirror, mut ctx)) = self.enter(now, epoch_chain.ring(), out) {
+                self.add_mirror(&epoch_chain);
+                if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, epoch_chain.ring(), out) {
                     mirror.on_behind(&mut ctx, &epoch_chain, damaged);
                 }
             }
             Event::Damaged(ring) => {
-                if let Some((mirror, mut ctx)) = self.enter(now, ring, out) {
+                if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, ring, out) {
                     mirror.on_scrubbed_damage(&mut ctx);
                 }
             }
@@ -262,7 +262,7 @@ impl ReadServer {
         // A server that has been removed is about to stop.
         if directory.servers.contains_key(&self.topology.context.me) {
             self.topology = self.topology.with_directory(directory);
-            self.hold_our_share();
+            self.add_permanent_mirrors();
         }
     }
 }
@@ -293,7 +293,7 @@ impl Machine for ReadServer {
         self.shared.answers.poll(now.instant, &self.topology.context.tcp_feedback, out);
         self.trim_blocks();
         self.unpolled = false;
-        self.hold_child_rings(now, out);
+        self.add_child_ring_mirrors(now, out);
     }
 
     fn deadline(&self) -> Option<Instant> {

@@ -33,7 +33,7 @@ impl Topology {
         Self::new(Context { directory, ..self.context.clone() })
     }
 
-    pub fn sits_in(&self, committee: &Committee) -> bool {
+    pub fn has_seat_in(&self, committee: &Committee) -> bool {
         committee.servers().any(|member| member == self.context.me)
     }
 
@@ -84,7 +84,7 @@ impl Topology {
 
     /// How many groups of siblings fit in our level of the heap. It estimates how many followers probe at the same
     /// time.
-    pub fn crowd(&self, ring: RingId) -> usize {
+    pub fn followers_probing(&self, ring: RingId) -> usize {
         ancestors(self.rank(ring)).skip(1).map(|_| FAN_OUT).product()
     }
 

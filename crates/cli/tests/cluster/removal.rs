@@ -108,8 +108,8 @@ async fn commit_and_stop(owner: &User, project: ProjectId) {
         freeze(owner, project, path).await;
     }
     for part in owner.ledgers(project, Recency::Fresh).await.unwrap() {
-        let right = owner.prove_right(project).await.unwrap().evidence();
-        let op = Op::Remove(Box::new(FreezeProof { project, ledger: part.evidence(), right }));
+        let right = owner.prove_right(project).await.unwrap().certificate_and_proof();
+        let op = Op::Remove(Box::new(FreezeProof { project, ledger: part.certificate_and_proof(), right }));
         owner.submit(&owner.prepare(project_key("reef"), op).unwrap()).await.unwrap().saved().unwrap();
     }
 }

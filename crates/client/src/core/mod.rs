@@ -124,7 +124,7 @@ impl Core {
                 continue;
             };
             let Some(Pending {
-                call: Call { session, operation: Operation::Update(prepared), .. },
+                call: Call { session, operation: Operation::Update(signed_update), .. },
                 task,
                 admitted,
                 ..
@@ -134,7 +134,8 @@ impl Core {
                 continue;
             };
             let ctx = &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out };
-            (*task, *admitted) = (Box::new(Update::new(ctx, session.clone(), prepared.clone(), ring)), true);
+            (*task, *admitted) =
+                (Box::new(Update::new(ctx, session.clone(), signed_update.clone(), ring)), true);
             self.run(now, tag, out, |task, ctx| task.advance(ctx));
         }
     }
@@ -155,13 +156,13 @@ impl Core {
     fn task(ctx: &mut Ctx, session: &Session, operation: Operation) -> Result<Box<dyn Task>, Error> {
         let session = session.clone();
         Ok(match operation {
-            Operation::Update(prepared) => match prepared.request().large_content() {
-                Some(content) => Box::new(Save::new(ctx, session, prepared, content)?),
+            Operation::Update(signed_update) => match signed_update.request().large_content() {
+                Some(content) => Box::new(Save::new(ctx, session, signed_update, content)?),
                 None => {
-                    let ring = ctx.cluster_view.ring_of(&prepared.request().key)?;
-                    ctx.cluster_view.ring(ring).update_window.queue(prepared.request().author, ctx.tag);
+                    let ring = ctx.cluster_view.ring_of(&signed_update.request().key)?;
+                    ctx.cluster_view.ring(ring).update_window.queue(signed_update.request().author, ctx.tag);
                     ctx.cluster_view.windows_to_check.push(ring);
-                    Box::new(QueuedUpdate(prepared))
+                    Box::new(QueuedUpdate(signed_update))
                 }
             },
             Operation::PutChunk { key, chunk } => Box::new(PutChunk::new(ctx, session, &key, chunk)?),

@@ -13,7 +13,7 @@ use crate::Error;
 impl Operation {
     pub(super) fn ring(&self, cluster_view: &ClusterView) -> Result<RingId, Error> {
         match self {
-            Self::Update(prepared) => cluster_view.ring_of(&prepared.request().key),
+            Self::Update(signed_update) => cluster_view.ring_of(&signed_update.request().key),
             Self::Read { query, .. } => cluster_view.ring_of(&key_of(query)?),
             Self::Recall { key, .. }
             | Self::PutChunk { key, .. }

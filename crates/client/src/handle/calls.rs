@@ -28,11 +28,11 @@ impl User {
     ) -> Result<Certified<Applied>, Error> {
         let call = self.seal_call(key.project, call, staged.as_ref().map(Staged::roots)).await?;
         let (key, op) = (key.clone(), Op::Call(Box::new(call)));
-        let prepared = match staged {
+        let signed_update = match staged {
             Some(staged) => self.sign_staged(key, op, staged)?,
             None => self.prepare(key, op)?,
         };
-        let outcome = self.submit(&prepared).await?;
+        let outcome = self.submit(&signed_update).await?;
         let applied = match outcome.value {
             Outcome::Applied(effect) => Applied { effect, is_repeat: false },
             Outcome::Repeated(effect) => Applied { effect, is_repeat: true },

@@ -79,13 +79,13 @@ impl User {
         range: Range<u64>,
         recency: Recency,
     ) -> Result<Certified<File>, Error> {
-        let ((version, bytes), evidence) = self.peek(key, pick, range.clone(), recency).await?.split();
+        let ((version, bytes), provenance) = self.peek(key, pick, range.clone(), recency).await?.split();
         let bytes = match (bytes, version.as_ref().and_then(|version| version.content)) {
             (Some(bytes), _) => bytes,
             (None, Some(content)) => self.fetch(key, content, range).await?,
             (None, None) => Bytes::new(),
         };
-        Ok(evidence.with(File { version, bytes }))
+        Ok(provenance.with(File { version, bytes }))
     }
 
     /// A version, and this range of its bytes if they came in the same round trip. They do for a file of one chunk.
@@ -98,7 +98,7 @@ impl User {
     ) -> Result<Certified<(Option<Version>, Option<Bytes>)>, Error> {
         let Range { start, end } = stored_span(key.project, &range);
         let span = Span { start, end };
-        let (reading, evidence) = self.ask(key, pick.query(key), Some(span), recency).await?;
+        let (reading, provenance) = self.ask(key, pick.query(key), Some(span), recency).await?;
         let mut version = version_in(reading.found)?;
         self.open_all(key.project, Vec::from_iter(&mut version)).await?;
         let bytes = match (reading.bytes, &version) {
@@ -107,7 +107,7 @@ impl User {
             }
             _ => None,
         };
-        Ok(evidence.with((version, bytes)))
+        Ok(provenance.with((version, bytes)))
     }
 
     /// A version's size, metadata and content hash, without its bytes.
@@ -129,9 +129,9 @@ impl User {
         pick: Pick,
         recency: Recency,
     ) -> Result<Certified<Option<Version>>, Error> {
-        let (reading, evidence) = self.ask(key, pick.query(key), None, recency).await?;
+        let (reading, provenance) = self.ask(key, pick.query(key), None, recency).await?;
         let version = version_in(reading.found)?;
-        Ok(evidence.with(version))
+        Ok(provenance.with(version))
     }
 
     /// A page of versions, newest first, starting below `before`. A page may be short. The history ends at an empty
@@ -144,10 +144,10 @@ impl User {
         recency: Recency,
     ) -> Result<Certified<Vec<Version>>, Error> {
         let query = Query::History { key: key.clone(), before, limit };
-        let (reading, evidence) = self.ask(key, query, None, recency).await?;
+        let (reading, provenance) = self.ask(key, query, None, recency).await?;
         let Found::History(mut versions) = reading.found else { unreachable!("a history was looked up") };
         _ = self.open_each(key.project, versions.iter_mut().collect()).await?;
-        Ok(evidence.with(versions))
+        Ok(provenance.with(versions))
     }
 
     /// One page of the files whose path starts with `prefix.path`.
@@ -161,14 +161,14 @@ impl User {
         let (from, delimiter) = (from.to_owned(), delimiter.map(str::to_owned));
         let query = Query::List { prefix: prefix.clone(), from, delimiter, deleted, limit };
         let key = query.key().unwrap_or_else(|| prefix.clone());
-        let (reading, evidence) = self.ask(&key, query, None, recency).await?;
+        let (reading, provenance) = self.ask(&key, query, None, recency).await?;
         let Found::Page { mut items, next } = reading.found else { unreachable!("a page was looked up") };
         let versions = items.iter_mut().filter_map(|item| match item {
             Listed::File { version, .. } => Some(version),
             Listed::Folder { .. } => None,
         });
         _ = self.open_each(prefix.project, versions.collect()).await?;
-        Ok(evidence.with(Page { items, next }))
+        Ok(provenance.with(Page { items, next }))
     }
 
     /// This user's own right in a project.

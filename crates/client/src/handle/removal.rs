@@ -118,8 +118,11 @@ impl User {
                 return Ok(None);
             }
             let right = self.prove_right(key.project).await?;
-            let proof =
-                FreezeProof { project: key.project, ledger: ledger.evidence(), right: right.evidence() };
+            let proof = FreezeProof {
+                project: key.project,
+                ledger: ledger.certificate_and_proof(),
+                right: right.certificate_and_proof(),
+            };
             match self.submit_once(&self.prepare(record.clone(), op(Box::new(proof)))?).await?.saved() {
                 Err(Error::Refused(Refusal::Outdated)) => {
                     self.announce(ledger.certificate.header.ring).await?;

@@ -35,7 +35,7 @@ impl User {
         let project = self.prove(project_key(name), Recency::Fresh).await?;
         let found = self.stat_stored(key, Pick::Version(number), Recency::Fresh).await?;
         found.as_ref().ok_or_else(|| Error::NotFound(format!("there is no version {number}")))?;
-        let (certificate, proof) = found.evidence();
+        let (certificate, proof) = found.certificate_and_proof();
         let epoch_chain = self
             .client
             .driver()

@@ -74,8 +74,8 @@ impl User {
     ) -> Result<Vec<BTreeMap<PublicKey, Right>>, Error> {
         let (mut next_ring, mut rings) = (Some(Key::new(project, "")), Vec::new());
         while let Some(key) = next_ring.take() {
-            let (here, evidence) = self.members_at(&key, recency).await?.split();
-            next_ring = evidence.next_part(project);
+            let (here, provenance) = self.members_at(&key, recency).await?.split();
+            next_ring = provenance.next_part(project);
             rings.push(here);
         }
         Ok(rings)
@@ -89,7 +89,7 @@ impl User {
     ) -> Result<Certified<BTreeMap<PublicKey, Right>>, Error> {
         let (mut from, mut grants) = (PublicKey([0; 32]), BTreeMap::new());
         loop {
-            let (reading, evidence) =
+            let (reading, provenance) =
                 self.ask(key, Query::Members { key: key.clone(), from }, None, recency).await?;
             let Found::Members { members, next } = reading.found else {
                 unreachable!("members were looked up")
@@ -97,7 +97,7 @@ impl User {
             grants.extend(members);
             match next {
                 Some(next) => from = next,
-                None => return Ok(evidence.with(grants)),
+                None => return Ok(provenance.with(grants)),
             }
         }
     }

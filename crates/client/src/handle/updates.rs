@@ -48,23 +48,26 @@ impl User {
     ///
     /// If the project is frozen for a removal, the removal is cancelled, and the refused request's successor is
     /// submitted. A request has only one successor, so the update still applies at most once.
-    pub async fn submit(&self, prepared: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
-        let (mut prepared, mut can_thaw) = (prepared.clone(), true);
+    pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
+        let (mut signed_update, mut can_thaw) = (signed_update.clone(), true);
         for _ in 0..SUCCESSORS {
-            let outcome = self.submit_once(&prepared).await?;
+            let outcome = self.submit_once(&signed_update).await?;
             if outcome.value != Outcome::Refused(Refusal::Frozen) {
                 return Ok(outcome);
             }
             // The successor is submitted even if the thaw fails, since an earlier call may have got it applied.
-            can_thaw = can_thaw && Box::pin(self.thaw(&prepared.request().key)).await.is_ok();
-            prepared = self.session.successor(&prepared);
+            can_thaw = can_thaw && Box::pin(self.thaw(&signed_update.request().key)).await.is_ok();
+            signed_update = self.session.successor(&signed_update);
         }
-        self.submit_once(&prepared).await
+        self.submit_once(&signed_update).await
     }
 
-    pub(super) async fn submit_once(&self, prepared: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
-        let key = &prepared.request().key;
-        match self.run(key, Operation::Update(prepared.clone()), UPDATE_PATIENCE).await {
+    pub(super) async fn submit_once(
+        &self,
+        signed_update: &SignedUpdate,
+    ) -> Result<Certified<Outcome>, Error> {
+        let key = &signed_update.request().key;
+        match self.run(key, Operation::Update(signed_update.clone()), UPDATE_PATIENCE).await {
             Ok(done) => Ok(outcome(done)),
             Err(error) => Err(Box::pin(self.explain(key, error)).await),
         }

@@ -31,20 +31,20 @@ impl User {
 
     /// The ledger of the project's part in the ring that holds this key.
     pub(super) async fn ledger_at(&self, key: &Key, recency: Recency) -> Result<Certified<Ledger>, Error> {
-        let (reading, evidence) = self.ask(key, Query::Ledger(key.clone()), None, recency).await?;
+        let (reading, provenance) = self.ask(key, Query::Ledger(key.clone()), None, recency).await?;
         let Found::Ledger(ledger) = reading.found else { unreachable!("a ledger was looked up") };
-        Ok(evidence.with(ledger))
+        Ok(provenance.with(ledger))
     }
 
     /// Each time that the administrators gave the project an owner, in any of its rings, oldest first.
     pub async fn takeovers(&self, project: ProjectId, recency: Recency) -> Result<Vec<Takeover>, Error> {
         let (mut next, mut all) = (Some(Key::new(project, "")), Vec::<Takeover>::new());
         while let Some(key) = next {
-            let (reading, evidence) = self.ask(&key, Query::Takeovers(key.clone()), None, recency).await?;
+            let (reading, provenance) = self.ask(&key, Query::Takeovers(key.clone()), None, recency).await?;
             let Found::Takeovers(mut here) = reading.found else { unreachable!("takeovers were looked up") };
             here.retain(|takeover| all.iter().all(|known| known.order != takeover.order));
             all.extend(here);
-            next = evidence.next_part(project);
+            next = provenance.next_part(project);
         }
         all.sort_by_key(|takeover| takeover.time);
         Ok(all)

@@ -136,7 +136,7 @@ fn a_second_read_needs_nothing_that_the_first_brought_and_still_has_whole_eviden
     assert_eq!(two.proof_without(&read.query, &read.held.nodes), Proof::default());
     stage.reply(server, abridged(&two, &read, false, b"two"));
     let Some(Ok(Done::Read(reading))) = stage.result() else { panic!("no answer") };
-    assert_eq!(reading.evidence(), (two.certificate.clone(), two.answer(&read.query).proof));
+    assert_eq!(reading.certificate_and_proof(), (two.certificate.clone(), two.answer(&read.query).proof));
 }
 
 #[test]

@@ -47,10 +47,10 @@ fn to_member(epoch: u64, message: ToMember) -> Message {
     Message::Consensus(ToConsensus::Member { ring: RingId::CATALOG, epoch: Epoch(epoch), message })
 }
 
-fn standing() -> Message {
+fn sync_info() -> Message {
     let (nonce, epoch_changes, certificate, lock, your_votes, your_view_change) = Default::default();
-    let standing = SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change };
-    to_member(0, ToMember::SyncInfo(Box::new(standing)))
+    let sync_info = SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change };
+    to_member(0, ToMember::SyncInfo(Box::new(sync_info)))
 }
 
 fn heartbeat() -> Message {
@@ -106,7 +106,7 @@ fn what_a_role_never_sends_is_an_offence() {
     for (message, allowed) in [
         (SURVEY, &[client][..]),
         (heartbeat(), &[PRIMARY]),
-        (standing(), &[PRIMARY]),
+        (sync_info(), &[PRIMARY]),
         (to_member(0, ToMember::Complain(View(1))), &[PRIMARY]),
         (follow(RingId(1)), &[SECONDARY]),
         (follow(RingId::CATALOG), &[PRIMARY, SECONDARY]),
@@ -128,14 +128,14 @@ fn a_message_too_large_for_its_kind_is_an_offence() {
 #[test]
 fn an_answer_is_taken_only_from_a_server_that_was_lately_asked() {
     let mut admission = admission();
-    assert_eq!(admission.judge(START, PRIMARY, &standing()), Err(Refusal::Unexpected));
+    assert_eq!(admission.judge(START, PRIMARY, &sync_info()), Err(Refusal::Unexpected));
     admission.observe(
         START,
         &Action::Send(PRIMARY, to_member(0, ToMember::GetSyncInfo { nonce: Hash::default() })),
     );
-    assert_eq!(admission.judge(START, PRIMARY, &standing()), Ok(()));
-    assert_eq!(admission.judge(START, Peer::Server(ServerId(1)), &standing()), Err(Refusal::Unexpected));
-    assert_eq!(admission.judge(START + ANSWER_TIME, PRIMARY, &standing()), Err(Refusal::Unexpected));
+    assert_eq!(admission.judge(START, PRIMARY, &sync_info()), Ok(()));
+    assert_eq!(admission.judge(START, Peer::Server(ServerId(1)), &sync_info()), Err(Refusal::Unexpected));
+    assert_eq!(admission.judge(START + ANSWER_TIME, PRIMARY, &sync_info()), Err(Refusal::Unexpected));
 }
 
 #[test]
@@ -226,7 +226,7 @@ fn a_server_cannot_fill_the_signer_with_requests_to_attest() {
 }
 
 #[test]
-fn a_user_has_a_ration_of_changes_of_rights_and_none_of_changes_of_files() {
+fn a_users_changes_of_rights_are_rate_limited_and_changes_of_files_are_not() {
     let admitted = |op| {
         let mut admission = admission();
         admission.observe(START, &recognised(link(0), link(1).key));

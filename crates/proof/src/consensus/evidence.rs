@@ -16,7 +16,7 @@ pub struct Evidence {
 impl Claim {
     /// Whether `other` contradicts this vote. A fork within a view needs votes for two headers at one position. A
     /// fork across views needs a VIEW-CHANGE whose lock is below an earlier commit vote.
-    pub fn is_belied_by(&self, other: &Self) -> bool {
+    pub fn is_contradicted_by(&self, other: &Self) -> bool {
         match (*self, *other) {
             (Self::Vote(phase, one), Self::Vote(same, other)) => {
                 (phase, one.position) == (same, other.position) && one.header != other.header
@@ -42,7 +42,7 @@ impl Verifier {
         if ring != committee.ring {
             return Err(Invalid::Ring { expected: committee.ring, found: ring });
         }
-        if !claims[0].0.is_belied_by(&claims[1].0) {
+        if !claims[0].0.is_contradicted_by(&claims[1].0) {
             return Err(Invalid::Malformed("the two claims agree"));
         }
         for (claim, batch_signature) in claims {

@@ -51,10 +51,10 @@ impl Discovery {
     ) -> Vec<ServerId> {
         let waited = ctx.now.instant.since(self.began);
         let age = header.map_or(waited, |header| ctx.now.time.since(header.time).min(waited));
-        let (context, crowd) = (&ctx.topology.context, ctx.topology.crowd(ctx.ring));
+        let (context, followers_probing) = (&ctx.topology.context, ctx.topology.followers_probing(ctx.ring));
         let mut chosen = Vec::new();
         if age > SUSPECT_AGE {
-            chosen.extend(self.far.next(far, crowd));
+            chosen.extend(self.far.next(far, followers_probing));
         }
         if age > ORPHANED_AGE {
             let is_outsider = |id: &ServerId| *id != context.me && known.member(*id).is_err();
@@ -63,13 +63,15 @@ impl Discovery {
             let newer = announced.filter(|announced| announced.epoch > known.epoch);
             let successors =
                 Vec::from_iter(newer.into_iter().flat_map(Committee::servers).filter(is_outsider));
-            chosen.extend(self.successors.next(&successors, crowd));
+            chosen.extend(self.successors.next(&successors, followers_probing));
 
             // The catalog may not know the new members, or may itself be the ring that moved.
             let outsiders =
                 Vec::from_iter(context.directory.primaries().map(|server| server.id).filter(is_outsider));
-            chosen
-                .extend(self.outsiders.next(&outsiders, crowd * outsiders.len().div_ceil(OUTSIDERS_A_TICK)));
+            chosen.extend(
+                self.outsiders
+                    .next(&outsiders, followers_probing * outsiders.len().div_ceil(OUTSIDERS_A_TICK)),
+            );
         }
         chosen
     }

@@ -77,7 +77,7 @@ fn a_wiped_member_copies_the_state_and_all_content_across_a_handover() {
     world.wipe(MEMBER);
     world.disks[&ServerId(0)].chunks.lock().unwrap().clear();
     assert_eq!(copy(&mut world, false).epoch_chain.committee().epoch, Epoch(1));
-    assert_eq!(world.served(MEMBER), None, "it is for the ring part to say when");
+    assert_eq!(world.served(MEMBER), None, "it is for the consensus part to say when");
 }
 
 #[test]

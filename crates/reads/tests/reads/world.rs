@@ -37,7 +37,7 @@ pub struct World {
     pub ring: Ring,
     pub project: ProjectId,
     pub disks: BTreeMap<ServerId, Arc<MemoryDisk>>,
-    holders: BTreeMap<ServerId, ReadServer>,
+    read_servers: BTreeMap<ServerId, ReadServer>,
     /// Members whose consensus part tells their reads part nothing.
     pub lagging: BTreeSet<ServerId>,
     /// Members that attest to this position, in place of the ring's true position.
@@ -99,7 +99,7 @@ impl World {
             disks: directory.servers.keys().map(|id| (*id, Arc::default())).collect(),
             directory: directory.clone(),
             project,
-            holders: BTreeMap::new(),
+            read_servers: BTreeMap::new(),
             lagging: BTreeSet::new(),
             attesting: BTreeMap::new(),
             meddler: Box::new(|_, _, _| Some(ms(0))),
@@ -149,18 +149,18 @@ impl World {
             sign_time: ms(0),
             sync_time: ms(0),
         };
-        self.holders
+        self.read_servers
             .insert(me, ReadServer::new(context, &Recovered { snapshots, records: Vec::new() }, self.now()));
     }
 
     pub fn keep(&mut self, server: ServerId, block_bytes: usize) {
-        let read_server = self.holders.remove(&server).unwrap();
-        self.holders.insert(server, read_server.keeping(block_bytes));
+        let read_server = self.read_servers.remove(&server).unwrap();
+        self.read_servers.insert(server, read_server.keeping(block_bytes));
     }
 
     pub fn store_after(&mut self, server: ServerId, updates: usize) {
-        let read_server = self.holders.remove(&server).unwrap();
-        self.holders.insert(server, read_server.storing_after(updates));
+        let read_server = self.read_servers.remove(&server).unwrap();
+        self.read_servers.insert(server, read_server.storing_after(updates));
     }
 
     pub fn wipe(&mut self, server: ServerId) {
@@ -270,7 +270,7 @@ impl World {
                 self.step(to, Some(input));
             }
             let due = self
-                .holders
+                .read_servers
                 .iter()
                 .filter(|(_, read_server)| read_server.deadline().is_some_and(|due| due <= self.instant));
             due.map(|(server, _)| *server)
@@ -291,7 +291,7 @@ impl World {
 
     fn step(&mut self, me: ServerId, input: Option<Input>) {
         let (now, mut out) = (self.now(), Vec::new());
-        let read_server = self.holders.get_mut(&me).unwrap();
+        let read_server = self.read_servers.get_mut(&me).unwrap();
         input.into_iter().for_each(|input| read_server.handle(now, input, &mut out));
         read_server.poll(now, &mut out);
         for action in out {

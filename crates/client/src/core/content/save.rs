@@ -20,7 +20,7 @@ const RENEWALS: u32 = 3;
 
 pub(crate) struct Save {
     session: Session,
-    prepared: SignedUpdate,
+    signed_update: SignedUpdate,
     content: Content,
     phase: Box<dyn Task>,
     is_getting_receipts: bool,
@@ -31,23 +31,23 @@ impl Save {
     pub fn new(
         ctx: &mut Ctx,
         session: Session,
-        prepared: SignedUpdate,
+        signed_update: SignedUpdate,
         content: Content,
     ) -> Result<Self, Error> {
-        let is_getting_receipts = !prepared.has_receipts();
-        let phase = phase(ctx, &session, &prepared, content, is_getting_receipts)?;
-        Ok(Self { session, prepared, content, phase, is_getting_receipts, renewals: 0 })
+        let is_getting_receipts = !signed_update.has_receipts();
+        let phase = phase(ctx, &session, &signed_update, content, is_getting_receipts)?;
+        Ok(Self { session, signed_update, content, phase, is_getting_receipts, renewals: 0 })
     }
 
     /// Handles the result of the current phase. When a phase ends and the save does not, the other phase begins.
     fn follow(&mut self, ctx: &mut Ctx, step: Step) -> Step {
         match step? {
-            Ok(Done::Receipts(receipts)) => self.prepared.set_receipts(receipts),
+            Ok(Done::Receipts(receipts)) => self.signed_update.set_receipts(receipts),
             Err(_) if !self.is_getting_receipts && self.renewals < RENEWALS => self.renewals += 1,
             result => return Some(result.map_err(|error| self.unknown_if_submitted(error))),
         }
         self.is_getting_receipts = !self.is_getting_receipts;
-        match phase(ctx, &self.session, &self.prepared, self.content, self.is_getting_receipts) {
+        match phase(ctx, &self.session, &self.signed_update, self.content, self.is_getting_receipts) {
             Ok(next) => self.phase = next,
             Err(error) => return Some(Err(error)),
         }
@@ -57,8 +57,8 @@ impl Save {
     /// Turns "not stored" into "unknown" if the request once had receipts, since it may then have reached the ring.
     fn unknown_if_submitted(&self, error: Error) -> Error {
         match error {
-            Error::NotStored(report) if self.prepared.has_receipts() => {
-                Error::Unknown { request: self.prepared.ticket(), report }
+            Error::NotStored(report) if self.signed_update.has_receipts() => {
+                Error::Unknown { request: self.signed_update.ticket(), report }
             }
             error => error,
         }
@@ -68,15 +68,21 @@ impl Save {
 fn phase(
     ctx: &mut Ctx,
     session: &Session,
-    prepared: &SignedUpdate,
+    signed_update: &SignedUpdate,
     content: Content,
     is_getting_receipts: bool,
 ) -> Result<Box<dyn Task>, Error> {
     Ok(if is_getting_receipts {
-        Box::new(GetReceipts::new(ctx, session.clone(), &prepared.request().key, content, prepared.chunk())?)
+        Box::new(GetReceipts::new(
+            ctx,
+            session.clone(),
+            &signed_update.request().key,
+            content,
+            signed_update.chunk(),
+        )?)
     } else {
-        let ring = ctx.cluster_view.ring_of(&prepared.request().key)?;
-        Box::new(Update::new(ctx, session.clone(), prepared.clone(), ring))
+        let ring = ctx.cluster_view.ring_of(&signed_update.request().key)?;
+        Box::new(Update::new(ctx, session.clone(), signed_update.clone(), ring))
     })
 }
 

@@ -113,11 +113,11 @@ impl Read {
         answer: Certified<Found>,
         slice: Option<Slice>,
     ) -> Result<Result<Done, Error>, ServerError> {
-        let (found, evidence) = answer.split();
+        let (found, provenance) = answer.split();
         let bytes = self.bytes(&found, slice)?;
-        Ok(self.raise_floor(ctx, &evidence).and_then(|()| match self.query {
-            Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, evidence),
-            _ => Ok(Done::Read(evidence.with(Reading { found, bytes }))),
+        Ok(self.raise_floor(ctx, &provenance).and_then(|()| match self.query {
+            Query::Outcome(request) => recalled(Ticket::new(&self.key, request), &found, provenance),
+            _ => Ok(Done::Read(provenance.with(Reading { found, bytes }))),
         }))
     }
 
@@ -215,10 +215,10 @@ impl Question for Read {
 
 /// The result of a recall. A missing outcome proves that the request never applied only if the header is later than
 /// the request's expiry, and earlier than the pruning of its outcome.
-fn recalled(ticket: Ticket, found: &Found, evidence: Certified<()>) -> Result<Done, Error> {
-    let (request, time) = (ticket.request, evidence.certificate.header.time);
+fn recalled(ticket: Ticket, found: &Found, provenance: Certified<()>) -> Result<Done, Error> {
+    let (request, time) = (ticket.request, provenance.certificate.header.time);
     match found {
-        Found::Outcome(Some(outcome)) => Ok(Done::Updated(evidence.with(*outcome))),
+        Found::Outcome(Some(outcome)) => Ok(Done::Updated(provenance.with(*outcome))),
         _ if request.expires < time && time < request.expires + OUTCOME_RETENTION => Err(Error::Expired),
         _ => Err(Error::Unknown { request: ticket, report: FailureReport::default() }),
     }

@@ -52,7 +52,7 @@ impl Introductions {
             _ => return None,
         };
         let project = match &call.operation {
-            Operation::Update(prepared) => prepared.request().key.project,
+            Operation::Update(signed_update) => signed_update.request().key.project,
             Operation::PutChunk { key, .. } | Operation::GetReceipts { key, .. } => key.project,
             Operation::Read { .. } | Operation::Recall { .. } | Operation::Fetch { .. } => return None,
         };

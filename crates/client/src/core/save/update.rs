@@ -33,7 +33,7 @@ const CONFIRMED_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct Update {
     session: Session,
-    prepared: SignedUpdate,
+    signed_update: SignedUpdate,
     ring: RingId,
     /// The newest epoch known when the update began, and the epoch in which the update was last sent.
     known: Epoch,
@@ -52,11 +52,11 @@ pub(crate) struct Update {
 }
 
 impl Update {
-    pub fn new(ctx: &mut Ctx, session: Session, prepared: SignedUpdate, ring: RingId) -> Self {
+    pub fn new(ctx: &mut Ctx, session: Session, signed_update: SignedUpdate, ring: RingId) -> Self {
         let (now, network) = (ctx.now.instant, ctx.cluster_view.ring(ring).save_time);
         Self {
             session,
-            prepared,
+            signed_update,
             ring,
             known: ctx.cluster_view.committee(ring).epoch,
             sent_in: None,
@@ -82,9 +82,9 @@ impl Update {
             self.told.insert(witness);
             self.submit(ctx, witness, intent);
         }
-        match self.neighbour(ctx) {
-            Some(neighbour) if neighbour == leader => {}
-            Some(neighbour) => self.watch(ctx, neighbour, false),
+        match self.local_member(ctx) {
+            Some(local_member) if local_member == leader => {}
+            Some(local_member) => self.ask_for_outcome(ctx, local_member, false),
             None => self.gather_votes(ctx),
         }
     }
@@ -149,7 +149,7 @@ impl Update {
     }
 
     /// The member at our own site, if it is usable. No other member can deliver the certificate sooner.
-    fn neighbour(&self, ctx: &Ctx) -> Option<ServerId> {
+    fn local_member(&self, ctx: &Ctx) -> Option<ServerId> {
         let members = &ctx.cluster_view.committee(self.ring).members;
         let server = members.iter().find(|member| member.site == ctx.cluster_view.site())?.server;
         ctx.cluster_view.is_usable(ctx.now.instant, server).then_some(server)
@@ -158,18 +158,18 @@ impl Update {
     /// Asks every member for its commit vote, so that the client can assemble the certificate itself.
     fn gather_votes(&self, ctx: &mut Ctx) {
         for server in Arc::clone(ctx.cluster_view.committee(self.ring)).servers() {
-            self.watch(ctx, server, true);
+            self.ask_for_outcome(ctx, server, true);
         }
     }
 
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
-        let (reply_to, update) = (self.reply_to(ctx), self.prepared.update());
+        let (reply_to, update) = (self.reply_to(ctx), self.signed_update.update());
         self.sent_in = Some(reply_to.epoch);
         ctx.send(server, Message::Consensus(ToConsensus::Submit { reply_to, update, intent }));
     }
 
     fn offer(&mut self, ctx: &mut Ctx, server: ServerId) {
-        let (reply_to, request) = (self.reply_to(ctx), self.prepared.request_key());
+        let (reply_to, request) = (self.reply_to(ctx), self.signed_update.request_key());
         self.sent_in = Some(reply_to.epoch);
         self.offered.insert(server);
         ctx.send(
@@ -177,14 +177,14 @@ impl Update {
             Message::Consensus(ToConsensus::Offer {
                 reply_to,
                 request,
-                author: self.prepared.request().author,
+                author: self.signed_update.request().author,
             }),
         );
     }
 
     /// Asks a member to send the outcome. With `early`, the member sends its own commit vote first.
-    fn watch(&self, ctx: &mut Ctx, server: ServerId, early: bool) {
-        let (reply_to, request) = (self.reply_to(ctx), self.prepared.request_key());
+    fn ask_for_outcome(&self, ctx: &mut Ctx, server: ServerId, early: bool) {
+        let (reply_to, request) = (self.reply_to(ctx), self.signed_update.request_key());
         ctx.send(server, Message::Consensus(ToConsensus::Await { reply_to, request, early }));
     }
 
@@ -245,7 +245,7 @@ impl Update {
         proof: Proof,
         server: ServerId,
     ) -> Result<Certified<Outcome>, Invalid> {
-        match *certificate.lookup(&Query::Outcome(self.prepared.request_key()), &proof)? {
+        match *certificate.lookup(&Query::Outcome(self.signed_update.request_key()), &proof)? {
             Found::Outcome(Some(value)) => {
                 Ok(Certified { value, certificate, proof, age: Duration::ZERO, server })
             }
@@ -353,6 +353,6 @@ impl Task for Update {
         let awaited = committee.servers().filter(|server| !self.tally.has_voted(*server));
         let mut report = self.server_errors.report(ctx.cluster_view, awaited);
         report.signatures = Some((self.tally.best(), committee.quorum())).filter(|(found, _)| *found > 0);
-        Error::Unknown { request: self.prepared.ticket(), report }
+        Error::Unknown { request: self.signed_update.ticket(), report }
     }
 }

@@ -96,9 +96,9 @@ impl User {
         if project != key.project && (project.is_private() || key.project.is_private()) {
             return Err(PrivacyError::Bypassed.into());
         }
-        let prepared = self.sign(key, op, bytes)?;
-        prepared.set_receipts(receipts);
-        Ok(prepared)
+        let signed_update = self.sign(key, op, bytes)?;
+        signed_update.set_receipts(receipts);
+        Ok(signed_update)
     }
 
     /// Stages all the bytes of `source`.

@@ -158,7 +158,7 @@ impl User {
         let (mut recency, mut first_stamp) = (recency, None);
         loop {
             let query = Query::Keyring { project, from: position };
-            let (reading, evidence) = self.ask(&Key::new(project, ""), query, None, recency).await?;
+            let (reading, provenance) = self.ask(&Key::new(project, ""), query, None, recency).await?;
             let Found::Keyring { entries, has_more } = reading.found else {
                 unreachable!("a keyring was looked up")
             };
@@ -166,7 +166,7 @@ impl User {
                 return Err(PrivacyError::KeyringRolledBack.into());
             }
             let stamp =
-                if recency == Recency::Fresh { began } else { evidence.certificate.header.time.min(began) };
+                if recency == Recency::Fresh { began } else { provenance.certificate.header.time.min(began) };
             let as_of = *first_stamp.get_or_insert(stamp);
             for entry in entries {
                 keyring.apply(&verifier, position, &entry);
