@@ -5,12 +5,12 @@
 
 ## A liar chose the next leader
 
-- **Symptom.** Four seconds after it was deposed, a lying member led again, and the honest leader was on the bench.
+- **Symptom.** Four seconds after it was deposed, a lying member led again, and the honest leader was banned.
 - **Cause.** Members entered the highest view that 2f+1 had asked for. A liar among them asked for a lower one, its own.
 - **Fix.** It takes 2f+1 to leave a view, and the ring goes where f+1 asked (de58990).
 - **Test.** `deceit_costs_time_only` in `crates/sim/tests/attacks.rs`.
 
-## A liar resigned its way off the bench
+## A liar resigned its way out of a ban
 
 - **Symptom.** A leader that had proposed forged blocks led again 3 s later, and saves showed 991 ms of excess.
 - **Cause.** It resigned before it was deposed, and so sat out as briefly as a member that had restarted.

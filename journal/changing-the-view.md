@@ -10,8 +10,8 @@ new leader never starts, and to go back home. Each could be a protocol of its ow
 
 **What we built.** A member says "I would rather be in view w", and goes on voting. Asking for a view counts
 for the lower ones too, and a member enters the highest view that 2f+1 have lately asked for, or that f+1 have
-entered. Every case is then only a choice of w: the next leader that is fit and not benched, or home's next view.
-Members need not agree on who is benched. If they differ, the ring moves to the lower choice.
+entered. Every case is then only a choice of w: the next leader that is fit and not banned, or home's next view.
+Members need not agree on who is banned. If they differ, the ring moves to the lower choice.
 
 Nobody enters a view on their own timer, so a member that is cut off cannot run ahead. We thought that nobody would
 then need to be fetched back. The simulator showed that lost complaints alone can leave one member in a later view

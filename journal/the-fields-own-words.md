@@ -8,12 +8,13 @@ and some words had several meanings: "standing" was both a message between membe
 
 ## What was renamed
 
-Older commits, and the names of some tests and planted bugs, still have the old words.
+Older commits still have the old words, and so do the journal's accounts of code that has gone since.
 
 | where | old → new |
 |---|---|
 | crates | `ring` → `consensus`, `tree` → `reads`, `depot` → `chunks`, `rules` → `execution` |
 | agreement | seat (the state machine) → replica, head → header, parcel → full block, pulse → heartbeat, quorum (the proof) → quorum certificate, ballot → vote target, standing (the message) → sync info |
+| liveness | watch → pacemaker, drag → measured delay, patience → grace, stretch → backoff, bench → ban |
 | signing | seal → batch signature, veil → presigned commit, pass → delegation |
 | epochs | lineage → epoch chain, succession → epoch change, seating → member change, mandate → proven order, offshoot → child ring, roster → directory file |
 | reads | holder → read server, holding → mirror, place → topology, elder → candidate, copy → state transfer |
@@ -42,3 +43,9 @@ The forger orders the kinds of message by the names of their variants, so new na
 
 **What went wrong.** A script did the first pass, and it changed prose as well as code. It turned the head of a file into a header, and a "keeper" that meant a committee into a floor store.
 Only reading every file found those.
+
+**A newcomer's reading** then followed a save, a read and a view change through the documents and the code. It found that the tour skipped the files that join its steps and had no view change, that
+[leaders.md](../docs/leaders.md) used "neglected", "relay" and "window" without defining them and never said who leads next, that the list of departures from PBFT lacked eight, and that nobody had been through the comments of `proof`.
+
+**Words that still have two meanings.** A *member* of a ring, and of a group or project. A *child* ring, and a follower's child. To *hold* a block, and a read or request that is held back. A *ticket* for a sync, for a request, and in an invitation.
+To *prepare* a header, and the client's `prepare`, which signs an update. The two meanings seldom meet in one file.
