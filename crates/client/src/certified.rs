@@ -1,4 +1,4 @@
-//! An answer, with the evidence for it.
+//! An answer, with its *provenance*: the certificate and the proof that it was verified against.
 
 use std::ops::Deref;
 use std::time::Duration;
@@ -25,7 +25,7 @@ impl<T> Certified<T> {
         ((*self.certificate).clone(), self.proof.clone())
     }
 
-    /// Separates the value from the evidence, so that [`Self::with`] can attach a converted value.
+    /// Separates the value from its provenance, so that [`Self::with`] can attach a converted value.
     pub(crate) fn split(self) -> (T, Certified<()>) {
         let Self { value, certificate, proof, age, server } = self;
         (value, Certified { value: (), certificate, proof, age, server })

@@ -4,9 +4,9 @@
 //! [`Consensus`], in `host`, is the machine. It holds one `replica` for each ring, and what the rings share: the
 //! vote log (`wal`), the `signer`, and the `heartbeat`s that show who is alive.
 //!
-//! A replica connects four parts. Each owns its state, returns what should happen, and never calls the replica.
+//! A replica connects four modules. Each owns its state, returns what should happen, and never calls the replica.
 //!
-//! | part | holds |
+//! | module | holds |
 //! |---|---|
 //! | `pbft` | all of safety: votes, locks and view changes. It has no timers. |
 //! | `pacemaker` | all of liveness: when to replace a leader, and by whom. It cannot touch the vote state. |

@@ -1,4 +1,4 @@
-//! The checks on an entry that need no state.
+//! The checks on an entry that need no state: its signature (rule H2), its expiry (rule X1) and its receipts (rule X2).
 
 use keel_proof::limits::{ENTRY_BYTES, REQUEST_LIFETIME};
 use keel_proof::{Entry, Invalid, RequestKey, Time};

@@ -174,6 +174,7 @@ impl Execution {
         !self.successors.is_empty() || self.state.finish().is_ok_and(|state| state.root() != self.parent.root)
     }
 
+    /// Passes a request to the module that runs its operation.
     fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
         match &request.op {
             Op::Save { condition, content, metadata } => {
@@ -228,8 +229,8 @@ impl Execution {
         }
     }
 
-    /// The upkeep that follows a batch's entries: dropping expired outcomes and versions, writing ledgers, moving
-    /// the catalog's keys on, and dropping keys that a split gave away.
+    /// The upkeep that follows a batch's entries: dropping expired outcomes and versions, writing ledgers, changing
+    /// the catalog's voting keys, and dropping the files that a split gave away.
     pub(crate) fn run_upkeep(&mut self) -> Result<(), MissingNode> {
         let new_second = is_new_second(self.parent.time, self.time);
         if new_second {

@@ -1,6 +1,8 @@
 //! This server's copy of one ring.
 //!
-//! On a member, the state comes from the server's own consensus part. On any other server, it comes from a parent.
+//! On a member, the state comes from the server's own consensus part. On any other server, it comes from a *parent*:
+//! another server, which pushes the final blocks to each of its *children*.
+//!
 //! The mirror is *current* only once that source has brought it up to date since the server started. Until then it
 //! answers no read, pushes to no child, and offers no state transfer.
 
@@ -45,6 +47,7 @@ pub struct Mirror {
     /// The newest epochs known, which may be ahead of `chain`.
     epoch_chain: EpochChain,
     chain: Option<Chain>,
+    /// Whether the state has been brought up to date since the server started.
     current: bool,
     /// Whether our disk has lost a node of the chain's state.
     damaged: bool,

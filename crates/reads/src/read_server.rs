@@ -30,11 +30,12 @@ pub struct ReadServer {
     /// The most updates, counted in small saves, that all followed rings together may hold before one is
     /// checkpointed early.
     unstored_updates: usize,
-    /// The ring that last spent from the budget. The rings after it are polled first, so that no ring starves.
+    /// The ring that last used the server's budget for serving state transfers. The rings after it are polled first, so
+    /// that no ring starves.
     spent_last: RingId,
     /// Whether there are new mirrors, whose timers are not set yet.
     unpolled: bool,
-    /// A server that is about to stop takes no new children.
+    /// A server that is about to stop takes no new followers.
     stopping: bool,
 }
 

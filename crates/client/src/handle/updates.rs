@@ -1,7 +1,7 @@
 //! Changing files and projects.
 //!
 //! `Ok` is a certified outcome, which may be a conflict or a refusal. [`Error::Unknown`] means that the
-//! update may yet apply: submit the same [`SignedUpdate`] again, or recall it.
+//! update may yet apply: submit the same [`SignedUpdate`] again, or ask for its outcome with [`User::recall`].
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -16,11 +16,12 @@ use crate::{Certified, Error, SignedUpdate, Ticket};
 
 pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
 
-/// How many successors of a request are tried. More would be needed only if an owner kept trying to remove the
-/// project.
+/// How often a request that a frozen project refused is replaced by a new one, its *successor*. More would be needed
+/// only if an owner kept trying to remove the project.
 const SUCCESSORS: usize = 3;
 
 impl User {
+    /// Saves these bytes as the file's next version, if the condition holds.
     pub async fn save(
         &self,
         key: &Key,
@@ -73,7 +74,7 @@ impl User {
         }
     }
 
-    /// What became of a request on this file. [`Error::Expired`] is proof that it never applies.
+    /// Asks for the outcome of an earlier request on this file. [`Error::Expired`] is proof that it never applies.
     pub async fn recall(&self, key: &Key, ticket: Ticket) -> Result<Certified<Outcome>, Error> {
         if !ticket.is_for(key) {
             return Err(Error::Invalid(Invalid::Malformed(

@@ -91,6 +91,8 @@ impl Replica {
         }
     }
 
+    /// Makes a certified header that we hold final, with its ancestors. Then answers the clients, and tells the
+    /// server's other parts.
     fn finalize(&mut self, ctx: &mut Ctx, certificate: &Verified<Certificate>, logged: bool) {
         let before = self.blocks.last().header.time;
         let finals = self.blocks.finalize(certificate);

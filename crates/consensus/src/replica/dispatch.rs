@@ -24,6 +24,7 @@ use crate::rate::Rate;
 /// How many messages of the next epoch we keep from each member that entered that epoch a moment before we did.
 const EARLY_MESSAGES: usize = 16;
 
+/// The largest such message that is kept.
 const EARLY_MESSAGE_BYTES: usize = 256 * 1024;
 
 impl Replica {

@@ -39,6 +39,7 @@ impl Replica {
     /// Takes in a proposed or fetched block, to be executed once its parent is held.
     pub(super) fn receive(&mut self, hash: Hash, full_block: FullBlock, origin: Origin) {
         if self.blocks.holds(&hash) {
+            // We fetched the block before it was proposed, and may now be able to prepare it.
             self.catch_up.revisit = true;
         } else if full_block.block.header.height > self.blocks.height() {
             let parent_is_held = self.blocks.holds(&full_block.block.header.parent);
@@ -46,6 +47,7 @@ impl Replica {
         }
     }
 
+    /// Executes the orphans whose parents we hold, up to [`WORK_PER_POLL`].
     pub(super) fn execute_ready(&mut self, ctx: &mut Ctx) {
         if std::mem::take(&mut self.catch_up.revisit) {
             self.agree(ctx, |pbft, ctx| pbft.prepare(ctx));
@@ -190,9 +192,9 @@ impl Replica {
         self.catch_up.try_another_peer();
     }
 
+    /// Our disk has lost a node of the state. We stop proposing and voting until the state has been copied again.
     pub(super) fn on_damage(&mut self, ctx: &mut Ctx) {
         ctx.rare(self.ring(), RareEvent::FoundStateDamaged);
-
         self.proposer = None;
         self.catch_up.on_damage(ctx, &self.epoch_chain);
     }

@@ -25,6 +25,7 @@ enum Source {
 }
 
 impl Replica {
+    /// Handles a client's request, which was sent to us as the leader, as a witness, or in a retry.
     pub fn on_submit(
         &mut self,
         ctx: &mut Ctx,
@@ -187,6 +188,7 @@ impl Replica {
         self.pool.has_room(account, class)
     }
 
+    /// Checks that the request is valid, and that its inline content matches the request's hash.
     fn check_update(&self, ctx: &Ctx, update: &Update) -> Result<(), Invalid> {
         self.rules(ctx).admit(&update.entry, ctx.now.time)?;
         match update.entry.signed.request.inline_content() {

@@ -74,7 +74,9 @@ pub(crate) struct Replica {
     proposer: Option<Proposer>,
     /// The weight that the ring has lately certified, under any leader.
     certified_weight: Rate,
+    /// The final header, and the executed blocks above it.
     blocks: BlockTree,
+    /// The blocks that wait to be executed.
     orphans: Orphans,
     /// The execution that is under way, on this thread or on a worker.
     job: Option<RunningJob>,

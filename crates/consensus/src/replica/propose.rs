@@ -38,6 +38,7 @@ const BUSY_FOR: Duration = Duration::from_millis(300);
 #[derive(Clone, Copy, Default)]
 struct Weights {
     all: usize,
+    /// The part that belongs to *heavy* users, whose sponsor has a large backlog. They have a window of their own.
     heavy: usize,
     /// The bytes that the requests take on the wire to one member.
     bytes: usize,
@@ -54,6 +55,7 @@ pub(crate) struct Drafted {
     result: Result<Filled, MissingNode>,
 }
 
+/// What the execution of a draft gave.
 struct Filled {
     full_block: FullBlock,
     executed: Executed,
@@ -87,6 +89,7 @@ impl Replica {
         Some(late.map_or(proposer.next_idle_block, |late| late.min(proposer.next_idle_block)))
     }
 
+    /// Starts the next block if it is due, and notes whether we are overloaded.
     pub(super) fn propose(&mut self, ctx: &mut Ctx) {
         if self.next_proposal().is_some_and(|due| due <= ctx.instant()) {
             if !self.may_vote(ctx) {

@@ -242,8 +242,8 @@ impl Replica {
 
     /// Starts to vote and to answer, now that we have caught up.
     fn resume(&mut self, ctx: &mut Ctx) {
-        // After a restart we cannot know what we proposed last. So we lead the present view only if nothing has
-        // happened in this epoch yet.
+        // After a restart we cannot know what we proposed last. So we propose only in view 0, and only if we have
+        // no prepare vote and no lock in this epoch.
         let untouched = self.restart.high_water.is_none_or(|high| high.vote_state.prepared.is_none())
             && self.pbft.view() == View(0)
             && self.pbft.lock().is_none();

@@ -3,7 +3,7 @@
 //! A round puts its readers' nonces under one Merkle root, and asks every member to attest to that root. So a
 //! reader shares only a round that began after its read did. The round ends when any 2f+1 attestations are at or
 //! below the certificate that we hold. A member that attests to a higher position is left out, like a silent
-//! member.
+//! member. Rules Q3 and Q4 say why the answer is then fresh.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,9 +17,11 @@ use keel_wire::reply::Declined;
 use super::reader::Reader;
 use crate::ctx::Ctx;
 
+/// A new round starts at most this often.
 const PACE: Duration = Duration::from_millis(16);
 /// When silent members are asked again. It is longer than the slowest round trip plus a signature.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
+/// A round that has not ended after this long declines its readers.
 const GIVE_UP: Duration = Duration::from_secs(3);
 
 #[derive(Default)]

@@ -77,6 +77,7 @@ impl Reads {
         }
     }
 
+    /// Answers a read at once, or makes it wait for a round of attestations or for a newer header.
     pub fn on_read(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, link: Link, read: Box<Read>) {
         let header = &snapshot.certificate.header;
         if let Err(why) = check_delegation(ctx, link, &read.delegation).and_then(|()| check_size(&read)) {
@@ -190,6 +191,7 @@ impl Reads {
         }
     }
 
+    /// Checks the reader's right, proves the result, and sends it, with the content if that is one chunk.
     fn try_answer(
         &mut self,
         ctx: &mut Ctx,
@@ -281,6 +283,7 @@ impl Reads {
     }
 }
 
+/// Whether this header is new enough for the read (rule Q2).
 fn accepts(read: &Read, header: &Header) -> bool {
     header.height >= read.floor && header.time >= read.not_before
 }

@@ -32,7 +32,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// How long a server may keep a read in its queue. After that time the client has asked another server anyway.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
-/// That time and the slack both double with each late server, up to this many times.
+/// Each late server doubles that time, and also the *slack*: how long past the network's delay we wait for an answer.
+/// This is the most doublings.
 const MOST_DOUBLINGS: usize = 3;
 
 /// The retries that need no pause. They are enough to get past every server at the reader's own site.
@@ -146,6 +147,7 @@ impl<Q: Question> HedgedRequest<Q> {
         }
     }
 
+    /// Gives each server this much more time, to send a large chunk.
     pub fn allowing(self, allowance: Duration) -> Self {
         Self { allowance, ..self }
     }
@@ -165,6 +167,8 @@ impl<Q: Question> HedgedRequest<Q> {
         self.refusals += 1;
     }
 
+    /// Asks the route's best server that has not been asked in this round. If there is none, the next round begins
+    /// after a pause.
     fn ask_next(&mut self, ctx: &mut Ctx) {
         let now = ctx.now.instant;
         while let Some(late_server) = ctx.cluster_view.overtaken.next_missed(now) {

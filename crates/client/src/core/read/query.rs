@@ -33,11 +33,14 @@ pub(crate) struct Read {
     known: Epoch,
     floor: Floor,
     not_before: Time,
+    /// Set for a fresh read.
     nonce: Option<Hash>,
+    /// The certificate and the nodes that the client holds, and that the answer may leave out.
     cached: CachedParts,
 }
 
 impl Read {
+    /// Fixes what the read will accept, and makes the task that asks the servers.
     pub fn hedged_request(
         ctx: &mut Ctx,
         session: Session,
@@ -67,6 +70,7 @@ impl Read {
         Ok(HedgedRequest::new(read, ring, nonce.is_some()))
     }
 
+    /// Checks an answer against rules Q1, Q2, Q4 and S5. `left_out` are the cached nodes that its proof may omit.
     fn verify(
         &self,
         ctx: &mut Ctx,

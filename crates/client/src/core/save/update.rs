@@ -39,7 +39,7 @@ pub(crate) struct Update {
     known: Epoch,
     sent_in: Option<Epoch>,
     began: Instant,
-    /// The network delay of the update.
+    /// How long the update should take on the configured network.
     network: Duration,
     /// The members that were sent or offered the update.
     told: BTreeSet<ServerId>,
@@ -108,6 +108,7 @@ impl Update {
         untold.into_iter().map(|member| member.server).collect()
     }
 
+    /// Rule L1: the update is late, so offers it again by its id, and perhaps adds a witness.
     fn retry(&mut self, ctx: &mut Ctx) {
         let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
         ring.witnesses.on_late(now, self.began);
@@ -192,6 +193,7 @@ impl Update {
         ReplyTo { tag: ctx.tag, ring: self.ring, epoch: ctx.cluster_view.committee(self.ring).epoch }
     }
 
+    /// Verifies a reply. Returns the outcome if that is now certified, and `None` if more votes are needed.
     fn judge(
         &mut self,
         ctx: &mut Ctx,
@@ -239,6 +241,7 @@ impl Update {
         Ok(None)
     }
 
+    /// Rule Q1: looks the request's outcome up under the certificate, using only the proof's nodes.
     fn outcome(
         &self,
         certificate: Verified<Certificate>,
@@ -253,6 +256,7 @@ impl Update {
         }
     }
 
+    /// Ends the task: records how long the update took, and raises the user's floor (rule Q2).
     fn finish(&self, ctx: &mut Ctx, outcome: Certified<Outcome>) -> Step {
         let now = ctx.now.instant;
         ctx.cluster_view.save_slack.observe(now.since(self.began + self.network));
