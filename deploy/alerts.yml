@@ -5,7 +5,7 @@ groups:
       - alert: KeelRingNotSaving
         expr: min by (ring) (keel_ring_head_age_seconds) > 15
         labels: { severity: page }
-        annotations: { summary: "No server has a recent head of ring {{ $labels.ring }}. Run `keel status`." }
+        annotations: { summary: "No server has a recent header of ring {{ $labels.ring }}. Run `keel status`." }
       - alert: KeelMemberLied
         expr: max by (ring) (delta(keel_ring_liars[1h])) > 0
         labels: { severity: page }
