@@ -1,4 +1,4 @@
-//! What servers send to clients. Only an answer's evidence is believed; the rest is advice.
+//! What servers send to clients. A client believes only what it can verify, and takes the rest as advice.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Slice;
@@ -11,7 +11,7 @@ use crate::outcomes::Outcomes;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// To a read; and to an update, as the answer to the query for its outcome.
+    /// The answer to a read. It also answers an update, as if the client had asked for that request's outcome.
     Answer {
         answer: Answer,
         freshness: Option<Freshness>,
@@ -24,11 +24,12 @@ pub enum Reply {
         batch_signature: BatchSignature,
         proof: Proof,
     },
-    /// The reader may not read this project: the answer is to the query for their right.
+    /// The reader may not read this project. The answer proves that the reader has no right there.
     Denied {
         answer: Answer,
         freshness: Option<Freshness>,
     },
+    /// The answer to `ReadChunk`.
     Slice(Slice),
     /// Which of an upload's chunks the sender holds, and which it does not. It may not have synced them.
     HeldChunks {
@@ -38,19 +39,21 @@ pub enum Reply {
     /// The receipt that an upload asked for.
     Receipt(Receipt),
     Declined(Declined),
-    /// To an operator.
+    /// The consensus part's status, for an operator.
     Report(Box<crate::admin::Report>),
+    /// The reads part's status, for an operator.
     Holdings(crate::admin::Holdings),
-    /// To a plain read of one version: an answer without the parts that the read named as held.
+    /// The answer to a read of one version that is not a fresh read. It leaves out what the client has cached.
     Abridged {
         /// `None` if the answer is under the certificate that the client holds.
         certificate: Option<Certificate>,
         proof: Proof,
         slice: Option<Slice>,
     },
-    /// Advice from a secondary, ahead of its reply to a read: the reader should spread its reads of this ring.
+    /// Advice from a secondary, ahead of its reply to a read: the client should spread its reads of this ring over
+    /// the site's secondaries.
     Crowded(RingId),
-    /// To several updates, whose tags it holds. The reply's own tag means nothing.
+    /// The answers to several updates, each with its own tag. The reply's tag is ignored.
     Outcomes(Outcomes),
 }
 
@@ -59,11 +62,12 @@ pub enum Reply {
 pub enum Declined {
     #[error("is busy")]
     Busy,
-    /// With the time of the newest header that the server holds.
+    /// It gives the time of the newest header that the server holds, if any.
     #[error("is behind the ring")]
     Behind(Option<Time>),
     #[error("cannot reach a quorum of the ring")]
     NoQuorum,
+    /// It gives the epoch changes that the client lacks, which may show who does.
     #[error("does not serve this ring")]
     NotHere(Vec<EpochChange>),
     #[error("could not get the content")]
@@ -72,7 +76,7 @@ pub enum Declined {
     Full,
     #[error("says that you may not write to this project")]
     NotWriter,
-    /// With the epoch in which the server checked the request.
+    /// It gives the epoch in which the server checked the request.
     #[error("says that the request is invalid: {1}")]
     Invalid(Epoch, String),
     /// In answer to an `Offer`: the sender does not have the update, and has room for it.

@@ -24,13 +24,14 @@ pub use index::{IndexSink, Indexer};
 pub use slice::{Slice, Slicer};
 pub use walk::{Need, Piece, Walk};
 
-/// No chunk is larger.
+/// The largest chunk.
 pub const CHUNK_BYTES: u64 = 1024 * 1024;
 
-/// 4 TiB, which bounds what a walk has to remember.
+/// The largest content: 4 TiB, which bounds what a walk has to remember.
 pub const CONTENT_BYTES: u64 = 1 << 42;
 
-/// Enough for [`CONTENT_BYTES`] with the smallest chunks and indexes that a builder makes.
+/// The most levels of indexes. It is enough for [`CONTENT_BYTES`] with the smallest chunks and indexes that a builder
+/// makes.
 const MAX_DEPTH: u8 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -41,7 +42,7 @@ pub struct Content {
     pub depth: u8,
 }
 
-/// Chunks are shared within a project only, so a hash opens no other project's bytes.
+/// Names a chunk. Chunks are shared only within a project, so knowing a hash gives no access to another project's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ChunkId {
     pub project: ProjectId,

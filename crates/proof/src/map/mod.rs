@@ -38,7 +38,7 @@ pub struct Map {
     nodes: Arc<dyn NodeSource>,
 }
 
-/// The way to a node: always its hash, and a pointer if the source may not have it.
+/// A reference to a node: its hash, and also a pointer while the node may not be in the source yet.
 #[derive(Clone)]
 pub(crate) struct Link {
     hash: Hash,

@@ -17,7 +17,7 @@ fn handover(from: &Committee, to: Committee) -> EpochChange {
     EpochChange::Handover { certificate: certificate(from, header), successors, split: None }
 }
 
-/// The epoch reached from the founders, and what stopped it.
+/// Follows these epoch changes from the founders. Returns the epoch reached, and the error that stopped it, if any.
 fn follow(epoch_changes: &[EpochChange]) -> (u64, Result<(), Invalid>) {
     let mut epoch_chain = EpochChain::new(Arc::new(epoch(0)));
     let result = epoch_chain.extend(&Verifier::default(), epoch_changes);

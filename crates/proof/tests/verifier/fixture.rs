@@ -49,14 +49,14 @@ pub fn vote(
     )
 }
 
-/// In view 2.
+/// The votes are in view 2.
 pub fn quorum(committee: &Committee, phase: Phase, header: Header, signers: &[u32]) -> QuorumCert {
     let votes =
         signers.iter().map(|server| vote(committee, phase, header.vote_target(View(2)), *server)).collect();
     QuorumCert { phase, view: View(2), header, votes }
 }
 
-/// By the first three members of a ring of four.
+/// The first three members of a ring of four sign.
 pub fn certificate(committee: &Committee, header: Header) -> Certificate {
     Certificate(Arc::new(quorum(committee, Phase::Commit, header, &[0, 1, 2])))
 }

@@ -4,7 +4,7 @@ use crate::fixture::{committee, header, key, verified};
 
 const NONCE: Hash = Hash([9; 32]);
 
-/// Where the fixture's certificate stands.
+/// The position of the fixture's certificate.
 const CERTIFIED: (u64, u64) = (2, 5);
 
 /// Server n attests the n-th (view, height), in a round shared with another reader.

@@ -16,7 +16,7 @@ const READER: PublicKey = PublicKey([1; 32]);
 const REVOKED: PublicKey = PublicKey([2; 32]);
 const REQUEST: RequestKey = RequestKey { expires: Time(3), id: RequestId(Hash([3; 32])) };
 
-/// A certified state, and each file's versions in the plain.
+/// A certified state, and each file's versions as an ordinary list.
 struct Ring {
     state: State,
     certificate: Verified<Certificate>,

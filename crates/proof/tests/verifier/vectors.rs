@@ -196,7 +196,7 @@ fn valid() -> Vec<(&'static str, SaveProof)> {
     ]
 }
 
-/// With the reason that the Python verifier must give.
+/// The invalid vectors, each with the reason that the Python verifier must give.
 fn invalid() -> Vec<(&'static str, &'static str, SaveProof)> {
     let prepares = quorum(&founders(1), Phase::Prepare, plain().answer.certificate.header.clone());
     let mut misnamed = handover(&founders(1), &[founders(1).successor(View(2))], None);
