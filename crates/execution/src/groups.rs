@@ -14,7 +14,8 @@ use crate::execution::{Execution, Step, require};
 impl Execution {
     pub(crate) fn invite(&mut self, id: RequestId, request: &Request, invitation: &Invitation) -> Step {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
-        let inviter = invitation.inviter.filter(|it| it.manager == request.author).ok_or(Refusal::Denied)?;
+        let inviter =
+            invitation.inviter.filter(|inviter| inviter.manager == request.author).ok_or(Refusal::Denied)?;
         let group = self.managed_group(inviter)?;
         require(group.check_invitee(&invitation.name).is_ok(), Refusal::Invalid)?;
         require(invitation.expires <= self.time + INVITATION_LIFETIME, Refusal::Invalid)?;

@@ -17,7 +17,7 @@ impl Execution {
             let range = &self.rules.committee.range;
             require(range.contains(&from) && range.contains(&to), Refusal::SpansRings)?;
             let (source, target) = (self.state.latest(&from)?, self.state.latest(&to)?);
-            let Some(moved) = source.as_ref().filter(|it| it.number == *version) else {
+            let Some(moved) = source.as_ref().filter(|latest| latest.number == *version) else {
                 return Ok(conflict_with(source.as_ref()));
             };
             if number_of(target.as_ref()) != *replaces {

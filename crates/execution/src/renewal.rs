@@ -24,7 +24,8 @@ impl Execution {
 
     /// If this batch ends an epoch of the catalog, gives each staying member the next key that it named.
     pub(crate) fn renew_keys(&mut self) -> Result<(), MissingNode> {
-        let Some(next) = self.successors.first_mut().filter(|it| it.ring == RingId::CATALOG) else {
+        let Some(next) = self.successors.first_mut().filter(|committee| committee.ring == RingId::CATALOG)
+        else {
             return Ok(());
         };
         for old in &self.rules.committee.members {

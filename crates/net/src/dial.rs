@@ -108,7 +108,9 @@ impl Stripe {
             connector: from.credentials.connector(to.identity),
             is_bulk_within_site: hello.lane == Lane::Bulk && hello.dialer.site == to.site,
             is_padded: is_between_primaries && hello.lane == Lane::Batches && hello.dialer.site != to.site,
-            tcp_feedback: payload.filter(|_| is_between_primaries).map(|it| (it, from.tcp_feedback.clone())),
+            tcp_feedback: payload
+                .filter(|_| is_between_primaries)
+                .map(|payload| (payload, from.tcp_feedback.clone())),
             lane: hello.lane,
             is_extra_stripe: hello.stripe > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),

@@ -18,7 +18,11 @@ impl<'a> Agreed<'a> {
     /// The median of the ring's reported loads. `None` unless 2f+1 members have measured the ring in this epoch.
     pub fn load(&self, ring: &Committee) -> Option<Load> {
         let measurements = self.reports.iter().filter_map(|report| report.rings.get(&ring.ring));
-        let loads = Vec::from_iter(measurements.filter(|it| it.epoch == ring.epoch).map(|it| it.load));
+        let loads = Vec::from_iter(
+            measurements
+                .filter(|measurement| measurement.epoch == ring.epoch)
+                .map(|measurement| measurement.load),
+        );
         (loads.len() > 2 * self.faults).then(|| Load {
             updates_per_s: median(loads.iter().map(|load| load.updates_per_s)),
             bytes: median(loads.iter().map(|load| load.bytes)),

@@ -107,7 +107,7 @@ impl<'a> Situation<'a> {
     /// The newest committee that the catalog knows of each ring.
     pub(super) fn committees(&self) -> BTreeMap<RingId, &'a Committee> {
         let founded = self.directory.rings.values().map(|committee| &**committee);
-        let announced = self.directory.announcements.values().map(|it| &it.committee);
+        let announced = self.directory.announcements.values().map(|announcement| &announcement.committee);
         founded.chain(announced).chain([self.catalog]).map(|committee| (committee.ring, committee)).collect()
     }
 }

@@ -64,10 +64,12 @@ impl<'a> Plan<'a> {
         agreed: &'a Agreed<'a>,
         history: &'a Balancer,
     ) -> Self {
-        let seats_of = |committee: &&Committee| match history.open.get(&committee.ring).map(|it| &it.change) {
-            Some(Change::Seat(member_change)) => (committee.ring, member_change.to.clone()),
-            _ => (committee.ring, next_members_of(committee)),
-        };
+        let seats_of =
+            |committee: &&Committee| match history.open.get(&committee.ring).map(|decision| &decision.change)
+            {
+                Some(Change::Seat(member_change)) => (committee.ring, member_change.to.clone()),
+                _ => (committee.ring, next_members_of(committee)),
+            };
         let (seats, limits) = (committees.values().map(seats_of).collect(), &situation.policy.limits);
         Self { situation, limits, committees, agreed, history, seats, chosen: BTreeMap::new() }
     }
@@ -220,7 +222,9 @@ impl<'a> Plan<'a> {
 
     fn rings_joined_by(&self, server: ServerId) -> impl Iterator<Item = RingId> {
         let open = self.history.open.keys().filter(|ring| !self.chosen.contains_key(ring));
-        open.chain(self.chosen.keys()).copied().filter(move |ring| self.joiners(*ring).any(|it| it == server))
+        open.chain(self.chosen.keys())
+            .copied()
+            .filter(move |ring| self.joiners(*ring).any(|joiner| joiner == server))
     }
 
     fn joiners(&self, ring: RingId) -> impl Iterator<Item = ServerId> {

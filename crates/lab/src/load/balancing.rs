@@ -69,8 +69,8 @@ async fn settle(operator: &Operator<Remote>, limits: Limits) -> Result<(Survey, 
     loop {
         let (survey, latest) = (operator.survey().await, decisions(operator.user(), Recency::Fresh).await?);
         let is_absent = |server: ServerId| !survey.voting.contains_key(&server);
-        let awaits_repair =
-            will_replace && survey.rings.values().any(|it| it.committee().servers().any(is_absent));
+        let awaits_repair = will_replace
+            && survey.rings.values().any(|surveyed| surveyed.committee().servers().any(is_absent));
         if latest != known || awaits_repair || latest.iter().any(|decision| decision.status == Status::Open) {
             (quiet_since, known) = (Instant::now(), latest);
         }
@@ -109,8 +109,8 @@ async fn history(operator: &Operator<Remote>, latest: &Decision, clock: Clock) -
 fn final_rings(operator: &Operator<Remote>, survey: &Survey) -> Vec<FinalRing> {
     let describe = |ring: &keel_admin::RingSurvey| FinalRing {
         ring: ring.committee().ring.to_string(),
-        members: ring.committee().servers().map(|it| operator.directory().server_name(it)).collect(),
-        voting: ring.committee().servers().filter(|it| ring.is(*it, Activity::Voting)).count(),
+        members: ring.committee().servers().map(|server| operator.directory().server_name(server)).collect(),
+        voting: ring.committee().servers().filter(|server| ring.is(*server, Activity::Voting)).count(),
     };
     survey.rings.values().map(describe).collect()
 }

@@ -35,7 +35,12 @@ impl Notes {
 
     pub async fn post(&self, name: &str, number: u64) {
         let (key, bytes) = (Key::new(self.project, name), Bytes::from(number.to_le_bytes().to_vec()));
-        while self.user.save(&key, bytes.clone(), Condition::Always).await.and_then(|it| it.saved()).is_err()
+        while self
+            .user
+            .save(&key, bytes.clone(), Condition::Always)
+            .await
+            .and_then(|outcome| outcome.saved())
+            .is_err()
         {
             tokio::time::sleep(GAP).await;
         }

@@ -90,7 +90,11 @@ impl Accounts {
             Peer::Client(_) if self.throttled.contains(now, peer) => Account::Offenders,
             Peer::Client(link) => match self.user_of(link) {
                 Some(user) => Account::User(user),
-                None if self.open.get(&link).is_none_or(|it| it.used_as_newcomer < NEWCOMER_BUDGET) => {
+                None if self
+                    .open
+                    .get(&link)
+                    .is_none_or(|connection| connection.used_as_newcomer < NEWCOMER_BUDGET) =>
+                {
                     Account::Newcomers
                 }
                 None => Account::Strangers,

@@ -160,7 +160,8 @@ impl<I: Inbox> Acceptor<I> {
         stream.bbr_restarts = BbrRestarts::for_lane(hello.lane);
         let crosses_link = stream.socket.local_addr()?.ip() != from && !from.to_canonical().is_loopback();
         if hello.lane == Lane::Bulk && hello.dialer.server.is_none() && crosses_link {
-            stream.tcp_feedback = self.tcp_feedback.clone().map(|it| TcpSampler::new(Payload::Downloads, it));
+            stream.tcp_feedback =
+                self.tcp_feedback.clone().map(|feedback| TcpSampler::new(Payload::Downloads, feedback));
         }
         let link = Link { number, key };
         if hello.stripe == 0 {

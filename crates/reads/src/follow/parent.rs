@@ -324,7 +324,8 @@ impl Parent {
         if ctx.passed(self.calm_at) {
             self.lag = LAG;
         }
-        for (_, matched) in self.ahead.extract_if(.., |_, it| held >= Some(it.tip.certificate.header.height))
+        for (_, matched) in
+            self.ahead.extract_if(.., |_, peer| held >= Some(peer.tip.certificate.header.height))
         {
             if ctx.passed(matched.slightly_late) {
                 self.probation_ends = ctx.after(PROBATION);

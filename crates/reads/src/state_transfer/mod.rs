@@ -152,7 +152,7 @@ impl Transfer {
             Some(signers) => context
                 .verifier
                 .certificate(signers, tip.certificate)
-                .map(|it| (self.epoch_chain.clone(), it)),
+                .map(|certificate| (self.epoch_chain.clone(), certificate)),
             None => verify_tip(&context.verifier, &self.epoch_chain, tip),
         };
         match verified {

@@ -47,10 +47,11 @@ pub fn is_durable<'a>(
     let lacks = |server: &ServerId| !faulty(*server) && !chunks.iter().all(|id| disk_of(*server).holds(id));
     let lacking = |committee: &Committee| committee.servers().filter(lacks).collect::<Vec<_>>();
     require(
-        committees.iter().any(|it| lacking(it).len() <= it.faults()),
+        committees.iter().any(|committee| lacking(committee).len() <= committee.faults()),
         "saved content is on 2f+1 disks",
         || {
-            let by_epoch: Vec<_> = committees.iter().map(|it| (it.epoch, lacking(it))).collect();
+            let by_epoch: Vec<_> =
+                committees.iter().map(|committee| (committee.epoch, lacking(committee))).collect();
             format!("{by_epoch:?} lack some of {chunks:?}")
         },
     )

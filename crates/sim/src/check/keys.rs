@@ -29,7 +29,7 @@ impl LoggedKeys {
             return Ok(());
         };
         let names_it = |ring: &RingId| {
-            vote_monitor.committee(*ring).member(server).is_ok_and(|it| it.voting == given_up)
+            vote_monitor.committee(*ring).member(server).is_ok_and(|member| member.voting == given_up)
         };
         let rings = Vec::from_iter(vote_monitor.rings().into_iter().filter(names_it));
         let is_excused = suspects.may_sign_anything(server) || suspects.damaged.contains(&server);

@@ -123,7 +123,12 @@ impl VoteMonitor {
                 return Ok(());
             }
             Message::Consensus(ToConsensus::Heartbeat(rings, _)) => {
-                self.last_fit.extend(rings.iter().filter(|it| it.fit).map(|it| ((server, it.ring), now)));
+                self.last_fit.extend(
+                    rings
+                        .iter()
+                        .filter(|progress| progress.fit)
+                        .map(|progress| ((server, progress.ring), now)),
+                );
                 for progress in rings {
                     let (at, height) = self.last_rise.entry((server, progress.ring)).or_default();
                     if *height < progress.certified {
@@ -163,7 +168,7 @@ impl VoteMonitor {
             let Some(parent) = self.parents.get(&header) else { return false };
             header = *parent;
             let voted_for = |server: &ServerId| {
-                votes_of(*server).is_some_and(|it| it.get(&prepare(Height(height))) == Some(&header))
+                votes_of(*server).is_some_and(|votes| votes.get(&prepare(Height(height))) == Some(&header))
             };
             if voted_for(&server) || committee.servers().filter(voted_for).count() > committee.faults() {
                 return false;
@@ -210,8 +215,10 @@ impl VoteMonitor {
         let (header, vote_target) = (&certificate.header, certificate.vote_target());
         self.check_final(header, || format!("u{}", call.user))?;
         // A user may learn of an epoch before any server has reported the epoch to the monitor.
-        let Some(committee) =
-            self.epoch_chains.get(&header.ring).and_then(|it| it.committee_at(header.epoch))
+        let Some(committee) = self
+            .epoch_chains
+            .get(&header.ring)
+            .and_then(|epoch_chain| epoch_chain.committee_at(header.epoch))
         else {
             return Ok(());
         };
@@ -221,7 +228,7 @@ impl VoteMonitor {
             let cast = self
                 .seats
                 .get(&(*server, header.ring, header.epoch))
-                .is_some_and(|it| it.committed(vote_target));
+                .is_some_and(|votes| votes.committed(vote_target));
             let verified = committee
                 .member(*server)
                 .and_then(|member| verifier.batch_signature(&member.voting, &statement, batch_signature));

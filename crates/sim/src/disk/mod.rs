@@ -136,7 +136,9 @@ impl SimulatedDisk {
         let stored = self.contents.lock().checkpoints.clone();
         let snapshots = Checkpoint::verify_all(stored, directory, verifier, |ring| self.nodes(ring));
         self.contents.lock().pins = Pins::default();
-        let height = |it: &Snapshot| (it.ring(), (it.certificate.header.epoch, it.certificate.header.height));
+        let height = |snapshot: &Snapshot| {
+            (snapshot.ring(), (snapshot.certificate.header.epoch, snapshot.certificate.header.height))
+        };
         self.contents.lock().heights = snapshots.iter().map(height).collect();
         let (log, unflushed, records) = self.open_log();
         (log, unflushed, Recovered { snapshots, records })

@@ -103,7 +103,7 @@ fn read_all(sim: &mut Sim, reads: Vec<Ask>) -> Verdict {
 fn probe(sim: &mut Sim, user: usize) -> Vec<CallId> {
     let mut keys = Vec::new();
     for (ring, &project) in
-        sim.rings().into_iter().flat_map(|ring| sim.projects.iter().map(move |it| (ring, it)))
+        sim.rings().into_iter().flat_map(|ring| sim.projects.iter().map(move |project| (ring, project)))
     {
         let range = sim.range(ring);
         let first = if range.start.project == project { range.start.path.as_str() } else { "" };

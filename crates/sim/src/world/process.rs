@@ -269,7 +269,9 @@ impl Process {
                         Some(processors) => processors.time_for(work),
                         None => self.rng.millis(0..2) * self.rng.pick(&[1, 1, 1, 4]),
                     };
-                    out.extend(output.map(|it| Effect::Later(time, Task::Input(part, Input::Computed(it)))));
+                    out.extend(
+                        output.map(|output| Effect::Later(time, Task::Input(part, Input::Computed(output)))),
+                    );
                 }
                 Action::Tell(part, ref event) => {
                     out.push(Effect::Later(

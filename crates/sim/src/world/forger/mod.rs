@@ -89,7 +89,8 @@ impl Sim {
 
     /// How many kinds of message have not been forged from this identity.
     pub fn kinds_unforged(&self, identity: Identity) -> usize {
-        BLANKS.len() - self.forger.iter().flat_map(|it| &it.sent).filter(|(by, _)| *by == identity).count()
+        BLANKS.len()
+            - self.forger.iter().flat_map(|forger| &forger.sent).filter(|(by, _)| *by == identity).count()
     }
 
     /// Lets the forger collect the pieces of a genuine message, and schedules the forgeries that the message
