@@ -10,7 +10,7 @@ use std::time::Duration;
 use keel_proof::{Directory, MemberChange, NextMember, RingId, Server, ServerId, SiteId, Time};
 use keel_wire::admin::Activity;
 
-use crate::{Error, Operator, RingSurvey, Survey, Transport};
+use crate::{Error, Operator, Survey, Transport};
 
 /// An order to move lasts for one to two of these periods, since copying a large ring takes days. Its expiry is a
 /// multiple of the period, so a job that is run again asks for exactly the orders that were signed the first time.
@@ -82,7 +82,7 @@ impl<T: Transport> Operator<T> {
 
 impl<'a> Planner<'a> {
     pub fn new(directory: &'a Directory, survey: &'a Survey, barred: &'a [ServerId]) -> Self {
-        let rings = survey.rings.iter().map(|(id, ring)| (*id, next_members_of(ring))).collect();
+        let rings = survey.rings.iter().map(|(id, ring)| (*id, ring.committee().next_members())).collect();
         Self { directory, survey, barred, spared: Vec::new(), rings }
     }
 
@@ -92,7 +92,7 @@ impl<'a> Planner<'a> {
     }
 
     fn in_order(&self, ring: RingId, mut next_members: Vec<NextMember>) -> Vec<NextMember> {
-        next_members.sort_by_key(|next_member| self.distance(ring, next_member.site));
+        next_members.sort_by_key(|next_member| self.directory.distance_from_home(ring, next_member.site));
         next_members
     }
 
@@ -111,7 +111,7 @@ impl<'a> Planner<'a> {
     /// Brings the ring back to its surveyed size. A seat that no other server can take goes back to its
     /// former member. Returns those former members.
     pub fn restore(&mut self, ring: RingId) -> Vec<ServerId> {
-        let mut former = next_members_of(&self.survey.rings[&ring]);
+        let mut former = self.survey.rings[&ring].committee().next_members();
         let size = former.len();
         while self.rings[&ring].len() < size && self.fill(ring, None).is_some() {}
         let next_members = self.rings.entry(ring).or_default();
@@ -133,7 +133,7 @@ impl<'a> Planner<'a> {
             (
                 self.spared.contains(&server.id),
                 Some(server.site) != wanted,
-                self.distance(ring, server.site),
+                self.directory.distance_from_home(ring, server.site),
                 idle(server),
                 self.load(server.id),
             )
@@ -142,8 +142,8 @@ impl<'a> Planner<'a> {
         Some(())
     }
 
-    fn seat(&mut self, ring: RingId, &Server { id: server, site, identity, .. }: &Server) {
-        self.rings.entry(ring).or_default().push(NextMember { server, site, identity });
+    fn seat(&mut self, ring: RingId, server: &Server) {
+        self.rings.entry(ring).or_default().push(server.into());
     }
 
     /// Replaces the farthest member with a nearer server, if there is one.
@@ -151,7 +151,8 @@ impl<'a> Planner<'a> {
         let farthest = self.next_members(ring).pop()?;
         self.fill(ring, None)?;
         let joiner = *self.rings[&ring].last()?;
-        let nearer = self.distance(ring, joiner.site) < self.distance(ring, farthest.site);
+        let distance = |member: NextMember| self.directory.distance_from_home(ring, member.site);
+        let nearer = distance(joiner) < distance(farthest);
         self.unseat(ring, if nearer { farthest.server } else { joiner.server });
         nearer.then_some(())
     }
@@ -195,12 +196,6 @@ impl<'a> Planner<'a> {
         self.survey.rings[&ring].bytes().saturating_add(SEAT_WEIGHT)
     }
 
-    /// How far a site is from the ring's founding home, which is where the users of its projects are.
-    fn distance(&self, ring: RingId, site: SiteId) -> (bool, Duration) {
-        let home = self.directory.rings[&ring.founded()].members[0].site;
-        (site != home, self.directory.delay(home, site))
-    }
-
     fn into_moves(self, now: Time) -> Vec<Move> {
         let period = PROVEN_ORDER_PERIOD.as_micros() as u64;
         let expires = Time((now.0 / period + 2) * period);
@@ -224,7 +219,7 @@ impl<'a> Planner<'a> {
     /// The ring's members after each handover. A ring first grows, and then replaces one member at a time, starting
     /// with the members that do not answer.
     fn steps(&self, ring: RingId) -> Vec<Vec<NextMember>> {
-        let (mut now, wanted) = (next_members_of(&self.survey.rings[&ring]), &self.rings[&ring]);
+        let (mut now, wanted) = (self.survey.rings[&ring].committee().next_members(), &self.rings[&ring]);
         let mut leavers: Vec<_> =
             now.iter().filter(|next_member| !wanted.contains(next_member)).copied().collect();
         leavers.sort_by_key(|leaver| self.survey.voting.contains_key(&leaver.server));
@@ -239,8 +234,4 @@ impl<'a> Planner<'a> {
         };
         growth.into_iter().chain(leavers.into_iter().map(Some)).map(step).collect()
     }
-}
-
-fn next_members_of(ring: &RingSurvey) -> Vec<NextMember> {
-    ring.committee().members.iter().copied().map(NextMember::from).collect()
 }

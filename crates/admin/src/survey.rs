@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_proof::balance::median;
 use keel_proof::{
     Certificate, Committee, Epoch, EpochChain, Evidence, Member, PublicKey, QuorumCert, RingId, ServerId,
     VotingKeys,
@@ -210,7 +211,7 @@ impl RingSurvey {
     /// yet.
     pub fn bytes(&self) -> u64 {
         let counted = self.committee().servers().filter_map(|server| self.seats.get(&server)?.inventory);
-        median(counted.map(|inventory| inventory.bytes))
+        median(counted.map(|inventory| inventory.bytes)).unwrap_or(0)
     }
 
     /// How many updates the ring has taken since an earlier survey, as the median of its members' reports.
@@ -218,7 +219,7 @@ impl RingSurvey {
         let grown = |server: ServerId| {
             self.seats.get(&server)?.updates.checked_sub(before.seats.get(&server)?.updates)
         };
-        median(self.committee().servers().filter_map(grown))
+        median(self.committee().servers().filter_map(grown)).unwrap_or(0)
     }
 
     /// Whether f+1 members, and so an honest member, say that the ring has decided requests since an earlier survey.
@@ -263,13 +264,6 @@ impl RingSurvey {
             .get(&server)
             .is_some_and(|seat| seat.activity == activity && seat.epoch == self.committee().epoch)
     }
-}
-
-/// 0 if there are none.
-fn median(figures: impl Iterator<Item = u64>) -> u64 {
-    let mut figures = Vec::from_iter(figures);
-    figures.sort_unstable();
-    figures.get(figures.len() / 2).copied().unwrap_or(0)
 }
 
 impl Seat {

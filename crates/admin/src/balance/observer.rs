@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_proof::balance::{Load, Measurement, OBSERVED_RINGS, Observation};
+use keel_proof::balance::{Load, Measurement, OBSERVED_RINGS, Observation, median};
 use keel_proof::{Directory, Epoch, KeyRange, RingId, ServerId, Time, encode};
 use keel_wire::FRAME_BYTES;
 use keel_wire::admin::{Activity, Holdings};
@@ -133,8 +133,7 @@ impl RingSurvey {
         let voters = committee.servers().filter(|member| self.is(*member, Activity::Voting));
         let counts = voters.filter_map(|member| self.seats[&member].inventory);
         let whole = counts.filter(|count| count.lacking == 0 && count.epoch >= unchanged_since);
-        let mut sizes = Vec::from_iter(whole.map(|count| count.bytes));
-        sizes.sort_unstable();
-        (sizes.len() >= committee.quorum() && self.has_certified()).then(|| sizes[sizes.len() / 2])
+        let sizes = Vec::from_iter(whole.map(|count| count.bytes));
+        (sizes.len() >= committee.quorum() && self.has_certified()).then(|| median(sizes))?
     }
 }

@@ -1,7 +1,7 @@
 //! The figures that the catalog takes to be true, given one report from each of 2f+1 or more members, of whom f may
 //! lie.
 
-use keel_proof::balance::{Load, Observation};
+use keel_proof::balance::{Load, Observation, median};
 use keel_proof::{Committee, ServerId};
 
 pub(super) struct Agreed<'a> {
@@ -23,15 +23,15 @@ impl<'a> Agreed<'a> {
                 .filter(|measurement| measurement.epoch == ring.epoch)
                 .map(|measurement| measurement.load),
         );
-        (loads.len() > 2 * self.faults).then(|| Load {
-            updates_per_s: median(loads.iter().map(|load| load.updates_per_s)),
-            bytes: median(loads.iter().map(|load| load.bytes)),
-        })
+        let updates_per_s = median(loads.iter().map(|load| load.updates_per_s))?;
+        let bytes = median(loads.iter().map(|load| load.bytes))?;
+        (loads.len() > 2 * self.faults).then_some(Load { updates_per_s, bytes })
     }
 
     /// The median of the server's reported free space. A report without the server counts as 0.
     pub fn free_bytes(&self, server: ServerId) -> u64 {
-        median(self.reports.iter().map(|report| report.free_bytes.get(&server).copied().unwrap_or(0)))
+        let reported = self.reports.iter().map(|report| report.free_bytes.get(&server).copied().unwrap_or(0));
+        median(reported).unwrap_or(0)
     }
 
     /// Whether 2f+1 members say that the server is silent. If f+1 were enough, the liars would need only one honest
@@ -49,11 +49,4 @@ impl<'a> Agreed<'a> {
     pub fn is_heard(&self, server: ServerId) -> bool {
         self.reports.iter().filter(|report| !report.silent.contains(&server)).count() > self.faults
     }
-}
-
-/// Of 2f+1 figures or more, the median lies between two honest figures.
-fn median<T: Ord + Copy>(figures: impl Iterator<Item = T>) -> T {
-    let mut figures = Vec::from_iter(figures);
-    figures.sort_unstable();
-    figures[figures.len() / 2]
 }

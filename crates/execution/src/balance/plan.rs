@@ -68,7 +68,7 @@ impl<'a> Plan<'a> {
             |committee: &&Committee| match history.open.get(&committee.ring).map(|decision| &decision.change)
             {
                 Some(Change::Seat(member_change)) => (committee.ring, member_change.to.clone()),
-                _ => (committee.ring, next_members_of(committee)),
+                _ => (committee.ring, committee.next_members()),
             };
         let (seats, limits) = (committees.values().map(seats_of).collect(), &situation.policy.limits);
         Self { situation, limits, committees, agreed, history, seats, chosen: BTreeMap::new() }
@@ -95,7 +95,7 @@ impl<'a> Plan<'a> {
             {
                 continue;
             }
-            let planned = self.seats.insert(ring, next_members_of(committee)).expect("every ring has seats");
+            let planned = self.seats.insert(ring, committee.next_members()).expect("every ring has seats");
             for leaver in dead {
                 if self.joiners(ring).count() < self.most_leavers(ring)
                     && let Some(joiner) = self.replacement(ring, leaver.site)
@@ -111,13 +111,14 @@ impl<'a> Plan<'a> {
 
     /// The least loaded server at the dead member's site, or else at the free site that is nearest the ring's home.
     fn replacement(&self, ring: RingId, site: SiteId) -> Option<&'a Server> {
-        let members = self.seats[&ring].iter().copied().chain(next_members_of(self.committees[&ring]));
+        let members = self.seats[&ring].iter().copied().chain(self.committees[&ring].next_members());
         let taken = Vec::from_iter(members.map(|member| member.site));
         let seats = self.seats_by_server();
-        let suitable = self.situation.directory.primaries().filter(|server| {
+        let directory = self.situation.directory;
+        let suitable = directory.primaries().filter(|server| {
             (server.site == site || !taken.contains(&server.site)) && self.may_join(server.id, ring)
         });
-        let rank = |server: &&Server| (server.site != site, self.distance(ring, server.site));
+        let rank = |server: &&Server| (server.site != site, directory.distance_from_home(ring, server.site));
         let best = Vec::from_iter(suitable);
         let nearest = best.iter().map(rank).min()?;
         // If the nearest servers are all busy copying, wait for them. That is no reason to put the seat further
@@ -252,11 +253,11 @@ impl<'a> Plan<'a> {
     }
 
     fn reseat(&mut self, ring: RingId, leaver: ServerId, joiner: &Server, reason: Reason) {
-        let joiner = NextMember { server: joiner.id, site: joiner.site, identity: joiner.identity };
+        let joiner = NextMember::from(joiner);
         let swap =
             |next_member: &NextMember| if next_member.server == leaver { joiner } else { *next_member };
         let mut seats = Vec::from_iter(self.seats[&ring].iter().map(swap));
-        seats.sort_by_key(|next_member| self.distance(ring, next_member.site));
+        seats.sort_by_key(|next_member| self.situation.directory.distance_from_home(ring, next_member.site));
         self.seats.insert(ring, seats);
         self.chosen.insert(ring, reason);
     }
@@ -281,13 +282,6 @@ impl<'a> Plan<'a> {
         size.saturating_add(IDLE_RING + work * if place == 0 { LEADER_FACTOR } else { 1 })
     }
 
-    /// How far a site is from the ring's founding home, which is where the users of its projects are.
-    fn distance(&self, ring: RingId, site: SiteId) -> (bool, Duration) {
-        let directory = self.situation.directory;
-        let home = directory.rings[&ring.founded()].members[0].site;
-        (site != home, directory.delay(home, site))
-    }
-
     fn decision(&self, ring: RingId, reason: Reason) -> Decision {
         let (committee, load, time) =
             (self.committees[&ring], self.history.rings[&ring].load(), self.situation.now);
@@ -309,10 +303,6 @@ impl<'a> Plan<'a> {
         };
         Decision { change, reason, load, time, status: Status::Open }
     }
-}
-
-fn next_members_of(committee: &Committee) -> Vec<NextMember> {
-    committee.members.iter().copied().map(NextMember::from).collect()
 }
 
 fn total(seats: &[(RingId, u64)]) -> u64 {

@@ -77,7 +77,7 @@ fn a_liar_cannot_claim_the_key_that_another_server_offers() {
 fn a_joiner_must_hold_the_key_that_it_offers() {
     let mut ring = Ring::with_project();
     let (committee, joiner) = (ring.rules.committee.clone(), IDENTITY + 9);
-    let mut to = Vec::from_iter(committee.members.iter().copied().map(NextMember::from));
+    let mut to = committee.next_members();
     to[3] = NextMember { server: ServerId(9), identity: public(joiner), ..to[3] };
     let member_change = MemberChange {
         ring: committee.ring,

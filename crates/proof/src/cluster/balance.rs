@@ -278,3 +278,11 @@ impl Verifier {
 }
 
 const UNDECIDED: Invalid = Invalid::Malformed("the catalog did not decide this");
+
+/// The median of the figures that a ring's members report, or `None` if there are none. Of 2f+1 figures or more,
+/// the median lies between two honest figures.
+pub fn median<T: Ord + Copy>(figures: impl IntoIterator<Item = T>) -> Option<T> {
+    let mut figures = Vec::from_iter(figures);
+    figures.sort_unstable();
+    figures.get(figures.len() / 2).copied()
+}

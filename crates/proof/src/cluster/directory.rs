@@ -231,6 +231,13 @@ impl Directory {
         Duration::from_millis(round_trip_ms(|id| self.sites.get(&id), a, b).into()) / 2
     }
 
+    /// A sort key for how far a site is from the ring's founding home, which is where the users of its projects
+    /// are. The home itself sorts first, even if another site has no delay to it.
+    pub fn distance_from_home(&self, ring: RingId, site: SiteId) -> (bool, Duration) {
+        let home = self.rings[&ring.founded()].members[0].site;
+        (site != home, self.delay(home, site))
+    }
+
     /// The network delay of a save: the request to the leader, the proposal, the prepare votes, and the commit votes
     /// back to `client`. Each round waits for `voters` members. 2f+1 gives the best case, and 3f+1 the case in which
     /// the f nearest members are silent.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::catalog::{Project, Record};
 use crate::limits::ORDER_SIGNATURES;
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
-use crate::{Committee, Epoch, Header, Key, KeyRange, Member, RingId, ServerId, SiteId, Time};
+use crate::{Committee, Epoch, Header, Key, KeyRange, Member, RingId, Server, ServerId, SiteId, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Administrators {
@@ -125,6 +125,12 @@ impl MemberChange {
 
 impl From<Member> for NextMember {
     fn from(Member { server, site, identity, .. }: Member) -> Self {
+        Self { server, site, identity }
+    }
+}
+
+impl From<&Server> for NextMember {
+    fn from(&Server { id: server, site, identity, .. }: &Server) -> Self {
         Self { server, site, identity }
     }
 }

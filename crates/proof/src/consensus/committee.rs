@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{PATH_BYTES, RING_MEMBERS};
 use crate::{
-    Claim, ClusterId, Epoch, Hash, Invalid, Key, KeyRange, PublicKey, RingId, SecretKey, ServerId, SiteId,
-    Statement, View,
+    Claim, ClusterId, Epoch, Hash, Invalid, Key, KeyRange, NextMember, PublicKey, RingId, SecretKey,
+    ServerId, SiteId, Statement, View,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +81,11 @@ impl Committee {
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> + '_ {
         self.members.iter().map(|member| member.server)
+    }
+
+    /// The members in the form that a [`MemberChange`](crate::MemberChange) lists them in.
+    pub fn next_members(&self) -> Vec<NextMember> {
+        self.members.iter().copied().map(NextMember::from).collect()
     }
 
     /// The same ring in its next epoch, for the caller to amend.
