@@ -1,7 +1,10 @@
-//! What the S3 gateway and the web site share: an HTTP listener, and the secrets with which users authenticate.
+//! What the S3 gateway and the web site share: their options, an HTTP listener, and the secrets with which users
+//! authenticate.
 
 mod listener;
+mod options;
 mod secret;
 
 pub use listener::{Listener, Tls};
+pub use options::{Options, cannot_serve};
 pub use secret::{new_secret, secret};

@@ -16,5 +16,5 @@ mod checksum;
 mod failure;
 mod front;
 
-pub use front::{AccessKey, Gateway, Options, REGION};
-pub use keel_http::Tls;
+pub use front::{AccessKey, Gateway, REGION};
+pub use keel_http::{Options, Tls};

@@ -22,5 +22,5 @@ mod monitor;
 mod pages;
 mod site;
 
-pub use keel_http::Tls;
-pub use site::{Options, Site};
+pub use keel_http::{Options, Tls};
+pub use site::Site;

@@ -1,9 +1,6 @@
 //! Starting the site, and the table of its routes.
 
-use std::io;
-use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
@@ -11,39 +8,24 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::{MethodRouter, get, post};
 use hyper_util::service::TowerToHyperService;
-use keel_client::{Error, FloorStore, Profile, Recency};
-use keel_http::{Listener, Tls};
+use keel_client::{Error, Profile};
+use keel_http::{Listener, Options, cannot_serve};
 use tokio::task::JoinSet;
 
 use super::credentials::Credentials;
 use crate::account::{self, Account};
-use crate::guard::{self};
+use crate::guard;
 use crate::monitor::Monitor;
 use crate::{content, forms, pages};
 
 /// The most that a form may hold. An upload is streamed, and has no limit.
 const FORM_BYTES: usize = 16_000;
 
-pub struct Options {
-    pub listen: SocketAddr,
-    pub tls: Option<Tls>,
-    pub recency: Recency,
-    /// How long a request waits for the cluster. `None` means the client's default.
-    pub patience: Option<Duration>,
-}
-
 /// A running site. It serves until it is dropped.
 pub struct Site {
     url: String,
     tokens: Vec<String>,
     _tasks: JoinSet<()>,
-}
-
-impl Default for Options {
-    /// Fresh reads over HTTP, on any free port of the loopback address.
-    fn default() -> Self {
-        Self { listen: ([127, 0, 0, 1], 0).into(), tls: None, recency: Recency::Fresh, patience: None }
-    }
 }
 
 impl Site {
@@ -57,18 +39,11 @@ impl Site {
 
         let mut accounts = Vec::<Arc<Account>>::new();
         for theirs in [profile].into_iter().chain(others) {
-            let refuse =
-                |why| Error::io(format!("cannot serve {}", theirs.folder().display()))(io::Error::other(why));
-            if theirs.directory().cluster != profile.directory().cluster {
-                return Err(refuse("it is a profile of another cluster"));
-            }
+            let (user, floor_store) = options.session(&client, theirs)?;
             let credentials = Credentials::of(theirs, options.tls.is_some())?;
             if accounts.iter().any(|other| other.credentials.token() == credentials.token()) {
-                return Err(refuse("an earlier profile has the same web.token"));
+                return Err(cannot_serve(theirs, "an earlier profile has the same web.token"));
             }
-            let user = client.user(theirs.key().clone());
-            let user = options.patience.map_or(user.clone(), |patience| user.with_patience(patience));
-            let floor_store = FloorStore::new(theirs.clone(), user.clone())?;
             let (name, monitor) = (OnceLock::new(), Arc::clone(&monitor));
             accounts.push(Arc::new(Account {
                 user,

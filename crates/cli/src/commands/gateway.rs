@@ -8,6 +8,8 @@ use anyhow::Result;
 use keel_client::Profile;
 use keel_s3::Tls;
 
+use super::user::Options;
+
 #[derive(clap::Args)]
 pub struct GatewayArgs {
     /// Speak HTTPS, with the certificate chain in this PEM file.
@@ -27,9 +29,15 @@ impl GatewayArgs {
         Ok(self.users.iter().map(Profile::open).collect::<Result<_, _>>()?)
     }
 
+    /// The gateway's settings. `risk` is what an eavesdropper could do if the gateway has no HTTPS.
+    pub fn settings(&self, listen: SocketAddr, options: &Options, risk: &str) -> keel_s3::Options {
+        let tls = self.tls_or_warn(listen, risk);
+        keel_s3::Options { listen, tls, recency: options.recency(), patience: options.timeout }
+    }
+
     /// The files for HTTPS, if they were given. If not, and other machines can reach `listen`, this warns of the
-    /// `risk`: what an eavesdropper could do.
-    pub fn tls_or_warn(&self, listen: SocketAddr, risk: &str) -> Option<Tls> {
+    /// `risk`.
+    fn tls_or_warn(&self, listen: SocketAddr, risk: &str) -> Option<Tls> {
         if let (Some(certificates), Some(key)) = (&self.tls_cert, &self.tls_key) {
             return Some(Tls { certificates: certificates.clone(), key: key.clone() });
         }

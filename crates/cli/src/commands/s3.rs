@@ -30,9 +30,7 @@ pub struct Args {
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
-    let tls = args.gateway.tls_or_warn(args.listen, "read and alter files");
-    let settings =
-        keel_s3::Options { listen: args.listen, tls, recency: options.recency(), patience: options.timeout };
+    let settings = args.gateway.settings(args.listen, options, "read and alter files");
     let gateway = Gateway::start(&profile, &others, &settings)?;
 
     for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {

@@ -31,9 +31,7 @@ pub struct Args {
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
-    let tls = args.gateway.tls_or_warn(args.listen, "take a token and act as its user");
-    let settings =
-        keel_web::Options { listen: args.listen, tls, recency: options.recency(), patience: options.timeout };
+    let settings = args.gateway.settings(args.listen, options, "take a token and act as its user");
     tokio::runtime::Runtime::new()?.block_on(async {
         let site = Site::start(&profile, &others, &settings)?;
         for (user, url) in [&profile].into_iter().chain(&others).zip(site.sign_in_urls()) {

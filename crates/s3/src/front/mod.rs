@@ -8,15 +8,13 @@ mod signed;
 mod supported;
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
-use std::time::Duration;
-use std::{io, thread};
+use std::thread;
 
 use http::Request;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use keel_client::{Error, FloorStore, Profile, Recency};
-use keel_http::{Listener, Tls};
+use keel_client::{Error, Profile};
+use keel_http::{Listener, Options};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::Runtime;
@@ -29,26 +27,11 @@ use quirks::Quirks;
 
 const MOST_THREADS: usize = 8;
 
-pub struct Options {
-    pub listen: SocketAddr,
-    pub tls: Option<Tls>,
-    pub recency: Recency,
-    /// How long a request waits for the cluster. `None` means the client's default.
-    pub patience: Option<Duration>,
-}
-
 /// A running gateway. It serves on threads of its own until it is dropped.
 pub struct Gateway {
     runtime: Option<Runtime>,
     url: String,
     keys: Vec<AccessKey>,
-}
-
-impl Default for Options {
-    /// Fresh reads over HTTP, on any free port of the loopback address.
-    fn default() -> Self {
-        Self { listen: ([127, 0, 0, 1], 0).into(), tls: None, recency: Recency::Fresh, patience: None }
-    }
 }
 
 impl Gateway {
@@ -71,13 +54,8 @@ impl Gateway {
         let client = profile.connect()?.client().clone();
         let mut accounts = Vec::new();
         for theirs in [profile].into_iter().chain(others) {
-            if theirs.directory().cluster != profile.directory().cluster {
-                let why = io::Error::other("it is a profile of another cluster");
-                return Err(Error::io(format!("cannot serve {}", theirs.folder().display()))(why));
-            }
-            let (key, user) = (AccessKey::of(theirs)?, client.user(theirs.key().clone()));
-            let user = options.patience.map_or(user.clone(), |patience| user.with_patience(patience));
-            let floor_store = FloorStore::new(theirs.clone(), user.clone())?;
+            let (user, floor_store) = options.session(&client, theirs)?;
+            let key = AccessKey::of(theirs)?;
             accounts.push((key.id.clone(), Account::new(user, floor_store, options.recency)));
             gateway.keys.push(key);
         }
