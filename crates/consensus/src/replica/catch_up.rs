@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_machine::flow::RateLimit;
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot};
 use keel_proof::{
     Certificate, Epoch, EpochChain, EpochChange, Hash, Height, Invalid, Phase, ServerId, Time, Verified,
@@ -26,10 +27,9 @@ use crate::ctx::Ctx;
 /// How long to wait for the answer to a fetch, beyond the round trip.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The rate at which one peer may fetch from one ring, in bytes a microsecond, and the burst that is allowed beyond
-/// it.
-const SERVE_RATE: u64 = 64;
-const SERVE_BURST: Duration = Duration::from_millis(100);
+/// The rate at which one peer may fetch from one ring, in bytes a second, and the burst that is allowed beyond it.
+const SERVE_RATE: u64 = 64_000_000;
+const SERVE_BURST_MS: u64 = 100;
 
 /// While proposals arrive at least this often, and trail the certificates by no more than this, any missing blocks
 /// are assumed to be on their way. Fetching them too would double the traffic just when it is heaviest.
@@ -67,7 +67,7 @@ pub(super) struct CatchUp {
     copying: Option<Instant>,
     /// Whether a node of our state's map is missing.
     damaged: bool,
-    served_until: BTreeMap<ServerId, Instant>,
+    serve_limits: BTreeMap<ServerId, RateLimit<SERVE_BURST_MS>>,
     /// When we last executed a proposal, and the time in its header.
     last_proposal: Option<(Instant, Time)>,
     /// Whether a proposal has arrived for a block that we already held, so that we may now be able to vote for it.
@@ -135,12 +135,11 @@ impl CatchUp {
     }
 
     pub fn may_serve(&self, now: Instant, peer: ServerId) -> bool {
-        self.served_until.get(&peer).is_none_or(|until| *until <= now + SERVE_BURST)
+        self.serve_limits.get(&peer).is_none_or(|limit| limit.is_open(now))
     }
 
     pub fn on_served(&mut self, now: Instant, peer: ServerId, bytes: usize) {
-        let until = self.served_until.entry(peer).or_default();
-        *until = now.max(*until) + Duration::from_micros(bytes as u64 / SERVE_RATE);
+        self.serve_limits.entry(peer).or_default().spend(now, bytes as u64, SERVE_RATE);
     }
 
     pub fn try_another_peer(&mut self) {

@@ -1,13 +1,20 @@
 //! Flow control that clients and servers share. Look here before you write a ban list, a token bucket or a window.
+//!
+//! Three windows elsewhere do not use [`Window`], because each follows another signal by another rule:
+//!
+//! - `keel-chunks`, between members, follows the delay of small messages on the same path, so that votes never queue
+//!   behind chunks.
+//! - A leader's, in `keel-consensus`, is computed from the time that blocks take and the members' deadline.
+//! - A client's window of updates counts requests, and narrows only on the word of f+1 members.
 
 mod ban_list;
+pub(crate) mod fair_queue;
+pub(crate) mod hedges;
+pub(crate) mod peer_health;
 mod rate_limit;
 mod window;
+pub(crate) mod windowed_max;
 
 pub use ban_list::{Ban, BanList, LIAR_BAN};
 pub use rate_limit::RateLimit;
 pub use window::{Feedback, Window};
-pub(crate) mod fair_queue;
-pub(crate) mod hedges;
-pub(crate) mod peer_health;
-pub(crate) mod windowed_max;
