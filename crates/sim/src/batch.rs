@@ -30,20 +30,36 @@ pub fn batch(
     threads: usize,
     failed: impl Fn(u64, &Violation) + Sync,
 ) -> Summary {
-    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let run = |seed| {
+        let report = storm(seed, faults, Detail::Nothing);
+        if let Err(violation) = &report.verdict {
+            failed(seed, violation);
+        }
+        report
+    };
+    let mut summary = Summary::default();
+    each_seed(seeds, threads, run).into_iter().for_each(|(seed, report)| summary.add(seed, report));
+    summary.recoveries.sort_unstable();
+    summary
+}
+
+/// Calls `run` for each seed, on `threads` threads, and returns the results in order of seed.
+pub(crate) fn each_seed<T: Send>(
+    seeds: Range<u64>,
+    threads: usize,
+    run: impl Fn(u64) -> T + Sync,
+) -> Vec<(u64, T)> {
+    let (seeds, results) = (Mutex::new(seeds), Mutex::new(Vec::new()));
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let report = storm(seed, faults, Detail::Nothing);
-            if let Err(violation) = &report.verdict {
-                failed(seed, violation);
-            }
-            summary.lock().add(seed, report);
+            let result = run(seed);
+            results.lock().push((seed, result));
         }
     };
     thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
-    let mut summary = summary.into_inner();
-    summary.recoveries.sort_unstable();
-    summary
+    let mut results = results.into_inner();
+    results.sort_by_key(|(seed, _)| *seed);
+    results
 }
 
 impl Summary {

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::congestion::SAVE_BYTES;
-use super::table::{HOMES, each_seed, ms};
+use super::table::{HOMES, ms};
 use super::{Congestion, CongestionFigures, Disruption, Load};
+use crate::batch::each_seed;
 use crate::{Capacity, Detail, Processors, SiteLink};
 
 /// With these, a ring holds about [`SLOW_PROCESSORS_HOLD`] saves a second.

@@ -2,13 +2,12 @@
 
 use std::fmt::Write;
 use std::ops::Range;
-use std::thread;
 use std::time::Duration;
 
 use keel_adversary::Attack;
-use parking_lot::Mutex;
 
 use super::{CacheFigures, CacheTrial, Fault, Figures, Flood, Trial};
+use crate::batch::each_seed;
 use crate::{Capacity, Detail};
 
 /// The sites that are farthest from the others. Each seed makes one of them the ring's home.
@@ -144,25 +143,6 @@ pub fn cache_table(trials: &[CacheTrial], seeds: Range<u64>, threads: usize) -> 
         met &= trial.is_met_by(worst);
     }
     met
-}
-
-/// Calls `run` for each seed, on `threads` threads, and returns the results in order of seed.
-pub(super) fn each_seed<T: Send>(
-    seeds: Range<u64>,
-    threads: usize,
-    run: impl Fn(u64) -> T + Sync,
-) -> Vec<(u64, T)> {
-    let (seeds, results) = (Mutex::new(seeds), Mutex::new(Vec::new()));
-    let work = || {
-        for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let figures = run(seed);
-            results.lock().push((seed, figures));
-        }
-    };
-    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
-    let mut results = results.into_inner();
-    results.sort_by_key(|(seed, _)| *seed);
-    results
 }
 
 fn line(row: &Row, results: &[(u64, Figures)]) -> String {
