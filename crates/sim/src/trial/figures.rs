@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use keel_proof::SiteId;
-
 use super::RING;
 use crate::{Call, Sim};
 
@@ -60,7 +58,7 @@ pub(super) fn excess(sim: &Sim, call: &Call) -> Duration {
 /// The time that the save needs for its messages alone, under the home leader.
 fn network_time(sim: &Sim, call: &Call) -> Duration {
     let committee = &sim.directory.rings[&RING];
-    let site = SiteId((call.user % sim.shape.sites()) as u16);
+    let site = sim.site_of_user(call.user);
     sim.directory.save_time(committee, committee.members[0].site, site, committee.quorum())
 }
 
@@ -80,4 +78,23 @@ fn stall(saves: &[&Call]) -> Duration {
         gaps.max().unwrap_or_default()
     };
     saves.iter().map(unanswered_for).max().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Condition, SiteId};
+
+    use super::*;
+    use crate::{Ask, Detail, Shape};
+
+    #[test]
+    fn a_save_from_a_site_without_a_member_is_measured_from_that_site() {
+        let mut sim = Sim::new(1, Shape { memberless: 1, ..Shape::tidewater("tokyo") }, Detail::Nothing);
+        let user = sim.shape.sites();
+        let call = sim.ask(user, Ask::Save(sim.file("notes"), Vec::new().into(), Condition::Always));
+        let (committee, site) = (&sim.directory.rings[&RING], SiteId(user as u16));
+        let from_there =
+            sim.directory.save_time(committee, committee.members[0].site, site, committee.quorum());
+        assert_eq!(network_time(&sim, sim.history.call(call)), from_there);
+    }
 }

@@ -118,6 +118,10 @@ impl Sim {
         Key::new(self.projects[0], path)
     }
 
+    pub fn site_of_user(&self, user: usize) -> SiteId {
+        self.users[user].site
+    }
+
     /// Begins a call, which advances as time passes.
     pub fn ask(&mut self, user: usize, ask: Ask) -> CallId {
         let (now, nonce) = (self.clock(), self.history.calls.len());
