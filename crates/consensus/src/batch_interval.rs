@@ -4,6 +4,10 @@
 //! little it holds. Spacing them out saves that work, and delays a save by half the spacing on average. The spacing
 //! grows with the number of busy rings. So a server with one busy ring hardly waits, and a server with many keeps
 //! its total rate about constant.
+//!
+//! That rate is too high for a small or shared machine, whose threads then queue and make its votes late. So a server
+//! that lags spaces its blocks further: over all its busy rings, it has about one block in the time by which its votes
+//! are usually late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,12 +22,16 @@ const PERIOD: Duration = Duration::from_millis(500);
 const BUSY: u32 = 100;
 
 pub(crate) const LEAST_BLOCK_SPACING: Duration = Duration::from_millis(3);
+const MOST_BLOCK_SPACING: Duration = Duration::from_millis(40);
+const LEAST_SYNC_SPACING: Duration = Duration::from_millis(1);
+const MOST_SYNC_SPACING: Duration = Duration::from_millis(5);
 
-/// The spacing for each busy ring, followed by the least and the most spacing.
-const BLOCK_SPACING: [Duration; 3] =
-    [Duration::from_micros(1400), LEAST_BLOCK_SPACING, Duration::from_millis(20)];
-const SYNC_SPACING: [Duration; 3] =
-    [Duration::from_micros(600), Duration::from_millis(1), Duration::from_millis(5)];
+/// What each busy ring adds to the spacing, on a server that does not lag.
+const BLOCK_SPACING_EACH: Duration = Duration::from_micros(1400);
+const SYNC_SPACING_EACH: Duration = Duration::from_micros(600);
+
+/// The usual lag is an average over about this many signatures, which take up to a second under load.
+const AVERAGED_LAGS: u32 = 128;
 
 #[derive(Default)]
 pub(crate) struct BatchInterval {
@@ -31,6 +39,7 @@ pub(crate) struct BatchInterval {
     updates: BTreeMap<RingId, u32>,
     /// The number of busy rings in the last period, multiplied by [`BUSY`].
     busy_rings: u32,
+    usual_lag: Duration,
 }
 
 impl BatchInterval {
@@ -43,15 +52,23 @@ impl BatchInterval {
         *count = (*count + updates as u32).min(BUSY);
     }
 
+    /// A signature came this much later than the configured times allow. The spacing of syncs explains some of that,
+    /// and one long stall counts for little.
+    pub fn note_lag(&mut self, lateness: Duration) {
+        let lag = lateness.saturating_sub(self.sync_spacing()).min(MOST_BLOCK_SPACING);
+        self.usual_lag = (self.usual_lag * (AVERAGED_LAGS - 1) + lag) / AVERAGED_LAGS;
+    }
+
     pub fn block_spacing(&self) -> Duration {
-        self.spacing(BLOCK_SPACING)
+        self.for_each_busy_ring(self.usual_lag.max(BLOCK_SPACING_EACH))
+            .clamp(LEAST_BLOCK_SPACING, MOST_BLOCK_SPACING)
     }
 
     pub fn sync_spacing(&self) -> Duration {
-        self.spacing(SYNC_SPACING)
+        self.for_each_busy_ring(SYNC_SPACING_EACH).clamp(LEAST_SYNC_SPACING, MOST_SYNC_SPACING)
     }
 
-    fn spacing(&self, [each, least, most]: [Duration; 3]) -> Duration {
-        (each * self.busy_rings / BUSY).clamp(least, most)
+    fn for_each_busy_ring(&self, time: Duration) -> Duration {
+        time * self.busy_rings / BUSY
     }
 }

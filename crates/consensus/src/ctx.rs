@@ -108,7 +108,9 @@ impl Shared {
     /// Measures our own lag from a signature that has just arrived, and that was asked for at `requested`. Two
     /// syncs and two signatures are expected, since each may wait for one that is under way.
     pub fn time_signature(&mut self, now: Instant, requested: Instant) {
-        self.delay.lag(now, now.since(requested + (self.context.sign_time + self.context.sync_time) * 2));
+        let lateness = now.since(requested + (self.context.sign_time + self.context.sync_time) * 2);
+        self.delay.lag(now, lateness);
+        self.batch_interval.note_lag(lateness);
     }
 }
 

@@ -72,6 +72,14 @@ fn a_lag_that_a_busy_project_does_not_cause_does_not_starve_it() {
 }
 
 #[test]
+fn servers_that_are_short_of_cores_make_larger_blocks_and_keep_up() {
+    let trial =
+        Congestion { length: Duration::from_secs(2), ..shortage("cores: six rings on very slow cores") };
+    let figures = trial.run("tokyo", 0, Detail::Nothing);
+    assert!(figures.excess < Duration::from_millis(150) && figures.leaders_replaced == 0, "{figures:?}");
+}
+
+#[test]
 fn a_burst_by_one_client_waits_no_longer_than_the_leader_takes_to_speed_up() {
     let trial = Congestion { length: Duration::from_millis(800), ..shortage("burst: one user at home") };
     let figures = trial.run("tokyo", 0, Detail::Nothing);

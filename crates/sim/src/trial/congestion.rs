@@ -44,7 +44,10 @@ pub struct Congestion {
 pub enum Load {
     /// An open-loop load. Four saves in five come from the home site. Reads go to a secondary at each site.
     Steady { saves_per_s: u32, reads_per_s: u32 },
-    /// Whatever the answers, from the clients of the site that is `nth` nearest to the home, where 0 is the home itself.
+    /// An open-loop load that is shared evenly by this many rings on the same servers. Each ring has another home, from
+    /// which its saves come.
+    ManyRings { saves_per_s: u32, rings: usize },
+    /// An open-loop load from the site that is `nth` nearest to the home, where 0 is the home itself.
     FromOneSite { saves_per_s: u32, nth: usize },
     /// The clients of the home site keep this many saves open between them.
     BulkCopy { open: usize },
@@ -122,6 +125,9 @@ impl Congestion {
         if matches!(self.fault, Some(Disruption::Spreads)) {
             shape.spares = (0..shape.sites() as u16).map(SiteId).collect();
         }
+        if let Load::ManyRings { rings, .. } = self.load {
+            shape.projects = rings;
+        }
         let users_a_site = 1 + self.clients_a_site;
         Shape { links: Some(self.links), processors: Some(self.processors), users_a_site, ..shape }
     }
@@ -179,6 +185,14 @@ impl Run {
                     self.sim.ask(client, Ask::read(file, PLAIN));
                 }
             }
+            Load::ManyRings { saves_per_s, rings } => {
+                for _ in 0..self.arrivals(share * f64::from(saves_per_s)) {
+                    let nth = self.sim.rng.below(rings);
+                    let (client, project) = (self.any_client(home + nth), self.sim.projects[nth]);
+                    let file = Key { project, ..self.any_file() };
+                    self.save_as(client, file);
+                }
+            }
             Load::FromOneSite { saves_per_s, nth } => {
                 for _ in 0..self.arrivals(share * f64::from(saves_per_s)) {
                     let client = self.any_client((home + nth) % self.sim.shape.sites());
@@ -207,7 +221,12 @@ impl Run {
     }
 
     fn save(&mut self, user: usize) -> CallId {
-        let save = Ask::Save(self.any_file(), self.sim.rng.bytes(SAVE_BYTES).into(), Condition::Always);
+        let file = self.any_file();
+        self.save_as(user, file)
+    }
+
+    fn save_as(&mut self, user: usize, file: Key) -> CallId {
+        let save = Ask::Save(file, self.sim.rng.bytes(SAVE_BYTES).into(), Condition::Always);
         self.sim.ask(user, save)
     }
 

@@ -74,6 +74,13 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
     let load = Load::Steady { saves_per_s: 1600, reads_per_s: 1000 };
     let short_of_cores = Congestion { processors: SLOW_PROCESSORS, load, ..stampede };
     let degraded = Disruption::HomeDegraded(SiteLink { mbit_s: Some(100), loss_percent: 1.0 });
+    // These processors cannot keep up with a block for each save, and can with a block for every five.
+    let six_rings = Congestion {
+        load: Load::ManyRings { saves_per_s: 1200, rings: 6 },
+        processors: Processors { slowdown: 20 },
+        length: ms(5000),
+        ..usual
+    };
     let burst = |nth, clients_a_site| Congestion {
         load: Load::FromOneSite { saves_per_s: PROCESSORS_HOLD / 2, nth },
         clients_a_site,
@@ -126,6 +133,7 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         row("cores: four times what they hold", full_cores(4 * SLOW_PROCESSORS_HOLD), |it| {
             it.leaders_replaced == 0 && it.goodput >= 0.8 * f64::from(SLOW_PROCESSORS_HOLD)
         }),
+        row("cores: six rings on very slow cores", six_rings, |it| is_calm(it) && it.excess <= ms(150)),
         row("burst: one user at home", burst(0, 1), absorbs_a_burst),
         row("burst: 100 users at home", burst(0, 100), absorbs_a_burst),
         row("burst: one user at the farthest site", burst(6, 1), absorbs_a_burst),

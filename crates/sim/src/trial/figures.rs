@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::RING;
-use crate::{Call, Sim};
+use crate::{Ask, Call, Sim};
 
 /// The time that the ring and the clients have to adapt to a fault.
 pub(super) const ONSET: Duration = Duration::from_secs(3);
@@ -57,7 +57,8 @@ pub(super) fn excess(sim: &Sim, call: &Call) -> Duration {
 
 /// The time that the save needs for its messages alone, under the home leader.
 fn network_time(sim: &Sim, call: &Call) -> Duration {
-    let committee = &sim.directory.rings[&RING];
+    let ring = if let Ask::Save(file, ..) = &call.ask { file.project.born_in() } else { RING };
+    let committee = &sim.directory.rings[&ring];
     let site = sim.site_of_user(call.user);
     sim.directory.save_time(committee, committee.members[0].site, site, committee.quorum())
 }
