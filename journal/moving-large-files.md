@@ -196,6 +196,10 @@ The best rate rose from 991 to 1,537 MB/s, which is 48% of a loopback stream. Th
 at about 2 GB/s, so 60% of loopback needs reads off that thread. Several runs were far slower, at 15 to 18%. Besides the load, we suspect that a
 cache drops writes when its disk is behind, and a "warm" read then goes abroad for them.
 
+A later profile showed one cause of such runs. Beyond 128 MB/s the secondary said that it was crowded, and the client moved its only user to the site's other secondary,
+whose cache was cold. That secondary ended with two thirds of a 500 MB file, which it had fetched during the "warm" read. One user's bytes no longer count as a crowd
+(`reads/src/follow/demand.rs`).
+
 ### Reads off the reads part's thread, and many bytes at once
 
 A chunk over 128 KiB is now read and checked on one of four [prefetching threads](a-map-larger-than-memory.md), so small reads do not wait for it. We expected that to lift the warm read

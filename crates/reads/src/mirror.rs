@@ -13,7 +13,7 @@ use keel_execution::{ENTRY_WEIGHT, Error, weight};
 use keel_machine::{Action, Event, Instant, Link, Part, Peer, RareEvent, Snapshot, Ticket};
 use keel_proof::content::CHUNK_BYTES;
 use keel_proof::content::ChunkId;
-use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, RingId, Role, ServerId};
+use keel_proof::{Attestation, Block, Epoch, EpochChain, Hash, PublicKey, RingId, Role, ServerId};
 use keel_wire::Tag;
 use keel_wire::admin::HeldRing;
 use keel_wire::reads::{Purpose, Push, Read, ToMirror};
@@ -185,7 +185,7 @@ impl Mirror {
 /// Requests from clients.
 impl Mirror {
     pub fn on_read(&mut self, ctx: &mut Ctx, link: Link, read: Box<Read>) {
-        self.count_read(ctx, link, read.tag, 0);
+        self.count_read(ctx, link, read.tag, read.delegation.user, 0);
         match (self.admit(ctx, read.epoch), &self.chain) {
             (None, Some(chain)) => self.reads.on_read(ctx, &chain.snapshot, link, read),
             (why, _) => ctx.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
@@ -193,15 +193,16 @@ impl Mirror {
     }
 
     pub fn on_chunk_read(&mut self, ctx: &mut Ctx, link: Link, read: ChunkRead) {
-        self.count_read(ctx, link, read.tag, read.span.end.saturating_sub(read.span.start).min(CHUNK_BYTES));
+        let bytes = read.span.end.saturating_sub(read.span.start).min(CHUNK_BYTES);
+        self.count_read(ctx, link, read.tag, read.delegation.user, bytes);
         match (self.admit(ctx, Epoch(0)), &self.chain) {
             (None, Some(chain)) => self.reads.on_chunk_read(ctx, &chain.snapshot, link, read),
             (why, _) => ctx.decline(link, read.tag, why.unwrap_or(Declined::Behind(None))),
         }
     }
 
-    fn count_read(&mut self, ctx: &mut Ctx, link: Link, tag: Tag, bytes: u64) {
-        if self.demand.count_read(ctx.now.instant, bytes) && ctx.topology.shares_reads_of(ctx.ring) {
+    fn count_read(&mut self, ctx: &mut Ctx, link: Link, tag: Tag, user: PublicKey, bytes: u64) {
+        if self.demand.count_read(ctx.now.instant, user, bytes) && ctx.topology.shares_reads_of(ctx.ring) {
             ctx.reply(link, tag, Reply::Crowded(ctx.ring));
         }
     }
