@@ -317,6 +317,9 @@ impl Machine for Consensus {
             Input::Synced(ticket) => {
                 self.shared.batch_signer.synced(ticket);
                 self.cast_presigned_commits(now, out);
+                // The poll comes only after other inputs, and after it has executed the blocks that wait.
+                let spacing = self.shared.batch_interval.sync_spacing();
+                self.shared.batch_signer.sign_if_due(now.instant, spacing, out);
             }
             Input::Checkpointed(ticket) => self.checkpoints.stored(&mut self.shared.ctx(now, out), ticket),
             Input::Prefetched(ticket) => {

@@ -19,11 +19,13 @@ pub(crate) struct Driver {
     machine: Box<dyn Machine>,
     world: Arc<World>,
     actions: Vec<Action>,
+    /// The messages that wait for the next input, which is a signature. See [`Self::perform`].
+    held_sends: Vec<Action>,
 }
 
 impl Driver {
     pub fn new(part: Part, machine: Box<dyn Machine>, world: Arc<World>) -> Self {
-        Self { part, machine, world, actions: Vec::new() }
+        Self { part, machine, world, actions: Vec::new(), held_sends: Vec::new() }
     }
 
     pub fn run_on_this_thread(mut self) -> ! {
@@ -81,8 +83,18 @@ impl Driver {
         inputs
     }
 
+    /// Carries out the machine's actions.
+    ///
+    /// A sync releases commit votes at once, and prepare votes after one signature. If that signature is made inline,
+    /// the commit votes wait the 20 µs for it. Each peer then gets one write and is woken once, and not twice.
     fn perform(&mut self) {
-        self.actions.drain(..).for_each(|action| self.world.perform(self.part, action));
+        let Self { part, world, actions, held_sends, .. } = self;
+        held_sends.drain(..).for_each(|send| world.perform(*part, send));
+        if world.signer.is_inline() && matches!(actions.last(), Some(Action::Sign(..))) {
+            let is_send = |action: &mut Action| matches!(action, Action::Send(..) | Action::Broadcast(..));
+            held_sends.extend(actions.extract_if(.., is_send));
+        }
+        actions.drain(..).for_each(|action| world.perform(*part, action));
     }
 
     fn mailbox(&self) -> &Mailbox {

@@ -242,11 +242,9 @@ impl Mailbox {
     /// Passes the next run of inputs to `handle`, which returns the time that it took. Returns the number of
     /// inputs.
     pub fn run(&self, mut handle: impl FnMut(Input, Option<Payer>) -> Duration) -> usize {
-        let own = std::mem::take(&mut self.queues.lock().own);
-        let count = own.len();
-        for input in own {
-            handle(input, None);
-        }
+        let count = self.run_own(&mut handle);
+        // A sync leads to a signature, which must not wait for the messages below.
+        self.run_own(&mut handle);
         count
             + self.run_queues(|queues| &mut queues.servers, &SERVER_RUN, &mut handle)
             + self.run_queues(|queues| &mut queues.clients, &CLIENT_RUN, &mut handle)
@@ -255,6 +253,13 @@ impl Mailbox {
     /// How many reads were dropped as stale since the last call.
     pub fn take_dropped_reads(&self) -> u64 {
         std::mem::take(&mut self.queues.lock().dropped_reads)
+    }
+
+    fn run_own(&self, handle: &mut impl FnMut(Input, Option<Payer>) -> Duration) -> usize {
+        let own = std::mem::take(&mut self.queues.lock().own);
+        let count = own.len();
+        own.into_iter().for_each(|input| _ = handle(input, None));
+        count
     }
 
     fn run_queues(

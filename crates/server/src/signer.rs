@@ -33,6 +33,11 @@ impl Signer {
         Ok(Self::Slow(sender))
     }
 
+    /// Whether [`Self::sign`] has posted its signature by the time that it returns.
+    pub fn is_inline(&self) -> bool {
+        matches!(self, Self::Inline(..))
+    }
+
     pub fn sign(&self, part: Part, key: SecretKey, digest: Hash) {
         match self {
             Self::Inline(verifier, mailboxes) => {

@@ -219,6 +219,11 @@ impl BatchSigner {
             (self.asked, self.next_sync) = (self.needed, now + spacing);
             out.push(Action::Sync(self.asked));
         }
+        self.sign_if_due(now, spacing, out);
+    }
+
+    /// Asks for one signature on all the statements that are ready, if the signer is free and its rest is over.
+    pub fn sign_if_due(&mut self, now: Instant, spacing: Duration, out: &mut Vec<Action>) {
         if self.signature_due().is_some_and(|due| due <= now) {
             // A batch has one key. If some rings still use an older key, the oldest waiting statement decides which
             // key is next.
