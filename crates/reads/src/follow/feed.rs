@@ -142,8 +142,10 @@ impl Feed {
                 self.push(ctx, chain, sent, servers, owed);
             }
         }
-        let pace = if ctx.topology.role == Role::Primary { MEMBER_PACE } else { SECONDARY_PACE };
-        self.rests_until = ctx.after(pace);
+        self.rests_until = match ctx.topology.role {
+            Role::Primary => ctx.next_tick(MEMBER_PACE),
+            Role::Secondary => ctx.after(SECONDARY_PACE),
+        };
     }
 
     fn push(&mut self, ctx: &mut Ctx, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {
