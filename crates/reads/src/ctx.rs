@@ -38,12 +38,6 @@ impl Ctx<'_> {
         self.now.instant + wait
     }
 
-    /// When the wall clock next reaches a multiple of `period`. What several rings send on the same tick shares
-    /// packets, and wakes its receiver once.
-    pub fn next_tick(&self, period: Duration) -> Instant {
-        self.after(period - Duration::from_micros(self.now.time.0 % period.as_micros() as u64))
-    }
-
     pub fn passed(&self, moment: Instant) -> bool {
         self.now.instant >= moment
     }

@@ -142,10 +142,8 @@ impl Feed {
                 self.push(ctx, chain, sent, servers, owed);
             }
         }
-        self.rests_until = match ctx.topology.role {
-            Role::Primary => ctx.next_tick(MEMBER_PACE),
-            Role::Secondary => ctx.after(SECONDARY_PACE),
-        };
+        let pace = if ctx.topology.role == Role::Primary { MEMBER_PACE } else { SECONDARY_PACE };
+        self.rests_until = ctx.after(pace);
     }
 
     fn push(&mut self, ctx: &mut Ctx, chain: &Chain, sent: Option<Height>, to: Vec<ServerId>, owed: bool) {

@@ -75,8 +75,9 @@ impl Rounds {
     /// Starts and ends rounds. Returns the readers for whom this snapshot is now proved fresh.
     pub fn poll(&mut self, ctx: &mut Ctx, snapshot: &Snapshot) -> Vec<(Reader, Freshness)> {
         if !self.gathered.is_empty() && ctx.passed(self.rests_until) {
-            // Rounds that start on the same tick also share the members' signatures.
-            self.rests_until = ctx.next_tick(PACE);
+            // Every ring's rounds start on the same ticks of the clock, so that they share packets and signatures.
+            let past_tick = Duration::from_micros(ctx.now.time.0 % PACE.as_micros() as u64);
+            self.rests_until = ctx.after(PACE - past_tick);
             self.open.push(Round::new(ctx, std::mem::take(&mut self.gathered)));
         }
         let mut fresh = Vec::new();
