@@ -8,17 +8,14 @@
 use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::sync::LazyLock;
-use std::time::Duration;
 use std::{io, thread};
 
-use keel_wire::Lane;
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 
-use crate::hello::Hello;
+use crate::LinkError;
 use crate::socket::Stream;
-use crate::{LinkError, rest};
 
 /// The most bulk threads. Each encrypts and sends about a gigabyte a second.
 pub(crate) const MOST_THREADS: usize = 4;
@@ -33,33 +30,11 @@ pub(crate) static HANDSHAKE_RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::n
     Builder::new_multi_thread().worker_threads(1).thread_name(HANDSHAKE_THREAD).enable_all().build()
 });
 
-static BULK_RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+pub(crate) static BULK_RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let threads = cores.div_ceil(2).min(MOST_THREADS);
     Builder::new_multi_thread().worker_threads(threads).thread_name(BULK_THREAD).enable_all().build()
 });
-
-/// The name of a primary's thread for votes. A panic there also ends only one connection.
-pub const VOTES_THREAD: &str = "net-votes";
-
-/// The one thread for a primary's connections of [`Lane::Votes`]. Their frames are many, small, and come in bursts.
-/// In a pool of threads each burst would wake several, only for most of them to find nothing to do.
-static VOTES_RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(1).thread_name(VOTES_THREAD).event_interval(7).global_queue_interval(3);
-    builder.on_thread_park(|| rest(Duration::from_micros(250))).enable_all().build()
-});
-
-/// The threads for a connection that is past its handshake, or `None` for the runtime that opened it.
-pub(crate) fn threads_for(hello: &Hello, is_on_primary: bool) -> Option<&'static io::Result<Runtime>> {
-    if hello.stripe > 0 {
-        Some(&BULK_RUNTIME)
-    } else if is_on_primary && hello.lane == Lane::Votes && hello.dialer.server.is_some() {
-        Some(&VOTES_RUNTIME)
-    } else {
-        None
-    }
-}
 
 /// Runs a connection on these threads, until it ends or this future is dropped. The connection must [`adopt`] its
 /// socket.

@@ -74,8 +74,7 @@ struct Task {
     connector: TlsConnector,
     hello: Frame,
     lane: Lane,
-    /// What the connection is for, and whether we are a primary. These pick the threads that run it.
-    purpose: (Hello, bool),
+    is_extra_stripe: bool,
     is_bulk_within_site: bool,
     /// Whether to send [`padding`], because the connection may have to carry proposals to another site at any
     /// moment.
@@ -113,7 +112,7 @@ impl Stripe {
                 .filter(|_| is_between_primaries)
                 .map(|payload| (payload, from.tcp_feedback.clone())),
             lane: hello.lane,
-            purpose: (hello, from.is_primary),
+            is_extra_stripe: hello.stripe > 0,
             hello: Frame::of(&hello).expect("a greeting is small"),
             meter: Arc::clone(from.meter()),
             traffic,
@@ -194,11 +193,11 @@ impl Task {
         let _counted = self.meter.count_connection();
         let mut stream = timeout(HANDSHAKE, self.connector.connect(tls::any_name(), stream)).await??;
         self.hello.write_to(&mut stream).await?;
-        let Some(threads) = bulk_runtime::threads_for(&self.purpose.0, self.purpose.1) else {
+        if !self.is_extra_stripe {
             return self.converse(stream).await;
-        };
+        }
         let task = Arc::clone(self);
-        bulk_runtime::run(threads, async move {
+        bulk_runtime::run(&bulk_runtime::BULK_RUNTIME, async move {
             bulk_runtime::adopt(stream.get_mut().0)?;
             task.converse(stream).await
         })

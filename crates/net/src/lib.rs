@@ -36,7 +36,7 @@ mod traffic;
 mod wan;
 
 pub use buffers::Buffers;
-pub use bulk_runtime::{BULK_THREAD, HANDSHAKE_THREAD, VOTES_THREAD};
+pub use bulk_runtime::{BULK_THREAD, HANDSHAKE_THREAD};
 pub use clock::{now, rest, sleep_until};
 pub use congestion::congestion_control;
 pub use dial::LinkEvent;

@@ -4,7 +4,6 @@ use std::io::{self, IsTerminal};
 use std::sync::mpsc::Sender;
 use std::{panic, process, thread};
 
-use keel_net::{BULK_THREAD, HANDSHAKE_THREAD, VOTES_THREAD};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -42,7 +41,7 @@ pub(crate) fn report_panics(fatal: Sender<Error>) {
     panic::set_hook(Box::new(move |panic| {
         print(panic);
         let name = thread::current().name().unwrap_or("unnamed").to_owned();
-        if ![NETWORK_THREAD, BULK_THREAD, HANDSHAKE_THREAD, VOTES_THREAD].contains(&name.as_str()) {
+        if ![NETWORK_THREAD, keel_net::BULK_THREAD, keel_net::HANDSHAKE_THREAD].contains(&name.as_str()) {
             let _ = fatal.send(Error::Panicked(name));
         }
     }));

@@ -59,7 +59,6 @@ pub(crate) type Servers = Mutex<HashMap<(ServerId, Lane, u8), Lease>>;
 pub(crate) struct Acceptor<I> {
     tls: TlsAcceptor,
     meter: Arc<Meter>,
-    is_primary: bool,
     /// `None` on a secondary.
     tcp_feedback: Option<TcpFeedback>,
     directory: Arc<RwLock<Arc<Directory>>>,
@@ -91,7 +90,6 @@ impl<I: Inbox> Acceptor<I> {
         Self {
             tls,
             meter,
-            is_primary: endpoint.is_primary,
             tcp_feedback: endpoint.is_primary.then(|| endpoint.tcp_feedback.clone()),
             directory,
             wan,
@@ -166,12 +164,12 @@ impl<I: Inbox> Acceptor<I> {
                 self.tcp_feedback.clone().map(|feedback| TcpSampler::new(Payload::Downloads, feedback));
         }
         let link = Link { number, key };
-        let Some(threads) = bulk_runtime::threads_for(&hello, self.is_primary) else {
+        if hello.stripe == 0 {
             bulk_runtime::adopt(connection.get_mut().0)?;
             return self.admit(connection, link, hello).await;
-        };
+        }
         let acceptor = Arc::clone(self);
-        bulk_runtime::run(threads, async move {
+        bulk_runtime::run(&bulk_runtime::BULK_RUNTIME, async move {
             bulk_runtime::adopt(connection.get_mut().0)?;
             acceptor.admit(connection, link, hello).await
         })
