@@ -56,6 +56,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Who may send a message, and who pays for it](who-pays-for-a-message.md): admission, accounts and floods
 - The cost in CPU of [the servers](the-servers-cpu.md), of [the load](what-the-load-costs.md), and of [both at peak](work-that-fills-the-machine.md)
 - [More saves from each core](more-saves-from-each-core.md): workers, signatures checked in runs, and shared replies
+- [Where the peak's cores go](where-the-peaks-cores-go.md): the cost by cause, and one write for a sync's votes
 - [Sharing one machine's cores](sharing-one-machines-cores.md): it was not the disk
 - [Growing the cluster](growing-the-cluster.md): what grew with it after all
 
