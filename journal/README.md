@@ -58,6 +58,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [More saves from each core](more-saves-from-each-core.md): workers, signatures checked in runs, and shared replies
 - [Where the peak's cores go](where-the-peaks-cores-go.md): the cost by cause, and one write for a sync's votes
 - [Sharing one machine's cores](sharing-one-machines-cores.md): it was not the disk
+- [A busy project, and many rings](a-busy-project-and-many-rings.md): why one project starved, what a burst waits for, and larger blocks when cores are short
 - [Growing the cluster](growing-the-cluster.md): what grew with it after all
 
 **How we know**

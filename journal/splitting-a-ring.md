@@ -34,6 +34,8 @@ Nodes are stored, and collected, by ring. These options were weighed, and only t
 
 Nodes that are not yet flushed are copied in memory. Shared, they would be flushed for one ring and lost to the other.
 
+A half may split again at once: its middle is sought among its own files ([a busy project](a-busy-project-and-many-rings.md)).
+
 Each half then sheds 2,048 foreign entries a second. That is worked out from the range and the state alone. A note
 left by the split would be wrong after a recovery that goes on from a split which was prepared and never certified.
 
