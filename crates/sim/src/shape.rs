@@ -43,6 +43,8 @@ pub struct Shape {
     pub offload_weight: usize,
     pub sign_time: Duration,
     pub sync_time: Duration,
+    /// What each disk writes in a second. If `None`, a sync takes the same time whatever it covers.
+    pub disk_mib_s: Option<u64>,
     /// The longest that a prefetch from disk takes. If set, only a few nodes and chunks fit in memory. If `None`,
     /// all of a disk does.
     pub cold_disks: Option<Duration>,
@@ -66,6 +68,7 @@ impl Shape {
             offload_weight: keel_consensus::OFFLOAD_WEIGHT,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
+            disk_mib_s: None,
             cold_disks: None,
             periods: Periods {
                 // The shortest lease that a server allows, so that a scenario can outlast a lease.

@@ -1,4 +1,4 @@
-//! Trials in which a link or a processor is the limit: one ring at f = 2, and saves of 4 KiB.
+//! Trials in which a link, a processor or a disk is the limit: one ring, and saves of 4 KiB.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,8 +29,11 @@ const SPAN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Congestion {
+    /// f.
+    pub faults: usize,
     pub links: Capacity,
     pub processors: Processors,
+    pub disk_mib_s: Option<u64>,
     /// Separate clients at each site, besides the light user's.
     pub clients_a_site: usize,
     pub load: Load,
@@ -118,7 +121,7 @@ impl Congestion {
     }
 
     fn shape(self, home: &str) -> Shape {
-        let mut shape = Shape::tidewater(home);
+        let mut shape = Shape::tidewater_tolerating(self.faults, home);
         if matches!(self.load, Load::Steady { reads_per_s: 1.., .. }) {
             shape.secondaries = (0..shape.sites() as u16).map(SiteId).collect();
         }
@@ -129,7 +132,8 @@ impl Congestion {
             shape.projects = rings;
         }
         let users_a_site = 1 + self.clients_a_site;
-        Shape { links: Some(self.links), processors: Some(self.processors), users_a_site, ..shape }
+        let (links, processors) = (Some(self.links), Some(self.processors));
+        Shape { links, processors, disk_mib_s: self.disk_mib_s, users_a_site, ..shape }
     }
 }
 

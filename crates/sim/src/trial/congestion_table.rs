@@ -1,4 +1,4 @@
-//! Each shortage of a link or a processor, with its bar.
+//! Each shortage of a link, a processor or a disk, with its bar.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,6 +15,13 @@ const SLOW_PROCESSORS_HOLD: u32 = 2000;
 /// What a ring holds with processors of full speed.
 const PROCESSORS_HOLD: u32 = 16_000;
 
+/// Each save is written twice, to the log and to a pack. So a ring holds about [`SLOW_DISKS_HOLD`] saves a second.
+const SLOW_DISKS_MIB_S: u64 = 4;
+const SLOW_DISKS_HOLD: u32 = 400;
+
+/// Longer than a client waits for a save.
+const LONG: Duration = Duration::from_secs(45);
+
 #[derive(Clone, Copy)]
 pub struct CongestionRow {
     pub name: &'static str,
@@ -29,6 +36,11 @@ fn link_holds(mbit_s: u64) -> f64 {
 
 fn is_calm(it: &CongestionFigures) -> bool {
     it.leaders_replaced == 0 && it.unanswered == 0
+}
+
+/// In an overload of a ring that can carry this many saves a second.
+fn holds_up(best: u32, it: &CongestionFigures) -> bool {
+    it.leaders_replaced == 0 && it.goodput >= 0.8 * f64::from(best)
 }
 
 fn copies_at(mbit_s: u64, it: &CongestionFigures) -> bool {
@@ -49,8 +61,10 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
     let lossy =
         |loss_percent| Capacity { site: SiteLink { mbit_s: None, loss_percent }, ..Capacity::default() };
     let usual = Congestion {
+        faults: 2,
         links: Capacity::default(),
         processors: Processors { slowdown: 1 },
+        disk_mib_s: None,
         clients_a_site: 4,
         load: saves(1000),
         ramps_up: true,
@@ -63,6 +77,16 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
     let full_link = |saves_per_s| Congestion { links: narrow(100), load: saves(saves_per_s), ..usual };
     let full_cores =
         |saves_per_s| Congestion { processors: SLOW_PROCESSORS, load: saves(saves_per_s), ..usual };
+    let full_disks =
+        |saves_per_s| Congestion { disk_mib_s: Some(SLOW_DISKS_MIB_S), load: saves(saves_per_s), ..usual };
+    let for_long = |faults, mbit_s, saves_per_s| Congestion {
+        faults,
+        links: narrow(mbit_s),
+        load: saves(saves_per_s),
+        ramps_up: false,
+        length: LONG,
+        ..usual
+    };
     let crowd = Congestion {
         clients_a_site: 170,
         load: Load::Steady { saves_per_s: 500, reads_per_s: 1000 },
@@ -115,6 +139,14 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         row("links: four times what 100 Mbit/s hold", full_link(1200), |it| {
             it.leaders_replaced == 0 && it.goodput >= 0.8 * 300.0
         }),
+        row("long: four times what 100 Mbit/s hold", for_long(2, 100, 1500), |it| holds_up(370, it)),
+        row("long: four times what 40 Mbit/s hold", for_long(2, 40, 600), |it| holds_up(140, it)),
+        row("long: the same at f = 1", for_long(1, 40, 1200), |it| holds_up(300, it)),
+        row(
+            "long: four times what the disks hold",
+            Congestion { length: LONG, ..full_disks(4 * SLOW_DISKS_HOLD) },
+            |it| holds_up(SLOW_DISKS_HOLD, it),
+        ),
         row(
             "links: step from idle",
             Congestion { load: saves(2000), ramps_up: false, length: ms(2000), ..usual },
@@ -140,6 +172,7 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         row("burst: 100 users at the farthest site", burst(6, 100), absorbs_a_burst),
         row("project: busy, on disks that lag", lagging, |it| is_calm(it) && it.excess <= ms(150)),
         row("project: busy, while it splits and moves", spreading, |it| is_calm(it) && it.excess <= ms(150)),
+        row("disks: what they hold", full_disks(SLOW_DISKS_HOLD), is_calm),
         row("clients: 1,200", crowd, |it| is_calm(it) && it.copies <= 1.2),
         row("clients: 1,200 and a pause", stampede, recovers),
         row("clients: 1,200 and a pause, on slow cores", short_of_cores, recovers),

@@ -23,10 +23,15 @@ impl Shape {
     /// The seven sites of `lab/tidewater.toml` that are nearest to `home`, in the order in which they lead ring 1.
     /// The eighth comes next, for a shape that has a site without a member.
     pub fn tidewater(home: &str) -> Self {
+        Self::tidewater_tolerating(2, home)
+    }
+
+    /// The same with 3f+1 sites, for an f of at most 2.
+    pub fn tidewater_tolerating(faults: usize, home: &str) -> Self {
         let map: Map =
             toml::from_str(include_str!("../../../../lab/tidewater.toml")).expect("the map parses");
         assert!(map.sites.contains_key(home), "{home} is not on the map");
-        let shape = Self { secondaries: Vec::new(), ..Self::tolerating(2) };
+        let shape = Self { secondaries: Vec::new(), ..Self::tolerating(faults) };
         let mut sites: Vec<_> = map.sites.keys().collect();
         sites.sort_by_key(|site| map.round_trip_ms(home, site));
         sites[..shape.sites()].rotate_right(1);

@@ -91,7 +91,7 @@ impl Process {
             timed: PartThread::default(),
         };
         Self {
-            storage: Storage::new(disk, log, unflushed, context.sync_time, rng.fork()),
+            storage: Storage::new(disk, log, unflushed, context.sync_time, shape.disk_mib_s, rng.fork()),
             prefetch_time: shape.cold_disks.unwrap_or_default(),
             threads: machines.into_iter().map(thread).collect(),
             processors: shape.processors,
@@ -283,6 +283,6 @@ impl Process {
                 action => out.push(Effect::Outward(action)),
             }
         }
-        self.storage.wake(part, out);
+        self.storage.wake(now.instant, part, out);
     }
 }

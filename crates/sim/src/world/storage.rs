@@ -34,6 +34,11 @@ pub struct Storage {
     /// How often the vote log has been synced.
     pub syncs: u64,
     sync_time: Duration,
+    mib_s: Option<u64>,
+    /// When the device will have written all that it was given. The log and the lanes share the device.
+    device_free: Instant,
+    /// What the log's next sync has to write.
+    unsynced_log_bytes: usize,
     pub disk: SimulatedDisk,
     wal_writer: WalWriter<MemoryFiles>,
     wal_writer_waits_for: Option<Wait>,
@@ -75,6 +80,7 @@ impl Storage {
         log: Log<MemoryFiles>,
         unflushed: Vec<Write>,
         sync_time: Duration,
+        mib_s: Option<u64>,
         rng: SeededRng,
     ) -> Self {
         let ring_lane = Lane { queued: Commit { writes: unflushed, ..Commit::default() }, in_flight: None };
@@ -83,6 +89,9 @@ impl Storage {
             exact_syncs: false,
             syncs: 0,
             sync_time,
+            mib_s,
+            device_free: Instant::default(),
+            unsynced_log_bytes: 0,
             disk,
             wal_writer: WalWriter::new(log, FLUSH_BYTES),
             wal_writer_waits_for: None,
@@ -103,11 +112,11 @@ impl Storage {
     }
 
     /// Begins the work that a part waits for, unless the thread for it is busy.
-    pub fn wake(&mut self, part: Part, out: &mut Vec<Effect>) {
+    pub fn wake(&mut self, now: Instant, part: Part, out: &mut Vec<Effect>) {
         if part == Part::Consensus {
-            self.run_wal_writer(out);
+            self.run_wal_writer(now, out);
         }
-        self.begin_lane_commit(part, out);
+        self.begin_lane_commit(now, part, out);
     }
 
     pub fn finish(&mut self, now: Instant, finish: Finish, out: &mut Vec<Effect>) {
@@ -115,11 +124,11 @@ impl Storage {
             Finish::LogSync => {
                 (self.wal_writer_waits_for, self.syncs) = (None, self.syncs + 1);
                 self.carried.drain(..).for_each(|id| self.disk.hold_in_log(id));
-                self.wake(Part::Consensus, out);
+                self.wake(now, Part::Consensus, out);
             }
             Finish::LaneCommit(part) => {
                 self.finish_lane_commit(now, part, out);
-                self.wake(part, out);
+                self.wake(now, part, out);
             }
             Finish::Prefetch(part, ticket, lookups) => {
                 self.disk.prefetch_and_wait(lookups);
@@ -132,7 +141,7 @@ impl Storage {
         }
     }
 
-    fn run_wal_writer(&mut self, out: &mut Vec<Effect>) {
+    fn run_wal_writer(&mut self, now: Instant, out: &mut Vec<Effect>) {
         self.wal_writer_waits_for.take_if(|wait| *wait == Wait::Lane && !self.wal_writer.is_flushing());
         while self.wal_writer_waits_for.is_none() {
             match self.wal_writer.step().expect("memory does not fail") {
@@ -143,11 +152,19 @@ impl Storage {
                 }
                 Some(Step::AboutToSync) => {
                     self.wal_writer_waits_for = Some(Wait::Sync);
-                    out.push(Effect::Later(self.time_to_sync(), Task::Storage(Finish::LogSync)));
+                    let bytes = mem::take(&mut self.unsynced_log_bytes);
+                    out.push(Effect::Later(self.time_to_sync(now, bytes), Task::Storage(Finish::LogSync)));
                 }
                 Some(Step::Synced(ticket)) => out.push(report(Part::Consensus, Input::Synced(ticket))),
                 None if self.queued.iter().all(|job| matches!(job, Job::Write(_))) => break,
-                None => self.wal_writer.take(mem::take(&mut self.queued)),
+                None => {
+                    let writes = self
+                        .queued
+                        .iter()
+                        .filter_map(|job| if let Job::Write(write) = job { Some(write) } else { None });
+                    self.unsynced_log_bytes += writes.map(bytes_written).sum::<usize>();
+                    self.wal_writer.take(mem::take(&mut self.queued));
+                }
             }
         }
     }
@@ -165,12 +182,13 @@ impl Storage {
         }
     }
 
-    fn begin_lane_commit(&mut self, part: Part, out: &mut Vec<Effect>) {
+    fn begin_lane_commit(&mut self, now: Instant, part: Part, out: &mut Vec<Effect>) {
         let Lane { queued, in_flight } = self.lanes.entry(part).or_default();
         let is_awaited = queued.ticket.is_some() || queued.flushes > 0 || !queued.checkpoints.is_empty();
         if is_awaited && in_flight.is_none() {
+            let bytes = queued.writes.iter().map(bytes_written).sum();
             *in_flight = Some(mem::take(queued));
-            out.push(Effect::Later(self.time_to_sync(), Task::Storage(Finish::LaneCommit(part))));
+            out.push(Effect::Later(self.time_to_sync(now, bytes), Task::Storage(Finish::LaneCommit(part))));
         }
     }
 
@@ -187,9 +205,20 @@ impl Storage {
         }
     }
 
-    fn time_to_sync(&mut self) -> Duration {
+    fn time_to_sync(&mut self, now: Instant, bytes: usize) -> Duration {
+        if let Some(mib_s) = self.mib_s {
+            let writing = Duration::from_secs_f64(bytes as f64 / (mib_s << 20) as f64);
+            self.device_free = self.device_free.max(now) + writing;
+        }
         let spread = if self.exact_syncs { Duration::ZERO } else { self.sync_time / 2 };
-        self.sync_time - spread + self.rng.up_to(spread + self.lag)
+        self.device_free.since(now) + self.sync_time - spread + self.rng.up_to(spread + self.lag)
+    }
+}
+
+fn bytes_written(write: &Write) -> usize {
+    match write {
+        Write::Record(bytes) | Write::Chunk(_, bytes) => bytes.len(),
+        _ => 0,
     }
 }
 
