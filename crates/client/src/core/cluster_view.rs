@@ -405,10 +405,9 @@ impl Ring {
     /// Moves to `view` if it is newer, and recomputes `save_time`.
     fn lead(&mut self, view: View, directory: &Directory, site: SiteId) {
         if view > self.view {
-            // The old leader's load says nothing about the new leader's.
+            // The update window keeps its width. If all clients sent their backlog now, it would fill the new leader's link.
             self.view = view;
             (self.busy, self.say_leader_is_busy) = Default::default();
-            self.update_window.widen();
         }
         let committee = self.epoch_chain.committee();
         self.save_time =

@@ -57,9 +57,4 @@ impl UpdateWindow {
             self.width = (self.open.min(self.width) / 2).max(LEAST_WIDTH);
         }
     }
-
-    pub fn widen(&mut self) {
-        self.width = self.width.max(FIRST_WIDTH);
-        self.narrowed = None;
-    }
 }
