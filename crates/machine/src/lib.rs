@@ -47,7 +47,7 @@ pub use lease::{Lease, Leases};
 pub use peer::{Link, Peer};
 pub use prefetch::Prefetcher;
 pub use rare_event::RareEvent;
-pub use tcp_feedback::TcpFeedback;
+pub use tcp_feedback::{LinkProbe, TcpFeedback};
 
 /// Protocol logic without IO. A driver feeds it inputs, and carries out the actions that it appends to `out`.
 pub trait Machine: Send {

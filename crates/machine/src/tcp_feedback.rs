@@ -20,6 +20,15 @@ struct Figures {
     /// The queueing delay of votes and heartbeats, which a primary sends ten times a second or more, whether or not it leads.
     queueing_of_votes: BTreeMap<ServerId, Duration>,
     nearby_round_trip: Option<Duration>,
+    probes: BTreeMap<ServerId, LinkProbe>,
+}
+
+/// What TCP showed at the end of the padding that opens a connection. The padding ends with a burst of 768 KiB.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkProbe {
+    /// The rate that was delivered. The link's rate is at least this, and on a narrow link it is about twice this.
+    pub bytes_per_s: u64,
+    pub queueing: Duration,
 }
 
 impl TcpFeedback {
@@ -27,6 +36,19 @@ impl TcpFeedback {
         let mut figures = self.0.lock();
         figures.queueing.insert(to, queueing);
         figures.delivered_bytes += newly_delivered_bytes;
+    }
+
+    pub fn record_probe(&self, to: ServerId, probe: LinkProbe) {
+        self.0.lock().probes.insert(to, probe);
+    }
+
+    /// The highest rate to these servers, with the (f+1)th longest queueing delay. `None` until f+1 have been probed.
+    pub fn probe(&self, servers: impl Iterator<Item = ServerId>, faults: usize) -> Option<LinkProbe> {
+        let figures = self.0.lock();
+        let mut probes = Vec::from_iter(servers.filter_map(|server| figures.probes.get(&server).copied()));
+        probes.sort_unstable_by_key(|probe| probe.queueing);
+        let bytes_per_s = probes.iter().map(|probe| probe.bytes_per_s).max()?;
+        Some(LinkProbe { bytes_per_s, ..probes.into_iter().nth_back(faults)? })
     }
 
     /// The (f+1)th longest queueing delay to these servers. Neither f liars nor f distant bottlenecks can raise it.

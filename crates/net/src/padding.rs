@@ -18,8 +18,9 @@ use crate::{Frame, entropy};
 /// The first byte of a frame of padding. No message begins with it.
 const MARK: u8 = 0xff;
 
-/// Each frame fits the window that the frames before it have opened. The last leaves a window of about 1.5 MiB.
-const FRAMES_KIB: [usize; 7] = [12, 24, 48, 96, 192, 384, 768];
+/// Each frame fits the window that the frames before it have opened. The largest leaves a window of about 1.5 MiB.
+/// The write of the last frame samples what the largest [showed of the link](keel_machine::LinkProbe).
+const FRAMES_KIB: [usize; 8] = [12, 24, 48, 96, 192, 384, 768, 1];
 
 /// The pause between frames, which is longer than a round trip. It also bounds what a peer can make us send by
 /// closing its connections.

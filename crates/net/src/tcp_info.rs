@@ -5,13 +5,19 @@
 
 use std::time::{Duration, Instant};
 
-use keel_machine::TcpFeedback;
+use keel_machine::{LinkProbe, TcpFeedback};
 use keel_proof::ServerId;
 use tokio::net::TcpStream;
 
 use crate::socket::NEARBY;
 
 const BETWEEN_SAMPLES: Duration = Duration::from_millis(8);
+
+/// Bytes that were delivered during a longer gap between samples say nothing of the present rate.
+const STALE_AFTER: Duration = Duration::from_millis(250);
+
+/// A connection has delivered this much once the largest frame of its padding is a third of the way through.
+const PROBED_AFTER_BYTES: u64 = 1 << 20;
 
 /// A download's round trip counts only if this much was acknowledged within this time. The kernel keeps the figure of
 /// an idle connection for ever, and a reader could keep such connections ready.
@@ -44,6 +50,8 @@ struct Sample {
     delivered_bytes: u64,
     /// On a connection for votes, all of these are acknowledgements.
     segments_received: u32,
+    /// Over the last round trip in which the connection had enough to send.
+    bytes_per_s: u64,
 }
 
 impl TcpSampler {
@@ -66,7 +74,15 @@ impl TcpSampler {
     fn report(&mut self, elapsed: Duration, sample: Sample) {
         let new_bytes = sample.delivered_bytes.saturating_sub(self.last.delivered_bytes);
         match self.payload {
-            Payload::Proposals(to) => self.feedback.record(to, sample.queueing, new_bytes),
+            Payload::Proposals(to) => {
+                if self.last.delivered_bytes < PROBED_AFTER_BYTES
+                    && sample.delivered_bytes >= PROBED_AFTER_BYTES
+                {
+                    let Sample { bytes_per_s, queueing, .. } = sample;
+                    self.feedback.record_probe(to, LinkProbe { bytes_per_s, queueing });
+                }
+                self.feedback.record(to, sample.queueing, if elapsed < STALE_AFTER { new_bytes } else { 0 });
+            }
             Payload::Votes(to) => {
                 if let Some(queueing) = sample.queueing_since(self.last) {
                     self.feedback.record_votes(to, queueing);
@@ -121,6 +137,7 @@ fn sample(socket: &TcpStream) -> Option<Sample> {
         queueing: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
         delivered_bytes: info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
         segments_received: info.tcpi_segs_in,
+        bytes_per_s: info.tcpi_delivery_rate,
     })
 }
 
@@ -162,7 +179,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn each_delivered_byte_is_reported_once() {
+    async fn each_delivered_byte_is_reported_once_unless_it_is_old() {
         let (listener, feedback) = (listen("127.0.0.1:0").unwrap(), TcpFeedback::default());
         let mut sender = connect(&listener.local_addr().unwrap().to_string()).await.unwrap().socket;
         let mut receiver = listener.accept().await.unwrap().0;
@@ -177,6 +194,15 @@ mod tests {
             sampler.before_write(&sender);
         }
         // The kernel counts the SYN as a byte.
+        assert_eq!(feedback.delivered_bytes(), 3001);
+
+        // A leader's first block after an idle spell must not find the padding, or its last burst, newly delivered.
+        sender.write_all(&[0; 1000]).await.unwrap();
+        receiver.read_exact(&mut [0; 1000]).await.unwrap();
+        receiver.write_u8(0).await.unwrap();
+        sender.read_u8().await.unwrap();
+        sampler.due = Instant::now() - STALE_AFTER;
+        sampler.before_write(&sender);
         assert_eq!(feedback.delivered_bytes(), 3001);
     }
 }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use keel_machine::Instant;
+use keel_machine::{Instant, LinkProbe};
 
 use crate::rate::Rate;
 
@@ -38,6 +38,10 @@ const HEADROOM: f64 = 5.0;
 /// whatever the rate. On a narrow link a first window is over half a second of traffic.
 const FAST: f64 = 25_000_000.0;
 
+/// On a narrow link the rate is at most this many times the best that was delivered. So the rate grows no faster than
+/// the feedback arrives, and passes the link's rate by little.
+const NARROW_GAIN: f64 = 1.5;
+
 /// The most traffic that is sent at once, as a time at the present rate.
 const BURST: Duration = Duration::from_millis(20);
 
@@ -60,6 +64,8 @@ pub(crate) struct Pacer {
     /// The highest rate that was delivered. Other traffic can keep a queue standing whatever the pacer does, so the
     /// rate does not fall below half of this.
     best: f64,
+    /// Whether the padding of new connections queued on the link, and the link has not proved [`FAST`] since.
+    is_narrow: bool,
 }
 
 /// What TCP shows when a block is proposed.
@@ -69,6 +75,7 @@ pub(crate) struct Feedback {
     pub queueing: Duration,
     /// To the members of all rings, in all.
     pub delivered_bytes: u64,
+    pub probe: Option<LinkProbe>,
 }
 
 /// The latest spell in which the link was full.
@@ -100,6 +107,7 @@ impl Default for Pacer {
             last_full: None,
             last_queued: None,
             best: 0.0,
+            is_narrow: false,
         }
     }
 }
@@ -113,6 +121,9 @@ impl Pacer {
     /// Accounts for a block, and returns when its ring may send the next. Rings with a backlog so take turns, and a
     /// ring without a backlog seldom waits.
     pub fn on_proposed(&mut self, now: Instant, bytes: usize, feedback: Feedback) -> Instant {
+        if let Some(probe) = feedback.probe {
+            self.learn_from_probe(probe);
+        }
         if now.since(self.current.began) >= PERIOD {
             self.end_period(now, feedback.delivered_bytes);
         }
@@ -138,6 +149,17 @@ impl Pacer {
         if self.last_queued.is_some_and(|at| now.since(at) < LIMITING_FOR) {
             self.best /= 2.0;
             self.rate = self.rate.min(self.best.max(FIRST_RATE));
+        }
+    }
+
+    /// Sets the first rate. TCP's feedback takes a round trip, and a rate far above the link's would by then have built
+    /// a longer queue than the members allow.
+    fn learn_from_probe(&mut self, probe: LinkProbe) {
+        self.is_narrow = probe.queueing > FULL_AT && self.best < FAST;
+        if self.best == 0.0 {
+            self.best = (probe.bytes_per_s as f64).clamp(LEAST_RATE, FAST / 2.0);
+            self.rate =
+                if self.is_narrow { NARROW_GAIN * self.best } else { FIRST_RATE.max(2.0 * self.best) };
         }
     }
 
@@ -182,7 +204,8 @@ impl Pacer {
     fn grow(&mut self, elapsed: Duration) {
         let distance = self.last_full.map_or(f64::MAX, |full| (self.rate / full.capacity).ln().abs());
         let growth = (distance / 10.0).clamp(*GROWTH.start(), *GROWTH.end());
-        self.rate *= 1.0 + growth * elapsed.div_duration_f64(PERIOD).min(2.0);
+        let most = if self.is_narrow { self.rate.max(NARROW_GAIN * self.best) } else { f64::MAX };
+        self.rate = most.min(self.rate * (1.0 + growth * elapsed.div_duration_f64(PERIOD).min(2.0)));
     }
 }
 
@@ -197,7 +220,7 @@ mod tests {
     fn behind_a_link(capacity: f64, others_queue: Duration) -> (f64, Duration) {
         let (mut pacer, mut next_block, mut link_free) = <(Pacer, Instant, Instant)>::default();
         let mut acks = VecDeque::<(Instant, Duration, usize)>::new();
-        let mut feedback = Feedback { queueing: Duration::ZERO, delivered_bytes: 0 };
+        let mut feedback = Feedback { queueing: Duration::ZERO, delivered_bytes: 0, probe: None };
         let (mut sent, mut longest) = (0, Duration::ZERO);
         for now in (0..20_000).map(|ms| Instant(Duration::from_millis(ms))) {
             while let Some((_, queueing, bytes)) = acks.pop_front_if(|(due, ..)| *due <= now) {
@@ -237,7 +260,11 @@ mod tests {
         // The rings' windows let through only what the link delivers, which is 10 MB a second.
         for block in 1..=400 {
             let now = Instant(Duration::from_millis(block * 10));
-            let feedback = Feedback { queueing: Duration::from_millis(50), delivered_bytes: block * 100_000 };
+            let feedback = Feedback {
+                queueing: Duration::from_millis(50),
+                delivered_bytes: block * 100_000,
+                probe: None,
+            };
             pacer.on_proposed(now, 100_000, feedback);
             if block % 100 == 50 {
                 pacer.on_deposed(now);
@@ -250,17 +277,35 @@ mod tests {
     fn a_steady_load_on_a_fast_link_gets_room_for_its_bursts() {
         let mut pacer = Pacer::default();
         for block in 0..500 {
-            let feedback = Feedback { queueing: Duration::ZERO, delivered_bytes: block * 300_000 };
+            let feedback =
+                Feedback { queueing: Duration::ZERO, delivered_bytes: block * 300_000, probe: None };
             pacer.on_proposed(Instant(Duration::from_millis(block * 10)), 300_000, feedback);
         }
         assert!((135e6..195e6).contains(&pacer.rate), "{} for a load of 30 MB a second", pacer.rate);
     }
 
     #[test]
+    fn the_first_rate_follows_the_probe_within_bounds() {
+        let first_rate = |bytes_per_s, queueing_ms| {
+            let probe = Some(LinkProbe { bytes_per_s, queueing: Duration::from_millis(queueing_ms) });
+            let mut pacer = Pacer::default();
+            pacer.on_proposed(
+                Instant::default(),
+                1,
+                Feedback { queueing: Duration::ZERO, delivered_bytes: 0, probe },
+            );
+            pacer.rate
+        };
+        assert_eq!(first_rate(3_000_000, 50), 4_500_000.0);
+        assert_eq!(first_rate(3_000_000, 0), FIRST_RATE);
+        assert_eq!(first_rate(u64::MAX, 0), FAST);
+    }
+
+    #[test]
     fn a_light_load_leaves_the_rate_alone() {
         let mut pacer = Pacer::default();
         for (block, queueing) in (0..1000).zip([0, 100].map(Duration::from_millis).into_iter().cycle()) {
-            let feedback = Feedback { queueing, delivered_bytes: block * 10_000 };
+            let feedback = Feedback { queueing, delivered_bytes: block * 10_000, probe: None };
             pacer.on_proposed(Instant(Duration::from_millis(block * 10)), 10_000, feedback);
         }
         assert_eq!(pacer.rate, FIRST_RATE);

@@ -206,6 +206,7 @@ impl Replica {
         let feedback = Feedback {
             queueing: tcp.queueing(self.others(), self.pbft.committee().faults()),
             delivered_bytes: tcp.delivered_bytes(),
+            probe: tcp.probe(self.others(), self.pbft.committee().faults()),
         };
         let bytes = borsh::object_length(full_block).unwrap_or_default() * self.others().count();
         ctx.pacer.on_proposed(ctx.instant(), bytes, feedback)

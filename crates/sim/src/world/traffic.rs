@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use keel_machine::{Peer, RareEvent};
-use keel_proof::{Role, SiteId};
+use keel_machine::{Peer, RareEvent, TcpFeedback};
+use keel_proof::{Role, ServerId, SiteId};
 use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message};
 
@@ -80,17 +80,21 @@ impl Sim {
                     self.event_queue.after(late, SimEvent::Arrival(envelope))
                 }
                 Outcome::Measured(route, queueing, bytes) => {
-                    if let (Node::Server(from), Node::Server(to)) = (route.from.node, route.to.node) {
-                        let (host, _) = self.hosts_of(from);
-                        let feedback = &self.hosts[host].tcp_feedback;
-                        if route.lane == Lane::Votes {
-                            feedback.record_votes(to, queueing);
-                        } else {
-                            feedback.record(to, queueing, bytes);
-                        }
-                    }
+                    self.tell_sender(route, |feedback, to| match route.lane {
+                        Lane::Votes => feedback.record_votes(to, queueing),
+                        _ => feedback.record(to, queueing, bytes),
+                    });
+                }
+                Outcome::Probed(route, probe) => {
+                    self.tell_sender(route, |feedback, to| feedback.record_probe(to, probe));
                 }
             }
+        }
+    }
+
+    fn tell_sender(&self, route: Route, tell: impl FnOnce(&TcpFeedback, ServerId)) {
+        if let (Node::Server(from), Node::Server(to)) = (route.from.node, route.to.node) {
+            tell(&self.hosts[self.hosts_of(from).0].tcp_feedback, to);
         }
     }
 

@@ -14,7 +14,7 @@ use super::{Hop, PAYLOAD_BYTES, Route};
 const FIRST_WINDOW_BYTES: u64 = 10 * PAYLOAD_BYTES;
 
 /// A padded window reaches about half of the 1.5 MiB of padding.
-const PADDED_WINDOW_BYTES: u64 = 768 << 10;
+pub const PADDED_WINDOW_BYTES: u64 = 768 << 10;
 
 /// This limit and the next two are those of `keel_net`. The stripes of the bulk lane are one connection here, with
 /// the sum of their windows.

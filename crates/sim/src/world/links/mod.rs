@@ -13,12 +13,13 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use keel_machine::LinkProbe;
 use keel_proof::SiteId;
 use keel_wire::Lane;
 
 use super::Node;
 use crate::SeededRng;
-use connection::Connection;
+use connection::{Connection, PADDED_WINDOW_BYTES};
 
 /// The payload of a TCP packet, with an MTU of 1,500 bytes.
 const PAYLOAD_BYTES: u64 = 1448;
@@ -26,6 +27,9 @@ const HEADER_BYTES: u64 = 66;
 
 /// The most that a connection puts in a link's queue in one turn.
 const TURN_BYTES: u64 = 8 * PAYLOAD_BYTES;
+
+/// About the rate at which BBR sends the largest frame of padding.
+const PADDING_MBIT_S: u64 = 200;
 
 /// The limits of the network, as in the `[network]` table of a lab workload. Each applies to each direction.
 #[derive(Clone, Copy, Debug)]
@@ -82,6 +86,8 @@ pub enum Outcome<T> {
     /// The queueing delay that the sender now sees on a connection that carries proposals or votes, and the bytes that
     /// it has just learnt were delivered.
     Measured(Route, Duration, u64),
+    /// What the padding of a new connection for proposals has shown.
+    Probed(Route, LinkProbe),
 }
 
 /// The places that bytes pass, in order. A route's delay lies between `SendersSite` and `ReceiversSite`.
@@ -170,6 +176,9 @@ impl<T> Links<T> {
         message: T,
         out: &mut Vec<Outcome<T>>,
     ) -> bool {
+        if route.carries_proposals() && !self.routes.contains_key(&route) {
+            out.push(Outcome::Probed(route, self.probe(route)));
+        }
         let id = *self.routes.entry(route).or_insert_with(|| {
             self.opened += 1;
             ConnectionId(self.opened)
@@ -178,6 +187,18 @@ impl<T> Links<T> {
         let has_room = connection.write(bytes, message);
         self.fill_window(now, id, out);
         has_room
+    }
+
+    /// The padding's bytes are not sent here. This is what its largest frame would show on links that are otherwise idle.
+    fn probe(&self, route: Route) -> LinkProbe {
+        let hops = [Hop::SendersLink, Hop::SendersSite, Hop::ReceiversSite, Hop::ReceiversLink];
+        let limits = hops.into_iter().filter_map(|hop| self.mbit_s(route.link_at(hop)?));
+        let time_at = |mbit_s| Duration::from_micros(8 * PADDED_WINDOW_BYTES / mbit_s);
+        let sending = time_at(limits.fold(PADDING_MBIT_S, u64::min));
+        LinkProbe {
+            bytes_per_s: (PADDED_WINDOW_BYTES as f64 / (route.round_trip() + sending).as_secs_f64()) as u64,
+            queueing: (sending - time_at(PADDING_MBIT_S)).min(self.capacity.queue),
+        }
     }
 
     pub fn resume(&mut self, now: Duration, step: Step, out: &mut Vec<Outcome<T>>) {

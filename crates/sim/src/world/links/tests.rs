@@ -43,7 +43,7 @@ impl Bench {
             match outcome {
                 Outcome::Later(delay, step) => self.event_queue.after(delay, step),
                 Outcome::Arrived(number) => self.arrived.push((number, self.event_queue.now.as_millis())),
-                Outcome::Measured(..) => {}
+                Outcome::Measured(..) | Outcome::Probed(..) => {}
             }
         }
     }
