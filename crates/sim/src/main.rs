@@ -39,7 +39,7 @@ enum Measure {
     /// limits.
     Trials {
         /// Only the rows whose name contains one of these. The shortages take long, and run only when named:
-        /// their names begin with `links:`, `cores:`, `burst:`, `project:` and `clients:`.
+        /// their names begin with `links:`, `cores:`, `disks:`, `long:`, `burst:`, `project:` and `clients:`.
         rows: Vec<String>,
         /// How many seeds to run for each row. The seeds cycle through the three most remote home sites.
         #[arg(long, default_value_t = 6)]

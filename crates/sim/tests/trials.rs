@@ -87,6 +87,21 @@ fn a_burst_by_one_client_waits_no_longer_than_the_leader_takes_to_speed_up() {
 }
 
 #[test]
+fn a_leaders_first_overload_of_a_narrow_link_does_not_depose_it() {
+    let trial =
+        Congestion { length: Duration::from_secs(2), ..shortage("long: four times what 40 Mbit/s hold") };
+    assert_eq!(trial.run("tokyo", 0, Detail::Nothing).leaders_replaced, 0);
+}
+
+/// The clients have a backlog of 4 s, and so have the members.
+#[test]
+fn the_successor_of_an_overloaded_leader_keeps_its_place() {
+    let trial =
+        Congestion { length: Duration::from_secs(8), ..shortage("long: 40 Mbit/s, and the leader paused") };
+    assert_eq!(trial.run("singapore", 1, Detail::Nothing).leaders_replaced, 1);
+}
+
+#[test]
 fn an_equivocators_honest_successor_keeps_its_place() {
     meets_its_bar("equivocate", 1, 4);
 }

@@ -60,6 +60,8 @@ pub enum Load {
 pub enum Disruption {
     AllServersPause(Duration),
     /// To the end of the trial.
+    LeaderPaused,
+    /// To the end of the trial.
     HomeDegraded(SiteLink),
     /// For the whole trial, each sync of each primary takes up to this much longer, whatever the load.
     DisksLag(Duration),
@@ -145,6 +147,7 @@ impl Disruption {
             (Self::AllServersPause(length), Some(since)) if since == length => {
                 servers.for_each(|server| sim.resume(server));
             }
+            (Self::LeaderPaused, Some(Duration::ZERO)) => sim.pause(HOME),
             (Self::HomeDegraded(link), Some(Duration::ZERO)) => {
                 sim.degrade(SiteId(HOME.0 as u16), Some(link))
             }

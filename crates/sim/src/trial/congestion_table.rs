@@ -141,7 +141,12 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         }),
         row("long: four times what 100 Mbit/s hold", for_long(2, 100, 1500), |it| holds_up(370, it)),
         row("long: four times what 40 Mbit/s hold", for_long(2, 40, 600), |it| holds_up(140, it)),
-        row("long: the same at f = 1", for_long(1, 40, 1200), |it| holds_up(300, it)),
+        row(
+            "long: 40 Mbit/s, and the leader paused",
+            Congestion { fault: Some(Disruption::LeaderPaused), ..for_long(2, 40, 600) },
+            |it| it.leaders_replaced == 1 && it.goodput >= 0.8 * 140.0,
+        ),
+        row("long: 40 Mbit/s at f = 1", for_long(1, 40, 1200), |it| holds_up(300, it)),
         row(
             "long: four times what the disks hold",
             Congestion { length: LONG, ..full_disks(4 * SLOW_DISKS_HOLD) },
