@@ -184,6 +184,10 @@ impl Pacer {
             return;
         }
         self.best = self.best.max(delivered.min(proposed));
+        // The delivered rate is an average, so it goes on rising for a moment after a short queue has gone.
+        if let Some(full) = self.last_full.as_mut().filter(|full| now.since(full.until) <= SPAN) {
+            full.capacity = full.capacity.max(delivered);
+        }
         if self.last_queued == Some(now) {
             self.drain(now, delivered, queueing);
         } else {
@@ -194,7 +198,7 @@ impl Pacer {
     /// Sends less than the link delivers, by enough to drain the queue.
     fn drain(&mut self, now: Instant, delivered: f64, queueing: Duration) {
         let same_spell = self.last_full.filter(|full| now.since(full.until) <= SPAN);
-        let capacity = same_spell.map_or(delivered, |full| full.capacity.max(delivered));
+        let capacity = same_spell.map_or(delivered, |full| full.capacity);
         self.last_full = Some(Full { until: now, capacity });
         let draining = delivered * SPAN.div_duration_f64(SPAN + queueing);
         self.rate = draining.max(self.best / 2.0).max(LEAST_RATE);
