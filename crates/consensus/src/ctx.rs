@@ -43,6 +43,7 @@ pub(crate) struct Ctx<'a> {
     pub delay: &'a MeasuredDelay,
     pub throughput: &'a mut Throughput,
     pub liars: &'a mut BanList,
+    pub suspects: &'a mut BanList,
     pub batch_interval: &'a mut BatchInterval,
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub offload_weight: usize,
@@ -59,6 +60,8 @@ pub(crate) struct Shared {
     throughput: Throughput,
     /// The servers that were lately caught lying, in any ring.
     liars: BanList,
+    /// The servers that we have lately complained of as leaders, in any ring.
+    suspects: BanList,
     pub batch_interval: BatchInterval,
     pub prefetcher: Prefetcher<Prefetching>,
     pub offload_weight: usize,
@@ -74,6 +77,7 @@ impl Shared {
             delay: MeasuredDelay::default(),
             throughput: Throughput::default(),
             liars: BanList::default(),
+            suspects: BanList::default(),
             batch_interval: BatchInterval::default(),
             prefetcher: Prefetcher::default(),
             offload_weight: OFFLOAD_WEIGHT,
@@ -90,6 +94,7 @@ impl Shared {
             delay: &self.delay,
             throughput: &mut self.throughput,
             liars: &mut self.liars,
+            suspects: &mut self.suspects,
             batch_interval: &mut self.batch_interval,
             prefetcher: &mut self.prefetcher,
             offload_weight: self.offload_weight,

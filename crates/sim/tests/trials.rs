@@ -101,6 +101,19 @@ fn the_successor_of_an_overloaded_leader_keeps_its_place() {
     assert_eq!(trial.run("singapore", 1, Detail::Nothing).leaders_replaced, 1);
 }
 
+/// Server 2 leads ring 2, and is next in line in ring 1.
+#[test]
+fn a_leader_that_failed_in_one_ring_is_passed_over_in_another() {
+    let mut sim = Sim::new(0, Shape { projects: 2, ..Shape::tidewater("tokyo") }, Detail::Nothing);
+    sim.run_for(Duration::from_secs(3));
+    sim.attack(&[ServerId(2)], Attack::SlowLeader { delay: Some(Duration::from_secs(2)) });
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.leader(RingId(2)) != ServerId(2)));
+    sim.run_for(Duration::from_secs(1));
+    sim.kill(ServerId(1));
+    assert!(sim.run_until(Duration::from_secs(5), |sim| sim.leader(RING) != ServerId(1)));
+    assert_eq!(sim.leader(RING), ServerId(3));
+}
+
 #[test]
 fn an_equivocators_honest_successor_keeps_its_place() {
     meets_its_bar("equivocate", 1, 4);

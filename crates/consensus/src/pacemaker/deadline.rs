@@ -20,6 +20,7 @@ use keel_machine::{Instant, RareEvent};
 use keel_proof::{RequestKey, Time};
 
 use super::grace::Grace;
+use super::next_leader::SUSPECTED_FOR;
 use super::peers::SILENCE;
 use super::{Ctx, Effect, IDLE_BLOCK_INTERVAL, Pacemaker};
 use crate::heartbeat;
@@ -253,6 +254,7 @@ impl Pacemaker {
             if !self.is_complaining(ctx.now) {
                 ctx.effects.push(Effect::Rare(reason));
             }
+            ctx.effects.push(Effect::Suspect(self.leader(), SUSPECTED_FOR));
             self.complain(ctx, self.next_good_view(ctx));
         } else if let Some(view) =
             [self.view_for_strays(ctx), self.home_view(ctx), self.carried_view].into_iter().flatten().min()

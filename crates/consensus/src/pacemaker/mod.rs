@@ -75,6 +75,8 @@ pub(crate) struct Ctx<'a> {
     pub throughput: &'a Throughput,
     /// The servers that were lately caught lying, in any ring.
     pub liars: &'a BanList,
+    /// The servers that we have lately complained of as leaders, in any ring.
+    pub suspects: &'a BanList,
     /// The members that are proven to have signed conflicting statements with their present keys.
     pub convicted: BTreeSet<ServerId>,
     /// Whether the member has caught up with the ring since it started (rule R1).
@@ -94,6 +96,8 @@ pub(crate) enum Effect {
     EnterView(View),
     /// Send our VIEW-CHANGE again, since the view has still not begun.
     RepeatViewChange,
+    /// Add this leader to [`Ctx::suspects`] for this long.
+    Suspect(ServerId, Duration),
     /// Forward this request to every member, so that they all time the leader with it.
     Relay(RequestKey),
     /// Drop this request, which the leader no longer has to propose.

@@ -28,15 +28,20 @@ pub(super) const NEGLIGENT_BAN: Duration = Duration::from_secs(55);
 
 pub(super) const LONGEST_BAN: Duration = Duration::from_secs(24 * 3600);
 
+/// For this long after we have complained of a leader, we prefer other servers as the next leader of any ring. Two
+/// liars could otherwise hand their rings to each other, and each would use up a fresh grace there.
+pub(super) const SUSPECTED_FOR: Duration = Duration::from_secs(10);
+
 impl Pacemaker {
     /// The nearest coming view with the best leader. In order of importance, a leader should be fit, not banned,
-    /// and keeping up.
+    /// not suspected in another ring, and keeping up.
     pub(super) fn next_good_view(&self, ctx: &Ctx) -> View {
         let flaws = |view: &View| {
             let leader = self.committee.leader(*view).server;
             let kept_up_for =
                 if leader == self.me { Some(STEADY) } else { self.peers.kept_up_for(ctx.now, leader) };
-            (kept_up_for.is_none(), self.is_banned(ctx, leader), kept_up_for < Some(STEADY))
+            let is_suspected = ctx.suspects.contains(ctx.now, leader);
+            (kept_up_for.is_none(), self.is_banned(ctx, leader), is_suspected, kept_up_for < Some(STEADY))
         };
         self.coming_views().min_by_key(flaws).unwrap_or(self.view.next())
     }

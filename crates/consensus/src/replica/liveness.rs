@@ -50,6 +50,7 @@ impl Replica {
                 }
                 Effect::EnterView(_) => {}
                 Effect::RepeatViewChange => self.agree(ctx, |pbft, ctx| pbft.send_view_change(ctx)),
+                Effect::Suspect(leader, term) => ctx.suspects.ban(ctx.now.instant, leader, term),
                 Effect::Relay(request) => self.relay(ctx, request),
                 Effect::Forget(request) => self.pool.remove(&request),
                 Effect::StopTiming(request) => self.pool.mark_not_forwarded(&request),

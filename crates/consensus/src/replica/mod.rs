@@ -227,6 +227,7 @@ impl Replica {
             delay: ctx.delay,
             throughput: ctx.throughput,
             liars: ctx.liars,
+            suspects: ctx.suspects,
             convicted: self.convicted(),
             is_caught_up: self.restart.is_done(),
             may_vote: self.may_vote(ctx),
