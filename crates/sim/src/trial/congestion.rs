@@ -1,11 +1,11 @@
-//! Trials in which a link, a processor or a disk is the limit: one ring, and saves of 4 KiB.
+//! Trials in which a link, a processor or a disk is the limit: mostly one ring, and saves of 4 KiB.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keel_admin::Operator;
 use keel_client::core::Recency;
-use keel_proof::{Condition, Key, ServerId, SiteId};
+use keel_proof::{Condition, Key, RingId, ServerId, SiteId};
 
 use super::figures::{excess, p99};
 use super::{HOME, RING, WARM_UP};
@@ -99,15 +99,17 @@ struct Run {
     sim: Sim,
     /// The saves of a bulk copy that have no answer yet.
     open: BTreeSet<CallId>,
-    leader: ServerId,
-    /// When the leader changed.
+    /// Of each project's first ring.
+    leaders: Vec<ServerId>,
+    /// When a leader changed.
     replacements: Vec<Duration>,
 }
 
 impl Congestion {
     pub fn run(self, home: &str, seed: u64, detail: Detail) -> CongestionFigures {
         let sim = Sim::new(seed, self.shape(home), detail);
-        let mut run = Run { trial: self, sim, open: BTreeSet::new(), leader: HOME, replacements: Vec::new() };
+        let leaders = leaders(&sim);
+        let mut run = Run { trial: self, sim, open: BTreeSet::new(), leaders, replacements: Vec::new() };
         let ramp = WARM_UP.div_duration_f64(TICK) as u32;
         (0..ramp).for_each(|tick| run.tick(f64::from(tick * u32::from(self.ramps_up)) / f64::from(ramp)));
 
@@ -172,6 +174,10 @@ async fn spread(operator: Operator<SimTransport>) {
     operator.carry_out(&administrators, &moves, |_| {}).await.expect("the upper half moves");
 }
 
+fn leaders(sim: &Sim) -> Vec<ServerId> {
+    (1..=sim.shape.projects as u64).map(|ring| sim.leader(RingId(ring))).collect()
+}
+
 impl Run {
     /// Offers this share of the load, and the light user's saves, for one tick.
     fn tick(&mut self, share: f64) {
@@ -195,8 +201,8 @@ impl Run {
             Load::ManyRings { saves_per_s, rings } => {
                 for _ in 0..self.arrivals(share * f64::from(saves_per_s)) {
                     let nth = self.sim.rng.below(rings);
-                    let (client, project) = (self.any_client(home + nth), self.sim.projects[nth]);
-                    let file = Key { project, ..self.any_file() };
+                    let client = self.any_client((home + nth) % self.sim.shape.sites());
+                    let file = Key { project: self.sim.projects[nth], ..self.any_file() };
                     self.save_as(client, file);
                 }
             }
@@ -216,9 +222,9 @@ impl Run {
             }
         }
         self.sim.run_for(TICK);
-        if std::mem::replace(&mut self.leader, self.sim.leader(RING)) != self.leader {
-            self.replacements.push(self.sim.now());
-        }
+        let before = std::mem::replace(&mut self.leaders, leaders(&self.sim));
+        let replaced = before.iter().zip(&self.leaders).filter(|(before, now)| before != now);
+        self.replacements.extend(replaced.map(|_| self.sim.now()));
     }
 
     /// A random number of arrivals for one tick, at this mean rate a second.

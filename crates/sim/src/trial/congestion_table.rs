@@ -19,6 +19,9 @@ const PROCESSORS_HOLD: u32 = 16_000;
 const SLOW_DISKS_MIB_S: u64 = 4;
 const SLOW_DISKS_HOLD: u32 = 400;
 
+/// The saves a second that 14 rings hold together, on processors that are 16 times slower.
+const MANY_RINGS_HOLD: u32 = 500;
+
 /// Longer than a client waits for a save.
 const LONG: Duration = Duration::from_secs(45);
 
@@ -79,6 +82,13 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         |saves_per_s| Congestion { processors: SLOW_PROCESSORS, load: saves(saves_per_s), ..usual };
     let full_disks =
         |saves_per_s| Congestion { disk_mib_s: Some(SLOW_DISKS_MIB_S), load: saves(saves_per_s), ..usual };
+    let many_rings = |saves_per_s| Congestion {
+        processors: Processors { slowdown: 16 },
+        clients_a_site: 1,
+        load: Load::ManyRings { saves_per_s, rings: 14 },
+        length: ms(15_000),
+        ..usual
+    };
     let for_long = |faults, mbit_s, saves_per_s| Congestion {
         faults,
         links: narrow(mbit_s),
@@ -177,6 +187,10 @@ pub fn congestion_rows() -> Vec<CongestionRow> {
         row("burst: 100 users at the farthest site", burst(6, 100), absorbs_a_burst),
         row("project: busy, on disks that lag", lagging, |it| is_calm(it) && it.excess <= ms(150)),
         row("project: busy, while it splits and moves", spreading, |it| is_calm(it) && it.excess <= ms(150)),
+        row("cores: what they hold in 14 rings", many_rings(MANY_RINGS_HOLD), is_calm),
+        row("cores: four times that in 14 rings", many_rings(4 * MANY_RINGS_HOLD), |it| {
+            holds_up(MANY_RINGS_HOLD, it)
+        }),
         row("disks: what they hold", full_disks(SLOW_DISKS_HOLD), is_calm),
         row("clients: 1,200", crowd, |it| is_calm(it) && it.copies <= 1.2),
         row("clients: 1,200 and a pause", stampede, recovers),
