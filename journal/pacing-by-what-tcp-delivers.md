@@ -79,9 +79,9 @@ p99 excess rose from 347 to 709 ms. Shorter spacing of syncs and longer rests of
   Answers to reads [are now paced too](pacing-answers-to-reads.md). That needed a figure
   from the connections for votes, since a primary that leads nothing writes no proposals, and its figure would go stale.
 - **A long overload of a narrow link.** With packets of 60,000 bytes, 2.7 times what 100 Mbit/s holds replaced 14 leaders before it settled
-  at the link's rate. With a balancing policy and 40 Mbit/s, on a crowded machine, it did not settle. We suspect that a new leader asks
-  every member for every request that it holds, and so fills its own link inwards. We have not traced it.
+  at the link's rate. With a balancing policy and 40 Mbit/s, on a crowded machine, it did not settle. [A later entry](a-long-overload.md) has the causes.
 - **A leader that fills its own link** keeps its lighter rings for up to 9 s, and hands rings to its accomplice, since each ring has its own list of deposed leaders.
+  [The same entry](a-long-overload.md#liars-that-swap-their-rings) mends part of that.
 
 ## The client's side
 

@@ -1,0 +1,79 @@
+# A long overload
+
+**Decided:** a pacer takes its first rate from what the padding of new connections showed, and on a narrow link grows no faster than bytes are
+delivered. A client keeps its window when the leader changes. A member that has just complained of a leader prefers other servers in all its rings.
+**Status:** holds for links and disks. [Processors shared by many rings](#what-still-collapses) still collapse.
+**Code:** `crates/consensus/src/pool/pacer.rs`, `crates/net/src/tcp_info.rs`, `crates/consensus/src/pacemaker/next_leader.rs`.
+
+## The problem
+
+On separate machines, 2.7 times what 100 Mbit/s holds replaced 14 leaders in 48 s, and at 40 Mbit/s the ring never settled. The simulator's trials had
+lasted 10 s, ramped up, and used no link under 100 Mbit/s. Trials of 45 s that start from idle showed it (`cargo xtask sim trials long:`).
+We printed each link's queue and its bytes by kind of message, five times a second, and found three causes.
+
+1. **Every server overshot its link the first time that it led.** Its pacer started at 100 Mbit/s, and doubled before TCP's first feedback came, 170 ms later.
+   Behind 40 Mbit/s that left a queue of 360 to 640 ms, in front of the guaranteed requests. The members allow 220 ms until they have heard that the leader is busy.
+2. **A new leader reset every client's window to its first width.** All clients then sent their backlog within 200 ms: 340 Mbit/s to the leader and to
+   each witness, on links of 40. Proposals and votes waited behind it for 800 ms.
+3. **The first block after an idle spell found all earlier bytes newly delivered,** the padding included, because only a write takes a sample. With the stale
+   queue that padding leaves on a narrow link, the pacer could "drain" to a rate far above the link's. We found this by reading the code, since the simulator reports bytes as they arrive.
+
+**A wrong guess.** We had blamed the new leader for asking the members for all their requests. That came to 20 to 60 Mbit/s for 400 ms, an eighth of the clients' burst, and we left it.
+
+## The first rate
+
+Each figure is of three seeds in the simulator, with the clients' windows already kept. The overloads last 4 s. The step is from idle to 2,000 saves a second on unlimited links.
+
+| | leaders replaced at 40 Mbit/s | at 100 Mbit/s, besides one that is paused | the step's p99 excess, ms |
+|---|---|---|---|
+| 100 Mbit/s, growing at once | 3, 3, 4 | 0, 1, 0 | 279, 270, 214 |
+| at most three times the best delivered, on every link | 3, 4, 3 | 0, 0, 0 | 361, 380, 311 |
+| the same, growing more slowly as the queue nears 15 ms | 3, 4, 3 | 0, 0, 0 | 361, 380, 311 |
+| **from the padding; on a narrow link at most 1.4 to 1.5 times the best** | 0, 0, 0 | 0, 0, 0 | 234, 236, 124 |
+| the same, at most twice the best | 0, 0, 0 | 0, 1, 0 | 234, 236, 124 |
+
+The losing forms were a few lines each, and were not committed. No fixed first rate suits both columns, so the server has to know its link beforehand.
+It already sends a burst of 768 KiB on each new connection. This is what `ss -tin` showed after that burst under `--wan packets`, at three primaries:
+
+| link, Mbit/s | each primary's highest delivery rate, Mbit/s | the round trip over its least, ms |
+|---|---|---|
+| 40 | 19 to 21 | mostly 40 to 150 |
+| 100 | 35 to 48 | 1 to 104, and over 15 on at least three paths |
+| 1,000 | 75 to 135 | under 5 |
+
+So the queue tells a narrow link from a fast one, and the rate is a safe start. A lying peer can raise the rate with early acknowledgements, so the first rate is at most 200 Mbit/s.
+The simulator does not send the padding. It computes what the burst would show on an idle link.
+
+| 45 s at four times the load that is held, three seeds | before: saves a second; leaders replaced | after |
+|---|---|---|
+| 100 Mbit/s | 377 to 379; none | 377 to 380; none |
+| 40 Mbit/s | 75, 84, 140; 20, 20, 3 | 143 to 145; none |
+| 40 Mbit/s at f = 1 | 273, 137, 271; 0, 13, 0 | 269 to 274; none |
+| disks of 4 MiB/s, which hold about 430 | 302, 385, 422; none | 342, 362, 437; none |
+
+Nothing here was aimed at disks, so that row's difference is chance. On such slow disks the window for heavy users leaves up to a fifth of the disk unused.
+
+Real packets, on a machine with a load average near 100, gave less. At 40 Mbit/s a step to 600 saves a second held 136 a second and lost no packet in one run, and replaced two
+leaders in another. With the leader paused as well, the ring changed its view 7 times by the end, against 12 times before. Members measured a second of lag of their own in that run.
+
+## Liars that swap their rings
+
+A leader that fills its own link is deposed after 2.7 s, for saying "busy" with little work. Its accomplice then got a fresh 2.5 s in the same ring, though it had just lost its own rings
+for the same reason. We tried two liars that lead two rings each, in the simulator.
+
+| | liars out of all four rings after | p99 wait from 3 s on, ms |
+|---|---|---|
+| each ring on its own | 3.9, 5.7, 5.7, 5.6 s | 966, 951, 749, 889 |
+| a server deposed for neglect is banned in all rings, and gets no larger slack (not committed) | the same: the rings change their views at the same moment | |
+| **a server that we have complained of is chosen last for 10 s** | 2.8, 5.8, 2.8, 2.8 s | 326, 950, 317, 325 |
+
+We did not let a complaint in one ring depose a leader in its others. One hiccup would then move all of an honest server's rings.
+
+## What still collapses
+
+**Processors that many rings share.** With eight primaries confined to three busy cores and 17 rings, goodput fell to a fifth of the load or less, and leaders were replaced throughout. A leader had 150 blocks in
+flight after 20 s without a certificate, and still did not say that it was busy, because its ring's window was not full. Each ring's window holds 256 saves or more, and shrinks only when it is full. So 17 rings
+let in over 4,000 saves, and the guaranteed shares let in about 900 more. We think that one window has to cover all of a server's rings, as the pacer does, and have not built that.
+
+The simulator does not show this. `cargo xtask sim trials "four times that in 14 rings"` answered 727 saves a second of 2,040, and replaced no leader, in the one seed that we ran. Its workers, network threads and
+other parts each have cores of their own, where a starved server's threads take turns.
