@@ -75,5 +75,8 @@ We did not let a complaint in one ring depose a leader in its others. One hiccup
 flight after 20 s without a certificate, and still did not say that it was busy, because its ring's window was not full. Each ring's window holds 256 saves or more, and shrinks only when it is full. So 17 rings
 let in over 4,000 saves, and the guaranteed shares let in about 900 more. We think that one window has to cover all of a server's rings, as the pacer does, and have not built that.
 
+We tried shrinking a window for any late block while f+1 members report a delay of 400 ms, and did not commit it. In one pair of runs on a crowded machine, one member counted 29 leaders replaced
+against 48, and goodput was no better. That is no cure, and may be noise.
+
 The simulator does not show this. `cargo xtask sim trials "four times that in 14 rings"` answered 727 saves a second of 2,040, and replaced no leader, in the one seed that we ran. Its workers, network threads and
 other parts each have cores of their own, where a starved server's threads take turns.
