@@ -9,7 +9,7 @@
 On separate machines `peak.toml` took 14.7 cores of primaries, 9.6 of secondaries and 11.0 of clients, against bars of 6, 3.5 and 4.5.
 
 Unless it says otherwise, each figure below is one run of 9 s, with the whole cluster on one machine of 32 cores that did nothing else. Its processor had no AVX-512. Runs of the same code differ by about 3% in cores.
-The full peak fills that machine: its p99 excess ranged from 190 to 440 ms on one commit, so we compared designs at a quarter of the load.
+The full peak fills that machine: its p99 excess ranged from 170 to 710 ms on nearly the same code, so we compared designs at a quarter of the load.
 
 ```sh
 keel-lab run lab/workloads/peak.toml --load 0.25 --set files=10000 --set duration_s=9 --set warmup_s=6 --remove-data
@@ -32,17 +32,17 @@ These are the shares of all processes in `perf record -g` at 15% of the peak. Th
 
 | cause | % |
 |---|---|
-| the machines' own logic, with encoding | 15 |
-| our network code, admission and the mailboxes | 14 |
-| the kernel: sockets | 11 |
-| signatures | 12 |
-| the allocator | 8 |
+| the machines' own logic, with encoding | 16 |
+| our network code, admission and the mailboxes | 15 |
+| signatures | 13 |
+| the kernel: sockets | 12 |
+| the allocator | 9 |
 | executing blocks, and lookups in the map | 8 |
-| the kernel: all else, such as waking threads and writing files | 6 |
+| the kernel: all else, such as waking threads and writing files | 7 |
 | hashing | 6 |
 | TLS | 5 |
 | the lab's history and delay line | 2 |
-| the rest, such as the runtime and the lab's schedule | 13 |
+| the rest, such as the runtime and the lab's schedule | 7 |
 
 No function is over 8% of its thread. The hottest instructions are the first that touch some memory. We infer that a thread which runs briefly, and seldom, finds little of its own in the processor's caches.
 
@@ -71,7 +71,7 @@ At the full peak we could not tell the two apart.
 | Two network threads in place of three | 0.5 cores less, and no longer waits. The third is for the highest load of a ring. |
 | All rings' pushes on shared ticks ("Push all rings' blocks on the same ticks of the clock") | 0.1 cores less, but the p99 of plain reads rose from 4.4 to 5.2 ms. |
 | A thread for a primary's votes ("Give a primary's connections for votes a thread of their own") | Idle primaries took 0.53 cores in place of 0.62. At 60% of the peak they took 11.8 in place of 11.4. |
-| Fewer allocations and lookups ("Try fewer allocations and lookups for each message and read") | Nothing that we could tell from noise. |
+| Reused read buffers and fair queues, hash tables for a client's nodes, and reporting a reader to admission once for each connection | Nothing that we could tell from noise. |
 | Rounds of attestations half as often; hurried pushes a third as often | The same. Fresh reads took 7 ms longer with the first. |
 | jemalloc with huge pages; CUBIC in place of BBR | The same. |
 
@@ -97,4 +97,4 @@ and the policy on leaders rests on the heartbeats. We left it.
 ## Wrong guesses
 
 - We took wake-ups for the main cost. Going from 65,000 switches a second to 30,000 in the primaries' network threads saved 1.2 of their 5.2 cores.
-- We expected the secondaries' cost to follow the number of pushes or of rounds. No change that we tried moved it by over 3% at a quarter of the peak.
+- We expected the secondaries' cost to follow the number of pushes or of rounds. No change that we tried moved it by more than the noise.
