@@ -1,7 +1,7 @@
 # Where the peak's cores go
 
 **Decided:** after a sync, a primary signs its prepare votes at once, and sends them in one write with the commit votes that the sync released.
-**Status:** holds. It saves the primaries about 5% of their processor time at a quarter of the peak. The bars on the peak's cost, and on an idle primary's, are still missed by far.
+**Status:** holds. It saves the primaries about 4% of their processor time at a quarter of the peak. The bars on the peak's cost, and on an idle primary's, are still missed by far.
 **Code:** `consensus/src/host.rs`, `server/src/driver.rs`.
 
 ## The problem
@@ -53,13 +53,14 @@ after the blocks that waited to be executed. So each peer got two writes for eac
 
 Now the machine asks for the signature as it handles the sync. If the signer is inline, the driver holds the commit votes for that one signature.
 
-| at a quarter of the peak | primaries' cores | TCP segments a second | saves' median excess, ms |
-|---|---|---|---|
-| before, two runs | 10.99, 10.87 | 142,000, 143,000 | 15.2, 14.8 |
-| **after** | **10.28** | **133,000** | **14.2** |
-| after, with pushes on shared ticks, two runs | 10.22, 10.34 | 130,000, 130,000 | 14.3, 14.8 |
+| three runs of each, in turns | before | after |
+|---|---|---|
+| a quarter of the peak: the primaries' cores | 11.21, 10.63, 10.88 | 10.40, 10.39, 10.34 |
+| the same: saves' p99 excess, ms | 31.8, 22.3, 22.6 | 22.0, 22.2, 21.9 |
+| `quiet.toml`: the primaries' cores | 7.64, 7.32, 7.50 | 7.45, 7.33, 7.40 |
+| the same: saves' median excess, ms | 7.6, 7.2, 7.5 | 7.5, 7.3, 7.5 |
 
-At the full peak we could not tell the two apart.
+The host disturbed the first run before. In another pair of runs, TCP segments fell from 143,000 a second to 133,000. At the full peak we could not tell the two apart.
 
 ## Tried, and not kept
 
