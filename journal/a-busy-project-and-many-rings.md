@@ -5,7 +5,7 @@ may have 4,096 saves open. A server that lags spaces its blocks further.
 **Status:** holds. The bars for a burst and for a ring that moves are missed. **Code:** `consensus/src/batch_interval.rs`, `consensus/src/pool/window.rs`,
 `consensus/src/pacemaker/mod.rs`, `client/src/core/save/window.rs`.
 
-Every figure is from the simulator, at f = 2 with the home in Tokyo and saves of 4 KiB, and is of one seed. Times are the p99 excess in ms.
+Unless it speaks of processes or machines, a figure is from the simulator, at f = 2 with the home in Tokyo and saves of 4 KiB, and is of one seed. Times are the p99 excess in ms.
 The variants were switches in one build, which we did not keep.
 
 ```sh
@@ -46,6 +46,15 @@ With five such steps in 25 s, the whole run's p99 is 262 (298 before), against a
 
 A half also could not split again until it had dropped the other half's entries, at 2,048 a second. By arithmetic that is 50 s for a ring of 200,000 versions, and each refused split
 kept the ring from moving for five periods. The middle is now sought among the ring's own files, by a binary search for its range's bounds.
+
+## With real processes
+
+Two runs of `growing-project.toml` at `--load 0.08`, with 32 primaries, 32 projects and rings split above 30 updates a second, shared one machine with much other work. **Neither was carried.** Both kept every promise.
+
+- In the first, the lab got 5 cores, and its bare echo ran 374 ms late at p99. Members entered the same view up to 10 s apart, 337 leaders were replaced, and the hot project had no answer for 78 s.
+  So larger blocks do not save a cluster that is this short of cores.
+- In the second, the lab got 12 cores. For 90 s the p99 excess of each 5 s was 46 to 295 ms. The project ended as nine rings, led by all four primaries of its home, and each split took 1 to 3 s.
+  In the last 20 s the waits grew to many seconds. The machine's load average had nearly tripled by then, which we take for the cause and have not shown.
 
 ## A burst
 

@@ -198,7 +198,8 @@ cache drops writes when its disk is behind, and a "warm" read then goes abroad f
 
 A later profile showed one cause of such runs. Beyond 128 MB/s the secondary said that it was crowded, and the client moved its only user to the site's other secondary,
 whose cache was cold. That secondary ended with two thirds of a 500 MB file, which it had fetched during the "warm" read. One user's bytes no longer count as a crowd
-(`reads/src/follow/demand.rs`).
+(`reads/src/follow/demand.rs`). In one run after that, only the first secondary held the file, and the read ran at 37% of a loopback stream, against 13% before.
+Both runs were on a crowded machine.
 
 ### Reads off the reads part's thread, and many bytes at once
 
