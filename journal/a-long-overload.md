@@ -1,7 +1,7 @@
 # A long overload
 
 **Decided:** a pacer takes its first rate from what the padding of new connections showed, and on a narrow link grows no faster than bytes are
-delivered. A client keeps its window when the leader changes. A member that has just complained of a leader prefers other servers in all its rings.
+delivered. A client keeps its window when the leader changes, and a new leader with a long queue asks for no more requests. A member that has just complained of a leader prefers other servers in all its rings.
 **Status:** holds for links and disks. [Processors shared by many rings](#what-still-collapses) still collapse.
 **Code:** `crates/consensus/src/pool/pacer.rs`, `crates/net/src/tcp_info.rs`, `crates/consensus/src/pacemaker/next_leader.rs`.
 
@@ -18,7 +18,9 @@ We printed each link's queue and its bytes by kind of message, five times a seco
 3. **The first block after an idle spell found all earlier bytes newly delivered,** the padding included, because only a write takes a sample. With the stale
    queue that padding leaves on a narrow link, the pacer could "drain" to a rate far above the link's. We found this by reading the code, since the simulator reports bytes as they arrive.
 
-**A wrong guess.** We had blamed the new leader for asking the members for all their requests. That came to 20 to 60 Mbit/s for 400 ms, an eighth of the clients' burst, and we left it.
+**Our first guess was the least of the causes.** We had blamed the new leader for asking the members for all their requests. That came to 20 to 60 Mbit/s for 400 ms, an eighth of the
+clients' burst, and at first we left it. It mattered once a client's first window had grown to 4,096. After a pause of the leader at 40 Mbit/s, one seed then replaced a leader every second. So a leader with 256 requests queued
+now asks for no more. Five seeds of six keep the first successor, and the sixth replaces one more leader.
 
 ## The first rate
 

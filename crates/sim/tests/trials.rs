@@ -93,13 +93,16 @@ fn a_leaders_first_overload_of_a_narrow_link_does_not_depose_it() {
     assert_eq!(trial.run("tokyo", 0, Detail::Nothing).leaders_replaced, 0);
 }
 
-/// The clients have a backlog of 4 s. If they sent all of it to the new leader, the link would carry little else.
+/// The clients have a backlog of 4 s. If they or the members sent all of it to the new leader, its link would carry
+/// little else.
 #[test]
 fn the_successor_of_an_overloaded_leader_keeps_its_place_and_its_pace() {
     let trial =
         Congestion { length: Duration::from_secs(8), ..shortage("long: 40 Mbit/s, and the leader paused") };
-    let figures = trial.run("singapore", 1, Detail::Nothing);
-    assert!(figures.leaders_replaced == 1 && figures.goodput >= 0.8 * 140.0, "{figures:?}");
+    for (home, seed) in [("tokyo", 0), ("singapore", 1)] {
+        let figures = trial.run(home, seed, Detail::Nothing);
+        assert!(figures.leaders_replaced == 1 && figures.goodput >= 0.8 * 140.0, "{figures:?}");
+    }
 }
 
 /// Server 2 leads ring 2, and is next in line in ring 1.

@@ -29,6 +29,7 @@ const OVERHEAD_BYTES: usize = 2048;
 const QUEUE: usize = 4096;
 
 /// A leader that gives up the lead sends its queue to the next leader only if the queue is shorter than this.
+/// With a longer queue, a leader also asks the members for no more requests.
 const LONG_QUEUE: usize = 256;
 
 /// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
