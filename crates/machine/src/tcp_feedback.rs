@@ -18,7 +18,7 @@ struct Figures {
     queueing: BTreeMap<ServerId, Duration>,
     delivered_bytes: u64,
     /// The queueing delay of votes and heartbeats, which a primary sends ten times a second or more, whether or not it leads.
-    queueing_of_votes: BTreeMap<ServerId, Duration>,
+    queueing_of_votes: BTreeMap<ServerId, VoteDelay>,
     nearby_round_trip: Option<Duration>,
     probes: BTreeMap<ServerId, LinkProbe>,
 }
@@ -29,6 +29,13 @@ pub struct LinkProbe {
     /// The rate that was delivered. The link's rate is at least this, and on a narrow link it is about twice this.
     pub bytes_per_s: u64,
     pub queueing: Duration,
+}
+
+#[derive(Default)]
+struct VoteDelay {
+    latest: Duration,
+    /// Since the figures were last taken.
+    shortest: Option<Duration>,
 }
 
 impl TcpFeedback {
@@ -60,7 +67,12 @@ impl TcpFeedback {
     }
 
     pub fn record_votes(&self, to: ServerId, queueing: Duration) {
-        self.0.lock().queueing_of_votes.insert(to, queueing);
+        let mut figures = self.0.lock();
+        let delay = figures.queueing_of_votes.entry(to).or_default();
+        *delay = VoteDelay {
+            latest: queueing,
+            shortest: Some(delay.shortest.map_or(queueing, |shortest| shortest.min(queueing))),
+        };
     }
 
     /// The connection has closed, and its last figure must not count for ever.
@@ -68,9 +80,11 @@ impl TcpFeedback {
         self.0.lock().queueing_of_votes.remove(&to);
     }
 
-    /// The median over the other primaries. A queue on this server's own link delays the votes to all of them.
-    pub fn queueing_of_votes(&self) -> Duration {
-        let mut delays = Vec::from_iter(self.0.lock().queueing_of_votes.values().copied());
+    /// The median, over the other primaries, of the shortest delay since the last call. A queue that stands on this
+    /// server's own link delays every vote to all of them. A receiver that is short of cores acknowledges only some late.
+    pub fn take_queueing_of_votes(&self) -> Duration {
+        let take = |delay: &mut VoteDelay| delay.shortest.take().unwrap_or(delay.latest);
+        let mut delays = Vec::from_iter(self.0.lock().queueing_of_votes.values_mut().map(take));
         delays.sort_unstable();
         delays.get(delays.len() / 2).copied().unwrap_or_default()
     }
@@ -88,5 +102,19 @@ impl TcpFeedback {
     /// The bytes of proposals that all other primaries together have acknowledged since this server started.
     pub fn delivered_bytes(&self) -> u64 {
         self.0.lock().delivered_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_counts_only_if_every_vote_to_most_primaries_meets_it() {
+        let (tcp, ms) = (TcpFeedback::default(), Duration::from_millis);
+        for (server, delay_ms) in [(1, 2), (1, 40), (2, 900), (3, 50), (3, 3), (3, 30)] {
+            tcp.record_votes(ServerId(server), ms(delay_ms));
+        }
+        assert_eq!([tcp.take_queueing_of_votes(), tcp.take_queueing_of_votes()], [ms(3), ms(40)]);
     }
 }

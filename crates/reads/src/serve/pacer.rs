@@ -105,14 +105,16 @@ impl Pacer {
     fn queueing(&mut self, now: Instant, tcp: &TcpFeedback) -> Duration {
         let kept = self.nearby.filter(|(_, reported)| now.since(*reported) < NEARBY_ROUND_TRIP_LASTS);
         self.nearby = tcp.take_nearby_round_trip().map(|round_trip| (round_trip, now)).or(kept);
-        tcp.queueing_of_votes().min(self.nearby.map_or(Duration::MAX, |(round_trip, _)| round_trip))
+        tcp.take_queueing_of_votes().min(self.nearby.map_or(Duration::MAX, |(round_trip, _)| round_trip))
     }
 
     /// The estimate grows only while it is in use, or back to its first value.
     fn grow(&mut self, sent: f64) {
         if self.room < FIRST_RATE.max(2.0 * sent) {
             self.growth = (self.growth + GROWTH_STEP).min(MOST_GROWTH);
-            self.room *= 1.0 + self.growth;
+            // A nearby download shows a queue within one period, so until the first queue the estimate may double.
+            let is_starting = self.growth == MOST_GROWTH && self.nearby.is_some();
+            self.room *= if is_starting { 2.0 } else { 1.0 + self.growth };
         }
     }
 
@@ -187,14 +189,14 @@ mod tests {
     fn a_queue_that_a_nearby_download_does_not_meet_slows_answers_only_after_that_download() {
         let (mut pacer, tcp) = <(Pacer, TcpFeedback)>::default();
         tcp.record_votes(ServerId(0), BUFFER);
-        for period in 1..=100 {
-            if period <= 10 {
+        for period in 1..=200 {
+            if period <= 5 {
                 tcp.record_nearby_download(Duration::from_millis(1));
             }
             let now = Instant(PERIOD * period);
             pacer.on_sent(now, (pacer.room / 10.0) as u64);
             pacer.poll(now, &tcp);
-            assert!(period != 10 || pacer.room > 5.0 * FIRST_RATE);
+            assert!(period != 5 || pacer.room > 10.0 * FIRST_RATE);
         }
         assert_eq!(pacer.room, LEAST_RATE);
     }
