@@ -37,6 +37,10 @@ const GROWTH_STEP: f64 = 0.001;
 /// A queue takes two or three periods to show, so faster growth would overshoot the link by more than half.
 const MOST_GROWTH: f64 = 0.2;
 
+/// A cut starts from the room that is in use. A download pauses while its answers queue, so one period's use says
+/// little, and this part of an earlier period's use still counts.
+const USE_REMEMBERED: f64 = 0.9;
+
 /// A download reports its round trip about once for each chunk, so the figure is used for this long.
 const NEARBY_ROUND_TRIP_LASTS: Duration = Duration::from_secs(1);
 
@@ -46,6 +50,8 @@ pub struct Pacer {
     /// The estimate of the bytes a second that the link has for answers. It outlasts idle spells.
     room: f64,
     growth: f64,
+    /// The most of the room that answers have recently used, in bytes a second.
+    used: f64,
     /// The rate does not fall below this many bytes a second.
     least: f64,
     limit: RateLimit<BURST_MS>,
@@ -66,7 +72,15 @@ struct Period {
 impl Default for Pacer {
     fn default() -> Self {
         let (limit, period) = Default::default();
-        Self { room: FIRST_RATE, growth: MOST_GROWTH, least: LEAST_RATE, limit, period, nearby: None }
+        Self {
+            room: FIRST_RATE,
+            growth: MOST_GROWTH,
+            used: 0.0,
+            least: LEAST_RATE,
+            limit,
+            period,
+            nearby: None,
+        }
     }
 }
 
@@ -93,10 +107,11 @@ impl Pacer {
         let proposals = per_second(delivered_proposal_bytes - ended.delivered_proposal_bytes);
         self.least = self.least.max(SHARE_OF_PROPOSALS * proposals);
         let sent = per_second(ended.sent_bytes);
+        self.used = (sent / ended.part_of_room()).max(self.used * USE_REMEMBERED);
         if queueing <= FULL_AT {
             self.grow(sent);
         } else {
-            self.cut(sent, &ended);
+            self.cut(sent, ended.queueing);
         }
     }
 
@@ -119,12 +134,12 @@ impl Pacer {
     }
 
     /// Answers that stay within their share have not caused the queue. A queue that is draining needs no further cut.
-    fn cut(&mut self, sent: f64, ended: &Period) {
+    fn cut(&mut self, sent: f64, earlier_queueing: Duration) {
         if sent > self.least {
             let queueing = self.period.queueing;
-            let is_draining = queueing < ended.queueing * 15 / 16;
+            let is_draining = queueing < earlier_queueing * 15 / 16;
             let factor = if is_draining { 1.0 } else { CUT_TIME.div_duration_f64(CUT_TIME + queueing) };
-            self.room = self.least.max(self.room.min(sent / ended.part_of_room()) * factor);
+            self.room = self.least.max(self.room.min(self.used) * factor);
             self.growth = 0.0;
         }
     }
@@ -199,6 +214,17 @@ mod tests {
             assert!(period != 5 || pacer.room > 10.0 * FIRST_RATE);
         }
         assert_eq!(pacer.room, LEAST_RATE);
+    }
+
+    #[test]
+    fn a_download_that_pauses_while_its_answers_queue_keeps_its_rate() {
+        let (mut pacer, tcp) = (Pacer { room: 100e6, ..Pacer::default() }, TcpFeedback::default());
+        for (period, (queueing_ms, bytes)) in (1..).zip([(0, 10_000_000), (15, 1_000_000)]) {
+            tcp.record_votes(ServerId(0), Duration::from_millis(queueing_ms));
+            pacer.on_sent(Instant(PERIOD * period), bytes);
+            pacer.poll(Instant(PERIOD * period), &tcp);
+        }
+        assert!(pacer.room > 80e6, "{}", pacer.room);
     }
 
     #[test]
