@@ -33,6 +33,7 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Renaming files](renaming-files.md): one request, and what that did to the collector
 - [Bounding a read](bounding-a-read.md): tokens, doubling waits, and no exemption
 - [A stampede](a-stampede.md): 12,000 clients after a pause or a restart, and which mechanisms are missed
+- [Pacing answers to reads](pacing-answers-to-reads.md): readers get the room that votes and pushes leave
 - [Abridged answers](abridged-answers.md): a read names what its client holds
 - [Moving large files](moving-large-files.md): one uplink, seven members
 - [Syncing a folder](syncing-a-folder.md): which side changed, and links that lead outside

@@ -21,6 +21,20 @@ And a backlog of 3,200 saves, with room for 300 more a second, takes 10.7 s to c
 
 With the leader paced by what TCP delivers, three seeds replace no leader, but none recovers in the trial's 15 s, and one leaves 69 saves unanswered.
 
+Under that backlog the leader's network threads are the limit. Clients' saves wait unread, so the members name them, and the leader asks each member that does: about two forwarded copies of each save.
+We tried three changes, with one seed each, and committed none. None recovered within 10 s. The trial's load is 1,640 saves a second.
+
+| | saves a second | p99 excess, s |
+|---|---|---|
+| as it is, over 31 s | 1,624 | 6.3 |
+| a leader that works hard asks for nothing | 1,348 | 14.0 |
+| it asks for 100 requests a second, and beyond that says "busy" | 1,542 | 15.0 |
+| as it is, over 21 s, on later code | 1,548 | 3.4 |
+| it asks one member for each request, and members name requests at most every 10 ms | 1,618 | 2.6 |
+
+We had guessed that the forwarded copies were waste. They are how saves get past the unread backlog, and only the second copy is waste. The last row is worth building, but
+a lying member could name each request first and never send it, so the leader must ask the others too unless its hard work excuses it.
+
 Real processes, at 44f9df8, with 2,000 separate clients and the whole cluster on one idle machine, one run each:
 
 | `peak.toml` and `stampede.toml` | cores: given, used | recovery | leaders replaced |
@@ -69,6 +83,14 @@ that can displace none is closed. Here 40 clients dial once each, on loopback, w
 
 In the last row more first tries fail than before, but at once, so the client can dial again sooner. A crowd of 8,000 clients was connected after 7.5 s, against 5.4 and 6.4 s before.
 A stranger who keeps the handshakes' thread busy with real handshakes still fills the kernel's queue.
+
+## Copies from separate clients
+
+With 12,000 separate clients a save's content was sent about 1.3 times the least. That matches two witnesses for every save: 9 copies, where 7 is the least. One late save gave a client f witnesses for 60 s,
+and a client's first save over a new connection is often late. Now the first late save only changes the witness, and a second brings in f of them (`client/src/core/save/witnesses.rs`).
+
+**The gain is reasoned, and not yet measured.** The simulator's trials have no handshakes, and their clients save too often: 1.15 times the least with no fault and 1.27 with a pause, both before and after.
+A leader gains at most one more late save from each client in a minute. The searching leader's p99 excess stayed at 237 ms.
 
 ## Which mechanisms are missed
 

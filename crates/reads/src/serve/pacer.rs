@@ -228,7 +228,7 @@ mod tests {
     }
 
     #[test]
-    fn proposals_that_keep_a_queue_peer_health_leave_answers_a_share() {
+    fn proposals_that_keep_a_queue_standing_leave_answers_a_share() {
         let (mut pacer, tcp, mut sent) = <(Pacer, TcpFeedback, u64)>::default();
         tcp.record_votes(ServerId(0), BUFFER);
         for ms in 0..20_000 {
