@@ -58,6 +58,11 @@ Nothing here was aimed at disks, so that row's difference is chance. On such slo
 Real packets, on a machine with a load average near 100, gave less. At 40 Mbit/s a step to 600 saves a second held 136 a second and lost no packet in one run, and replaced two
 leaders in another. With the leader paused as well, the ring changed its view 7 times by the end, against 12 times before. Members measured a second of lag of their own in that run.
 
+## Headroom that was never given up
+
+With the new first rate, one seed of the bulk copy at 500 Mbit/s fell from 2,054 to 1,593 saves a second. The flaw was older. The rate had grown to five times the load, 1,800 Mbit/s, and so was never half in use, and
+the pacer ignored a queue of 100 ms for 7 s. Now a queue of 30 ms counts whenever a fast link carries half of its best. The three seeds give 2,124 to 2,139 saves a second, and a light user's p99 excess is 48 to 53 ms, from 51 to 428.
+
 ## Liars that swap their rings
 
 A leader that fills its own link is deposed after 2.7 s, for saying "busy" with little work. Its accomplice then got a fresh 2.5 s in the same ring, though it had just lost its own rings

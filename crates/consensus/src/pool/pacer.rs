@@ -176,7 +176,9 @@ impl Pacer {
         if queueing > FULL_AT {
             self.last_queued = Some(now);
         }
-        if proposed < self.rate / 2.0 {
+        // The headroom may have taken the rate so far above the link's that half of it can never be in use.
+        let overflows_link = queueing > 2 * FULL_AT && self.best >= FAST && proposed >= self.best / 2.0;
+        if proposed < self.rate / 2.0 && !overflows_link {
             let is_fast_and_free = self.best >= FAST && self.last_queued.is_none();
             if is_fast_and_free && self.rate < HEADROOM * self.steady.per_second(now) {
                 self.grow(now.since(ended.began));
@@ -275,6 +277,17 @@ mod tests {
             }
         }
         assert!(pacer.rate < 10e6, "{}", pacer.rate);
+    }
+
+    #[test]
+    fn headroom_is_given_up_when_the_link_fills() {
+        let mut pacer = Pacer { rate: 225e6, best: 50e6, ..Pacer::default() };
+        for block in 1..=30 {
+            let (queueing, delivered_bytes) = (Duration::from_millis(50), block * 600_000);
+            let feedback = Feedback { queueing, delivered_bytes, probe: None };
+            pacer.on_proposed(Instant(Duration::from_millis(block * 10)), 600_000, feedback);
+        }
+        assert!(pacer.rate < 60e6, "{}", pacer.rate);
     }
 
     #[test]
