@@ -202,13 +202,16 @@ impl Transfer {
     }
 
     pub fn poll(&mut self, ctx: &mut Ctx) {
-        self.choose(ctx);
         if let Stage::Fetching(_, descent) = &mut self.stage {
             descent.poll(ctx, self.refill.as_mut().filter(|_| self.is_refilling));
             if descent.is_late(ctx) {
                 let source = descent.source;
                 self.drop_source(ctx, source, Offence::Slow);
             }
+        } else {
+            // ⚠ A new descent begins only at the next poll. By then the store has handled `Write::BeginCopy`, and
+            // will not delete the nodes that the descent finds.
+            self.choose(ctx);
         }
         if let Some(refill) = &mut self.refill {
             refill.poll(ctx, self.epoch_chain.committee());

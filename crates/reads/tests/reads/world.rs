@@ -294,6 +294,7 @@ impl World {
         let read_server = self.read_servers.get_mut(&me).unwrap();
         input.into_iter().for_each(|input| read_server.handle(now, input, &mut out));
         read_server.poll(now, &mut out);
+        assert_no_search_before_begin_copy(&out);
         for action in out {
             match action {
                 Action::Send(Peer::Client(_), Message::Reply(tag, reply)) => {
@@ -350,6 +351,19 @@ impl World {
             Message::Reads(ToReads::Mirror { ring: RING, message }) => Some((*from, *to, message)),
             _ => None,
         })
+    }
+}
+
+/// A step's writes take effect only after the step. Until the store has handled `BeginCopy`, its collector may delete
+/// a node that the state transfer has found on the disk. A `FetchNodes` shows that the disk was searched.
+fn assert_no_search_before_begin_copy(step: &[Action]) {
+    for action in step {
+        let Action::Write(Write::BeginCopy(epoch_chain)) = action else { continue };
+        let is_fetch = |action: &Action| {
+            matches!(action, Action::Send(_, Message::Reads(ToReads::Mirror { ring, message: ToMirror::FetchNodes { .. } }))
+                if *ring == epoch_chain.ring())
+        };
+        assert!(!step.iter().any(is_fetch), "the disk was searched before the store knew of the copy");
     }
 }
 
