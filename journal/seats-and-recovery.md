@@ -76,6 +76,17 @@ Whoever held the split's certificate was in two halves, and could not follow an 
 
 The cost is a child ring whose first state has no certificate, so it starts from its parent's last final state and executes the rest again. Reports carry the successors, of which the header has only a hash.
 
+## Members that had not heard of their epoch
+
+A reader who had not written the recovery attacked it, and lost a save with one faulty member. The plan counted as survivors only the members that reported a replica of the ring. So if a split was shown to the operator alone,
+the child ring's one survivor was the server that showed it. Only that server was fenced. The parent's fence then told the honest members of the split, and they certified a save in the child ring after its recovery order was signed.
+A recovery that is run again had the same hole, if the first order had not reached its new members.
+
+Now a member that shows the committee's voting key is a survivor, with or without a replica. We first also let a fence open the missing replica. No test needed that, since the parent's fence or a fenced member's
+heartbeat opens it. We did not make the operator spread the epoch changes before it plans, because planning must change nothing.
+
+F5 itself held at f = 2, against false successors in a report, and when the operator stopped after the first order and the survivors lost power. These are now tests in `sim/tests/seats/recoveries.rs`.
+
 ## After the starved storm
 
 [A storm on a starved machine](the-independent-check.md) showed two weaknesses. Both were reproduced in the simulator. The storm itself was not run again on a starved machine.

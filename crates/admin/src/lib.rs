@@ -32,7 +32,7 @@ pub use moves::{Progress, Stage};
 pub use operator::{Authority, Operator};
 pub use plan::Move;
 pub use publish::Invite;
-pub use recover::Recovery;
+pub use recover::{Recovered, Recovery};
 pub use remote::Remote;
 pub use split::{Halves, Limits};
 pub use survey::{RingSurvey, Seat, Survey};

@@ -43,7 +43,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Recovery {
     /// The survey that the plan is based on.
     pub found: RingSurvey,
-    /// The members that still have their keys, and so remember their votes.
+    /// The members that still have their keys, and so remember their votes. Some may not have heard of the epoch.
     pub survivors: Vec<ServerId>,
     /// The members that have some of the ring's data, but not their voting key.
     pub keyless: Vec<ServerId>,
@@ -54,6 +54,14 @@ pub struct Recovery {
     pub absentees: Vec<ServerId>,
     /// The committee that the recovery will name.
     pub next: Committee,
+}
+
+/// A ring that saves again.
+#[derive(Clone, Debug)]
+pub struct Recovered {
+    pub ring: RingId,
+    /// The header that the ring goes on from. For a child ring that had certified nothing, it is the parent's header.
+    pub last: Header,
 }
 
 /// The header that a fenced epoch ends in.
@@ -134,7 +142,8 @@ impl<T: Transport> Operator<T> {
         lost: &[ServerId],
     ) -> Result<Recovery, Error> {
         let old = found.committee();
-        let (ring, survivors, keyless) = (old.ring, found.survivors(lost), found.keyless(lost));
+        let (ring, keyless) = (old.ring, found.keyless(lost));
+        let survivors = [found.survivors(lost), survey.unaware_members(found, lost)].concat();
         let silent: Vec<_> = old
             .servers()
             .filter(|server| !lost.contains(server) && !survey.voting.contains_key(server))
@@ -174,20 +183,19 @@ impl<T: Transport> Operator<T> {
     }
 
     /// Runs until the rings save again and their new members have all their content. One ring's failure does not
-    /// hold up the others. Returns the header that each ring goes on from. A ring that turns out to be splitting
-    /// gives one result for each half.
+    /// hold up the others. A ring that turns out to be splitting gives one result for each half.
     pub async fn recover(
         &self,
         authority: &dyn Authority,
         plans: &[Recovery],
         progress: impl FnMut(&[Progress]),
-    ) -> Result<Vec<Result<Header, Error>>, Error> {
+    ) -> Result<Vec<Result<Recovered, Error>>, Error> {
         let (mut plans, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
         while !plans.is_empty() {
             for ended in self.end_epochs(authority, &std::mem::take(&mut plans)).await? {
                 match ended {
-                    Ok(Ended::Recovered(header, goal)) => {
-                        results.push(Ok(*header));
+                    Ok(Ended::Recovered(last, goal)) => {
+                        results.push(Ok(Recovered { ring: goal.ring, last: *last }));
                         goals.push(goal);
                     }
                     Ok(Ended::Split(halves)) => plans.extend(halves),
@@ -395,7 +403,8 @@ impl<T: Transport> Operator<T> {
 fn first_view(found: &RingSurvey, survivors: &[ServerId], next: &Committee) -> View {
     let old = found.committee();
     let followers = |leader: &ServerId| {
-        survivors.iter().filter(|survivor| old.leader(found.seats[survivor].view).server == *leader).count()
+        let seats = survivors.iter().filter_map(|survivor| found.seats.get(survivor));
+        seats.filter(|seat| old.leader(seat.view).server == *leader).count()
     };
     let failed = old.servers().max_by_key(followers).filter(|_| survivors.len() >= old.quorum());
     let first = next.servers().position(|server| survivors.contains(&server) && Some(server) != failed);

@@ -176,6 +176,19 @@ impl Survey {
         self.seats_of(server) == 0 && self.rings.values().any(sat)
     }
 
+    /// The members that are not in `lost` and report nothing of this ring, but show the key that its committee names.
+    /// A liar may have hidden the epoch from them. They can vote as soon as they hear of it (rule F1).
+    pub(crate) fn unaware_members(&self, ring: &RingSurvey, lost: &[ServerId]) -> Vec<ServerId> {
+        let aware = [ring.survivors(lost), ring.keyless(lost)].concat();
+        let has_its_key = |Member { server, voting, .. }: &&Member| {
+            let offered = self.voting.get(server).map(|keys| keys.of(ring.committee().ring));
+            let in_use = self.rings.values().filter_map(|other| Some(other.seats.get(server)?.voting));
+            offered.into_iter().chain(in_use).any(|key| key == *voting)
+        };
+        let with_keys = ring.committee().members.iter().filter(has_its_key).map(|member| member.server);
+        with_keys.filter(|server| !lost.contains(server) && !aware.contains(server)).collect()
+    }
+
     /// The ring's other members that report this server for its storage challenges, in a way that `kind` accepts.
     pub fn doubters(&self, ring: &RingSurvey, server: ServerId, kind: fn(&Doubt) -> bool) -> Vec<ServerId> {
         let doubts = |member: &ServerId| {

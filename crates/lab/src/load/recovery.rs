@@ -77,7 +77,7 @@ async fn recover(plan: &Plan, site: usize) -> Vec<String> {
     // audit.
     let outcomes = timeout(COPY_PATIENCE, operator.recover(&administrators, &plans, |_| {})).await;
     for outcome in outcomes.unwrap_or(Ok(Vec::new())).unwrap_or_else(|error| vec![Err(error)]) {
-        outcome.map_or_else(|error| failures.push(error), |header| recovered.push(header.ring.to_string()));
+        outcome.map_or_else(|error| failures.push(error), |done| recovered.push(done.ring.to_string()));
     }
     let mut remarks: Vec<_> = failures.iter().map(|error| format!("a recovery failed: {error}")).collect();
     let (names, recovered) = (names.join(", "), recovered.join(", "));

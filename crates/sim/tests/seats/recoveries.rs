@@ -8,23 +8,23 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
-use keel_admin::{Authority, Error as JobError, Stoppage};
+use keel_admin::{Authority, Error as JobError, Recovered, Stoppage};
 use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Command, Condition, Hash, Header, Op, Order, Phase, RingId, ServerId, VersionNumber};
+use keel_proof::{Command, Condition, Hash, Op, Order, Phase, RingId, ServerId, VersionNumber};
 use keel_sim::{Ask, CallId, Damage, Job, Node, Sim, Told, key};
 use keel_wire::Message;
-use keel_wire::admin::HeldRing;
+use keel_wire::admin::{Activity, HeldRing, SeatReport};
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reply::Reply;
 
 use crate::{JOB, LARGE, RING, audit, begin_replacing, between_members, cluster};
 use crate::{begin_save, keep_saving, read, save, saved, secs, servers};
 
-/// Recovers every ring that needs it, and returns the headers that the rings continue from.
-fn recover(sim: &mut Sim, lost: &[ServerId]) -> Result<Vec<Header>, JobError> {
+/// Recovers every ring that needs it.
+fn recover(sim: &mut Sim, lost: &[ServerId]) -> Result<Vec<Recovered>, JobError> {
     let lost = lost.to_vec();
     let job = sim.operate(async move |operator| {
         let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
@@ -68,9 +68,9 @@ fn a_recovery_keeps_a_save_whose_signers_are_the_victims_and_whose_certificate_o
 
         assert!(matches!(recover(&mut sim, &[]), Err(JobError::Unaccounted { .. })));
         let began = sim.now();
-        let headers = recover(&mut sim, victims).unwrap();
+        let recovered = recover(&mut sim, victims).unwrap();
         println!("f = {faults}: recovered in {:?}", sim.now() - began);
-        assert_eq!(Vec::from_iter(headers.iter().map(|header| header.ring)), [RingId::CATALOG, RING]);
+        assert_eq!(Vec::from_iter(recovered.iter().map(|done| done.ring)), [RingId::CATALOG, RING]);
         assert_eq!(save(&mut sim, 0, 100), number.next());
         assert!(sim.holds_all(sim.shape.spare(0)));
 
@@ -147,8 +147,8 @@ fn a_ring_is_recovered_if_it_certifies_nothing_whatever_its_members_say() {
     assert!(recover(&mut sim, &lost).unwrap().is_empty(), "five members are a quorum");
 
     stop_voting_in_secret(&mut sim, liar);
-    let headers = recover(&mut sim, &lost).unwrap();
-    assert_eq!(Vec::from_iter(headers.iter().map(|header| header.ring)), [RING]);
+    let recovered = recover(&mut sim, &lost).unwrap();
+    assert_eq!(Vec::from_iter(recovered.iter().map(|done| done.ring)), [RING]);
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
 }
@@ -164,7 +164,7 @@ fn a_ring_is_recovered_if_its_leader_certifies_only_empty_headers() {
         sim.operate(async |operator| operator.watch(&operator.survey().await, &[RING], &[]).await.stopped);
     assert_eq!(sim.finish(&job, JOB).unwrap(), [(RING, Stoppage::NoOutcome)].into());
 
-    assert!(recover(&mut sim, &lost).unwrap().iter().any(|header| header.ring == RING));
+    assert!(recover(&mut sim, &lost).unwrap().iter().any(|done| done.ring == RING));
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
 }
@@ -452,8 +452,8 @@ fn whoever_saw_a_handover_that_the_survivors_only_prepared_follows_the_recovery(
     sim.reconnect();
     sim.start(ServerId(3));
 
-    let headers = recover(&mut sim, &servers([1, 2])).unwrap();
-    assert!(headers.last().unwrap().handover.is_some());
+    let recovered = recover(&mut sim, &servers([1, 2])).unwrap();
+    assert!(recovered.last().unwrap().last.handover.is_some());
     assert_eq!(save(&mut sim, 1, 100), VersionNumber(2));
     audit(&mut sim, VersionNumber(2));
 }
@@ -482,7 +482,7 @@ fn withhold_a_handover(sim: &mut Sim) -> Rc<Cell<bool>> {
     is_revealed
 }
 
-fn begin_recovery(sim: &mut Sim, archive: &Archive) -> Job<Result<Header, JobError>> {
+fn begin_recovery(sim: &mut Sim, archive: &Archive) -> Job<Result<Recovered, JobError>> {
     let archive = archive.clone();
     sim.operate(async move |operator| {
         let mut plans = operator.plan_recovery(&operator.survey().await, &servers([1, 2])).await;
@@ -601,8 +601,8 @@ fn a_recovery_from_a_split_brings_back_both_halves_whoever_has_seen_its_certific
                 sim.start(survivor);
             }
         }
-        let headers = sim.finish(&job, JOB).expect("the job ends").unwrap();
-        assert!(headers.iter().all(Result::is_ok), "{headers:?}");
+        let recovered = sim.finish(&job, JOB).expect("the job ends").unwrap();
+        assert!(recovered.iter().all(Result::is_ok), "{recovered:?}");
 
         // Long enough for every member to have collected what it takes for unneeded.
         sim.run_for(secs(60));
@@ -626,6 +626,222 @@ fn a_recovery_from_a_split_brings_back_both_halves_whoever_has_seen_its_certific
         assert!([ServerId(0), sim.shape.spare(0)].into_iter().all(|server| sim.holds_all(server)));
         assert_eq!(sim.check(), Ok(()));
     }
+}
+
+fn is_recovery_order(message: &Message) -> bool {
+    matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, instruction))
+        if matches!(instruction.proven_order.order.command, Command::Recover { .. }))
+}
+
+/// Begins to recover every ring for which a plan can be made.
+fn begin_recovering_all(
+    sim: &mut Sim,
+    archive: &Archive,
+    lost: &[ServerId],
+) -> Job<Result<Vec<Recovered>, JobError>> {
+    let (archive, lost) = (archive.clone(), lost.to_vec());
+    sim.operate(async move |operator| {
+        let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
+        let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
+        operator.recover(&archive, &plans, |_| {}).await?.into_iter().collect()
+    })
+}
+
+/// Asserts that each half saves, and still has every version that `withhold_a_split` was told was saved.
+fn audit_halves(sim: &mut Sim, calls: &[CallId]) {
+    sim.run_for(secs(30));
+    let confirmed = calls.iter().take_while(|call| sim.history.call(**call).outcome().is_some()).count();
+    for (user, path) in HALVES.into_iter().enumerate() {
+        let call = sim.ask(user, Ask::Save(sim.file(path), vec![1].into(), Condition::Always));
+        let latest = saved(sim, call);
+        assert!(latest.0 > confirmed as u64 / 2);
+        for number in (1..3).chain(latest.0 - 20..=latest.0) {
+            let (key, version) = (sim.file(path), Some(VersionNumber(number)));
+            let ask = Ask::Read { key, version, range: 0..u64::MAX, recency: Recency::Fresh };
+            let read = sim.call(sim.auditor(), ask);
+            assert!(matches!(read.told(), Some(Told::Found(_, bytes)) if !bytes.is_empty()), "{read:?}");
+        }
+    }
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// Lets this server answer users and the operator, and tell the other servers nothing, until the flag is set.
+fn hide_from_servers(sim: &mut Sim, liar: ServerId) -> Rc<Cell<bool>> {
+    let is_revealed = Rc::new(Cell::new(false));
+    let revealed = Rc::clone(&is_revealed);
+    sim.lose(move |from, to, _| {
+        !revealed.get() && from == Node::Server(liar) && matches!(to, Node::Server(_))
+    });
+    is_revealed
+}
+
+/// Only the operator hears of the split from server 1, so servers 0 and 3 have no replica of the child ring when the
+/// recovery is planned. With server 2, which is named as lost and runs on, they are a quorum of that ring.
+#[test]
+fn a_recovery_fences_the_members_that_have_not_heard_of_their_ring() {
+    let (mut sim, archive) = (cluster(1, [2]), Archive::default());
+    let (_, calls) = withhold_a_split(&mut sim);
+    sim.reconnect();
+    let is_revealed = hide_from_servers(&mut sim, ServerId(1));
+    sim.lose(|_, _, message| is_recovery_order(message));
+    let child_ring = *sim.rings().last().unwrap();
+    let job = begin_recovering_all(&mut sim, &archive, &servers([2]));
+    let is_for_child =
+        |order: &Order| matches!(&order.command, Command::Recover { next, .. } if next.ring == child_ring);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().iter().any(is_for_child)));
+
+    is_revealed.set(true);
+    sim.start(ServerId(2));
+    let during = sim.ask(3, Ask::Save(sim.file("upper, after the fence"), vec![1].into(), Condition::Always));
+    sim.run_for(secs(15));
+    assert_eq!(sim.history.call(during).outcome(), None, "the recovery will drop this save");
+    sim.reconnect();
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(saved(&mut sim, during), VersionNumber(1));
+    audit_halves(&mut sim, &calls);
+}
+
+/// The only server that reports the child ring is named as lost. The ring's data is in the others' parent ring.
+#[test]
+fn a_child_ring_that_only_a_liar_has_heard_of_is_recovered_from_its_honest_members() {
+    let (mut sim, archive) = (cluster(1, [1, 2]), Archive::default());
+    let (_, calls) = withhold_a_split(&mut sim);
+    sim.reconnect();
+    hide_from_servers(&mut sim, ServerId(1));
+    let job = begin_recovering_all(&mut sim, &archive, &servers([1, 2]));
+    assert!(sim.run_until(JOB, |_| !archive.recoveries().is_empty()));
+    sim.cut_power(ServerId(1));
+    sim.reconnect();
+    let recovered = sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(Vec::from_iter(recovered.iter().map(|done| done.ring)), sim.rings());
+    audit_halves(&mut sim, &calls);
+}
+
+/// The first order reaches only server 0, a liar, so the two new members have no replica when the recovery is run
+/// again. The liar could show them that order later, and the three would be a quorum.
+#[test]
+fn a_second_recovery_fences_the_new_members_that_missed_the_first() {
+    let (mut sim, archive) = (cluster(1, [1, 2]), Archive::default());
+    let (lost, number) = (servers([1, 2]), save(&mut sim, 0, 100));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.lose(|_, to, message| to != Node::Server(ServerId(0)) && is_recovery_order(message));
+    hide_from_servers(&mut sim, ServerId(0));
+    begin_recovering_all(&mut sim, &archive, &lost);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    sim.run_for(secs(1));
+    sim.lose(|_, _, message| is_recovery_order(message));
+    begin_recovering_all(&mut sim, &archive, &lost);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 4));
+
+    let survey = sim.operate(async |operator| operator.survey().await);
+    for (ring, found) in sim.finish(&survey, JOB).unwrap().rings {
+        let fenced = found.committee().servers().filter(|server| found.is(*server, Activity::Fenced));
+        assert!(fenced.count() >= found.committee().quorum(), "ring {ring}");
+    }
+    sim.reconnect();
+    let job = begin_recovering_all(&mut sim, &archive, &lost);
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+/// The operator stops after the order that completes the split, which has reached none, one or all of the survivors.
+#[test]
+fn a_recovery_from_a_split_can_be_run_again_half_way() {
+    for (faults, reached) in [(1, 0), (1, 1), (1, 4), (2, 0), (2, 1), (2, 7)] {
+        let (mut sim, archive) = (cluster(faults, 1..faults as u16 + 2), Archive::default());
+        let (_, calls) = withhold_a_split(&mut sim);
+        let lost = servers(1..faults as u32 + 2);
+        lost.iter().for_each(|server| sim.cut_power(*server));
+        sim.lose(move |_, to, message| match message {
+            Message::Consensus(ToConsensus::AdminOrder(_, instruction)) => {
+                match &instruction.proven_order.order.command {
+                    Command::Recover { next, .. } if next.recovered_from.is_none() => {
+                        !matches!(to, Node::Server(server) if server.0 < reached)
+                    }
+                    Command::Fence { epoch, .. } => epoch.0 > 0,
+                    _ => false,
+                }
+            }
+            _ => false,
+        });
+        begin_recovering_all(&mut sim, &archive, &lost);
+        assert!(sim.run_until(JOB, |_| !archive.recoveries().is_empty()));
+        sim.run_for(secs(2));
+        sim.operate(async |_| {});
+        for survivor in sim.members(RING).into_iter().filter(|server| !lost.contains(server)) {
+            sim.cut_power(survivor);
+            sim.start(survivor);
+        }
+        sim.run_for(secs(1));
+        sim.reconnect();
+
+        let job = begin_recovering_all(&mut sim, &archive, &lost);
+        let recovered = sim.finish(&job, JOB).expect("the job ends").unwrap();
+        assert!(sim.rings()[1..].iter().all(|ring| recovered.iter().any(|done| done.ring == *ring)));
+        // The catalog's, the split, and one for each half.
+        assert_eq!(archive.recoveries().len(), 4);
+        audit_halves(&mut sim, &calls);
+    }
+}
+
+/// At f = 2, server 0 is a second liar, which nobody suspects. It reports that the split is at another key.
+#[test]
+fn a_survivor_that_reports_false_successors_does_not_mislead_a_recovery() {
+    let (mut sim, archive) = (cluster(2, [1, 2]), Archive::default());
+    let (_, calls) = withhold_a_split(&mut sim);
+    sim.cut_power(ServerId(1));
+    let (liar, false_key, lies) = (ServerId(0), sim.file("h"), Rc::new(RefCell::new(Vec::new())));
+    let unsent = Rc::clone(&lies);
+    sim.lose(move |from, to, message| {
+        let Message::Reply(tag, Reply::Report(report)) = message else { return false };
+        let mut lie = report.clone();
+        let is_true =
+            |seat: &&mut SeatReport| seat.successors.len() == 2 && seat.successors[0].range.end != false_key;
+        let Some(seat) = lie.seats.iter_mut().find(is_true).filter(|_| from == Node::Server(liar)) else {
+            return false;
+        };
+        seat.successors[0].range.end = false_key.clone();
+        seat.successors[1].range.start = false_key.clone();
+        unsent.borrow_mut().push((to, Message::Reply(*tag, Reply::Report(lie))));
+        true
+    });
+    let (job, mut told) = (begin_recovering_all(&mut sim, &archive, &servers([1, 2])), 0);
+    while archive.recoveries().is_empty() {
+        assert!(sim.now() < JOB);
+        sim.run_for(Duration::from_millis(10));
+        for (to, lie) in lies.take() {
+            sim.forge(liar, to, lie);
+            told += 1;
+        }
+    }
+    sim.reconnect();
+    assert!(told > 1 && sim.finish(&job, JOB).expect("the job ends").unwrap().len() == 2);
+    assert_eq!(sim.range(RING).end, sim.file("g"));
+    audit_halves(&mut sim, &calls);
+}
+
+/// In the catalog, every other member has a new key in the recovered epoch.
+#[test]
+fn an_absent_member_that_kept_its_seat_in_the_catalog_votes_again() {
+    let mut sim = cluster(1, []);
+    let (absent, number) = (ServerId(3), save(&mut sim, 0, 100));
+    sim.cut_power(absent);
+    sim.lose(|_, _, message| matches!(message, Message::Consensus(ToConsensus::Member { .. })));
+    let job =
+        sim.operate(async move |operator| operator.plan_recovery(&operator.survey().await, &[absent]).await);
+    let plans = Vec::from_iter(sim.finish(&job, JOB).unwrap().into_values().map(Result::unwrap));
+    sim.reconnect();
+    let job = sim.operate(async move |operator| {
+        operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await
+    });
+    assert!(matches!(sim.finish(&job, JOB).expect("the job ends").unwrap()[..], [Ok(_), Ok(_)]));
+    sim.start(absent);
+    sim.run_for(secs(5));
+    sim.cut_power(ServerId(0));
+    assert_eq!(save(&mut sim, 1, 100), number.next());
+    assert!(recover(&mut sim, &[]).unwrap().is_empty(), "both rings still certify");
+    audit(&mut sim, number.next());
 }
 
 /// The ring is only stalled, as on a starved machine, and no site can take the lost member's seat.

@@ -1,7 +1,7 @@
 //! `keel admin recover`
 
 use anyhow::{Result, ensure};
-use keel_admin::Recovery;
+use keel_admin::{Recovered, Recovery};
 use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
@@ -40,12 +40,8 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
         admin_ctx.confirm(&format!("Fence and recover {} rings? This cannot be undone.", plans.len()))?;
         for outcome in operator.recover(&admin_ctx.keyring, &plans, seats::ticker(directory)).await? {
             match outcome {
-                Ok(header) => {
-                    say!(
-                        "{} saves again, from height {}.",
-                        words::ring(directory, header.ring),
-                        header.height
-                    );
+                Ok(Recovered { ring, last }) => {
+                    say!("{} saves again, from height {}.", words::ring(directory, ring), last.height);
                 }
                 Err(error) => {
                     failed += 1;
