@@ -82,7 +82,7 @@ The first three buy processor time with waiting, and the wait is what Keel is ju
 
 The curve library can choose a back end for AVX-512 IFMA at run time, if it is built with `--cfg curve25519_dalek_backend="avx512"`. On an AMD EPYC that has those instructions, one signature took 24 µs in place of 39, and
 five together 102 in place of 147. That is far more than the tenth that [we found on a Xeon](more-saves-from-each-core.md). The machine for the runs above lacked the instructions, so the gain to a cluster is not measured.
-The flag is not set.
+`.cargo/config.toml` sets the flag. A `RUSTFLAGS` variable replaces it, which only makes the checks slower.
 
 ## Why one machine's peak became slower
 
