@@ -1,7 +1,7 @@
 //! The answers to reads that wait for a primary's [`Pacer`].
 //!
 //! Accounts share the rate by the size of their answers, sponsors first and then each sponsor's users. As in a mailbox,
-//! an account's [`Backlog`] says which of its answers is next, and drops those that their readers have given up on.
+//! a [`Backlog`] says which of a user's answers is next, and drops those that their readers have given up on.
 //! Refusals and advice are small, and do not wait here.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use keel_machine::admission::Account;
 use keel_machine::{
     Action, Backlog, GroupFairQueue, Instant, Link, Next, Notice, Peer, RareEvent, TcpFeedback,
 };
-use keel_proof::RingId;
+use keel_proof::{PublicKey, RingId};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
@@ -20,6 +20,9 @@ use super::pacer::Pacer;
 
 /// The groups of accounts that have answers waiting divide this between them. It holds one client's widest window.
 const QUEUE_BYTES: u64 = 96 << 20;
+
+/// A group keeps what it has queued when further groups make the shares smaller, so the shares alone do not limit the sum.
+const MOST_BYTES: u64 = 2 * QUEUE_BYTES;
 
 /// Whom an answer is for.
 #[derive(Clone, Copy)]
@@ -35,11 +38,37 @@ pub struct Recipient {
 pub struct Answers {
     pacer: Pacer,
     /// One turn for each answer that waits.
-    turns: GroupFairQueue<Account, Account, ()>,
+    turns: GroupFairQueue<Account, Flow, ()>,
     /// No backlog is empty.
-    backlogs: BTreeMap<Account, Backlog<Answer>>,
+    backlogs: BTreeMap<Flow, Backlog<Answer>>,
     /// The bytes that wait, for each [group](Account::group) that has any.
-    group_bytes: BTreeMap<Account, u64>,
+    group_bytes: BTreeMap<Account, GroupBytes>,
+    total_bytes: u64,
+}
+
+/// The answers that wait in one backlog.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Flow {
+    account: Account,
+    /// The key of a stranger's connection. Real users are strangers too when they read an outcome or are denied.
+    stranger: Option<PublicKey>,
+    /// Chunks wait apart, so that a user's download does not hold up that user's other reads.
+    is_download: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct GroupBytes {
+    all: u64,
+    in_reserve: u64,
+}
+
+/// The room in which an answer waits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Room {
+    Share,
+    /// A further quarter of the group's share, for the flows that have nothing waiting. With it, one user cannot shut
+    /// out the other users of the same sponsor.
+    Reserve,
 }
 
 struct Answer {
@@ -47,6 +76,7 @@ struct Answer {
     link: Link,
     message: Message,
     bytes: u64,
+    room: Room,
 }
 
 impl Answers {
@@ -54,28 +84,42 @@ impl Answers {
     pub fn send(&mut self, now: Instant, ring: RingId, to: Recipient, reply: Reply, out: &mut Vec<Action>) {
         let (Recipient { link, tag, account, patience }, message) = (to, Message::Reply(to.tag, reply));
         let bytes = borsh::object_length(&message).unwrap_or_default() as u64;
-        let answer = Answer { ring, link, message, bytes };
-        if self.turns.is_empty() && self.pacer.opens() <= now {
-            self.transmit(now, answer, out);
-        } else if self.has_room(account) {
-            *self.group_bytes.entry(account.group()).or_default() += bytes;
-            self.turns.push_costing(account.group(), account, (), bytes as usize);
-            self.backlogs.entry(account).or_default().push(now, answer, patience);
+        let stranger = (account == Account::Strangers).then_some(link.key);
+        let flow = Flow { account, stranger, is_download: patience.is_none() };
+        let is_next = self.turns.is_empty() && self.pacer.opens() <= now;
+        if is_next || self.pacer.take_bypass(now, bytes) {
+            self.pacer.on_sent(now, bytes);
+            out.push(Action::Send(Peer::Client(link), message));
+        } else if let Some(room) = self.room_for(flow) {
+            self.push(now, flow, Answer { ring, link, message, bytes, room }, patience);
         } else {
             out.push(Action::Send(Peer::Client(link), Message::Reply(tag, Reply::Declined(Declined::Busy))));
         }
     }
 
-    /// A user with nothing waiting has room beyond its group's share, so that another user of the same sponsor cannot
-    /// shut it out.
-    fn has_room(&self, account: Account) -> bool {
+    fn room_for(&self, flow: Flow) -> Option<Room> {
         let share = QUEUE_BYTES / self.group_bytes.len().max(1) as u64;
-        let most = if self.backlogs.contains_key(&account) { share } else { share + share / 4 };
-        self.group_bytes.get(&account.group()).is_none_or(|bytes| *bytes < most)
+        let bytes = self.group_bytes.get(&flow.account.group()).copied().unwrap_or_default();
+        if bytes.all < share && self.total_bytes < MOST_BYTES {
+            Some(Room::Share)
+        } else if bytes.in_reserve < share / 4 && !self.backlogs.contains_key(&flow) {
+            Some(Room::Reserve)
+        } else {
+            None
+        }
+    }
+
+    fn push(&mut self, now: Instant, flow: Flow, answer: Answer, patience: Option<Duration>) {
+        let bytes = self.group_bytes.entry(flow.account.group()).or_default();
+        bytes.all += answer.bytes;
+        bytes.in_reserve += answer.bytes_in_reserve();
+        self.total_bytes += answer.bytes;
+        self.turns.push_costing(flow.account.group(), flow, (), answer.bytes as usize);
+        self.backlogs.entry(flow).or_default().push(now, answer, patience);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        (!self.turns.is_empty()).then(|| self.pacer.opens())
+        (!self.turns.is_empty()).then(|| self.pacer.opens().min(self.pacer.period_ends()))
     }
 
     pub fn poll(&mut self, now: Instant, tcp: &TcpFeedback, out: &mut Vec<Action>) {
@@ -84,7 +128,10 @@ impl Answers {
             && let Some(next) = self.pop(now)
         {
             match next {
-                Next::Handle(answer) => self.transmit(now, answer, out),
+                Next::Handle(answer) => {
+                    self.pacer.on_sent(now, answer.bytes);
+                    out.push(Action::Send(Peer::Client(answer.link), answer.message));
+                }
                 Next::Drop(answer) => {
                     out.push(Action::Notice(Notice::Rare(answer.ring, RareEvent::DroppedStaleAnswer)))
                 }
@@ -93,25 +140,28 @@ impl Answers {
     }
 
     fn pop(&mut self, now: Instant) -> Option<Next<Answer>> {
-        let (account, ()) = self.turns.pop()?;
-        let backlog = self.backlogs.get_mut(&account)?;
+        let (flow, ()) = self.turns.pop()?;
+        let backlog = self.backlogs.get_mut(&flow)?;
         let next = backlog.pop(now)?;
         if backlog.is_empty() {
-            self.backlogs.remove(&account);
+            self.backlogs.remove(&flow);
         }
         let (Next::Handle(answer) | Next::Drop(answer)) = &next;
-        if let Entry::Occupied(mut bytes) = self.group_bytes.entry(account.group()) {
-            *bytes.get_mut() -= answer.bytes;
-            if *bytes.get() == 0 {
+        self.total_bytes -= answer.bytes;
+        if let Entry::Occupied(mut bytes) = self.group_bytes.entry(flow.account.group()) {
+            bytes.get_mut().all -= answer.bytes;
+            bytes.get_mut().in_reserve -= answer.bytes_in_reserve();
+            if bytes.get().all == 0 {
                 bytes.remove();
             }
         }
         Some(next)
     }
+}
 
-    fn transmit(&mut self, now: Instant, answer: Answer, out: &mut Vec<Action>) {
-        self.pacer.on_sent(now, answer.bytes);
-        out.push(Action::Send(Peer::Client(answer.link), answer.message));
+impl Answer {
+    fn bytes_in_reserve(&self) -> u64 {
+        if self.room == Room::Reserve { self.bytes } else { 0 }
     }
 }
 
@@ -119,36 +169,120 @@ impl Answers {
 mod tests {
     use keel_machine::admission::KnownUser;
     use keel_proof::content::Slice;
-    use keel_proof::{Blob, PublicKey};
+    use keel_proof::{Blob, ServerId};
 
     use super::*;
 
-    /// Gives a user this many answers of 1 MiB at time zero. Each user has a link of the same number.
-    fn answer(answers: &mut Answers, (user, sponsor): (u8, u8), count: usize) -> Vec<Action> {
+    const CHUNK: usize = 1 << 20;
+    const START: Instant = Instant(Duration::ZERO);
+
+    /// Each user has a link of the same number.
+    fn reader(user: u8, sponsor: u8) -> Recipient {
         let (key, sponsor) = (PublicKey([user; 32]), PublicKey([sponsor; 32]));
         let (link, account) = (Link { number: user.into(), key }, Account::User(KnownUser { key, sponsor }));
-        let to = Recipient { link, tag: Tag(0), account, patience: Some(Duration::from_secs(1)) };
-        let (reply, mut out) = (Reply::Slice(Slice(Blob::from(vec![0; 1 << 20]))), Vec::new());
-        (0..count).for_each(|_| answers.send(Instant::default(), RingId(1), to, reply.clone(), &mut out));
+        Recipient { link, tag: Tag(0), account, patience: Some(Duration::from_secs(1)) }
+    }
+
+    fn downloader(user: u8, sponsor: u8) -> Recipient {
+        Recipient { patience: None, ..reader(user, sponsor) }
+    }
+
+    /// Gives the recipient this many answers of this size.
+    fn answer(answers: &mut Answers, now: Instant, to: Recipient, count: usize, bytes: usize) -> Vec<Action> {
+        let (reply, mut out) = (Reply::Slice(Slice(Blob::from(vec![0; bytes]))), Vec::new());
+        (0..count).for_each(|_| answers.send(now, RingId(1), to, reply.clone(), &mut out));
         out
+    }
+
+    fn declined(out: &[Action]) -> usize {
+        let is_busy =
+            |action: &&Action| matches!(action, Action::Send(_, Message::Reply(_, Reply::Declined(_))));
+        out.iter().filter(is_busy).count()
+    }
+
+    /// Polls at each deadline until nothing waits. Returns the time, the link and the tag of each answer that is sent.
+    fn drain(answers: &mut Answers, tcp: &TcpFeedback) -> Vec<(Instant, u64, Tag)> {
+        let mut sent = Vec::new();
+        while let Some(due) = answers.deadline() {
+            let mut out = Vec::new();
+            answers.poll(due, tcp, &mut out);
+            sent.extend(out.iter().filter_map(|action| match action {
+                Action::Send(Peer::Client(link), Message::Reply(tag, _)) => Some((due, link.number, *tag)),
+                _ => None,
+            }));
+        }
+        sent
     }
 
     #[test]
     fn a_flood_is_declined_or_dropped_and_neither_shuts_out_nor_delays_another_user() {
         let mut answers = Answers::default();
-        let is_busy =
-            |action: &&Action| matches!(action, Action::Send(_, Message::Reply(_, Reply::Declined(_))));
-        assert_eq!(answer(&mut answers, (1, 1), 200).iter().filter(is_busy).count(), 200 - 97);
-        assert!(answer(&mut answers, (2, 1), 1).is_empty() && answer(&mut answers, (3, 3), 1).is_empty());
-        let mut out = Vec::new();
-        while let Some(due) = answers.deadline() {
-            answers.poll(due, &TcpFeedback::default(), &mut out);
-        }
-        let served = Vec::from_iter(out.iter().filter_map(|action| match action {
-            Action::Send(Peer::Client(link), _) => Some(link.number),
-            _ => None,
-        }));
+        assert_eq!(declined(&answer(&mut answers, START, reader(1, 1), 200, CHUNK)), 200 - 97);
+        assert!(answer(&mut answers, START, reader(2, 1), 1, CHUNK).is_empty());
+        assert!(answer(&mut answers, START, reader(3, 3), 1, CHUNK).is_empty());
+        let served = Vec::from_iter(drain(&mut answers, &TcpFeedback::default()).iter().map(|sent| sent.1));
         assert!(served[..4].contains(&2) && served[..4].contains(&3) && served.len() < 40, "{served:?}");
-        assert!(answers.backlogs.is_empty() && answers.group_bytes.is_empty());
+        assert!(answers.backlogs.is_empty() && answers.group_bytes.is_empty() && answers.total_bytes == 0);
+    }
+
+    #[test]
+    fn a_flood_does_not_shut_out_its_sponsors_other_users_when_another_sponsor_halves_the_share() {
+        let mut answers = Answers::default();
+        answer(&mut answers, START, downloader(1, 1), 200, CHUNK);
+        answer(&mut answers, START, reader(2, 2), 1, CHUNK);
+        let guests = (10..110).flat_map(|guest| answer(&mut answers, START, reader(guest, 1), 1, CHUNK));
+        assert_eq!(declined(&Vec::from_iter(guests)), 100 - 12);
+    }
+
+    #[test]
+    fn floods_under_one_sponsor_after_another_do_not_add_up() {
+        let mut answers = Answers::default();
+        let floods =
+            (1..=50).flat_map(|user| answer(&mut answers, START, downloader(user, user), 100, CHUNK));
+        let kept = 50 * 100 - declined(&Vec::from_iter(floods));
+        assert!(kept <= 2 * 96 + 50, "{kept} MiB");
+    }
+
+    #[test]
+    fn a_users_read_does_not_wait_behind_the_same_users_download() {
+        let mut answers = Answers::default();
+        answer(&mut answers, START, downloader(1, 1), 50, CHUNK);
+        answer(&mut answers, START, Recipient { tag: Tag(1), ..reader(1, 1) }, 1, 64 << 10);
+        assert_eq!(drain(&mut answers, &TcpFeedback::default())[0].2, Tag(1));
+    }
+
+    /// A read of an update's outcome shows no right, so its reader counts as a stranger.
+    #[test]
+    fn a_strangers_flood_does_not_shut_out_another_connection_that_shows_no_right() {
+        let mut answers = Answers::default();
+        let stranger = |key| Recipient { account: Account::Strangers, ..reader(key, key) };
+        answer(&mut answers, START, stranger(1), 200, CHUNK);
+        assert!(answer(&mut answers, START, stranger(2), 1, 64 << 10).is_empty());
+        assert_eq!(drain(&mut answers, &TcpFeedback::default())[0].1, 2);
+    }
+
+    /// At the first rate a chunk takes 84 ms, however fast the link is.
+    #[test]
+    fn a_few_small_answers_do_not_wait_while_a_chunk_is_paid_for() {
+        let mut answers = Answers::default();
+        answer(&mut answers, START, downloader(1, 1), 2, CHUNK);
+        let sent_at_once = answer(&mut answers, START, reader(2, 2), 100, 5000).len();
+        assert!((1..10).contains(&sent_at_once), "{sent_at_once}");
+    }
+
+    /// At the least rate a chunk takes 840 ms, and nothing else need wake an idle server in that time.
+    #[test]
+    fn a_download_on_an_idle_server_speeds_up_within_seconds_once_a_queue_has_gone() {
+        let (mut answers, tcp, mut now) = <(Answers, TcpFeedback, Instant)>::default();
+        tcp.record_votes(ServerId(0), Duration::from_secs(1));
+        for _ in 0..20 {
+            answer(&mut answers, now, downloader(1, 1), 1, CHUNK);
+            now = now + Duration::from_millis(100);
+            answers.poll(now, &tcp, &mut Vec::new());
+        }
+        tcp.record_votes(ServerId(0), Duration::ZERO);
+        answer(&mut answers, now, downloader(1, 1), 60, CHUNK);
+        let took = drain(&mut answers, &tcp).last().unwrap().0.since(now);
+        assert!(took < Duration::from_secs(12), "{took:?}");
     }
 }

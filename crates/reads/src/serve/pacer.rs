@@ -46,6 +46,11 @@ const NEARBY_ROUND_TRIP_LASTS: Duration = Duration::from_secs(1);
 
 const BURST_MS: u64 = 10;
 
+/// A chunk closes the limit for 84 ms at the first rate, even on an idle and fast link. So answers of up to this many
+/// bytes may bypass the limit, with up to this part of the rate. They still count against the limit.
+const BYPASS_BYTES: u64 = 16 * 1024;
+const BYPASS_PART: f64 = 0.25;
+
 pub struct Pacer {
     /// The estimate of the bytes a second that the link has for answers. It outlasts idle spells.
     room: f64,
@@ -55,6 +60,7 @@ pub struct Pacer {
     /// The rate does not fall below this many bytes a second.
     least: f64,
     limit: RateLimit<BURST_MS>,
+    bypass: RateLimit<BURST_MS>,
     period: Period,
     /// The round trip of a download at this site, and when it was reported.
     nearby: Option<(Duration, Instant)>,
@@ -71,13 +77,14 @@ struct Period {
 
 impl Default for Pacer {
     fn default() -> Self {
-        let (limit, period) = Default::default();
+        let (limit, bypass, period) = Default::default();
         Self {
             room: FIRST_RATE,
             growth: MOST_GROWTH,
             used: 0.0,
             least: LEAST_RATE,
             limit,
+            bypass,
             period,
             nearby: None,
         }
@@ -90,9 +97,28 @@ impl Pacer {
         self.limit.opens()
     }
 
+    /// When to poll while answers wait. The rate grows by one step in a poll, however late that poll is.
+    pub fn period_ends(&self) -> Instant {
+        self.period.began + PERIOD
+    }
+
+    /// Whether an answer of this size may be sent at once, ahead of those that wait. If so, the bypass is counted.
+    pub fn take_bypass(&mut self, now: Instant, bytes: u64) -> bool {
+        let may_bypass = bytes <= BYPASS_BYTES && self.bypass.is_open(now);
+        if may_bypass {
+            self.bypass.spend(now, bytes, (BYPASS_PART * self.rate()) as u64);
+        }
+        may_bypass
+    }
+
     pub fn on_sent(&mut self, now: Instant, bytes: u64) {
         self.period.sent_bytes += bytes;
-        self.limit.spend(now, bytes, self.least.max(self.room * self.period.part_of_room()) as u64);
+        self.limit.spend(now, bytes, self.rate() as u64);
+    }
+
+    /// In bytes a second.
+    fn rate(&self) -> f64 {
+        self.least.max(self.room * self.period.part_of_room())
     }
 
     pub fn poll(&mut self, now: Instant, tcp: &TcpFeedback) {
