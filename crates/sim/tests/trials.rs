@@ -298,6 +298,14 @@ fn a_copy_of_the_largest_inline_saves_fills_a_narrow_link_and_deposes_no_leader(
     assert!(sim.now() - began < Duration::from_secs(14), "{:?}", sim.now() - began);
 }
 
+/// These saves are 100 MiB, and a connection queues 64 MiB.
+#[test]
+fn a_copy_of_many_of_the_largest_inline_saves_does_not_overflow_the_clients_connections() {
+    let mut sim = behind_links(1, 1000);
+    copy(&mut sim, 1600, INLINE_BYTES as usize);
+    assert_eq!(sim.rare.get(&RareEvent::DroppedMessage), None);
+}
+
 /// For 8 s, a user at the leader's site asks the leader for four times what its link of 100 Mbit/s carries. Another
 /// user there saves and reads 20 times a second. The site has no secondary. The figures are of the last 4 s.
 #[test]

@@ -61,8 +61,8 @@ struct Pending {
     ring: RingId,
     task: Box<dyn Task>,
     timer: Instant,
-    /// Whether this is an update that holds a place in its ring's update window.
-    admitted: bool,
+    /// For an update that holds a place in its ring's update window, the bytes that it holds there.
+    admitted: Option<usize>,
 }
 
 impl Core {
@@ -106,7 +106,7 @@ impl Core {
         match ring.and_then(|ring| Ok((ring, Self::task(ctx, &call.session, call.operation.clone())?))) {
             Ok((ring, task)) => {
                 self.timers.insert((call.deadline, tag));
-                self.pending.insert(tag, Pending { timer: call.deadline, call, ring, task, admitted: false });
+                self.pending.insert(tag, Pending { timer: call.deadline, call, ring, task, admitted: None });
                 self.run(now, tag, out, |task, ctx| task.advance(ctx));
             }
             Err(error) => out.push(Output::Finished(call.tag, Err(error))),
@@ -119,7 +119,7 @@ impl Core {
         self.reroute(now, out);
         self.tell_of_new_leaders(now, out);
         while let Some(&ring) = self.cluster_view.windows_to_check.last() {
-            let Some(tag) = self.cluster_view.ring(ring).update_window.admit() else {
+            let Some((tag, bytes)) = self.cluster_view.ring(ring).update_window.admit() else {
                 self.cluster_view.windows_to_check.pop();
                 continue;
             };
@@ -130,12 +130,12 @@ impl Core {
                 ..
             }) = self.pending.get_mut(&tag).filter(|pending| !pending.call.is_nearly_over(now.instant))
             else {
-                self.cluster_view.ring(ring).update_window.left();
+                self.cluster_view.ring(ring).update_window.left(bytes);
                 continue;
             };
             let ctx = &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out };
             (*task, *admitted) =
-                (Box::new(Update::new(ctx, session.clone(), signed_update.clone(), ring)), true);
+                (Box::new(Update::new(ctx, session.clone(), signed_update.clone(), ring)), Some(bytes));
             self.run(now, tag, out, |task, ctx| task.advance(ctx));
         }
     }
@@ -160,7 +160,11 @@ impl Core {
                 Some(content) => Box::new(Save::new(ctx, session, signed_update, content)?),
                 None => {
                     let ring = ctx.cluster_view.ring_of(&signed_update.request().key)?;
-                    ctx.cluster_view.ring(ring).update_window.queue(signed_update.request().author, ctx.tag);
+                    let (user, bytes) = (
+                        signed_update.request().author,
+                        signed_update.chunk().map_or(0, |chunk| chunk.len()),
+                    );
+                    ctx.cluster_view.ring(ring).update_window.queue(user, ctx.tag, bytes);
                     ctx.cluster_view.windows_to_check.push(ring);
                     Box::new(QueuedUpdate(signed_update))
                 }
@@ -196,8 +200,8 @@ impl Core {
         let Pending { call, ring, timer, admitted, .. } = self.pending.remove(&tag)?;
         self.timers.remove(&(timer, tag));
         self.rerouted.remove(&call.tag);
-        if admitted {
-            self.cluster_view.ring(ring).update_window.left();
+        if let Some(bytes) = admitted {
+            self.cluster_view.ring(ring).update_window.left(bytes);
             self.cluster_view.windows_to_check.push(ring);
         }
         Some(call)

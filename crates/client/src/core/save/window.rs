@@ -13,34 +13,43 @@ use keel_wire::Tag;
 const FIRST_WIDTH: usize = 4096;
 const LEAST_WIDTH: usize = 16;
 
+/// The most content in the open updates, whatever the width. This is half of what a connection queues before it drops
+/// messages.
+const MOST_BYTES: usize = 32 << 20;
+
 pub(crate) struct UpdateWindow {
     open: usize,
+    open_bytes: usize,
     width: usize,
     narrowed: Option<Instant>,
-    waiting: FairQueue<PublicKey, Tag>,
+    /// Each update with the bytes of its content.
+    waiting: FairQueue<PublicKey, (Tag, usize)>,
 }
 
 impl Default for UpdateWindow {
     fn default() -> Self {
         let waiting = FairQueue::default();
-        Self { open: 0, width: FIRST_WIDTH, narrowed: None, waiting }
+        Self { open: 0, open_bytes: 0, width: FIRST_WIDTH, narrowed: None, waiting }
     }
 }
 
 impl UpdateWindow {
-    pub fn queue(&mut self, user: PublicKey, tag: Tag) {
-        self.waiting.push(user, tag);
+    pub fn queue(&mut self, user: PublicKey, tag: Tag, bytes: usize) {
+        self.waiting.push(user, (tag, bytes));
     }
 
-    /// The next queued update, if there is room. It counts as open until [`Self::left`] is called.
-    pub fn admit(&mut self) -> Option<Tag> {
-        let (_, tag) = (self.open < self.width).then(|| self.waiting.pop())??;
+    /// The next queued update and its bytes, if there is room. The update counts as open until [`Self::left`] is called.
+    pub fn admit(&mut self) -> Option<(Tag, usize)> {
+        let has_room = self.open < self.width && self.open_bytes < MOST_BYTES;
+        let (_, (tag, bytes)) = has_room.then(|| self.waiting.pop())??;
         self.open += 1;
-        Some(tag)
+        self.open_bytes += bytes;
+        Some((tag, bytes))
     }
 
-    pub fn left(&mut self) {
+    pub fn left(&mut self, bytes: usize) {
         self.open -= 1;
+        self.open_bytes -= bytes;
     }
 
     /// Widens the window by one, if over half of it is in use. Called when an update gets its outcome while the
