@@ -53,3 +53,19 @@ The leader's pacer falls to the rate that TCP delivered. No such figure can be t
 - **A download pauses while its answers queue,** and a cut from that period's use took the rate to 40% of the link. A cut now starts from recent use.
 
 A cold read of 500 MB from the site's member, with no secondary and a link of 1 Gbit/s, took 4.4 s without pacing, 5.9 and 6.5 s before that last change, and 4.6 s after it.
+
+## What an attack on the first form found
+
+Each of these has a test in `answers.rs`, which failed.
+
+| fault | mended by |
+|---|---|
+| One chunk closed the limit for 84 ms, on an idle link of any speed. | Small answers bypass the limit, with a quarter of the rate. |
+| A user's small read waited behind all the chunks of that user's download. | Chunks have a backlog of their own. |
+| The rate grew by one step in each poll, and at the least rate a chunk put the next poll off by 840 ms. So 60 MiB took 33 s after a queue had gone. | The pacer is polled in each period while answers wait. |
+| A read of an outcome shows no right, so a stranger's flood had it declined. | Strangers share by connection. |
+| A flood kept its 96 MiB when a second sponsor halved the share, and so filled the room that was meant for its sponsor's other users. | That room is counted apart. |
+| For the same reason, floods under one sponsor after another added up to 96 MiB times the harmonic sum. | A limit on the total. |
+
+In the simulator, beside a download of 60 MB from a member behind 1 Gbit/s, the slowest small read fell from 108 to 7 ms for the same user, and from 61 to 7 ms for another user.
+Behind 100 Mbit/s that download took 7.4 to 8.2 s before, and takes 8.6 s now, where the link allows 5 s. We think that each chunk's own queue cuts the rate. That is not mended.
