@@ -69,6 +69,10 @@ A ring that holds about 16,000 saves a second gets 8,000 a second at once. No le
 
 The first row's bursts lasted 3 s, and the others 2 s. The client's window grows only while the leader is not busy, and a burst makes the leader busy, so one client stayed at 512 for over a second at a time.
 
+A count alone is too loose a limit. 4,096 saves of 64 KiB are four times what a connection queues, so the client dropped its own messages. Behind 500 Mbit/s at f = 1,
+that copy took 25.5 s, and another user's slowest save took 2.4 s. With at most 32 MiB open, the copy takes 14.6 s and that save 0.37 s. With 8 MiB they take 14.3 and 0.17 s, but a burst
+from the farthest site needs about 10 MiB in flight.
+
 **The bar of 300 ms is missed.** The last row holds nothing back, and so shows what TCP's slow start alone costs. A larger first window has a price elsewhere: beside a bulk copy on a link of
 500 Mbit/s, another user waited 414 ms with 6 MiB and 386 with 12, against 107 with 3. A ring keeps its windows and its pacer's rate while it is idle, so only its first burst under a leader should wait this long.
 
