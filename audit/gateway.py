@@ -19,7 +19,8 @@ from urllib3.exceptions import HTTPError
 from record import PATHS, SIZES, digest, now_us
 
 PART = 5 << 20
-RESTART_S = 1  # The longest that a retry waits for a gateway that the storm is starting again.
+ATTEMPTS = 5
+RESTART_S = 1  # The longest that a call's last attempt waits for a gateway that the storm is starting again.
 ACTS = ["put"] * 3 + ["race"] * 3 + ["get"] * 4 + ["lost reply", "copy", "delete"]
 
 
@@ -33,7 +34,7 @@ class Gateway:
         self.profile, self.stale, self.call = profile, stale, threading.local()
         self.serving = threading.Event()
         self.start()
-        config = Config(retries={"mode": "standard", "total_max_attempts": 5}, s3={"addressing_style": "path"})
+        config = Config(retries={"mode": "standard", "total_max_attempts": ATTEMPTS}, s3={"addressing_style": "path"})
         self.s3 = boto3.Session().client(
             "s3",
             endpoint_url=self.environment["AWS_ENDPOINT_URL"],
@@ -71,10 +72,10 @@ class Gateway:
     def after_attempt(self, attempts, caught_exception, **_):
         """To lose a reply, it has the SDK try again after a pause, in which others may write.
 
-        The SDK's own pauses add up to 0.75 s at most, so it could spend all its attempts on one restart. An attempt that
-        was answered does not wait: the call would be recorded as ending later, and the checker would allow it more orders.
+        The SDK's own pauses add up to 0.75 s at most, so it could spend all its attempts on one restart. Only the last
+        attempt therefore waits for the gateway. The earlier retries must not, so that they race the request that is in flight.
         """
-        if caught_exception:
+        if caught_exception and attempts == ATTEMPTS - 1:
             self.serving.wait(RESTART_S)
         self.call.attempts = attempts
         return 0.5 if attempts == 1 and getattr(self.call, "loses_reply", False) else None
