@@ -304,6 +304,23 @@ def balancing_keeps_rings_whole(index):
                 yield f"no {change} was done", policy
 
 
+def rings_keep_their_size(index):
+    """Only a recovery shrinks a ring. Its plan says so, and shows that fewer than 2f+1 of the members answered."""
+    shrunk = set()
+    for plan in (plan for order in index.orders for plan in order.get("plans", [])):
+        answered = len(plan["survivors"]) + len(plan["no key"])
+        size = answered + len(plan["missing"])
+        if len(plan["next"]) < size:
+            shrunk.add(plan["ring"])
+            if answered >= 2 * (size // 3) + 1:
+                yield "shrunk, though a quorum answered", plan
+    faults = {}
+    for ring in sorted((ring for line in index.probes["survey"] for ring in line["rings"]), key=lambda ring: ring["epoch"]):
+        if ring["faults"] < faults.get(ring["ring"], 0) and ring["ring"] not in shrunk:
+            yield "shrunk, though no recovery said so", ring
+        faults[ring["ring"]] = ring["faults"]
+
+
 def orders_are_carried_out(index):
     """Each order of an operator or an owner succeeds in the end, if it is run again as the documents say."""
     last = {order["what"]: order for order in sorted(index.orders, key=lambda order: order["start_us"]) if "what" in order}
@@ -340,6 +357,7 @@ RULES = [
     quotas_hold,
     folders_are_restored,
     balancing_keeps_rings_whole,
+    rings_keep_their_size,
     orders_are_carried_out,
 ]
 

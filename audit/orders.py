@@ -68,6 +68,8 @@ class Operator:
         line.update(end_us=now_us(), outcome="ok" if code == 0 else "unknown", said=output.decode()[-3000:], error=error[-3000:])
         if words[:2] == ["admin", "split"]:
             note_cuts(line, words)
+        if words[:2] == ["admin", "recover"]:
+            note_plans(line, output.decode())
         self.history.add(line)
         return line["outcome"] == "ok"
 
@@ -88,7 +90,8 @@ class Operator:
         """In the end every ring saves, and no honest server has been proved a liar."""
         line = {"op": "order", "by": "operator", "project": None, "what": "status", "start_us": now_us()}
         code, status = self.status()
-        line.update(end_us=now_us(), outcome="ok" if code in (0, NEEDS_ATTENTION) else "unknown", status=status)
+        all_save = code in (0, NEEDS_ATTENTION) and status["rings"]
+        line.update(end_us=now_us(), outcome="ok" if all_save else "unknown", status=status)
         if framed := {name for ring in status.get("rings", []) for name in ring["proven_liars"]} - set(liars):
             line["wrong"] = f"{framed} never lied"
         self.history.add(line)
@@ -160,6 +163,16 @@ def note_cuts(line, words):
     line["cuts"] = [words[3].split("/", 1)] if words[2] == "--at" else said
     if words[2] == "--at" and "one half would have no keys" in line["error"]:
         line["outcome"] = "ok"
+
+
+def note_plans(line, output):
+    """Records the servers that `recover` lists for each ring, under each of its headings."""
+    line["plans"] = []
+    for ring, text in re.findall(r"^ring (\S+) .*\n((?:  .*\n)+)", output, re.MULTILINE):
+        lists = re.findall(r"^  (survivors|no key|missing|next) +(.*)", text, re.MULTILINE)
+        line["plans"].append({"ring": ring, **{heading: [] if names == "none" else names.split(", ") for heading, names in lists}})
+    if line["outcome"] == "ok" and not line["plans"] and "nothing to recover" not in output:
+        line["wrong"] = "the recorder cannot read the plan of this recovery"
 
 
 def erase_now_and_then(owner, project, rng, until):

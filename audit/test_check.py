@@ -76,9 +76,17 @@ def names_history():
     }
 
 
+def ring(epoch, sites):
+    return {"ring": "3", "epoch": epoch, "faults": len(sites) // 3, "sites": list(sites)}
+
+
+def plan(survivors, keyless, missing):
+    return {"ring": "3", "survivors": list(survivors), "no key": list(keyless), "missing": list(missing), "next": list("abcd")}
+
+
 def full_history():
     """Of a private project whose key changes at the second try, and of the full storm's other probes."""
-    ring, done = {"faults": 1, "sites": list("abcd")}, [{"text": f"{change}, because: done"} for change in ("split", "move")]
+    done = [{"text": f"{change}, because: done"} for change in ("split", "move")]
     history = {
         "old key": line(1, "kim", "save", "ok", 1, "s1"),
         "first try": line(2, "own", "new_key", "unknown", what="unshare"),
@@ -93,7 +101,9 @@ def full_history():
         "beyond": line(2, "own", "capped_save", "refused", size=6, cap=10),
         "restored": line(1, "kim", "restored_folder", "ok", None, "tree", sent="tree"),
         "policy": line(1, "own", "policy", "ok"),
-        "survey": line(2, "own", "survey", "ok", rings=[ring], decisions=done),
+        "first survey": line(2, "own", "survey", "ok", rings=[ring(1, "abcdefg")], decisions=[]),
+        "recovery": line(3, "own", "order", "ok", plans=[plan("abcd", "", "efg")]),
+        "survey": line(4, "own", "survey", "ok", rings=[ring(2, "abcd")], decisions=done),
     }
     return {name: {**it, "project": None if it["op"] in ORDERS else "private"} for name, it in history.items()}
 
@@ -141,9 +151,12 @@ DOCTORED = [
     ("quotas_hold", "beyond", {"outcome": "ok"}),
     ("folders_are_restored", "restored", {"hash": "other"}),
     ("folders_are_restored", "restored", {"outcome": "failed"}),
-    ("balancing_keeps_rings_whole", "survey", {"rings": [{"faults": 1, "sites": list("abca")}]}),
-    ("balancing_keeps_rings_whole", "survey", {"rings": [{"faults": 1, "sites": list("abc")}]}),
+    ("balancing_keeps_rings_whole", "survey", {"rings": [ring(2, "abca")]}),
+    ("balancing_keeps_rings_whole", "survey", {"rings": [ring(2, "abc")]}),
     ("balancing_keeps_rings_whole", "survey", {"decisions": [{"text": "split, because: done"}, {"text": "move, because: abandoned"}]}),
+    ("rings_keep_their_size", "recovery", {"plans": [plan("abcde", "", "fg")]}),
+    ("rings_keep_their_size", "recovery", {"plans": [plan("abcd", "e", "fg")]}),
+    ("rings_keep_their_size", "recovery", {"plans": []}),
     ("orders_are_carried_out", "limit", {"outcome": "unknown"}),
     ("nothing_is_forged", "fresh", {"hash": "forged"}),
     ("nothing_is_forged", "fresh", {"hash": "lost"}),
