@@ -8,7 +8,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from history import DELETED, UPDATES, Index, Rising, content_of, file_of, is_fresh, is_saved, load, sightings
+from history import DELETED, UPDATES, Index, Rising, content_of, file_of, is_fresh, is_saved, load, quorum_answered, sightings, size_before
 
 STAMP_ERROR_S = 3  # By which a leader's stamp may be off, as docs/guarantees.md allows.
 SWEEP_S = 30  # For a ring to drop what has expired. No document names a time, but it may be without a quorum for this long.
@@ -308,11 +308,9 @@ def rings_keep_their_size(index):
     """Only a recovery shrinks a ring. Its plan says so, and shows that fewer than 2f+1 of the members answered."""
     shrunk = set()
     for plan in (plan for order in index.orders for plan in order.get("plans", [])):
-        answered = len(plan["survivors"]) + len(plan["no key"])
-        size = answered + len(plan["missing"])
-        if len(plan["next"]) < size:
+        if len(plan["next"]) < size_before(plan):
             shrunk.add(plan["ring"])
-            if answered >= 2 * (size // 3) + 1:
+            if quorum_answered(plan):
                 yield "shrunk, though a quorum answered", plan
     faults = {}
     for ring in sorted((ring for line in index.probes["survey"] for ring in line["rings"]), key=lambda ring: ring["epoch"]):

@@ -60,6 +60,15 @@ def sightings(line):
     return [(file_of(line), line["version"])] if line.get("version") else []
 
 
+def size_before(plan):
+    """How many members a ring had before a recovery."""
+    return len(plan["survivors"] + plan["no key"] + plan["missing"])
+
+
+def quorum_answered(plan):
+    return len(plan["survivors"] + plan["no key"]) >= 2 * (size_before(plan) // 3) + 1
+
+
 class Rising:
     """The highest value that was known before a given time."""
 

@@ -87,6 +87,9 @@ class Machine:
     def record(self, *words):
         self.spawn(HERE / "record.py", self.world.folder / f"commands-{self.site}", "--sites", DESKS[self.site], *words)
 
+    def lose_frames_to(self, receiver):
+        shell(f"ip -n {self.namespace} neigh replace {receiver.address} lladdr {NOBODY} dev wire")
+
     def signal(self, number):
         inside = subprocess.run(["ip", "netns", "pids", self.namespace], capture_output=True).stdout.split()
         for pid in map(int, inside):
@@ -148,7 +151,7 @@ class World:
         for sender in self.machines:
             for receiver in self.machines:
                 if (sender.site in side) != (receiver.site in side) and (both_ways or sender.site in side):
-                    shell(f"ip -n {sender.namespace} neigh replace {receiver.address} lladdr {NOBODY} dev wire")
+                    sender.lose_frames_to(receiver)
 
     def heal(self):
         for machine in self.machines:
@@ -240,6 +243,20 @@ def lost_site(world):
     del world.servers["boston"]
 
 
+def stalled_recovery(world):
+    """Two sites are lost. The servers of a third answer the operator, but cannot reach the other servers."""
+    lost = ["hamburg", "lisbon"]
+    world.reach(8)
+    world.cut_power(lost)
+    for site in lost:
+        del world.servers[site]
+    for machine in world.servers.values():
+        world.servers["bergen"].lose_frames_to(machine)
+    world.desks[0].spawn(HERE / "stalled.py", world.folder / "commands-operator", "--lost", ",".join(lost))
+    world.reach(28)
+    world.heal()
+
+
 # No ring of four has both of these, and the commands' own has only the first.
 LIARS = primary("equivocate", "miami", 1) + primary("lie", "singapore", 1) + LYING_CACHES
 
@@ -248,7 +265,9 @@ RUNS = {
     "power-random": (power_random, LIARS),
     "partitions": (partitions, LIARS),
     "lost-site": (lost_site, primary("equivocate", "tokyo", 1) + LYING_CACHES),
+    "stalled-recovery": (stalled_recovery, LYING_CACHES),
 }
+WITHOUT_QUORUM = {"stalled-recovery"}  # For so long that no update is owed an answer.
 STORMS = {"storm": False, "full-storm": True}  # With whether each is full.
 
 
@@ -277,10 +296,11 @@ def passes(name, folder):
         finished = play(World(folder, cleanup, faults), script)
     labs = [setup.parent for setup in folder.glob("*/setup.json")]
     print(f"{name}{'' if finished else ': a machine of users FAILED'}", flush=True)
+    answers = [] if name in WITHOUT_QUORUM else ["--answers"]
     checks = [
         ["keel-lab", "check", *labs],
-        [HERE / "check.py", *labs, "--answers"],
-        [HERE / "check.py", *folder.glob("commands-*"), "--answers"],
+        [HERE / "check.py", *labs, *answers],
+        [HERE / "check.py", *folder.glob("commands-*"), *answers],
     ]
     return not any([subprocess.run(check).returncode for check in checks]) and finished
 

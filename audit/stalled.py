@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""Orders a recovery while some ring is stalled, though a quorum of its members answer, and records the plan.
+
+$KEEL_HOME must be a profile of the lab, which has the administrator's key. It fails if no such ring was in the plan.
+"""
+
+import argparse
+import os
+import sys
+from pathlib import Path
+
+from history import load, quorum_answered
+from orders import Operator
+from record import History
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path, help="the folder for the history")
+    parser.add_argument("--lost", required=True, help="as for `keel admin recover`")
+    args = parser.parse_args()
+    args.out.mkdir()
+    operator = Operator(Path(os.environ["KEEL_HOME"]), args.out, History(args.out, "run"))
+    operator.order("admin", "recover", "--lost", args.lost)
+    operator.inspect(liars=[])
+    if not any(quorum_answered(plan) for line in load([args.out]) for plan in line.get("plans", [])):
+        sys.exit("no ring was recovered while a quorum answered, so the run shows nothing")
+
+
+if __name__ == "__main__":
+    main()
