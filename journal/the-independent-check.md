@@ -362,3 +362,45 @@ balancing had replaced". Also, `rebalance` failed four times running because the
 **Can the new rules fail?** The self-test has eleven more doctored histories. And one full storm ran on a build with four planted bugs: a writer's lease on the key of 30 s, a removal from a group
 that is ignored, a restore that deletes nothing, and a quota of twice the size. The first three were caught, each by its rule. The fourth was not, since that run was so starved that it saved only 675 kB of the 1 MB allowed.
 It also left 43 updates unanswered, which we did not trace.
+
+## 1 January 2027: after the renames, and the new rules of recovery
+
+Another person who wrote none of Keel compared the promises with the lists above, and ran the audit for the first time since the renames.
+
+**The renames blinded no rule.** Every word and field that the recorder reads from `keel` is still printed. The full storm's record gave each rule something to judge:
+396 conflicts that name a version, 824 versions that were gone, 326 private versions under 10 keys, 157 saves over the quota, 8 automatic splits, 27 automatic moves,
+and both liars proved. The operator's last `keel status` would have passed had it listed no rings. Now it must list some.
+
+| new promise | made in | judged by |
+|---|---|---|
+| Only a recovery shrinks a ring, and never while 2f+1 of its members answer. | runbook, guarantees, balancing | `rings_keep_their_size` |
+
+The storm recovered only rings of four, so it could not break that promise. The new run `stalled-recovery` can. It loses two sites, keeps a third site's servers
+from reaching the other servers for 20 s, and orders a recovery under load. It fails unless some ring was recovered while a quorum answered. On c5beee9, from before the new rules, it failed
+as it should: seven rings of seven shrank to four. Now all seven keep their size. Who answered is the word of `recover` itself.
+
+Not checked, beyond the lists above: a recovery through a split, a survivor that has not heard of its epoch, and the first leader of a recovered ring.
+No run here can stop a ring at the moment that the first two need, so all three are left to the simulator.
+
+**The S3 client is stricter again.** A reviewer found that each of a call's four retries could wait 1 s for a gateway that was restarting. That excused a restart of 4.75 s, where the SDK alone allows 0.75 s.
+It also held back the retry that goes through a second gateway, and should race the first attempt. Now only the last attempt waits, so the race is as it was, and a restart may take 1.75 s.
+We kept that second because the storm itself kills the gateway, and no document says how soon a gateway starts.
+
+Each run was made once, on release builds, with the disks' images in memory, on one machine of 32 cores that others were building on. **None failed.**
+The code was that of "Check signatures with AVX-512 on processors that have it".
+
+| run | load average | saved | unanswered updates | longest save |
+|---|---|---|---|---|
+| the full storm | 67 to 163 | 15,746 | 1, in a ring of four that had no quorum | 29.6 s |
+| `power-all` | 85 to 144 | 14,355 | 0 | 7.0 s |
+| `power-random` | 126 to 149 | 14,706 | 0 | 9.8 s |
+| `partitions` | 109 to 135 | 14,138 | 0 | 17.4 s |
+| `lost-site` | 85 to 120 | 15,382 | 0 | 6.0 s |
+| `stalled-recovery` | 84 to 177 | 14,049 | 0, though none is owed an answer | 23.4 s |
+| the three quick runs | 78 to 177 | 22,200 | 0 | 6.3 s |
+| `flood`, `recovery`, both returns, and `old_disk` and `wipe_disk` at each f | 110 to 200 | 72,385 | 421 in `recovery` and 5 at the flooded site, where none is owed | 1.1 s |
+
+The other 23 runs of `run.py` were not repeated. In the storm, the policy moved a ring ahead of `drain` twice and of `replace` three times. Both commands succeeded when run again, as [balancing.md](../docs/balancing.md) says.
+
+One excuse in the checker is wider than it need be. From the loss of the site until `recover` ends, 38 s in this storm, no update to *any* ring of four is owed an answer, even if that ring has a quorum.
+The one update that used the excuse went to `audit-f1`, from 120 to 140 s, which is just when the liar was silent.
