@@ -92,6 +92,10 @@ and a client's first save over a new connection is often late. Now the first lat
 **The gain is reasoned, and not yet measured.** The simulator's trials have no handshakes, and their clients save too often: 1.15 times the least with no fault and 1.27 with a pause, both before and after.
 A leader gains at most one more late save from each client in a minute. The searching leader's p99 excess stayed at 237 ms.
 
+At first the second late save had to *begin* after the change of witness. A busy client then went without its nearest witness just when the leader failed. In `links: home degraded`
+the p99 excess of five seeds had been 764 to 925 ms, and became 823 to 1,688 ms. We found the cause by switching each of that day's changes off in turn, and did not trace how it acts.
+Now any second late save counts, and those seeds take 686 to 824 ms.
+
 ## Which mechanisms are missed
 
 We switched each off in turn, and ran the tests of the client's core and of the reads part, and ten rows of `cargo xtask sim caches` with one seed. The figures are p99 waits of reads, in ms.

@@ -2,7 +2,7 @@
 //!
 //! The nearest member is the quickest witness, but may be the leader's accomplice. If the leader lies, one of any f
 //! other members is honest. Each witness costs a copy of the content, though, and a single late update seldom has a liar
-//! behind it: a new connection is enough. So the client first changes its witness, and takes f only if that does not help.
+//! behind it: a new connection is enough. So the client first changes its witness, and takes f only once a second update is late.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,9 +14,10 @@ const WARY_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
-    wary_since: Instant,
+    /// When the first of the late updates began. That update's further retries show nothing new.
+    first_began: Instant,
     wary_until: Instant,
-    /// Whether an update was late although it began after the change of witness.
+    /// Whether another update has been late since.
     was_late_again: bool,
 }
 
@@ -24,9 +25,9 @@ impl Witnesses {
     /// An update that `began` then is late.
     pub fn on_late(&mut self, now: Instant, began: Instant) {
         if now >= self.wary_until {
-            (self.wary_since, self.was_late_again) = (now, false);
+            (self.first_began, self.was_late_again) = (began, false);
         }
-        self.was_late_again |= began >= self.wary_since;
+        self.was_late_again |= began != self.first_began;
         self.wary_until = now + WARY_FOR;
     }
 
@@ -57,5 +58,13 @@ mod tests {
         assert_eq!([64, 65].map(|seconds| witnesses.places(at(seconds), 2)), [0..2, 0..1]);
         witnesses.on_late(at(70), at(69));
         assert_eq!(witnesses.places(at(71), 2), 1..2);
+    }
+
+    #[test]
+    fn a_busy_client_takes_f_witnesses_as_soon_as_two_of_its_open_updates_are_late() {
+        let (mut witnesses, at) = (Witnesses::default(), |ms| Instant(Duration::from_millis(ms)));
+        witnesses.on_late(at(400), at(1));
+        witnesses.on_late(at(401), at(2));
+        assert_eq!(witnesses.places(at(402), 2), 0..2);
     }
 }
