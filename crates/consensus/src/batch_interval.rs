@@ -39,15 +39,13 @@ pub(crate) struct BatchInterval {
     updates: BTreeMap<RingId, u32>,
     /// The number of busy rings in the last period, multiplied by [`BUSY`].
     busy_rings: u32,
-    active: u32,
-    pub usual_lag: Duration,
+    usual_lag: Duration,
 }
 
 impl BatchInterval {
     pub fn count(&mut self, now: Instant, ring: RingId, updates: usize) {
         if now.since(self.period_start) > PERIOD {
             self.period_start = now;
- self.active = self.updates.values().filter(|n| **n > 0).count() as u32;
             self.busy_rings = std::mem::take(&mut self.updates).into_values().sum();
         }
         let count = self.updates.entry(ring).or_default();
@@ -63,18 +61,9 @@ impl BatchInterval {
 
     pub fn block_spacing(&self) -> Duration {
         self.for_each_busy_ring(self.usual_lag.max(BLOCK_SPACING_EACH))
-            .clamp(LEAST_BLOCK_SPACING, most())
+            .clamp(LEAST_BLOCK_SPACING, MOST_BLOCK_SPACING)
     }
 
-    pub fn backlog_spacing(&self) -> Duration {
-        if crate::knob!("S", 0) == 0 { return LEAST_BLOCK_SPACING; }
-        self.for_each_busy_ring(self.usual_lag).clamp(LEAST_BLOCK_SPACING, most())
-    }
-    pub fn starved_spacing(&self, delay: Duration) -> Duration {
-        let k = crate::knob!("K", 0) as u32;
-        if k == 0 { return Duration::ZERO; }
-        (self.usual_lag.saturating_sub(BLOCK_SPACING_EACH) * self.active).min(delay / k)
-    }
     pub fn sync_spacing(&self) -> Duration {
         self.for_each_busy_ring(SYNC_SPACING_EACH).clamp(LEAST_SYNC_SPACING, MOST_SYNC_SPACING)
     }
@@ -83,4 +72,3 @@ impl BatchInterval {
         time * self.busy_rings / BUSY
     }
 }
-fn most() -> Duration { Duration::from_millis(crate::knob!("M", 40)) }

@@ -127,10 +127,6 @@ impl Consensus {
     }
 
     fn on_message(&mut self, now: Now, from: Peer, message: ToConsensus, out: &mut Vec<Action>) {
-        thread_local! { static N: std::cell::RefCell<(u64, std::collections::BTreeMap<&'static str, u32>)> = Default::default(); }
-        let kind = match &message { ToConsensus::Submit{..} => "submit", ToConsensus::Offer{..} => "offer", ToConsensus::Await{..} => "await", ToConsensus::Attest{..} => "attest", ToConsensus::Heartbeat(..) => "hb",
-          ToConsensus::Member{message, ..} => match message { ToMember::Vote(..) => "vote", ToMember::Propose{..} => "propose", ToMember::Forward{..} => "forward", ToMember::Have(..) => "have", ToMember::Wanted(..) => "wanted", _ => "member" }, _ => "other" };
-        N.with_borrow_mut(|(at, n)| { *n.entry(kind).or_default() += 1; if now.instant.0.as_secs() / 5 != *at { *at = now.instant.0.as_secs() / 5; eprintln!("CNT t={} {:?}", *at * 5, Vec::from_iter(std::mem::take(n).into_iter().map(|(k, v)| format!("{k}={}", v / 5))).join(" ")); } });
         let ctx = &mut self.shared.ctx(now, out);
         match (from, message) {
             (Peer::Client(link), ToConsensus::Submit { reply_to, update, intent }) => {

@@ -45,6 +45,3 @@ mod wal;
 pub use ctx::OFFLOAD_WEIGHT;
 pub use host::Consensus;
 pub use wal::record::{can_read_log, first_record, keys_in};
-
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).ok().map_or($d, |v| v.parse().unwrap())); *V }} }

@@ -230,7 +230,7 @@ impl Pacemaker {
     /// together ask the leader for less than it has lately been certifying, however narrow its link.
     pub fn guaranteed_share(&self, ctx: &Ctx) -> usize {
         let in_flight = self.rate.per_second(ctx.now) * self.save_time(ctx).as_secs_f64();
-        (in_flight as usize / self.committee.members.len()).max(crate::knob!("G", 96) as usize * 1024)
+        (in_flight as usize / self.committee.members.len()).max(LEAST_GUARANTEED)
     }
 
     /// How long the members expect one of our blocks to take if we lead, before any slack. It includes the (f+1)th
@@ -239,7 +239,7 @@ impl Pacemaker {
         let mut delays = Vec::from_iter(self.others().map(|member| self.peers.delay_of(member)));
         delays.sort_unstable();
         let delay = delays.into_iter().nth_back(self.committee.faults()).unwrap_or_default();
-        self.save_time(ctx) + delay.min(Duration::from_millis(crate::knob!("D", 400)))
+        self.save_time(ctx) + delay.min(MOST_DELAY_TO_FILL)
     }
 
     /// Like [`Self::expected_block_time`], for the window that limits heavy users. It allows for only half of this
@@ -253,11 +253,6 @@ impl Pacemaker {
         self.expected_block_time(ctx).saturating_sub(discount).max(self.save_time(ctx))
     }
 
-    pub fn members_delay(&self) -> Duration {
-        let mut delays = Vec::from_iter(self.others().map(|member| self.peers.delay_of(member)));
-        delays.sort_unstable();
-        delays.into_iter().nth_back(self.committee.faults()).unwrap_or_default()
-    }
     pub fn peers(&self) -> &Peers {
         &self.peers
     }

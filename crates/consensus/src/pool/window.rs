@@ -30,8 +30,6 @@ pub(crate) struct Window {
     size: usize,
     blocks: VecDeque<InFlight>,
     weight: usize,
-    pub short: bool,
-    pub took: Duration,
     /// How long a block takes when none of our own work is queued ahead of it. If that is more than the members
     /// allow, a smaller window would not help.
     quickest: Option<Duration>,
@@ -52,8 +50,8 @@ impl Window {
     /// carry that load, and as much again has waited for the view or the epoch to begin.
     pub fn for_load(weight_per_second: f64, expected: Duration) -> Self {
         let in_flight = weight_per_second * (expected + QUEUEING).as_secs_f64();
-        let size = ((in_flight * GROWTH) as usize).clamp(crate::knob!("F", 3072) as usize * 1024, MOST);
-        Self { size, blocks: VecDeque::new(), weight: 0, short: false, took: Duration::ZERO, quickest: None }
+        let size = ((in_flight * GROWTH) as usize).clamp(FIRST, MOST);
+        Self { size, blocks: VecDeque::new(), weight: 0, quickest: None }
     }
 
     pub fn on_proposed(&mut self, now: Instant, height: Height, weight: usize) {
@@ -73,12 +71,12 @@ impl Window {
         while let Some(block) = self.blocks.pop_front_if(|block| block.height <= height) {
             self.weight -= block.weight;
             let took = now.since(block.proposed);
-            self.learn_quickest(took, expected); self.took = took;
+            self.learn_quickest(took, expected);
             // Each block moves the size by its share of the load, so the blocks of one round trip move it all the
             // way.
             let (size, wanted) = (self.size as f64, self.wanted_size(&block, took, expected) as f64);
             let share = block.weight as f64 / block.load.max(1) as f64;
-            self.size = ((size + (wanted - size) * share) as usize).clamp(crate::knob!("L", 128) as usize * 1024, MOST);
+            self.size = ((size + (wanted - size) * share) as usize).clamp(LEAST, MOST);
         }
     }
 
@@ -90,7 +88,7 @@ impl Window {
         if took <= target {
             let met_no_queue = self.quickest.is_some_and(|quickest| took <= quickest + QUEUEING / 2);
             self.size.max(scaled(if met_no_queue { GROWTH } else { headroom }))
-        } else if block.filled_window || self.short {
+        } else if block.filled_window {
             scaled(headroom)
         } else {
             // Nothing shows that our load caused the delay, and holding the load back would only add a backlog to it.
@@ -101,7 +99,7 @@ impl Window {
     /// Updates `quickest`. It rises only while the window is at its smallest, and then only a little at a time, in
     /// case the delay was a brief stall.
     fn learn_quickest(&mut self, took: Duration, expected: Duration) {
-        let rise = if self.size == crate::knob!("L", 128) as usize * 1024 { QUEUEING } else { Duration::ZERO };
+        let rise = if self.size == LEAST { QUEUEING } else { Duration::ZERO };
         self.quickest = Some(took.min(self.quickest.unwrap_or(expected) + rise));
     }
 
@@ -110,8 +108,6 @@ impl Window {
         self.size.saturating_sub(self.weight).min(self.size / 8)
     }
 
-    pub fn dbg(&self) -> String { format!("size={} weight={} blocks={} took={} quickest={}", self.size/12288, self.weight/12288, self.blocks.len(), self.took.as_millis(), self.quickest.unwrap_or_default().as_millis()) }
-    pub fn room_of(&self, share: f64) -> usize { self.size.saturating_sub(self.weight).min((self.size as f64 * share) as usize) }
     pub fn blocks(&self) -> usize {
         self.blocks.len()
     }

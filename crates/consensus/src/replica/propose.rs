@@ -14,6 +14,7 @@ use keel_proof::{Blob, Epoch, RequestKey, Time, View};
 use keel_wire::consensus::{FullBlock, ToMember, Update};
 
 use super::{Output, Replica};
+use crate::batch_interval::LEAST_BLOCK_SPACING;
 use crate::blocks::BlockId;
 use crate::ctx::Ctx;
 use crate::pacemaker::IDLE_BLOCK_INTERVAL;
@@ -84,7 +85,7 @@ impl Replica {
         let late = proposer
             .window
             .late_from(proposer.expected, proposer.last_needed)
-            .map(|late| late.max(last + LATE_SPACING).max(proposer.next_block));
+            .map(|late| late.max(last + LATE_SPACING));
         Some(late.map_or(proposer.next_idle_block, |late| late.min(proposer.next_idle_block)))
     }
 
@@ -119,23 +120,21 @@ impl Replica {
         let (rules, view, time) = (self.rules(ctx), self.pbft.view(), ctx.now.time);
         let proposer = self.proposer.as_ref().expect("only a leader proposes");
         let (parent, followers) = (proposer.tip, self.others().count().max(1));
-        let starved = ctx.batch_interval.starved_spacing(self.pacemaker.members_delay());
-        let share = starved.div_duration_f64(proposer.expected).max(0.125);
-        let bytes = ctx.pacer.block_bytes(ctx.batch_interval.block_spacing().max(starved)) / followers;
+        let bytes = ctx.pacer.block_bytes(ctx.batch_interval.block_spacing()) / followers;
         let (updates, weight) = self.take_updates(Weights {
-            all: proposer.window.room_of(share),
-            heavy: proposer.heavy_window.room_of(share),
+            all: proposer.window.room(),
+            heavy: proposer.heavy_window.room(),
             bytes,
         });
         let now = ctx.instant();
         let spacing =
-            if self.pool.any_queued() { ctx.batch_interval.backlog_spacing() } else { ctx.batch_interval.block_spacing() };
+            if self.pool.any_queued() { LEAST_BLOCK_SPACING } else { ctx.batch_interval.block_spacing() };
         if let Some(proposer) = &mut self.proposer {
             if !updates.is_empty() || proposer.next_idle_block <= now {
                 proposer.last_needed = parent.height.next();
             }
             proposer.last_proposal = Some(now);
-            proposer.next_block = now + spacing.max(starved);
+            proposer.next_block = now + spacing;
             proposer.next_idle_block = now + until_idle_block(time);
             proposer.backlog_since = self.pool.any_queued().then(|| proposer.backlog_since.unwrap_or(now));
         }

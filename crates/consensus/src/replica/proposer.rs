@@ -31,7 +31,6 @@ pub(super) struct Proposer {
     /// Since when every block has left requests in the queue.
     pub backlog_since: Option<Instant>,
     pub busy_until: Instant,
-    pub dbg: u64,
 }
 
 impl Replica {
@@ -48,7 +47,6 @@ impl Replica {
             heavy_window: window(),
             expected,
             backlog_since: None,
- dbg: 0,
             busy_until: Instant::default(),
         });
     }
@@ -57,9 +55,6 @@ impl Replica {
         if let Some(mut proposer) = self.proposer.take() {
             let (now, pacemaker_ctx) = (ctx.instant(), self.pacemaker_ctx(ctx));
             proposer.expected = self.pacemaker.expected_block_time(&pacemaker_ctx);
-            proposer.window.short = ctx.batch_interval.usual_lag > Duration::from_millis(crate::knob!("W", 1000));
-            if now.0.as_secs() != proposer.dbg { proposer.dbg = now.0.as_secs();
-                eprintln!("DBG t={} ring={} {} expected={} usual={} delay={} own={} queue={} busy={} rate={} hard={}", now.0.as_secs(), self.ring(), proposer.window.dbg(), proposer.expected.as_millis(), ctx.batch_interval.usual_lag.as_millis(), ctx.delay.on_a_save(now, self.pbft.committee()).as_millis(), ctx.delay.own_lag_on_a_save(now).as_millis(), 4096 - self.pool.room_in_queue(), now < proposer.busy_until, self.certified_weight.per_second(now) as usize / 12288, ctx.throughput.is_working_hard(now, self.me)); }
             proposer.window.on_certified(now, height, proposer.expected);
             proposer.heavy_window.on_certified(
                 now,
