@@ -3,9 +3,9 @@ use std::time::Duration;
 use keel_client::core::{Done, Operation};
 use keel_client::{Error, SignedUpdate};
 use keel_proof::*;
-use keel_wire::Message;
 use keel_wire::consensus::{Intent, ToConsensus};
 use keel_wire::reply::{Declined, Reply};
+use keel_wire::{Message, Tag};
 
 use crate::ring::{FAR, HOME, Moment, Ring, batch_signature, owner, save_op};
 use crate::stage::{PATIENCE, Stage, is_introduction};
@@ -274,6 +274,33 @@ fn it_takes_f_plus_one_members_word_that_the_leader_is_busy_to_stop_a_save_from_
         }
         assert_eq!(given_to.len(), further_members, "{replies:?}: {given_to:?}");
     }
+}
+
+#[test]
+fn a_save_that_times_out_at_a_busy_leader_says_so() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.save(&ring);
+    stage.reply(ServerId(10), Reply::Declined(Declined::LeaderIsBusy));
+    let error = stage.wait_for_the_end().to_string();
+    assert!(error.contains("server10 at site1 says that the leader is busy"), "{error}");
+}
+
+#[test]
+fn a_save_that_times_out_unsent_behind_others_says_that_the_leader_is_busy() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let prepared = stage.save(&ring);
+    let first = stage.tag;
+    while !stage.sent().is_empty() {
+        stage.start_another(Operation::Update(prepared.clone()));
+    }
+    let queued = std::mem::replace(&mut stage.tag, first);
+    stage.pass_time(PATIENCE - Duration::from_millis(100));
+    stage.reply(ServerId(10), Reply::Declined(Declined::LeaderIsBusy));
+    (first.0..queued.0).for_each(|open| stage.core.cancel(Tag(open)));
+    let error = stage.wait_for_the_end().to_string();
+    assert!(error.contains("server10 at site1 says that the leader is busy"), "{error}");
 }
 
 #[test]

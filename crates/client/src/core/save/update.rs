@@ -283,11 +283,16 @@ impl Update {
         }
         if server_error == ServerError::Declined(Declined::LeaderIsBusy) {
             ctx.cluster_view.ring(self.ring).say_leader_is_busy.ban(ctx.now.instant, from, CONFIRMED_FOR);
+            if self.server_errors.of(from).is_none() {
+                self.server_errors.note(ctx, from, server_error);
+            }
             return None;
         }
         let is_busy = server_error == ServerError::Declined(Declined::Busy);
-        let is_news =
-            self.server_errors.of(from).is_none_or(|known| *known == ServerError::Declined(Declined::Busy));
+        let is_news = matches!(
+            self.server_errors.of(from),
+            None | Some(ServerError::Declined(Declined::Busy | Declined::LeaderIsBusy))
+        );
         self.server_errors.note(ctx, from, server_error);
         let committee = ctx.cluster_view.committee(self.ring);
         let said = committee.servers().filter_map(|member| self.server_errors.of(member));
