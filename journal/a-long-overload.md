@@ -80,10 +80,45 @@ We did not let a complaint in one ring depose a leader in its others. One hiccup
 
 **Processors that many rings share.** With eight primaries confined to three busy cores and 17 rings, goodput fell to a fifth of the load or less, and leaders were replaced throughout. A leader had 150 blocks in
 flight after 20 s without a certificate, and still did not say that it was busy, because its ring's window was not full. Each ring's window holds 256 saves or more, and shrinks only when it is full. So 17 rings
-let in over 4,000 saves, and the guaranteed shares let in about 900 more. We think that one window has to cover all of a server's rings, as the pacer does, and have not built that.
+let in over 4,000 saves, and the guaranteed shares let in about 900 more. We thought that one window has to cover all of a server's rings, as the pacer does, but [a second try](#short-of-cores-a-second-try) speaks against that.
 
 We tried shrinking a window for any late block while f+1 members report a delay of 400 ms, and did not commit it. In one pair of runs on a crowded machine, one member counted 29 leaders replaced
 against 48, and goodput was no better. That is no cure, and may be noise.
 
 The simulator does not show this. `cargo xtask sim trials "four times that in 14 rings"` answered 727 saves a second of 2,040, and replaced no leader, in the one seed that we ran. Its workers, network threads and
 other parts each have cores of their own, where a starved server's threads take turns.
+
+### Short of cores: a second try
+
+We ran `peak-updates.toml` with `--any-core`, and after the preload held the eight primaries to three or four cores with `taskset`. The clients and secondaries had four or five other cores.
+Four cores held about 1,450 saves a second. The machine was crowded, so only the two runs of a pair, which ran side by side, can be compared.
+
+**Where the time goes.** In the collapse the network's threads took 51 to 60% of the primaries' time, the consensus thread 23 to 31%, and the workers that execute large blocks 2 to 4%. At 1.4 times the load that six cores hold, with the changes below, those were
+44, 29 and 10%. No function of Keel's stood out, and signature checks were a small part. The largest single cost was the kernel's clearing of new pages, at about a tenth. The network's share includes the lab's simulated wide area.
+In one primary's count of a second's messages, beside 50 to 80 proposals there were 400 to 1,100 saves from clients, 250 to 5,000 offers, 300 to 500 forwards and relays, and 400 to 1,000 requests to attest, though the load has only about 340 fresh reads.
+A member's own lag added 300 to 1,700 ms to a save, and the measured delay stood at its cap of 1 s.
+
+We tried these changes, as switches. The servers' are in the commit "Try longer spacing and narrower windows on a server that is short of cores, as switches", and the clients' were one line each.
+
+- **Spacing.** A lagging leader spaces its blocks by its usual lag for each ring that has saves, up to a quarter of the delay that f+1 members report, even when it has a queue.
+- **Windows.** While the usual lag is over 5 ms, any late block shrinks the window. Windows start at 1 MiB, and never fall below 512 KiB.
+- **Clients.** A client's window narrows at the first retry, and down to 2 saves. A busy leader's save stops at f witnesses. A save is not sent in the second half of its timeout.
+
+| cores; load, saves a second; 40 to 45 s | as it is: saves a second; leaders replaced | changed | then |
+|---|---|---|---|
+| 3; 4,000 | 354; 69 | windows that fall to 128 KiB, smaller guaranteed shares, and clients | 205; 65 |
+| 3; 3,500 | 612; 78 | spacing, and the last of the clients' changes | 507; 78 |
+| 3; 1,000 and then 4,000 | 590; 69 | all three | 529; 20 |
+| 4; 4,000 | 1,059; 57 | all three | 811; 30 |
+| 4; 4,000 | 866; 60 | the threads for the network, reads and chunks at nice 5 | 1,410; 38 |
+
+**None is a cure, and we kept none.** Together the three changes save half of the leaders or more, but not the goodput. What we learnt:
+
+- **Narrow windows alone make it worse.** A leader had 26 blocks in flight that held 24 saves, and a block costs the members much the same whatever it holds. The spacing does not prevent that: it stops at 40 ms, is 3 ms while there is a queue, and
+  counts busy rings by their certified saves, so it shortens as goodput falls.
+- **The lag does not come from the blocks in flight.** With all three changes, one ring's window fell from 258 saves to 42, and its blocks still took 600 to 700 ms, from 240. So we no longer expect one window for all of a server's rings to be enough.
+- **The threads' shares look like the place to go on.** The consensus thread gets no more of a core than each of three network threads, which go on reading clients' saves, offers and reads. Giving it priority
+  was the only change that raised goodput, in one pair. It still collapsed after 25 s, and added nothing to the other three changes. Reading less from clients while the server lags is not tried.
+
+**A save that timed out did not say why.** A member's "the leader is busy" was left out of the error, and a save that never left its client's window reported that every member had timed out. That is one reason why
+so few saves seemed to be told "busy". Both errors now name the members that said so (`client/src/core/save/update.rs`, `queued.rs`). They still come only at the timeout.
