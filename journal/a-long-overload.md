@@ -95,7 +95,7 @@ Four cores held about 1,450 saves a second. The machine was crowded, so only the
 
 **Where the time goes.** In the collapse the network's threads took 51 to 60% of the primaries' time, the consensus thread 23 to 31%, and the workers that execute large blocks 2 to 4%. At 1.4 times the load that six cores hold, with the changes below, those were
 44, 29 and 10%. No function of Keel's stood out, and signature checks were a small part. The largest single cost was the kernel's clearing of new pages, at about a tenth. The network's share includes the lab's simulated wide area.
-In one primary's count of a second's messages, beside 50 to 80 proposals there were 400 to 1,100 saves from clients, 250 to 5,000 offers, 300 to 500 forwards and relays, and 400 to 1,000 requests to attest, though the load has only about 340 fresh reads.
+In one primary's count of a second's messages, beside 50 to 80 proposals there were 400 to 1,100 saves from clients, 250 to 5,000 offers, 300 to 500 forwards and relays, and 400 to 1,000 requests to attest, though the load has only about 320 fresh reads.
 A member's own lag added 300 to 1,700 ms to a save, and the measured delay stood at its cap of 1 s.
 
 We tried these changes, as switches. The servers' are in the commit "Try longer spacing and narrower windows on a server that is short of cores, as switches", and the clients' were one line each.
@@ -111,14 +111,17 @@ We tried these changes, as switches. The servers' are in the commit "Try longer 
 | 3; 1,000 and then 4,000 | 590; 69 | all three | 529; 20 |
 | 4; 4,000 | 1,059; 57 | all three | 811; 30 |
 | 4; 4,000 | 866; 60 | the threads for the network, reads and chunks at nice 5 | 1,410; 38 |
+| 4; 4,000 | 348; 52 | the same | 704; 80 |
+| 4; 4,000 | 851; 60 | the same | 1,195; 58 |
 
-**None is a cure, and we kept none.** Together the three changes save half of the leaders or more, but not the goodput. What we learnt:
+**None is a cure, and we kept none.** Together the three changes save half of the leaders or more, but not the goodput. One run with all three did hold 1,600 saves a second on three cores for its last 20 s, with no unchanged run beside it. What we learnt:
 
 - **Narrow windows alone make it worse.** A leader had 26 blocks in flight that held 24 saves, and a block costs the members much the same whatever it holds. The spacing does not prevent that: it stops at 40 ms, is 3 ms while there is a queue, and
   counts busy rings by their certified saves, so it shortens as goodput falls.
 - **The lag does not come from the blocks in flight.** With all three changes, one ring's window fell from 258 saves to 42, and its blocks still took 600 to 700 ms, from 240. So we no longer expect one window for all of a server's rings to be enough.
 - **The threads' shares look like the place to go on.** The consensus thread gets no more of a core than each of three network threads, which go on reading clients' saves, offers and reads. Giving it priority
-  was the only change that raised goodput, in one pair. It still collapsed after 25 s, and added nothing to the other three changes. Reading less from clients while the server lags is not tried.
+  raised goodput by 40 to 100% in three pairs of three. But goodput still fell within 40 s, as many leaders were replaced, and it added nothing to the other three changes. It lets one primary's
+  consensus thread go before another's network threads too, which separate machines would not. Reading less from clients while the server lags is not tried.
 
 **A save that timed out did not say why.** A member's "the leader is busy" was left out of the error, and a save that never left its client's window reported that every member had timed out. That is one reason why
 so few saves seemed to be told "busy". Both errors now name the members that said so (`client/src/core/save/update.rs`, `queued.rs`). They still come only at the timeout.
