@@ -637,3 +637,10 @@ unlocks before it closes. The test is unchanged.
   since the collector has its own rule for such saves.
 - **Fix.** The reconciliation adds the saves that land behind it, and says up to which height it has counted. The member adds the blocks above that height.
 - **Test.** `a_rings_size_includes_what_was_saved_during_its_reconciliation`. The test that failed is unchanged.
+
+## `split --at` succeeded, though the ring was cut elsewhere
+
+- **Symptom.** In a full storm, two commands split one ring at different names at once. Both exited with 0, and both printed the boundary of the one that won. No data was at risk.
+- **Cause.** The command waited only for the child ring to appear, and the child ring's number does not depend on the boundary.
+- **Fix.** The command compares the child ring's first key with the name that it was given. If they differ, it fails and asks to be run again.
+- **Test.** `a_split_fails_if_another_has_cut_the_ring_elsewhere_first`. The audit now checks the printed boundary too.

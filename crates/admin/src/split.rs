@@ -93,7 +93,13 @@ impl<T: Transport> Operator<T> {
             match (survey.rings.get(&lower), survey.rings.get(&upper)) {
                 (Some(parent), Some(child_ring)) if parent.has_certified() && child_ring.has_certified() => {
                     self.announce(parent).await?;
-                    return Ok(Halves { lower, upper, at: child_ring.committee().range.start.clone() });
+                    // The child ring's number does not depend on the boundary, so another order may have made it.
+                    let at = child_ring.committee().range.start.clone();
+                    if split.at.as_ref().is_some_and(|wanted| *wanted != at) {
+                        let why = "another job has split it elsewhere meanwhile; run this command again";
+                        return Err(Error::Unsplittable { ring: lower, why });
+                    }
+                    return Ok(Halves { lower, upper, at });
                 }
                 (Some(parent), None) => {
                     let (members, epoch_changes) =

@@ -119,6 +119,19 @@ fn is_of(ring: RingId, message: &Message) -> bool {
 }
 
 #[test]
+fn a_split_fails_if_another_has_cut_the_ring_elsewhere_first() {
+    let mut sim = cluster(1, []);
+    let boundaries = ["f", "t"].map(|path| sim.file(path));
+    let job = sim.operate(async move |operator| {
+        let survey = operator.survey().await;
+        let splits = boundaries.map(|at| operator.plan_split(&survey, RING, Some(at)).unwrap());
+        operator.split(&vec![key("administrator", 0)], &splits).await
+    });
+    let results = sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert!(matches!(results[..], [Ok(_), Err(JobError::Unsplittable { .. })]), "{results:?}");
+}
+
+#[test]
 fn a_ring_splits_under_load_and_no_save_fails_or_waits_long() {
     for (faults, down) in [(1, None), (2, None), (2, Some(ServerId(3)))] {
         let mut sim = cluster(faults, []);
