@@ -158,11 +158,18 @@ class Operator:
 
 
 def note_cuts(line, words):
-    """A split at a name that is already a cut has nothing left to do."""
+    """A split at a name must cut there. If the name is already a cut, it has nothing left to do."""
     said = re.findall(r"begins at (\S+?)/(\S+)\.$", line["said"], re.MULTILINE)
     line["cuts"] = [words[3].split("/", 1)] if words[2] == "--at" else said
+    if words[2] == "--at" and any(names_another_key(cut, line["cuts"][0]) for cut in said):
+        line["wrong"] = "it succeeded, but the ring was split elsewhere"
     if words[2] == "--at" and "one half would have no keys" in line["error"]:
         line["outcome"] = "ok"
+
+
+def names_another_key(said, asked):
+    """`split` prints a project's id if it cannot read the project's name. The audit's names all begin with `audit-`."""
+    return said[1] != asked[1] or (said[0].startswith("audit-") and said[0] != asked[0])
 
 
 def note_plans(line, output):

@@ -380,7 +380,7 @@ from reaching the other servers for 20 s, and orders a recovery under load. It f
 as it should: seven rings of seven shrank to four. Now all seven keep their size. Who answered is the word of `recover` itself.
 
 Not checked, beyond the lists above: a recovery through a split, a survivor that has not heard of its epoch, and the first leader of a recovered ring.
-No run here can stop a ring at the moment that the first two need, so all three are left to the simulator.
+These are left to the simulator.
 
 **The S3 client is stricter again.** A reviewer found that each of a call's four retries could wait 1 s for a gateway that was restarting. That excused a restart of 4.75 s, where the SDK alone allows 0.75 s.
 It also held back the retry that goes through a second gateway, and should race the first attempt. Now only the last attempt waits, so the race is as it was, and a restart may take 1.75 s.
@@ -404,3 +404,8 @@ The other 23 runs of `run.py` were not repeated. In the storm, the policy moved 
 
 One excuse in the checker is wider than it need be. From the loss of the site until `recover` ends, 38 s in this storm, no update to *any* ring of four is owed an answer, even if that ring has a quorum.
 The one update that used the excuse went to `audit-f1`, from 120 to 140 s, which is just when the liar was silent.
+
+**A second full storm passed, but its record showed a bug.** It ran on "Record why a client's window also counts bytes", at a load average of 45 to 181. It saved 15,445 versions, and the longest save took 23.9 s.
+One update had no answer: a save whose user gave up after 0.3 s on purpose. But a cut that the operator had ordered was missing from the cuts that were found afterwards.
+[`split --at` had succeeded, though the ring was cut elsewhere](bugs-found.md#split---at-succeeded-though-the-ring-was-cut-elsewhere). The checker believed the exit code, and so did not
+judge the order of reads across that name. The recorder now marks such an order as wrong, and the command is mended. This storm would fail today's audit. It was not run again with the fix.
