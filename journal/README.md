@@ -73,4 +73,5 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [Links like real ones](links-like-real-ones.md): real packets on one machine, and the collapses that they show
 - [A model of the commands](a-model-of-the-commands.md): the real binary, killed at random, while rings split and move
 - [The independent check](the-independent-check.md): every promise, by someone who wrote none of the code
+- [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test

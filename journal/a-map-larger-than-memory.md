@@ -78,6 +78,11 @@ We infer that its secondary was passing over its own primary, and we do not know
 With 600,000 files, a tenth of the caches and a load of a fifth, on a crowded machine, two runs carried the load, and their audits ended with the page cache still being dropped twice a second.
 The killed primary voted 2.9 and 2.2 s after its restart. Before the kill, reads' p99 over spans of 5 s was 28 to 53 ms in the first run, and 7 to 17 ms in the second, which had the final code and a quieter machine.
 
+### On separate machines, at the full load
+
+With each server held to 2 GiB by a control group, [the bar is missed by far](../docs/scaling.md#ten-million-files-in-2-gib). We had expected the disk to be the limit. The machines spent under 2% of their time waiting for it:
+a cold primary took twice the processor time of a warm one, and that filled a machine of 4 cores. The primary's own memory, 1.3 to 1.6 GB, left little for the page cache. A smaller heap and a cheaper collector are the next things to try.
+
 ## What still waits for the device
 
 - Reconciliation and the scrub read on the chunks part's own thread, which also takes in uploads.

@@ -62,7 +62,7 @@ most 192 children. With 256, the two edges of a range in a tree of four levels c
 
 The built-in delay hid most of what follows. To see it we joined eight network namespaces by a throwaway delay line on TUN devices,
 with the real round trips, an uplink of 250 MB/s at each site and 100 ms of buffer. We call that the model. It ran on the same
-crowded machine, so its figures are rough. Those from separate machines are in [the benchmarks](../docs/benchmarks.md#large-files).
+crowded machine, so its figures are rough. Those from separate machines are in [Earlier figures](earlier-figures.md#large-files).
 
 ### A chain for many chunks, a tree for one
 
@@ -208,7 +208,7 @@ too. It ran at 1,141 MB/s on an idle machine, which is 41% of a loopback stream,
 copying, and a sixth is hashing, which it does under the one lock of its core. We changed neither.
 
 A member filled in at most 16 large saves in each tick of 20 ms, which is 800 a second. With the sizes that file servers see, the peak has 700. It now takes on 128, which share the same steps.
-[The benchmarks](../docs/benchmarks.md#many-bytes) have the runs.
+[Earlier figures](earlier-figures.md#many-bytes) has the runs.
 
 ## The rest of the promise, with the real command
 

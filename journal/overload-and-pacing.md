@@ -4,7 +4,7 @@
 **Status:** mostly superseded: the policy by [a leader on a full link](a-leader-on-a-full-link.md), and the choice of Reno by [TCP or QUIC](tcp-or-quic.md). **Code:** `consensus/src/pool/`, `consensus/src/batch_interval.rs`.
 
 All the figures on separate machines here are single runs of `peak.toml`, 20 to 30 s long, on 24 virtual machines
-whose hosts took 3 to 36% of their time. They were good enough to find causes. `docs/benchmarks.md` has the results.
+whose hosts took 3 to 36% of their time. They were good enough to find causes. [Earlier figures](earlier-figures.md) has the results.
 
 ## Honest leaders were being deposed
 

@@ -38,7 +38,7 @@ broke its API.
 
 Chained, pipelined PBFT in `crates/consensus`, with no IO and no clock. Two syncs a block, shared by all rings;
 one signature for everything that waits. It was a bet, since there was no core of ours to measure, and the
-table above is what it had to beat. `docs/benchmarks.md` sets the two side by side.
+table above is what it had to beat. [Earlier figures](earlier-figures.md) sets the two side by side.
 
 The price is that the proof of safety is ours to keep. It is in
 [docs/protocol.md](../docs/protocol.md), and the simulator runs the very code that it describes.

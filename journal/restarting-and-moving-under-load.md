@@ -5,7 +5,7 @@
 
 **The problem.** A rolling restart may stall no ring for over 500 ms, and a move may add no more than 150 ms to the worst p99. Both had
 been timed only in the simulator, where a restart's longest wait was 414 ms. The lab could not stop a server gently, nor run an
-operator's command beside its load. Now it does both. The figures are in [benchmarks.md](../docs/benchmarks.md#operations).
+operator's command beside its load. Now it does both. The figures are in [Earlier figures](earlier-figures.md#operations).
 
 ## A stopping server has children too
 

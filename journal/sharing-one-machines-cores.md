@@ -27,7 +27,7 @@ The variants were applied to the running processes from outside, so no commit ho
 **What we chose.** The lab holds each site to a run of cores while the machine is busy (`lab/src/cores.rs`). Four each would be
 wrong for a workload that loads one site, so the runs follow what each site has lately used. It is a change to the lab and not to
 Keel: real sites have machines of their own. So a comparison with an older commit on one machine overstates what Keel itself
-gained, unless the new one is run with `--any-core`. `docs/benchmarks.md` gives both.
+gained, unless the new one is run with `--any-core`. [Earlier figures](earlier-figures.md) gives both.
 
 ## What tips a full machine over
 

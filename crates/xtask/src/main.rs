@@ -33,7 +33,7 @@ enum Task {
     },
     /// Build a stripped binary, and pack it as a tarball, a Debian package and a Python wheel, in target/packages.
     Dist,
-    /// Repeat the benchmarks that fit one machine, and draw their plots. It takes about 20 minutes, 32 cores and root.
+    /// Repeat the benchmarks that fit one machine, and draw their plots. It takes about 15 minutes, 32 cores and root.
     Bench(bench::Args),
     /// Run the simulator: `--seeds N` for many seeds, or `--seed S` to replay one.
     #[command(disable_help_flag = true)]
