@@ -13,7 +13,8 @@ pub fn document(title: &str, navigation: Markup, main: Markup) -> Markup {
                 title { (printable(title)) " · Keel" }
                 link rel="icon" href="/keel.svg";
                 link rel="stylesheet" href="/keel.css";
-                script type="module" src="/keel.js" {}
+                // The page stays hidden until the script has run, since files that are picked or dropped earlier would be ignored.
+                script type="module" src="/keel.js" blocking="render" {}
             }
             body {
                 a.skip href="#main" { "Skip to the content" }

@@ -4,7 +4,7 @@ import secrets
 
 import pytest
 
-from harness import Browser, Cluster
+from harness import Browser, Cluster, eventually
 
 
 @pytest.fixture(scope="module")
@@ -27,4 +27,6 @@ def project(cluster, browser):
     browser.get(cluster.environment["KEEL_WEB_URL"])
     browser.find(f"a[href*={name}]").click()
     browser.shows("This folder is empty")
+    # The driver can read a page that is not shown yet, and whose script has not run.
+    eventually("the page's script", lambda: browser.execute_script("return document.readyState") == "complete")
     return name

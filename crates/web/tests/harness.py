@@ -102,7 +102,10 @@ class Browser(webdriver.Chrome):
         return self.execute_script("return document.querySelector(arguments[0])?.innerText ?? ''", selector)
 
     def shows(self, words, selector="main"):
-        eventually(f"{words!r} in {selector}", lambda: words in self.text(selector))
+        try:
+            eventually(f"{words!r} in {selector}", lambda: words in self.text(selector))
+        except AssertionError as error:
+            raise AssertionError(f"{error}, which shows {self.text(selector)!r}") from error
 
     def press(self, words):
         """Clicks the first visible link or button that has exactly these words, or this label."""
