@@ -81,6 +81,28 @@ fn a_censored_request_is_complained_of_and_relayed_to_every_member() {
     )));
 }
 
+/// The first relay gives the other members a sample to time the leader on. The later relays repeat that sample, which
+/// the network may have lost.
+#[test]
+fn a_request_is_relayed_when_it_is_forwarded_and_again_when_it_is_overdue() {
+    let relays = |stage: &Stage| {
+        let is_relay = |action: &&Action| {
+            matches!(
+                action,
+                Action::Broadcast(to, Message::Consensus(ToConsensus::Member { message: ToMember::Forward { .. }, .. }))
+                    if to.len() == 3
+            )
+        };
+        stage.actions.iter().filter(is_relay).count()
+    };
+    let (mut stage, mut tip) = settled();
+    let censored = request(&mut stage);
+    stage.submit(censored);
+    assert_eq!(relays(&stage), 1);
+    lead(&mut stage, &mut tip, Duration::from_secs(1));
+    assert!(relays(&stage) > 1);
+}
+
 /// The member then asks to lead itself.
 #[test]
 fn it_stops_no_clock_that_all_the_others_trail() {
