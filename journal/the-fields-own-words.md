@@ -40,6 +40,7 @@ The work began from a proposal with a table of names. We followed most of it.
 
 The renames have commits of their own, and we compared the simulator's digests before and after. They stayed the same, except for the seeds in which the forger is active.
 The forger orders the kinds of message by the names of their variants, so new names made it draw other forgeries.
+With the old names put back in the forger alone, all of 24 seeds had their old digests.
 
 **What went wrong.** A script did the first pass, and it changed prose as well as code. It turned the head of a file into a header, and a "keeper" that meant a committee into a floor store.
 Only reading every file found those.

@@ -408,4 +408,7 @@ The one update that used the excuse went to `audit-f1`, from 120 to 140 s, which
 **A second full storm passed, but its record showed a bug.** It ran on "Record why a client's window also counts bytes", at a load average of 45 to 181. It saved 15,445 versions, and the longest save took 23.9 s.
 One update had no answer: a save whose user gave up after 0.3 s on purpose. But a cut that the operator had ordered was missing from the cuts that were found afterwards.
 [`split --at` had succeeded, though the ring was cut elsewhere](bugs-found.md#split---at-succeeded-though-the-ring-was-cut-elsewhere). The checker believed the exit code, and so did not
-judge the order of reads across that name. The recorder now marks such an order as wrong, and the command is mended. This storm would fail today's audit. It was not run again with the fix.
+judge the order of reads across that name. The recorder now marks such an order as wrong, and the command is mended. This storm would fail today's audit.
+
+**A third full storm, with that fix, passed.** It ran on "Audit that a split at a name cuts there, and record the storm that showed otherwise", at a load average of 40 to 80. It saved 16,678 versions, and
+three updates had no answer, each within what the checker excuses. Someone else read the audit's changes above, and found each at least as strict as the code that it replaced.
