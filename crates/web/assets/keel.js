@@ -167,11 +167,14 @@ function acceptUploads(uploads) {
     });
   }
   const highlight = (isOn) => document.body.classList.toggle("dropping", isOn);
-  addEventListener("dragover", (event) => {
+  const accept = (event) => {
     if (!event.dataTransfer.types.includes("Files")) return;
     event.preventDefault();
     highlight(true);
-  });
+  };
+  // When the page shifts under the pointer, the last event before the drop is a `dragenter`, which must accept it too.
+  addEventListener("dragenter", accept);
+  addEventListener("dragover", accept);
   addEventListener("dragleave", () => highlight(false));
   addEventListener("drop", async (event) => {
     if (!event.dataTransfer.types.includes("Files")) return;
