@@ -55,12 +55,12 @@ impl Pbft {
         *self.proposals.entry(proposal.height).or_insert(proposal.hash) == proposal.hash
     }
 
-    /// Rule H1's bound: whether this height could be in flight, judging by our newest certificate and our lock. The
-    /// lock counts because a series of views that prepare and never commit can build any distance past the last
-    /// certificate.
+    /// Rule H1's bound: whether this height could be in flight, judging by our newest certificate, our lock and the
+    /// header that the epoch builds on. A series of views that prepare and never commit can build any distance past
+    /// the last certificate, and a recovery then begins an epoch there, with no lock.
     fn is_within_reach(&self, ctx: &Ctx, height: Height) -> bool {
         let locked = self.locked_at().map(|lock| lock.height).unwrap_or_default();
-        height.0 <= ctx.certified.max(locked).0.saturating_add(2 * PIPELINE_DEPTH)
+        height.0 <= ctx.certified.max(locked).max(self.start.height).0.saturating_add(2 * PIPELINE_DEPTH)
     }
 
     /// Casts and counts the votes that were waiting for this block. Call this once the member holds the block: it

@@ -15,7 +15,7 @@ use keel_proof::{Block, Entry, Hash, Header, Height};
 use keel_wire::consensus::{ToConsensus, ToMember};
 
 use super::Replica;
-use super::serve_blocks::FETCH_BYTES;
+use super::serve_blocks::{FETCH_BYTES, read_inline};
 use crate::blocks::orphans::bytes_with_content;
 use crate::ctx::{Ctx, Prefetching};
 use crate::wal::record::ReplicaRecord;
@@ -138,7 +138,7 @@ impl Base {
 }
 
 fn read_chunks(block: Arc<Block>) -> Lookup {
-    Lookup::new(move |disk| inline_chunks(&block).for_each(|id| drop(disk.chunk(&id))))
+    Lookup::new(move |disk| block.batch.entries.iter().for_each(|entry| drop(read_inline(disk, entry))))
 }
 
 fn inline_chunks(block: &Block) -> impl Iterator<Item = ChunkId> + '_ {

@@ -25,6 +25,11 @@ use crate::pool::pacer::Feedback;
 /// for any votes that were lost (rule C3).
 const LATE_SPACING: Duration = Duration::from_millis(100);
 
+/// This many blocks past the last certificate, a leader proposes only one block in its view, and waits for that
+/// block's certificate. Members keep every prepared block in memory (rule H4), and a ring that prepares and never
+/// commits may wait for its operator for hours.
+const MOST_UNCERTIFIED: u64 = 4 * PIPELINE_DEPTH;
+
 /// The most weight that a block takes from the queue. Saves of this weight never reach a batch's limits.
 const BLOCK_WEIGHT: usize = BATCH_BYTES / 8 * 7;
 
@@ -77,6 +82,9 @@ impl Replica {
             return None;
         }
         let Some(last) = proposer.last_proposal else { return Some(Instant::default()) };
+        if parent.height.0 > self.blocks.height().0 + MOST_UNCERTIFIED {
+            return None;
+        }
         let any_ready =
             self.pool.any_queued() && proposer.heavy_window.room() > 0 || self.pool.any_light_queued();
         if any_ready && proposer.window.room() > 0 || self.pool.any_urgent() {

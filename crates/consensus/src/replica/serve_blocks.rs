@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keel_machine::Disk;
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, Block, Certificate, Entry, Hash, Height, ServerId, Verified};
 use keel_wire::FRAME_BYTES;
@@ -78,15 +79,20 @@ impl Replica {
         (blocks, last.cloned().map(Verified::into_inner))
     }
 
-    /// A block with its inline content, read back from the disk. Content that was not saved is left empty.
+    /// A block with its inline content, read back from the disk. Content that we lack is left empty.
     pub(super) fn full_block(&self, ctx: &Ctx, block: &Arc<Block>) -> FullBlock {
-        let content = |entry: &Entry| -> Option<Blob> {
-            let request = &entry.signed.request;
-            ctx.context
-                .disk
-                .chunk(&ChunkId { project: request.key.project, hash: request.inline_content()?.root })
-        };
-        let contents = block.batch.entries.iter().map(|entry| content(entry).unwrap_or_default()).collect();
-        FullBlock { block: block.clone(), contents }
+        let content = |entry| read_inline(&*ctx.context.disk, entry).unwrap_or_default();
+        FullBlock { block: block.clone(), contents: block.batch.entries.iter().map(content).collect() }
     }
+}
+
+/// Reads an entry's inline content, if we keep a chunk with that hash and size.
+///
+/// ⚠ Nobody has checked the content of a refused save, which may claim one byte and name any chunk. A batch's limit
+/// counts the claims, so only a chunk of the claimed size keeps a block within a frame (rule H4).
+pub(super) fn read_inline(disk: &dyn Disk, entry: &Entry) -> Option<Blob> {
+    let request = &entry.signed.request;
+    let content = request.inline_content()?;
+    let chunk = ChunkId { project: request.key.project, hash: content.root };
+    disk.size(&chunk).filter(|size| *size == content.size).and_then(|_| disk.chunk(&chunk))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keel_machine::{Peer, RareEvent, TcpFeedback};
 use keel_proof::{Role, ServerId, SiteId};
 use keel_wire::reply::Reply;
-use keel_wire::{Lane, Message};
+use keel_wire::{FRAME_BYTES, Lane, Message};
 
 use super::forger::is_forgers;
 use super::host::Side;
@@ -29,7 +29,7 @@ pub type InTransit = (Envelope, Duration);
 
 impl Sim {
     pub(super) fn send(&mut self, from: Peer, side: Option<Side>, to: Peer, message: Message) {
-        if is_forgers(to) {
+        if is_forgers(to) || !self.fits_in_a_frame(from, &message) {
             return;
         }
         let (sender, receiver) = (self.node(from), self.node(to));
@@ -48,6 +48,21 @@ impl Sim {
         if let Some(late) = first {
             self.carry(route, envelope, late);
         }
+    }
+
+    /// A real link drops a message that is larger than a frame. No retry mends that, so an honest server that sends
+    /// one fails the test at once, whatever the test goes on to check.
+    fn fits_in_a_frame(&self, from: Peer, message: &Message) -> bool {
+        let bytes = size_of(message) - FRAMING_BYTES;
+        let fits = bytes <= FRAME_BYTES as u64;
+        if let Peer::Server(server) = from {
+            let lane = message.lane();
+            assert!(
+                fits || self.is_liar(server),
+                "s{server} sends {bytes} bytes, more than a frame ({lane:?})"
+            );
+        }
+        fits
     }
 
     fn carry(&mut self, route: Route, envelope: Envelope, late: Duration) {

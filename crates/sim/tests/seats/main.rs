@@ -1,6 +1,7 @@
 //! Changing a ring's members: handovers under load, recoveries, and how clients and secondaries follow them.
 
 mod absences;
+mod fetches;
 mod lost_votes;
 mod moves;
 mod observations;

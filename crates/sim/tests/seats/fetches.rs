@@ -1,0 +1,139 @@
+//! Whatever a quorum has prepared can be fetched and built on (rule H4), from whoever holds it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_execution::Rules;
+use keel_proof::content::Content;
+use keel_proof::map::MemoryNodes;
+use keel_proof::{BatchSignature, Blob, Block, Claim, Condition, Entry, Epoch, Hash, Height, Op, Phase};
+use keel_proof::{Request, ServerId, View};
+use keel_sim::{Ask, Node, START_TIME, Sim, key};
+use keel_wire::Message;
+use keel_wire::consensus::{FullBlock, ToConsensus, ToMember, Vote};
+
+use crate::{JOB, RING, audit, between_members, cluster, save, saved, secs, servers};
+
+#[track_caller]
+fn recover(sim: &mut Sim, lost: &[ServerId]) {
+    let lost = lost.to_vec();
+    let job = sim.operate(async move |operator| {
+        let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
+        let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
+        let results = operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?;
+        results.into_iter().collect::<Result<Vec<_>, _>>()
+    });
+    sim.finish(&job, JOB).expect("the recovery ends").unwrap();
+}
+
+fn to_member(message: ToMember) -> Message {
+    Message::Consensus(ToConsensus::Member { ring: RING, epoch: Epoch(0), message })
+}
+
+/// The site of server 3 is lost, and server 2 prepares but never commits. So the lock moves on, and nothing is
+/// certified.
+fn without_commits_for(time: Duration) -> Sim {
+    let mut sim = cluster(1, [2, 3]);
+    sim.cut_power(ServerId(3));
+    sim.lose(|from, to, message| {
+        [from, to].contains(&Node::Server(ServerId(2)))
+            && matches!(between_members(message), Some(ToMember::Vote(vote)) if vote.phase == Phase::Commit)
+    });
+    sim.run_for(time);
+    sim
+}
+
+fn highest_lock(sim: &mut Sim) -> Height {
+    let job = sim.operate(async |operator| operator.survey().await);
+    let survey = sim.finish(&job, JOB).expect("the survey ends");
+    survey.rings[&RING]
+        .seats
+        .values()
+        .filter_map(|seat| Some(seat.held_lock.as_ref()?.header.height))
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn a_recovered_ring_builds_on_a_header_that_is_far_past_the_last_certificate() {
+    let mut sim = without_commits_for(secs(300));
+    assert!(highest_lock(&mut sim).0 > sim.final_position(ServerId(0), RING).height.0 + 512);
+    recover(&mut sim, &servers([2, 3]));
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
+}
+
+#[test]
+fn a_chain_that_nobody_certifies_grows_by_only_one_block_in_each_view() {
+    let mut sim = without_commits_for(secs(300));
+    let before = highest_lock(&mut sim);
+    sim.run_for(secs(100));
+    let grown = highest_lock(&mut sim).0 - before.0;
+    assert!(grown < 100, "{grown} blocks in 100 s");
+    sim.reconnect();
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
+}
+
+/// The leader sends two members one last block and its prepare vote, and falls silent. The block has 1,000 refused
+/// saves of "1 byte", which all name a chunk of 1 MiB that the members keep. The third member must fetch it.
+#[test]
+fn a_block_can_be_fetched_whatever_chunks_its_refused_saves_name() {
+    let mut sim = cluster(1, []);
+    let (liar, file) = (sim.leader(RING), Blob::from(sim.rng.bytes(1024 * 1024)));
+    let call = sim.ask(0, Ask::Save(sim.file("file"), file.clone(), Condition::Always));
+    saved(&mut sim, call);
+    sim.run_for(secs(3));
+
+    // The liar's state is computed from the blocks that pass on the network.
+    let blocks = Rc::new(RefCell::new(Vec::<Arc<Block>>::new()));
+    let seen = Rc::clone(&blocks);
+    sim.lose(move |_, _, message| {
+        let full_blocks = match between_members(message) {
+            Some(ToMember::Range { full_blocks, .. }) => full_blocks,
+            Some(ToMember::Propose { full_block, .. }) => std::slice::from_ref(full_block),
+            _ => &[],
+        };
+        seen.borrow_mut().extend(full_blocks.iter().map(|full| full.block.clone()));
+        false
+    });
+    sim.run_for(secs(2));
+    let all = ToMember::FetchRange { above: Height(0), up_to: Height(u64::MAX) };
+    sim.forge(liar, Node::Server(ServerId(0)), to_member(all));
+    sim.run_for(Duration::from_millis(600));
+    sim.cut_power(liar);
+    let (directory, committee) = (Arc::clone(&sim.directory), Arc::new(sim.committee(RING).clone()));
+    let rules = Rules { directory, committee, verifier: Default::default() };
+    let mut tip = rules.genesis(Arc::new(MemoryNodes::default()));
+    while let Some(block) = blocks.borrow().iter().find(|block| block.header.parent == tip.header.hash()) {
+        tip = rules.replay(&tip.header, &tip.state, block).unwrap();
+    }
+
+    let (now, author) = (START_TIME + sim.now(), key("nobody", 0));
+    let mut draft = rules.draft(&tip.header, &tip.state, View(0), now);
+    for nonce in 0..1000 {
+        let content = Content { size: 1, root: Hash::of_bytes(&file), depth: 0 };
+        let op = Op::Save { condition: Condition::Always, content, metadata: Default::default() };
+        let (cluster, expires) = (sim.directory.cluster, now + secs(60));
+        let request = Request { cluster, author: author.public(), expires, nonce, key: sim.file("x"), op };
+        draft.push(Entry { signed: request.sign(&author), receipts: Vec::new() }).unwrap();
+    }
+    let block = Arc::new(draft.finish().unwrap().0);
+    let (height, vote_target) = (block.header.height, block.header.vote_target(View(0)));
+    let statement = rules.committee.statement(Claim::Vote(Phase::Prepare, vote_target));
+    let batch_signature = BatchSignature::alone(&key("voting", liar.0), &statement);
+    let full_block = FullBlock { block, contents: Vec::new() };
+    let propose = to_member(ToMember::Propose { view: View(0), full_block });
+    let vote = to_member(ToMember::Vote(Vote { phase: Phase::Prepare, vote_target, batch_signature }));
+    for member in [0, 2].map(|id| Node::Server(ServerId(id))) {
+        sim.forge(liar, member, propose.clone());
+        sim.forge(liar, member, vote.clone());
+    }
+    sim.run_for(secs(1));
+    let latest = save(&mut sim, 0, 100);
+    let is_theirs = |block: &Arc<Block>| block.header.hash() == vote_target.header;
+    assert!(blocks.borrow().iter().any(is_theirs) && sim.final_position(ServerId(3), RING).height >= height);
+    audit(&mut sim, latest);
+}
