@@ -82,3 +82,13 @@ fn a_revoked_key_is_given_no_right_by_an_owner_or_by_the_administrators() {
         [INVALID, DONE]
     );
 }
+
+#[test]
+fn a_project_notes_more_takeovers_than_one_value_of_the_map_can_hold() {
+    let mut ring = Ring::with_project();
+    for _ in 0..1000 {
+        ring.wait(Duration::from_millis(1));
+        assert_eq!(ring.run(GUEST, file(""), ring.takeover_of(project(), &ADMINISTRATORS)), DONE);
+    }
+    assert_eq!(ring.owners_given().len(), 1000);
+}

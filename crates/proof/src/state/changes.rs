@@ -3,8 +3,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::State;
 use super::schema::{self, Note, OUTCOMES, Part, REVOKED, RING, section};
+use super::{State, long_values};
 use crate::catalog::Record;
 use crate::map::{Editor, MissingNode};
 use crate::{Key, Outcome, ProjectId, PublicKey, RequestKey, Right, Takeover, Time, Version, encode};
@@ -92,12 +92,13 @@ impl Changes {
     }
 
     pub fn takeovers(&self, project: ProjectId) -> Result<Vec<Takeover>, MissingNode> {
-        Ok(self.map.get(&section(project, Part::Ledger), schema::TAKEOVERS)?.unwrap_or_default())
+        Ok(long_values::get(&mut &self.map, &section(project, Part::Ledger), schema::TAKEOVERS)?
+            .unwrap_or_default())
     }
 
     pub fn add_takeover(&mut self, project: ProjectId, takeover: Takeover) -> Result<(), MissingNode> {
         let all = [self.takeovers(project)?, vec![takeover]].concat();
-        self.map.insert(&section(project, Part::Ledger), schema::TAKEOVERS, &all)
+        self.insert_long(&section(project, Part::Ledger), schema::TAKEOVERS, &all)
     }
 
     pub fn is_revoked(&self, user: &PublicKey) -> Result<bool, MissingNode> {
@@ -114,11 +115,11 @@ impl Changes {
     }
 
     pub fn note<T: BorshDeserialize>(&self, note: Note) -> Result<Option<T>, MissingNode> {
-        self.map.get(RING, &encode(&note))
+        long_values::get(&mut &self.map, RING, &encode(&note))
     }
 
     pub fn set_note(&mut self, note: Note, value: &impl BorshSerialize) -> Result<(), MissingNode> {
-        self.map.insert(RING, &encode(&note), value)
+        self.insert_long(RING, &encode(&note), value)
     }
 
     /// Ends a batch without hashing its changes. The final root is the same. But the next batch cannot read the state

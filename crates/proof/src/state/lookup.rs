@@ -1,7 +1,7 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::schema::{self, OUTCOMES, Part, section};
-use super::{keyring, rights, uploads};
+use super::{keyring, long_values, rights, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
@@ -24,7 +24,8 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Members { key, from } => members(map, key.project, from),
         Query::Keyring { project, from } => keyring::page(map, *project, *from),
         Query::Takeovers(key) => Ok(Found::Takeovers(
-            map.get(&section(key.project, Part::Ledger), schema::TAKEOVERS)?.unwrap_or_default(),
+            long_values::get(map, &section(key.project, Part::Ledger), schema::TAKEOVERS)?
+                .unwrap_or_default(),
         )),
         Query::Parts { key, upload, from, limit } => {
             uploads::parts(map, key, *upload, *from, *limit).map(Found::Parts)

@@ -5,6 +5,7 @@ mod changes;
 mod contents;
 mod halves;
 mod keyring;
+mod long_values;
 mod lookup;
 mod rights;
 mod schema;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 
-use super::Changes;
 use super::schema::{MEMBERSHIPS, Part, REVOKED, section};
+use super::{Changes, long_values};
 use crate::group::Membership;
 use crate::map::{Editor, Fetch, MissingNode, Reader};
 use crate::{ProjectId, PublicKey, Right, VersionNumber};
@@ -46,7 +46,7 @@ pub(super) fn right(
     let grants = section(project, Part::Rights);
     let mut right = map.entry(&grants, &user.0)?;
     if right < Some(Right::Write) {
-        let groups: Groups = map.entry(MEMBERSHIPS, &user.0)?.unwrap_or_default();
+        let groups: Groups = long_values::get(map, MEMBERSHIPS, &user.0)?.unwrap_or_default();
         for (group, _) in groups.iter().filter(|(_, (_, is_member))| *is_member) {
             right = right.max(map.entry(&grants, &group.0)?.min(Some(Right::Write)));
         }
@@ -63,11 +63,34 @@ impl Changes {
 
     /// Takes in this version of the catalog's record, unless the ring has seen a later version.
     pub fn learn_membership(&mut self, news: Membership, version: VersionNumber) -> Result<(), MissingNode> {
-        let mut groups: Groups = self.map.get(MEMBERSHIPS, &news.user.0)?.unwrap_or_default();
+        let mut groups: Groups =
+            long_values::get(&mut &self.map, MEMBERSHIPS, &news.user.0)?.unwrap_or_default();
         if groups.get(&news.group).is_some_and(|(known, _)| *known >= version) {
             return Ok(());
         }
         groups.insert(news.group, (version, news.is_member));
-        self.map.insert(MEMBERSHIPS, &news.user.0, &groups)
+        self.insert_long(MEMBERSHIPS, &news.user.0, &groups)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::Hash;
+    use crate::map::MemoryNodes;
+    use crate::state::State;
+
+    #[test]
+    fn a_user_may_be_in_more_groups_than_one_value_of_the_map_can_hold() {
+        let mut changes = State::empty(Arc::new(MemoryNodes::default())).change();
+        let (project, user) = (ProjectId(9), PublicKey([1; 32]));
+        let groups = Vec::from_iter((0..1700).map(|number: u32| PublicKey(Hash::of("group", &number).0)));
+        for group in groups.iter().copied() {
+            changes.learn_membership(Membership { group, user, is_member: true }, VersionNumber(1)).unwrap();
+        }
+        changes.set_grant(project, groups.iter().max().unwrap(), Some(Right::Read)).unwrap();
+        assert_eq!(changes.finish().unwrap().right(project, &user), Ok(Some(Right::Read)));
     }
 }

@@ -17,6 +17,8 @@
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
 //!
+//! Notes, memberships and takeovers can grow without a limit, so they are stored as `long_values`.
+//!
 //! Rights have a section of their own because a user without a right is shown the proof of that, which must reveal no
 //! files.
 
