@@ -3,8 +3,8 @@
 //!
 //! - Only a file's older versions are ever dropped. Its latest version stays, even a delete, so numbers never
 //!   restart.
-//! - The limit on the number of versions is applied by the save that crosses it. The limit on age is applied by
-//!   `sweep`.
+//! - The limit on the number of versions is applied by the save that crosses it. It counts the versions that are
+//!   still kept. The limit on age, and a limit on number that has been lowered, are applied by `sweep`.
 //! - Rings never wait for each other, so each ring has its own part of a project's quota. The parts add up to no
 //!   more than the quota.
 //! - A ledger is written once for each batch, however many of its project's files changed.
@@ -68,8 +68,10 @@ impl Execution {
             None => None,
         };
         let surplus = match keep_versions {
-            Some(count) => self.state.oldest_version(key)?.filter(|old| version.distance_from(old) > count),
-            None => None,
+            Some(count) if self.state.history_length(key)? + u64::from(kept.is_some()) > count => {
+                self.state.oldest_version(key, VersionNumber(0))?
+            }
+            _ => None,
         };
         ledger.replace_latest(previous, version);
         kept.iter().for_each(|kept| ledger.add_old(kept));
@@ -88,14 +90,12 @@ impl Execution {
     ) -> Step {
         require_room(&self.ledger(project)?, &ledger)?;
         for Replacement { key, version, kept, restored, surplus, released_bytes } in replacements {
-            self.state.add_version(key, kept, version)?;
+            self.state.add_version(key, None, version)?;
             if let Some(mut restored) = restored {
                 restored.stack.replaced_again = Some(self.time);
                 self.state.set_old_version(key, &restored)?;
             }
-            if let Some(surplus) = surplus {
-                self.state.remove_old_version(key, surplus.number)?;
-            }
+            self.state.change_history(key, kept, surplus.map(|surplus| surplus.number))?;
             self.release(released_bytes);
         }
         if let (1.., None, Some(age)) = (ledger.old_versions, ledger.next_sweep, ledger.settings.keep_for()) {
@@ -140,7 +140,7 @@ impl Execution {
         }
         self.ledgers.insert(key.project, ledger);
         self.release(version.size());
-        self.state.remove_old_version(key, number).map(|()| Some(version))
+        self.state.change_history(key, None, Some(number)).map(|()| Some(version))
     }
 
     pub(crate) fn ledger(&self, project: ProjectId) -> Result<Ledger, MissingNode> {

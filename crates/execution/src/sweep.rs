@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Reached, Sweep};
-use keel_proof::{Key, Ledger, ProjectId, Settings, Time, Version};
+use keel_proof::{Key, Ledger, ProjectId, Settings, Time, Version, VersionNumber};
 
 use crate::execution::Execution;
 
@@ -29,12 +29,23 @@ impl Execution {
         if due > self.time || self.requeued.contains(&project) {
             return Ok(());
         }
-        let steps = (elapsed.as_millis() as usize + STEPS_PER_ENTRY * entries).clamp(1, STEPS);
+        let mut steps = (elapsed.as_millis() as usize + STEPS_PER_ENTRY * entries).clamp(1, STEPS);
         let settings = self.ledger(project)?.settings;
         let versions = self.state.old_versions(project, reached.as_ref(), steps)?;
-        let is_last = versions.len() < steps;
+        let mut is_last = versions.len() < steps;
         for (path, version) in versions {
             let key = Key { project, path };
+            while steps > 0
+                && let Some(surplus) = self.surplus_version(&settings, &key)?
+            {
+                self.drop_old_version(&key, surplus)?;
+                steps -= 1;
+            }
+            if steps == 0 {
+                is_last = false;
+                break;
+            }
+            steps -= 1;
             let replaced = reached.filter(|newer| newer.path == key.path).map(|newer| newer.time);
             if self.has_expired(&settings, &key, &version, replaced)? && !self.is_restored(&key, &version)? {
                 self.drop_old_version(&key, version.number)?;
@@ -86,8 +97,28 @@ impl Execution {
         Ok(self.state.latest(key)?.is_some_and(|latest| latest.original_number() == old.number))
     }
 
-    /// Whether an old version is past the limit on age or on number. `replaced` is the time of the next kept
-    /// version, or `None` for the newest of a file's old versions.
+    /// The file's oldest version, if it has more old versions than the limit on number allows. A version that is
+    /// current again is not old.
+    fn surplus_version(&self, settings: &Settings, key: &Key) -> Result<Option<VersionNumber>, MissingNode> {
+        let Some(count) = settings.keep_versions else { return Ok(None) };
+        let length = self.state.history_length(key)?;
+        if length <= count {
+            return Ok(None);
+        }
+        let restored = self.state.latest(key)?.and_then(|latest| latest.stack.restores);
+        let restored = restored.map(|restored| restored.number).filter(|number| number.0 > 0);
+        if length - u64::from(restored.is_some()) <= count {
+            return Ok(None);
+        }
+        let oldest = |above| Ok(self.state.oldest_version(key, above)?.map(|old| old.number));
+        match oldest(VersionNumber(0))? {
+            Some(number) if Some(number) == restored => oldest(number),
+            number => Ok(number),
+        }
+    }
+
+    /// Whether an old version is past the limit on age. `replaced` is the time of the next kept version, or `None`
+    /// for the newest of a file's old versions.
     fn has_expired(
         &self,
         settings: &Settings,
@@ -102,11 +133,9 @@ impl Execution {
             return Ok(true);
         }
         // Decide without reading the latest version if possible, since that is in another part of the map.
-        if settings.keep_versions.is_none() && (replaced.is_some() || !is_past(version.time)) {
+        if replaced.is_some() || !is_past(version.time) {
             return Ok(false);
         }
-        let Some(latest) = self.state.latest(key)? else { return Ok(false) };
-        let behind = latest.distance_from(version);
-        Ok(is_past(latest.time) || settings.keep_versions.is_some_and(|count| behind > count))
+        Ok(self.state.latest(key)?.is_some_and(|latest| is_past(latest.time)))
     }
 }

@@ -216,6 +216,16 @@ fn a_rollback_evicts_nothing_takes_no_room_and_never_reuses_a_number() {
 }
 
 #[test]
+fn a_version_that_is_current_again_counts_towards_no_limit_and_shields_no_other() {
+    let mut ring = Ring::with_project();
+    (0..5).for_each(|_| _ = ring.put("a", 1));
+    assert_eq!(ring.act("a", roll_back(5, 1)), ERASED);
+    ring.set(Setting::KeepVersions(Some(2)));
+    ring.beat(1);
+    assert_eq!(ring.numbers("a"), [6, 4, 3, 1]);
+}
+
+#[test]
 fn a_rollback_is_a_conflict_unless_both_its_versions_are_as_it_says() {
     let mut ring = Ring::with_project();
     (0..3).for_each(|_| _ = ring.put("a", 1));

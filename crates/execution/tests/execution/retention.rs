@@ -155,3 +155,48 @@ fn a_quota_counts_old_versions_and_never_stands_in_the_way_of_making_room() {
     ring.run(OWNER, file("a"), Op::Erase(VersionNumber(1)));
     assert_eq!([ring.put("b", 11), ring.put("b", 10)], [OVER_QUOTA, saved(1)]);
 }
+
+#[test]
+fn an_erased_version_counts_towards_no_limit() {
+    let mut ring = Ring::configured(Settings { keep_versions: Some(3), ..FOR_EVER });
+    (0..4).for_each(|_| _ = ring.put("a", 1));
+    for number in [2, 3] {
+        assert_eq!(ring.run(OWNER, file("a"), Op::Erase(VersionNumber(number))), DONE);
+    }
+    (0..2).for_each(|_| _ = ring.put("a", 1));
+    assert_eq!(ring.numbers("a"), [6, 5, 4, 1]);
+    ring.put("a", 1);
+    assert_eq!(ring.numbers("a"), [7, 6, 5, 4]);
+}
+
+#[test]
+fn a_new_limit_keeps_the_newest_of_the_versions_that_are_left() {
+    let mut ring = Ring::configured(FOR_EVER);
+    (0..7).for_each(|_| _ = ring.put("a", 1));
+    for number in [4, 5] {
+        assert_eq!(ring.run(OWNER, file("a"), Op::Erase(VersionNumber(number))), DONE);
+    }
+    ring.configure(Settings { keep_versions: Some(3), ..FOR_EVER });
+    ring.beat(1);
+    assert_eq!(ring.numbers("a"), [7, 6, 3, 2]);
+}
+
+#[test]
+fn a_new_limit_is_reached_in_bounded_steps_however_long_the_history() {
+    let mut ring = Ring::configured(FOR_EVER);
+    for path in ["a", "a", "a", "b"] {
+        let mut draft = ring.draft();
+        for _ in 0..500 {
+            draft.push(ring.entry(OWNER, file(path), save(Condition::Always, b"x"))).unwrap();
+        }
+        ring.commit(draft);
+    }
+    ring.configure(Settings { keep_versions: Some(2), ..FOR_EVER });
+    for _ in 0..5 {
+        let before = ring.ledger().old_versions;
+        ring.beat(1);
+        assert!(before - ring.ledger().old_versions <= 512);
+    }
+    assert_eq!((ring.numbers("a"), ring.numbers("b")), (vec![1500, 1499, 1498], vec![500, 499, 498]));
+    assert_eq!(ring.ledger().next_sweep, None);
+}

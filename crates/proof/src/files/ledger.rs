@@ -16,7 +16,7 @@ pub struct Settings {
     /// How long an old version is kept, counted from when it was replaced and not from when it was saved. `None` is
     /// for ever.
     pub keep_seconds: Option<u64>,
-    /// A version is kept while at most this many versions have followed it, not counting those that were rolled back.
+    /// How many old versions of each file are kept: the newest. Those that were erased or rolled back do not count.
     pub keep_versions: Option<u64>,
     /// The owners' limit on [`Ledger::bytes`], summed over all the project's rings.
     pub quota: Option<u64>,

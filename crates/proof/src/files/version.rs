@@ -41,9 +41,6 @@ pub struct StackInfo {
     pub versioning: Versioning,
     /// See [`Version::null_version`]. `None` in the null version itself.
     pub earlier_null: Option<VersionNumber>,
-    /// How many of the file's version numbers, up to this one, belong to rollbacks or to the versions that rollbacks
-    /// removed.
-    pub undone: u32,
     /// Set in a *restoration*: the version that a rollback adds, which stands for the old version that is current
     /// again.
     pub restores: Option<Restored>,
@@ -66,7 +63,6 @@ impl StackInfo {
             earlier_null: previous
                 .and_then(Version::null_version)
                 .filter(|_| versioning == Versioning::Enabled),
-            undone: previous.map_or(0, |previous| previous.stack.undone),
             restores: None,
             replaced_again: None,
         }
@@ -114,19 +110,12 @@ impl Version {
         if is_null { Some(self.number) } else { self.stack.earlier_null }
     }
 
-    /// How many saves and deletes this version is above an `older` one. Those that were rolled back do not count.
-    pub fn distance_from(&self, older: &Self) -> u64 {
-        let depth = |version: &Self| version.number.0.saturating_sub(version.stack.undone.into());
-        depth(self).saturating_sub(depth(older))
-    }
-
     /// The `StackInfo` of a restoration of `old` that replaces this version.
     pub fn stack_of_restoration(&self, old: Option<&Self>) -> StackInfo {
         let restored = old.map(|old| Restored { number: old.number, time: old.time });
         StackInfo {
             versioning: old.map_or(Versioning::Never, |old| old.stack.versioning),
             earlier_null: self.null_version(),
-            undone: self.stack.undone.saturating_add(2),
             restores: Some(restored.unwrap_or_default()),
             replaced_again: None,
         }

@@ -110,6 +110,7 @@ impl Changes {
             let before = ledger.bytes();
             if name == section(project, Part::Files) {
                 ledger.remove_latest(&version);
+                self.map.remove(&section(project, Part::HistoryLengths), key)?;
             } else if name == section(project, Part::History) {
                 ledger.remove_old(&version);
             } else {

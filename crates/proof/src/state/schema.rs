@@ -9,6 +9,7 @@
 //! | a project's rights | user | `Right` |
 //! | a project's files | path | the latest `Version` |
 //! | a project's history | path, falling number | an earlier `Version` |
+//! | a project's history lengths | path | how many versions the file's history has, unless none |
 //! | a project's ledger | nothing | `Ledger` |
 //! | a project's ledger | `takeovers` | every `Takeover`, oldest first |
 //! | a project's uploads | path, upload id | `Upload` |
@@ -48,6 +49,7 @@ pub(super) enum Part {
     Uploads = 4,
     UploadParts = 5,
     Keyring = 6,
+    HistoryLengths = 7,
 }
 
 impl Part {
@@ -99,7 +101,7 @@ pub(super) fn project_of(section: &[u8]) -> Option<ProjectId> {
 /// Where a path's entries begin, if this is a section whose keys are in the order of the paths.
 pub(super) fn place_of(path: &str, section: &[u8]) -> Option<Vec<u8>> {
     match section.last().copied()? {
-        part if part == Part::Files as u8 => Some(path.into()),
+        part if Part::is_among(part, &[Part::Files, Part::HistoryLengths]) => Some(path.into()),
         part if Part::is_among(part, &[Part::History, Part::Uploads, Part::UploadParts]) => {
             Some(history_prefix(path))
         }

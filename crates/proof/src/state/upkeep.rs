@@ -38,14 +38,38 @@ impl Changes {
         self.map.get(&section(key.project, Part::History), &schema::history_key(&key.path, number))
     }
 
-    pub fn oldest_version(&self, key: &Key) -> Result<Option<Version>, MissingNode> {
-        let [first, past] =
-            [schema::history_prefix(&key.path), schema::history_key(&key.path, VersionNumber(0))];
+    /// The oldest version in the file's history whose number is above `above`.
+    pub fn oldest_version(&self, key: &Key, above: VersionNumber) -> Result<Option<Version>, MissingNode> {
+        let [first, past] = [schema::history_prefix(&key.path), schema::history_key(&key.path, above)];
         self.map.last_in_range(&section(key.project, Part::History), &first, &past)
     }
 
-    pub fn remove_old_version(&mut self, key: &Key, number: VersionNumber) -> Result<(), MissingNode> {
-        self.map.remove(&section(key.project, Part::History), &schema::history_key(&key.path, number))
+    /// How many versions the file's history has. Their numbers do not tell, since any of them can be erased.
+    pub fn history_length(&self, key: &Key) -> Result<u64, MissingNode> {
+        Ok(self.map.get(&section(key.project, Part::HistoryLengths), key.path.as_bytes())?.unwrap_or(0))
+    }
+
+    /// Moves the version that was the latest into the file's history, and removes the version `dropped`, which must
+    /// be in it.
+    pub fn change_history(
+        &mut self,
+        key: &Key,
+        added: Option<&Version>,
+        dropped: Option<VersionNumber>,
+    ) -> Result<(), MissingNode> {
+        added.map_or(Ok(()), |added| self.set_old_version(key, added))?;
+        if let Some(number) = dropped {
+            self.map.remove(&section(key.project, Part::History), &schema::history_key(&key.path, number))?;
+        }
+        let change = i64::from(added.is_some()) - i64::from(dropped.is_some());
+        if change == 0 {
+            return Ok(());
+        }
+        let (lengths, path) = (section(key.project, Part::HistoryLengths), key.path.as_bytes());
+        match self.history_length(key)?.saturating_add_signed(change) {
+            0 => self.map.remove(&lengths, path),
+            length => self.map.insert(&lengths, path, &length),
+        }
     }
 
     /// The next old versions as they were before this batch: by path, and then newest first.
@@ -70,8 +94,15 @@ impl Changes {
     /// Removes a project's rights, versions, uploads and keyring. That takes one removal for each section, however
     /// large.
     pub fn clear_project(&mut self, project: ProjectId) -> Result<(), MissingNode> {
-        let parts =
-            [Part::Rights, Part::Files, Part::History, Part::Uploads, Part::UploadParts, Part::Keyring];
+        let parts = [
+            Part::Rights,
+            Part::Files,
+            Part::History,
+            Part::HistoryLengths,
+            Part::Uploads,
+            Part::UploadParts,
+            Part::Keyring,
+        ];
         parts
             .into_iter()
             .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))

@@ -79,12 +79,10 @@ fn node_bytes() {
     let section = "03 00*15 09 01";
     assert_bytes(
         leaf.bytes(),
-        &format!(
-            "00 01 00*7 12 {section}  0100 5d00 61  01 00*7 04*32 05*32 06 00*7 00 00*4  00 00 00*4 00 00"
-        ),
+        &format!("00 01 00*7 12 {section}  0100 5900 61  01 00*7 04*32 05*32 06 00*7 00 00*4  00 00 00 00"),
     );
     assert_bytes(root.bytes(), &format!("00 02 00*7 00  1200 2000 {section} {}", leaf.hash()));
-    assert_bytes(&state.root().0, "4fe51a9a90e16e71d07c7b0b600164146a7b30c26785c77f2c841fec2512a117");
+    assert_bytes(&state.root().0, "95a824aaf21063aacbc632311ba928f79ce36d22dbc48f720fe8965294f0f00c");
 }
 
 /// Where nodes split is part of the format too, since every member must find the same root.
@@ -100,7 +98,7 @@ fn the_root_of_many_changes() {
     }
     assert_bytes(
         &changes.finish().unwrap().root().0,
-        "ece842e7b2526f2e43be06f924ff0c503102eec9b86efc35b0f657e0998b416f",
+        "7b79f8d1c6ce8bda44344d6bb9650d8e28d2ba5578d89496892d12c28cd72ea3",
     );
 }
 

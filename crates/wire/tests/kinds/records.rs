@@ -143,7 +143,6 @@ fn state(pins: &mut Pins) {
         stack: StackInfo {
             versioning: Versioning::Enabled,
             earlier_null: Some(VersionNumber(1)),
-            undone: 2,
             restores: Some(Restored { number: VersionNumber(3), time: TIME }),
             replaced_again: Some(TIME),
         },
