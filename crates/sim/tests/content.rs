@@ -488,3 +488,56 @@ fn a_rings_size_includes_what_was_saved_during_its_reconciliation() {
     let sizes = Vec::from_iter(ring.seats.values().map(|seat| seat.inventory.unwrap().bytes));
     assert_eq!(sizes, [(FILES * FILE_BYTES) as u64; 4]);
 }
+
+/// A member is asked for a receipt of content that only another member has, with 192 indexes for each part. It
+/// fetches them one by one, which stands for the walk over the millions of chunks of a file of a few TB.
+fn ask_for_a_receipt_after_a_walk(parts: usize) {
+    let round_trips = (0..4).map(|from| (0..4).map(|to| if from == to { 1 } else { 150 }).collect());
+    let mut sim = cluster(Shape { round_trips_ms: Some(round_trips.collect()), ..Shape::tolerating(1) });
+    let mut chunks = Vec::new();
+    let mut add = |bytes: Blob, size: u64| (chunks.push_mut(Chunk::new(bytes)).hash, size);
+    let parts = Vec::from_iter((0..parts).map(|part| {
+        let indexes = Vec::from_iter((0..192).map(|nth| {
+            let piece = add(noise(part * 192 + nth, 32), 32);
+            add(encode(&vec![piece; 48]).into(), 48 * 32)
+        }));
+        add(encode(&indexes).into(), 192 * 48 * 32)
+    }));
+    let (root, size) = add(encode(&parts).into(), parts.len() as u64 * 192 * 48 * 32);
+
+    let delegation =
+        Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
+    let uploader =
+        Uploader { tag: Tag(0), delegation, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
+    let message = |step| Message::Chunks(ToChunks::Upload(uploader, step));
+    for Chunk { bytes, .. } in chunks {
+        sim.inject_from_user(USER, HOME, message(Step::Put { bytes, relays: Vec::new() }));
+        sim.run_for(Duration::from_millis(1));
+    }
+    sim.run_for(secs(2));
+    let expires = Rc::new(RefCell::new(None));
+    let heard = Rc::clone(&expires);
+    sim.lose(move |_, _, message| {
+        if let Message::Reply(_, keel_wire::reply::Reply::Receipt(receipt)) = message {
+            heard.replace(Some(receipt.expires));
+        }
+        false
+    });
+    let content = Content { size, root, depth: 3 };
+    sim.inject_from_user(USER, ServerId(2), message(Step::GetReceipt { content, source: Some(HOME) }));
+    assert!(sim.run_until(secs(500), |_| expires.borrow().is_some()), "no receipt came");
+    let left = expires.take().unwrap().since(keel_sim::START_TIME + sim.now());
+    assert!(left >= keel_proof::limits::REQUEST_LIFETIME, "no client takes a receipt with {left:?} left");
+}
+
+#[test]
+fn a_receipt_outlasts_a_request_after_a_short_walk() {
+    ask_for_a_receipt_after_a_walk(2);
+}
+
+// Known issue C9.
+#[test]
+#[should_panic(expected = "no client takes a receipt")]
+fn a_receipt_outlasts_a_request_however_long_its_walk_took() {
+    ask_for_a_receipt_after_a_walk(8);
+}

@@ -1,10 +1,15 @@
 //! Changing a ring's members: handovers under load, recoveries, and how clients and secondaries follow them.
 
 mod absences;
+mod announced_handover;
+mod backdating_leader;
+mod catalog_joiner_ahead;
 mod fetches;
 mod lost_votes;
 mod moves;
 mod observations;
+mod orphans_memory;
+mod past_keys_stall;
 mod recoveries;
 mod stolen_ring;
 mod uploads;
