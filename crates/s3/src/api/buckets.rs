@@ -99,6 +99,9 @@ pub async fn create_bucket(
     request: S3Request<CreateBucketInput>,
 ) -> Reply<CreateBucketOutput> {
     let CreateBucketInput { bucket: name, create_bucket_configuration: configuration, .. } = request.input;
+    if configuration.as_ref().is_some_and(|asked| asked.bucket.is_some() || asked.location.is_some()) {
+        fail!(NotImplemented, "directory buckets are not supported");
+    }
     let (user, client) = (&account.user, account.user.client());
     let claimed = client.look_up_project(&name, Recency::Fresh).await?;
     if let Some(project) = &claimed {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use http::HeaderMap;
-use keel_client::Error;
+use keel_client::{Error, Recency};
 use s3s::dto::{CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource};
 use s3s::dto::{MetadataDirective, UploadPartCopyInput, UploadPartCopyOutput};
 use s3s::{S3ErrorCode, S3Request, S3Response};
@@ -13,7 +13,8 @@ use super::get::{Found, find};
 use super::multipart::part_number;
 use super::render;
 use super::render::Reply;
-use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Verdict, Written};
+use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, Labels, Part, Verdict, Written};
+use crate::bucket::{ROUNDS, contended};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
 
@@ -24,12 +25,24 @@ pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>)
     let (attempt, mut own) = (Attempt::of(&headers, &input.copy_source.format_to_string()), None);
     // The source is read within the attempt, since an earlier attempt may have replaced it.
     let copy = async {
-        let (source, is_of_a_version) = source(account, &input.copy_source, &headers).await?;
-        let labels =
-            labels_of_copy(account, &input, &headers, &source, source.key == key && !is_of_a_version).await?;
-        let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
-        own = Some((labels.clone(), source.id));
-        bucket.write(&key, Change::Save { staged, labels, completes: None }, &conditions, attempt).await
+        for _ in 0..ROUNDS {
+            let (source, is_of_a_version) = source(account, &input.copy_source, &headers).await?;
+            let is_onto_itself = source.key == key && !is_of_a_version;
+            let labels = labels_of_copy(account, &input, &headers, &source, is_onto_itself).await?;
+            let staged = bucket.user.stage_copy(&source.key, source.content, &key).await?;
+            own = Some((labels.clone(), source.id));
+            let change = Change::Save { staged, labels, completes: None };
+            if source.key != key {
+                return bucket.write(&key, change, &conditions, attempt).await;
+            }
+            // ⚠ The bytes that were read must not replace a save that has come since.
+            if let Some(applied) =
+                bucket.write_over(&key, source.latest, change, &conditions, attempt).await?
+            {
+                return Ok(applied);
+            }
+        }
+        Err(contended())
     };
     let applied = bucket.once(&key, attempt, copy).await?;
     let (written, (labels, source_id)) = (Written::of(applied)?, own.filter(|_| !applied.is_repeat).unzip());
@@ -121,7 +134,9 @@ async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> 
     let CopySource::Bucket { bucket, key, version_id } = source else {
         fail!(NotImplemented, "access points are not supported");
     };
-    let found = match find(account.bucket(bucket).await?, key, version_id.as_deref(), None).await {
+    // A write never rests on a stale read, whatever `--max-stale` allows.
+    let bucket = Bucket { recency: Recency::Fresh, ..account.bucket(bucket).await? };
+    let found = match find(bucket, key, version_id.as_deref(), None).await {
         Err(failure) if *failure.0.code() == S3ErrorCode::MethodNotAllowed => {
             fail!(InvalidRequest, "the source is a delete marker")
         }

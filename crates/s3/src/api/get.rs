@@ -7,7 +7,7 @@ use http::header::{CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG, EXPIRES, LA
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use keel_client::{Pick, WHOLE};
 use keel_proof::content::{CHUNK_BYTES, Content};
-use keel_proof::{Key, Time, Versioning};
+use keel_proof::{Key, Time, Version, Versioning};
 use s3s::dto::{GetObjectInput, GetObjectOutput, GetObjectTaggingInput, GetObjectTaggingOutput};
 use s3s::dto::{HeadObjectInput, HeadObjectOutput, Range, StreamingBlob};
 use s3s::{S3Error, S3Request, S3Response, s3_error};
@@ -29,6 +29,8 @@ pub struct Found {
     pub content: Content,
     /// `None` for a current version that was saved before the bucket was ever versioned.
     pub id: Option<VersionId>,
+    /// The file's latest version, when this one was found.
+    pub latest: Version,
     /// The requested bytes, if the same read returned them.
     bytes: Option<Bytes>,
 }
@@ -116,7 +118,7 @@ pub async fn find(
         id.is_some() || latest.stack.versioning != Versioning::Never || latest.is_restoration();
     let object = match id {
         Some(id) => bucket.find(&key, &latest, id).await?,
-        None => Object::current(latest),
+        None => Object::current(latest.clone()),
     };
     let object = object.ok_or_else(missing)?;
     let Some(content) = object.content else {
@@ -132,7 +134,7 @@ pub async fn find(
         ));
     };
     let id = is_versioned.then_some(object.id);
-    Ok(Found { key, object, content, id, bytes })
+    Ok(Found { key, object, content, id, latest, bytes })
 }
 
 impl Found {

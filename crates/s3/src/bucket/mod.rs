@@ -24,7 +24,7 @@ pub use labels::{Labels, STANDARD_HEADERS};
 pub use listing::Listing;
 pub use stack::{Object, VersionId};
 pub use uploads::{Part, Plan};
-pub use write::{Change, Written};
+pub use write::{Change, ROUNDS, Written, contended};
 
 /// One user of the gateway.
 pub struct Account {

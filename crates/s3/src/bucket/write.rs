@@ -6,7 +6,7 @@
 use keel_client::{Applied, Error, Pick, Recency, Staged};
 use keel_proof::call::{Action, Effect};
 use keel_proof::upload::UploadId;
-use keel_proof::{Condition, Key, Time, VersionNumber, Versioning};
+use keel_proof::{Condition, Key, Time, Version, VersionNumber, Versioning};
 use s3s::s3_error;
 
 use super::attempt::cancelled;
@@ -14,7 +14,7 @@ use super::{Attempt, Bucket, Conditions, Labels, Object, VersionId};
 use crate::failure::{Failure, Result, fail};
 
 /// How often a read and the update that depends on it are tried, while other writers keep changing the object.
-pub(super) const ROUNDS: usize = 16;
+pub const ROUNDS: usize = 16;
 
 #[derive(Clone)]
 pub enum Change {
@@ -44,7 +44,7 @@ impl Written {
     }
 }
 
-pub(super) fn contended() -> Failure {
+pub fn contended() -> Failure {
     s3_error!(ConditionalRequestConflict, "other writers kept changing the object; try again").into()
 }
 
@@ -63,14 +63,7 @@ impl Bucket<'_> {
                 Some(condition) => condition,
                 None => self.resolve(key, conditions, Recency::Fresh).await?,
             };
-            let (action, staged) = match change.clone() {
-                Change::Save { staged, labels: Labels(metadata), completes } => {
-                    (Action::Save { condition, content: staged.content, metadata, completes }, Some(staged))
-                }
-                Change::Delete => (Action::Delete { condition }, None),
-                Change::DeleteUnversioned => (Action::DeleteUnversioned { condition }, None),
-            };
-            match self.call(key, attempt, action, staged).await {
+            match self.apply(key, change.clone(), condition, attempt).await {
                 Err(Error::Conflict { .. }) if condition == Condition::Absent => {
                     fail!(PreconditionFailed, "the object exists already");
                 }
@@ -79,6 +72,41 @@ impl Bucket<'_> {
             }
         }
         Err(contended())
+    }
+
+    /// As [`Self::write`], for a change that was made from the file itself, whose latest version was then `read`.
+    /// `None` if someone has written since, in which case the caller must read again.
+    pub async fn write_over(
+        &self,
+        key: &Key,
+        read: Version,
+        change: Change,
+        conditions: &Conditions,
+        attempt: Attempt,
+    ) -> Result<Option<Applied>> {
+        let unchanged = Condition::Version(read.number);
+        conditions.admit(Object::current(read).as_ref())?;
+        match self.apply(key, change, unchanged, attempt).await {
+            Err(Error::Conflict { .. }) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
+    async fn apply(
+        &self,
+        key: &Key,
+        change: Change,
+        condition: Condition,
+        attempt: Attempt,
+    ) -> Result<Applied, Error> {
+        let (action, staged) = match change {
+            Change::Save { staged, labels: Labels(metadata), completes } => {
+                (Action::Save { condition, content: staged.content, metadata, completes }, Some(staged))
+            }
+            Change::Delete => (Action::Delete { condition }, None),
+            Change::DeleteUnversioned => (Action::DeleteUnversioned { condition }, None),
+        };
+        self.call(key, attempt, action, staged).await
     }
 
     /// The labels of the version that was saved. They are `own` if this attempt made the version. If another

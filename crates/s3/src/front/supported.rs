@@ -1,5 +1,7 @@
-//! Refuses what would be wrong to ignore: a condition that an operation does not check, and a feature that Keel
-//! lacks. s3s itself refuses the operations that `api` does not implement.
+//! Refuses every parameter and S3 header that a request's operation does not implement.
+//!
+//! s3s takes a request that it does not know for the plain operation of its method, so `DELETE ?annotation` arrives
+//! as `DeleteObject`. S3 keeps gaining operations, so the lists here say what is taken, and never what is refused.
 
 use s3s::S3Result;
 use s3s::access::{S3Access, S3AccessContext};
@@ -8,17 +10,16 @@ use s3s::validation::NameValidation;
 use crate::checksum::Algorithm;
 use crate::failure::fail;
 
-/// The prefixes of the headers that ask for features which Keel lacks.
-const LACKING: [&str; 9] = [
-    "x-amz-server-side-encryption",
-    "x-amz-copy-source-server-side-encryption",
-    "x-amz-object-lock-",
-    "x-amz-grant-",
-    "x-amz-website-redirect-location",
-    "x-amz-write-offset-bytes",
-    "x-amz-mfa",
-    "x-amz-expected-bucket-owner",
-    "x-amz-source-expected-bucket-owner",
+/// The parameters that sign a presigned URL.
+const PRESIGNING: [&str; 8] = [
+    "X-Amz-Algorithm",
+    "X-Amz-Content-Sha256",
+    "X-Amz-Credential",
+    "X-Amz-Date",
+    "X-Amz-Expires",
+    "X-Amz-Security-Token",
+    "X-Amz-Signature",
+    "X-Amz-SignedHeaders",
 ];
 
 pub(super) struct Supported;
@@ -31,46 +32,115 @@ impl S3Access for Supported {
         }
         let operation = request.s3_op().name();
         for (name, value) in request.headers() {
-            if !is_supported(operation, name.as_str(), value.to_str().unwrap_or_default()) {
+            if !takes_header(operation, name.as_str(), &String::from_utf8_lossy(value.as_bytes())) {
                 fail!(NotImplemented, "{operation} does not support {name}, or not with that value");
             }
         }
-        // Some SDKs move headers into the URL that they presign, where no operation looks for them.
         for (name, value) in form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes()) {
-            let name = name.to_ascii_lowercase();
-            let is_for_the_object = name.starts_with("x-amz-meta-") || name.starts_with("x-amz-copy-source");
-            if is_for_the_object || !is_supported("", &name, &value) {
-                fail!(NotImplemented, "{name} is not supported in a URL");
+            if !takes_parameter(operation, &name, &value) {
+                fail!(
+                    NotImplemented,
+                    "{name:?} in the URL asks for something that the gateway does not support"
+                );
             }
         }
         Ok(())
     }
 }
 
-fn is_supported(operation: &str, name: &str, value: &str) -> bool {
+fn takes_parameter(operation: &str, name: &str, value: &str) -> bool {
+    let own = match operation {
+        "ListBuckets" => "bucket-region continuation-token max-buckets prefix",
+        "GetBucketLocation" => "location",
+        "GetBucketVersioning" | "PutBucketVersioning" => "versioning",
+        "GetObject" | "HeadObject" => {
+            "partNumber versionId response-cache-control response-content-disposition response-content-encoding \
+             response-content-language response-content-type response-expires"
+        }
+        "GetObjectAttributes" => "attributes versionId",
+        "GetObjectTagging" => "tagging versionId",
+        "DeleteObject" => "versionId",
+        "DeleteObjects" => "delete",
+        "ListObjects" => "delimiter encoding-type marker max-keys prefix",
+        "ListObjectsV2" => {
+            "list-type continuation-token delimiter encoding-type fetch-owner max-keys prefix start-after"
+        }
+        "ListObjectVersions" => {
+            "versions delimiter encoding-type key-marker max-keys prefix version-id-marker"
+        }
+        "CreateMultipartUpload" => "uploads",
+        "UploadPart" | "UploadPartCopy" => "partNumber uploadId",
+        "CompleteMultipartUpload" | "AbortMultipartUpload" => "uploadId",
+        "ListParts" => "uploadId max-parts part-number-marker",
+        "ListMultipartUploads" => {
+            "uploads delimiter encoding-type key-marker max-uploads prefix upload-id-marker"
+        }
+        _ => "",
+    };
+    own.split_whitespace().any(|own| own == name)
+        // Some SDKs name the operation that they mean.
+        || (name == "x-id" && value == operation)
+        || PRESIGNING.contains(&name)
+        // Some SDKs move headers into the URL that they presign, where no operation looks for them.
+        || changes_nothing(&name.to_ascii_lowercase(), value)
+}
+
+fn takes_header(operation: &str, name: &str, value: &str) -> bool {
     let reads = matches!(operation, "GetObject" | "HeadObject" | "GetObjectAttributes");
     let writes = matches!(operation, "PutObject" | "CopyObject" | "CompleteMultipartUpload");
+    let is_checksum =
+        |name: &str| Algorithm::ALL.iter().any(|known| known.header().eq_ignore_ascii_case(name));
     match name {
+        "x-amz-content-sha256" | "x-amz-date" | "x-amz-decoded-content-length" | "x-amz-security-token" => {
+            true
+        }
+        "x-amz-trailer" => is_checksum(value.trim()),
+        "x-amz-checksum-algorithm" => Algorithm::named(value).is_some(),
+        "x-amz-checksum-type" => true,
         "if-match" => reads || writes || operation == "DeleteObject",
         "if-none-match" => reads || writes,
         "if-modified-since" | "if-unmodified-since" => reads,
         "x-amz-if-match-size" | "x-amz-if-match-last-modified-time" => operation == "DeleteObject",
-        "x-amz-bucket-namespace" => value == "global",
+        "range" => matches!(operation, "GetObject" | "HeadObject"),
+        "x-amz-max-parts" | "x-amz-object-attributes" | "x-amz-part-number-marker" => {
+            operation == "GetObjectAttributes"
+        }
+        "x-amz-copy-source"
+        | "x-amz-copy-source-if-match"
+        | "x-amz-copy-source-if-none-match"
+        | "x-amz-copy-source-if-modified-since"
+        | "x-amz-copy-source-if-unmodified-since" => matches!(operation, "CopyObject" | "UploadPartCopy"),
+        "x-amz-copy-source-range" => operation == "UploadPartCopy",
+        "x-amz-metadata-directive" => operation == "CopyObject",
+        "x-amz-mp-object-size" => operation == "CompleteMultipartUpload",
+        _ if name.starts_with("x-amz-meta-") => {
+            matches!(operation, "PutObject" | "CopyObject" | "CreateMultipartUpload")
+        }
+        _ if name.starts_with("x-amz-") => is_checksum(name) || changes_nothing(name, value),
+        // Proxies add headers of their own, so only those of HTTP that narrow a request are refused.
+        _ => !name.starts_with("if-") && name != "content-range",
+    }
+}
+
+/// Whether a header only describes the client, or asks for what is so anyway. Tools send these with all sorts of
+/// operations.
+fn changes_nothing(name: &str, value: &str) -> bool {
+    match name {
+        "x-amz-api-version" | "x-amz-te" | "x-amz-user-agent" | "x-amz-checksum-mode" => true,
+        "x-amz-sdk-checksum-algorithm" => Algorithm::named(value).is_some(),
+        // No object has a price, a lock, tags, annotations or a state of restoration.
+        "x-amz-request-payer"
+        | "x-amz-bypass-governance-retention"
+        | "x-amz-tagging-directive"
+        | "x-amz-object-annotation-directive"
+        | "x-amz-optional-object-attributes" => true,
         "x-amz-acl" => matches!(value, "" | "private" | "bucket-owner-full-control"),
+        "x-amz-bucket-namespace" => value == "global",
+        "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case("false"),
+        "x-amz-object-ownership" => value == "BucketOwnerEnforced",
         "x-amz-storage-class" => matches!(value, "" | "STANDARD"),
         "x-amz-tagging" => value.is_empty(),
-        "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case("false"),
-        "x-amz-checksum-algorithm" | "x-amz-sdk-checksum-algorithm" => Algorithm::named(value).is_some(),
-        "x-amz-trailer" => {
-            Algorithm::ALL.iter().any(|known| known.header().eq_ignore_ascii_case(value.trim()))
-        }
-        "x-amz-checksum-mode" | "x-amz-checksum-type" => true,
-        _ if name.starts_with("x-amz-checksum-") => Algorithm::ALL.iter().any(|known| known.header() == name),
-        _ if name.starts_with("x-amz-copy-source-if-") => {
-            matches!(operation, "CopyObject" | "UploadPartCopy")
-        }
-        _ if name.starts_with("if-") || name.starts_with("x-amz-if-") => false,
-        _ => !LACKING.iter().any(|lacking| name.starts_with(lacking)),
+        _ => false,
     }
 }
 

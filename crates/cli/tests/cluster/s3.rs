@@ -1,0 +1,127 @@
+//! `keel s3`, asked by hand. The tests in `crates/s3/tests` use real S3 tools.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::Stdio;
+use std::thread;
+use std::time::SystemTime;
+
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::{Digest, Sha256};
+
+use crate::harness::{Cluster, PATIENCE, Process, eventually};
+use crate::projects::Shell;
+
+pub struct Gateway {
+    _process: Process,
+    host: String,
+    id: String,
+    secret: String,
+}
+
+impl Gateway {
+    pub fn start(shell: &Shell, options: &str) -> Self {
+        let mut command = shell.command(format!("s3 --json --listen 127.0.0.1:0 {options}").trim_end());
+        let mut process = Process(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+        let line = BufReader::new(process.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        let told: serde_json::Value = serde_json::from_str(&line).unwrap();
+        let [host, id, secret] = ["AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]
+            .map(|name| told["environment"][name].as_str().unwrap().trim_start_matches("http://").to_owned());
+        Self { _process: process, host, id, secret }
+    }
+
+    /// Signs and sends a request such as `PUT /demo/a?tagging=`, whose parameters are in order. Returns the status
+    /// and the body of the answer.
+    pub fn ask(&self, line: &str, headers: &[&str], body: &str) -> (u16, String) {
+        let sha256 = |text: &str| hex::encode(Sha256::digest(text));
+        let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string().replace(['-', ':'], "");
+        let (method, target) = line.split_once(' ').unwrap();
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let (payload, scope) = (sha256(body), format!("{}/keel/s3/aws4_request", &now[..8]));
+        let mut all = Vec::from_iter(headers.iter().map(|header| header.split_once(':').unwrap()));
+        all.extend([("host", &*self.host), ("x-amz-content-sha256", &payload), ("x-amz-date", &now)]);
+        all.sort();
+        let names = Vec::from_iter(all.iter().map(|(name, _)| *name)).join(";");
+        let all = String::from_iter(all.iter().map(|(name, value)| format!("{name}:{value}\n")));
+        let canonical = format!("{method}\n{path}\n{query}\n{all}\n{names}\n{payload}");
+        let statement = format!("AWS4-HMAC-SHA256\n{now}\n{scope}\n{}", sha256(&canonical));
+        let mut key = format!("AWS4{}", self.secret).into_bytes();
+        for step in scope.split('/').chain([statement.as_str()]) {
+            let mac = Hmac::<Sha256>::new_from_slice(&key).unwrap();
+            key = mac.chain_update(step).finalize().into_bytes().to_vec();
+        }
+        let head = format!(
+            "{line} HTTP/1.1\n{all}connection:close\ncontent-length:{}\n\
+             authorization:AWS4-HMAC-SHA256 Credential={}/{scope}, SignedHeaders={names}, Signature={}\n\n",
+            body.len(),
+            self.id,
+            hex::encode(key)
+        );
+        let (mut stream, mut answer) = (TcpStream::connect(&self.host).unwrap(), String::new());
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.write_all((head.replace('\n', "\r\n") + body).as_bytes()).unwrap();
+        _ = stream.read_to_string(&mut answer);
+        (answer[9..12].parse().unwrap(), answer.split_once("\r\n\r\n").unwrap().1.into())
+    }
+
+    pub fn status(&self, line: &str, headers: &[&str], body: &str) -> u16 {
+        self.ask(line, headers, body).0
+    }
+}
+
+#[test]
+fn an_operation_takes_only_the_parameters_and_headers_that_it_implements() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.script("echo results | keel cp - keel://demo/a; keel project create empty");
+    for (line, headers) in [
+        ("PUT /demo/a?encryption=", &[][..]),
+        ("PUT /demo/a?partNumber=1", &[]),
+        ("PUT /demo/a?uploadId=1", &[]),
+        ("PUT /demo/a?versionId=1", &[]),
+        ("PUT /demo/a?x-id=RenameObject", &[]),
+        ("PUT /demo/a", &["x-amz-rename-source:/demo/b"]),
+        ("PUT /demo/a", &["x-amz-copy-source-range:bytes=0-1"]),
+        ("PUT /demo/a", &["content-range:bytes 0-2/8"]),
+        ("DELETE /demo/a?annotation=&versionId=1", &[]),
+        ("DELETE /empty?metadataConfiguration=", &[]),
+        ("DELETE /empty/?versionId=1", &[]),
+        ("DELETE /empty/?x-id=DeleteObject", &[]),
+        ("GET /demo/a?annotation=", &[]),
+    ] {
+        assert_eq!(gateway.status(line, headers, ""), 501, "{line} {headers:?}");
+    }
+    assert_eq!(shell.run("cat keel://demo/a"), "results\n");
+    assert_eq!(gateway.status("HEAD /empty", &[], ""), 200);
+    assert_eq!(gateway.status("PUT /demo/a?x-id=PutObject", &["x-amz-meta-a:b", "x-other:c"], "new"), 200);
+}
+
+#[test]
+fn a_change_of_metadata_undoes_no_save_that_races_with_it() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let relabel = ["x-amz-copy-source:demo/a", "x-amz-metadata-directive:REPLACE"];
+    assert_eq!(gateway.status("PUT /demo/a", &[], "first"), 200);
+    for text in (0..40).map(|round| round.to_string()) {
+        thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(gateway.status("PUT /demo/a", &relabel, ""), 200));
+            assert_eq!(gateway.status("PUT /demo/a", &[], &text), 200);
+        });
+        assert_eq!(gateway.ask("GET /demo/a", &[], ""), (200, text));
+    }
+}
+
+#[test]
+fn a_copy_reads_its_source_fresh_even_if_reads_may_be_stale() {
+    let cluster = Cluster::start();
+    let (shell, other) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    shell.run(&format!("share demo {} --right write", other.profile.key().public()));
+    let (writer, stale) = (Gateway::start(&shell, ""), Gateway::start(&other, "--max-stale 1h --site tokyo"));
+    for text in (0..20).map(|round| round.to_string()) {
+        assert_eq!(writer.status("PUT /demo/a", &[], &text), 200);
+        assert_eq!(stale.status("PUT /demo/b", &["x-amz-copy-source:demo/a"], ""), 200);
+        assert_eq!(writer.ask("GET /demo/b", &[], ""), (200, text.clone()));
+        eventually("the site's secondary has it", || stale.ask("GET /demo/a", &[], "").1 == text);
+    }
+}
