@@ -31,6 +31,11 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Run the scripts that show the open bugs, as tests that are expected to fail.
+    Bugs {
+        /// Only those of these bugs, such as E12.
+        ids: Vec<String>,
+    },
     /// Build a stripped binary, and pack it as a tarball, a Debian package and a Python wheel, in target/packages.
     Dist,
     /// Repeat the benchmarks that fit one machine, and draw their plots. It takes about 15 minutes, 32 cores and root.
@@ -60,6 +65,7 @@ fn main() -> anyhow::Result<()> {
             build_programs()?;
             python::test("web", &arguments)
         }
+        Task::Bugs { ids } => build_programs().and_then(|()| python::show_bugs(&ids)),
         Task::Bench(args) => bench::command(&args),
         Task::Dist => dist::make(),
         Task::Sim { arguments } => cargo("run --release --package keel-sim --", &arguments),
@@ -83,7 +89,9 @@ fn check() -> anyhow::Result<()> {
     let outside =
         std::thread::spawn(|| [move_a_large_file(), python::test("s3", &[]), python::test("web", &[])]);
     let tests = cargo("test --workspace --locked --no-fail-fast", &[]);
-    let results = outside.join().expect("running a command does not panic").into_iter().chain([tests]);
+    let outside = outside.join().expect("running a command does not panic");
+    // The open bugs' scripts fill the machine, so they run last.
+    let results = outside.into_iter().chain([tests, python::show_bugs(&[])]);
     let failures = Vec::from_iter(results.filter_map(Result::err).map(|error| format!("{error:#}")));
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())

@@ -1,5 +1,5 @@
 //! Installs pinned Python tools, and runs the tests that are written in Python. Those are the tests that drive S3
-//! tools and a browser.
+//! tools and a browser, and the scripts that show the open bugs.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -12,10 +12,20 @@ use super::command::{root, run};
 
 /// Runs pytest on the tests of this crate, with `keel` and `keel-lab` on the path. Both must have been built.
 pub fn test(name: &str, arguments: &[String]) -> Result<()> {
-    let tests = format!("crates/{name}/tests");
-    let tools = install(name, &Path::new(&tests).join("requirements.txt"))?;
-    let path = path_with([programs()?, tools.clone()])?;
-    run(Command::new(tools.join("pytest")).arg(tests).args(arguments).env("PATH", path))
+    run(pytest(name, &format!("crates/{name}/tests"))?.args(arguments))
+}
+
+/// Runs the scripts of these open bugs and prints their output, or runs those of all.
+pub fn show_bugs(ids: &[String]) -> Result<()> {
+    let output = (!ids.is_empty()).then_some("--capture=no");
+    run(pytest("bugs", "audit/bugs")?.args(output).env("KEEL_BUGS", ids.join(" ")))
+}
+
+fn pytest(name: &str, tests: &str) -> Result<Command> {
+    let tools = install(name, &Path::new(tests).join("requirements.txt"))?;
+    let mut pytest = Command::new(tools.join("pytest"));
+    pytest.arg(tests).env("PATH", path_with([programs()?, tools])?);
+    Ok(pytest)
 }
 
 /// Fails with instructions if there is no chromedriver. No pinned package has a browser, so the contributor
