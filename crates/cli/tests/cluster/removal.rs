@@ -188,3 +188,29 @@ async fn a_removal_commits_only_the_freeze_that_passed_its_check() {
     assert!(matches!(removed.await, Err(Error::Refused(Refusal::Cancelled))));
     shell.run("cat --version 1 keel://reef/a");
 }
+
+/// A save that meets an abandoned removal cancels it, with the catalog's help. A catalog that does not answer in time
+/// is no reason to tell the user that the project is being removed.
+// Known issue J1.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the failure to cancel the removal is hidden")]
+async fn a_save_that_could_not_cancel_a_removal_says_why() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    shell.run("project create reef --faults 1");
+    let project = owner.client().project("reef").await.unwrap().id;
+    freeze(&owner, project, "").await;
+
+    let directory = cluster.profile().directory().clone();
+    let ring = Vec::from_iter(directory.rings[&project.born_in()].servers());
+    let others = directory.rings[&keel_proof::RingId::CATALOG].servers().filter(|it| !ring.contains(it));
+    cluster.kill(&Vec::from_iter(others.take(3).map(|it| directory.servers[&it].name.as_str())));
+
+    // On a busy machine, a try may run out of time before it meets the removal.
+    let owner = owner.with_patience(std::time::Duration::from_secs(10));
+    for _ in 0..5 {
+        let outcome = owner.save(&Key::new(project, "a"), "new".into(), Condition::Always).await;
+        let is_frozen = outcome.is_ok_and(|outcome| outcome.value == Outcome::Refused(Refusal::Frozen));
+        assert!(!is_frozen, "the failure to cancel the removal is hidden");
+    }
+}
