@@ -300,7 +300,7 @@ impl Reconciler {
         Some(Pass {
             ring,
             purpose: if is_due { Purpose::CheckAndCollect } else { Purpose::Collect },
-            time: walks.iter().filter_map(|(ring, _)| ctx.seats.time(*ring)).min()?,
+            time: ctx.seats.settled_time(committee),
             walks,
             in_doubt: false,
             released: ctx.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
@@ -420,6 +420,8 @@ impl Pass {
         let range = &snapshot.epoch_chain.committee().range;
         let start = ChunkId { project: range.start.project, hash: Hash::default() };
         let page = ctx.local_chunks.disk.kept_after(self.swept_to.or(Some(start)), STEPS);
+        // A ring's time may have fallen since the pass began.
+        self.time = self.time.min(ctx.seats.settled_time(snapshot.epoch_chain.committee()));
         // Spare the empty chunk. Versions refer to it, but a walk of empty content never marks it.
         let ours = page
             .iter()

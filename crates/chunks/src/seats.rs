@@ -82,6 +82,17 @@ impl Seats {
         self.snapshots.get(&ring).map(|snapshot| snapshot.certificate.header.time)
     }
 
+    /// The time by which leases may end, in this ring and in those that share its chunks. It lags just after a leap,
+    /// which the ring may take back (rule H5).
+    pub fn settled_time(&self, committee: &Committee) -> Time {
+        let settled = |ring| {
+            let Snapshot { state, certificate, .. } = self.get(ring)?;
+            Some(state.timeline().map_or(Time(0), |timeline| timeline.settled(certificate.header.time)))
+        };
+        let neighbours = self.neighbours(committee).into_iter().map(|(ring, _)| ring);
+        neighbours.chain([committee.ring]).filter_map(settled).min().unwrap_or_default()
+    }
+
     /// The first ring that has part of this project, and that we are a member of.
     pub fn ring_of(&self, project: ProjectId) -> Option<RingId> {
         self.snapshots.keys().copied().find(|ring| self.shares(self.me, *ring, project))

@@ -19,6 +19,7 @@ use crate::replica::{Opens, Output, Replica, check_order};
 use crate::replicas::Replicas;
 use crate::signer::batch_signer::{Audience, BatchSigner, PendingSignature};
 use crate::signer::keyring::{Keyring, Seeds};
+use crate::steady_clock::SteadyClock;
 use crate::wal::checkpoint::Checkpoints;
 use crate::wal::record::Log;
 
@@ -39,6 +40,7 @@ pub struct Consensus {
     shared: Shared,
     replicas: Replicas,
     checkpoints: Checkpoints,
+    clock: SteadyClock,
     next_tick: Instant,
     next_heartbeat: Instant,
     /// How many of our rings had a backlog at the last poll.
@@ -78,6 +80,7 @@ impl Consensus {
             shared,
             replicas,
             checkpoints,
+            clock: SteadyClock::new(now),
             next_tick: now.instant,
             next_heartbeat: now.instant,
             busy_rings: 0,
@@ -282,6 +285,17 @@ impl Consensus {
         self.checkpoints.store_child_states(ctx);
     }
 
+    /// Rule H6: the time to go by, given the clocks' own reading.
+    fn read_clock(&mut self, reading: Now, out: &mut Vec<Action>) -> Now {
+        let was_in_doubt = self.clock.is_in_doubt();
+        self.clock.review(self.replicas.iter().map(Replica::certified_time));
+        let now = self.clock.read(reading);
+        if self.clock.is_in_doubt() && !was_in_doubt {
+            self.shared.ctx(now, out).rare(RingId::CATALOG, RareEvent::ClockJumped);
+        }
+        now
+    }
+
     /// Takes the first actions after a start. Later calls do nothing.
     fn start(&mut self, now: Now, out: &mut Vec<Action>) {
         out.append(&mut self.pins);
@@ -301,6 +315,7 @@ impl Consensus {
 
 impl Machine for Consensus {
     fn handle(&mut self, now: Now, input: Input, out: &mut Vec<Action>) {
+        let now = self.read_clock(now, out);
         self.start(now, out);
         match input {
             Input::Message(from, Message::Consensus(message)) => {
@@ -349,6 +364,7 @@ impl Machine for Consensus {
     }
 
     fn poll(&mut self, now: Now, out: &mut Vec<Action>) {
+        let now = self.read_clock(now, out);
         self.start(now, out);
         if self.next_tick <= now.instant {
             self.tick(now, out);

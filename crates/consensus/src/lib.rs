@@ -40,6 +40,7 @@ mod rate;
 mod replica;
 mod replicas;
 mod signer;
+mod steady_clock;
 mod wal;
 
 pub use ctx::OFFLOAD_WEIGHT;

@@ -17,14 +17,14 @@ impl Execution {
         let name = |token: Hash| Hash::of("keel/call/1", &(request.author, &request.key, token));
         let (token, alias) = (call.token.map(name), call.alias.map(name));
         for name in alias.iter().chain(&token) {
-            if let Some(effect) = self.state.effect(name, self.time)? {
+            if let Some(effect) = self.state.effect(name, self.steady_time())? {
                 return Ok(Outcome::Repeated(effect));
             }
         }
         let outcome = self.act(id, request, &call.action)?;
         if let Outcome::Applied(effect) = outcome {
             for name in token.iter().chain(&alias.filter(|_| effect != Effect::Cancelled)) {
-                self.state.set_effect(name, self.time, effect)?;
+                self.state.set_effect(name, self.steady_time(), effect)?;
             }
         }
         Ok(outcome)

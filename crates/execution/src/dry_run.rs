@@ -1,7 +1,7 @@
 //! Dry runs, which read what execution will read and keep nothing. A server runs them ahead of execution, on other
 //! threads, so that execution finds its nodes in memory.
 
-use keel_proof::state::State;
+use keel_proof::state::{State, Sweep};
 use keel_proof::{Entry, Header, Op, Time, View};
 
 use crate::Rules;
@@ -36,6 +36,7 @@ impl Rules {
 
 /// Whether the upkeep of a block that follows `parent` at `time` may read nodes that are seldom read.
 pub fn has_upkeep(parent: &Header, state: &State, time: Time) -> bool {
+    let is_due = |sweep: Sweep| state.timeline().is_ok_and(|timeline| sweep.due <= timeline.steady(time));
     is_new_second(parent.time, time)
-        || state.change().first_sweep().is_ok_and(|sweep| sweep.is_some_and(|sweep| sweep.due <= time))
+        || state.change().first_sweep().is_ok_and(|sweep| sweep.is_some_and(is_due))
 }

@@ -1,6 +1,7 @@
 //! The execution of one batch. The leader, the members and the secondaries all run this code.
 //!
-//! - A header follows its parent in height and in time (rule H3). Only the next epoch extends a handover (rule E1).
+//! - A header follows its parent in height, and in time unless it takes back a leap (rules H3 and H5). Only the next
+//!   epoch extends a handover (rule E1).
 //! - A request applies at most once (rule X1). Its outcome is kept until well past its expiry, and a request that
 //!   already has an outcome is invalid.
 //! - A refusal must change nothing but the outcomes. There is no undo, so each operation makes all its checks
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
 use keel_proof::map::MissingNode;
-use keel_proof::state::{Changes, State};
+use keel_proof::state::{Changes, Note, State, Timeline};
 use keel_proof::{Batch, Block, Committee, Entry, Header, Invalid, Op, Outcome, ProjectId, Refusal, Request};
 use keel_proof::{Ledger, ProvenOrder, RequestId, RequestKey, Right, Time, View};
 
@@ -30,6 +31,7 @@ pub(crate) struct Execution {
     pub(crate) rules: Rules,
     pub(crate) view: View,
     pub(crate) time: Time,
+    pub(crate) timeline: Timeline,
     pub(crate) state: Changes,
     /// The next epoch's committees, once an entry has ended this epoch.
     pub(crate) successors: Vec<Committee>,
@@ -91,7 +93,7 @@ impl Execution {
         state: &State,
         view: View,
         time: Time,
-    ) -> Result<Self, Invalid> {
+    ) -> Result<Self, Error> {
         assert_eq!(parent.root, state.root(), "the state is not the parent's");
         Self::resume(rules, parent, state.change(), view, time)
     }
@@ -101,25 +103,37 @@ impl Execution {
     pub(crate) fn resume(
         rules: &Rules,
         parent: &Header,
-        state: Changes,
+        mut state: Changes,
         view: View,
         time: Time,
-    ) -> Result<Self, Invalid> {
+    ) -> Result<Self, Error> {
         let (expected, found) = (rules.committee.epoch, parent.epoch);
         match parent.handover {
-            Some(_) if found == expected => return Err(Invalid::Malformed("nothing extends a handover")),
+            Some(_) if found == expected => {
+                return Err(Invalid::Malformed("nothing extends a handover").into());
+            }
             Some(_) if found.next() == expected => {}
             None if found == expected => {}
             _ if rules.committee.recovered_from == Some(parent.hash()) => {}
-            _ => return Err(Invalid::Epoch { expected, found }),
+            _ => return Err(Invalid::Epoch { expected, found }.into()),
         }
-        if time < parent.time {
-            return Err(Invalid::Malformed("a header is stamped before its parent"));
+        let before = state.timeline()?;
+        let Some(timeline) = rules.timeline_at(parent, &before, time) else {
+            let flaw = if time < parent.time {
+                "a header is stamped before its parent"
+            } else {
+                "a header is stamped with a time that its ring has had already"
+            };
+            return Err(Invalid::Malformed(flaw).into());
+        };
+        if timeline != before {
+            state.set_note(Note::Timeline, &timeline)?;
         }
         Ok(Self {
             rules: rules.clone(),
             view,
             time,
+            timeline,
             state,
             successors: Vec::new(),
             split: None,
@@ -132,6 +146,11 @@ impl Execution {
             bytes: 0,
             weight: 0,
         })
+    }
+
+    /// The header's time without the ring's leaps. Ages and waits go by this (rule H5).
+    pub(crate) fn steady_time(&self) -> Time {
+        self.timeline.steady(self.time)
     }
 
     /// Whether the batch can take no more entries. It closes as soon as the largest possible entry would not fit,
@@ -152,7 +171,7 @@ impl Execution {
             return Err(Invalid::Malformed("a request has an outcome already").into());
         }
         let request = &entry.signed.request;
-        let outcome = match self.operate(key.id, request) {
+        let outcome = match self.check_leases(entry).and_then(|()| self.operate(key.id, request)) {
             Ok(outcome) => outcome,
             Err(Stop::Refused(refusal)) => Outcome::Refused(refusal),
             Err(Stop::Missing(node)) => return Err(node.into()),
@@ -164,6 +183,12 @@ impl Execution {
         self.bytes +=
             encoded_size(entry) + request.inline_content().map_or(0, |content| content.size as usize);
         Ok(outcome)
+    }
+
+    /// Rule X2, after a fall. A receipt from a time that was taken back looks valid, but its lease may have ended.
+    fn check_leases(&self, entry: &Entry) -> Step {
+        let is_revoked = |expires| self.timeline.revoked_from().is_some_and(|from| expires >= from);
+        require(!entry.receipts.iter().any(|receipt| is_revoked(receipt.expires)), Refusal::Outdated)
     }
 
     /// Runs one request, and returns whether it changed the state or ended the epoch.
@@ -234,8 +259,8 @@ impl Execution {
     pub(crate) fn run_upkeep(&mut self) -> Result<(), MissingNode> {
         let new_second = is_new_second(self.parent.time, self.time);
         if new_second {
-            self.state.forget_outcomes(self.time - OUTCOME_RETENTION)?;
-            self.state.forget_effects(self.time)?;
+            self.state.forget_outcomes(self.timeline.settled(self.time) - OUTCOME_RETENTION)?;
+            self.state.forget_effects(self.steady_time())?;
         }
         self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
         self.write_ledgers()?;
@@ -256,7 +281,10 @@ impl Execution {
             && self.requeued.is_empty()
             && !is_new_second(self.time, next.header.time)
             && next.batch.entries.iter().all(is_plain)
-            && self.state.first_sweep()?.is_none_or(|sweep| sweep.due > next.header.time))
+            && self
+                .state
+                .first_sweep()?
+                .is_none_or(|sweep| sweep.due > self.timeline.steady(next.header.time)))
     }
 
     /// Hashes the new state, and makes the batch's header. The upkeep must have run.

@@ -42,7 +42,7 @@ mod weight;
 use std::sync::Arc;
 
 use keel_proof::map::{MissingNode, NodeSource};
-use keel_proof::state::State;
+use keel_proof::state::{State, Timeline};
 use keel_proof::{Batch, Block, Committee, Directory, Entry, Epoch, Hash, Header, Height, Invalid, KeyRange};
 use keel_proof::{Certificate, EpochChange, Outcome, ProvenOrder, RequestKey, RingId, Time, Verifier, View};
 
@@ -124,19 +124,36 @@ impl Rules {
         Executed::at(header, state)
     }
 
-    /// Begins the leader's next block after `parent`. Its time is `time`, or the parent's time if that is later.
+    /// Begins the leader's next block after `parent`. Its time is `time`, or the parent's if rule H5 bars that.
     ///
     /// # Panics
     /// If `parent` is neither an ordinary header of this epoch, nor the header that the epoch builds on.
     pub fn draft(&self, parent: &Header, state: &State, view: View, time: Time) -> Draft {
-        let execution = Execution::begin(self, parent, state, view, time.max(parent.time));
-        Draft::new(execution.expect("a leader builds only on a header that can be extended"))
+        Draft::new(
+            view,
+            self.begin_near(parent, state, view, time).map_err(|error| match error {
+                Error::Missing(node) => node,
+                Error::Invalid(why) => panic!("a leader builds only on a header that can be extended: {why}"),
+            }),
+        )
+    }
+
+    fn begin_near(&self, parent: &Header, state: &State, view: View, time: Time) -> Result<Execution, Error> {
+        let is_barred = self.timeline_at(parent, &state.timeline()?, time).is_none();
+        Execution::begin(self, parent, state, view, if is_barred { parent.time } else { time })
+    }
+
+    /// Rule H5: the timeline of the header at `time` that follows `parent`, if there may be such a header. A ring's first
+    /// header follows the cluster's founding.
+    fn timeline_at(&self, parent: &Header, before: &Timeline, time: Time) -> Option<Timeline> {
+        let is_first = parent.height == Height(0);
+        before.then(if is_first { self.directory.founding.time.min(time) } else { parent.time }, time)
     }
 
     /// Whether this admitted entry would change anything but the outcomes, if it were the only entry of the block
     /// after `parent`.
     pub fn has_effect(&self, parent: &Header, state: &State, entry: &Entry, time: Time) -> bool {
-        let execution = Execution::begin(self, parent, state, View(0), time.max(parent.time));
+        let execution = self.begin_near(parent, state, View(0), time);
         execution.is_ok_and(|execution| execution.has_effect(&entry.signed.request))
     }
 

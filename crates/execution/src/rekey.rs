@@ -45,7 +45,7 @@ impl Execution {
         next.members[seat].voting = self.possessed_key(request, offer)?;
         require(next.members != current.members && next.check_shape().is_ok(), Refusal::Invalid)?;
         let note = Note::Rekeys(current.members[seat].server);
-        let backoff = Backoff::after(self.state.note(note)?, self.time).ok_or(Refusal::Outdated)?;
+        let backoff = Backoff::after(self.state.note(note)?, self.steady_time()).ok_or(Refusal::Outdated)?;
         self.state.set_note(note, &backoff)?;
         self.successors.push(next);
         Ok(())

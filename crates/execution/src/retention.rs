@@ -99,7 +99,7 @@ impl Execution {
             self.release(released_bytes);
         }
         if let (1.., None, Some(age)) = (ledger.old_versions, ledger.next_sweep, ledger.settings.keep_for()) {
-            self.queue_sweep(project, &mut ledger, self.time + age, None)?;
+            self.queue_sweep(project, &mut ledger, self.steady_time() + age, None)?;
         }
         self.ledgers.insert(project, ledger);
         Ok(())

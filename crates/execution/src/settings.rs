@@ -48,7 +48,7 @@ impl Execution {
         let is_unset = |settings: Settings| settings.versioning == Versioning::Never;
         require(is_unset(before.settings) || !is_unset(settings), Refusal::Invalid)?;
         let mut ledger = Ledger { settings, ..before };
-        self.queue_sweep(project, &mut ledger, self.time, None)?;
+        self.queue_sweep(project, &mut ledger, self.steady_time(), None)?;
         self.ledgers.insert(project, ledger);
         Ok(self.advance_revision(project)?)
     }

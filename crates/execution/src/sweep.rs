@@ -4,6 +4,8 @@
 //! A version's age runs from when it was replaced. That time is not stored, so we use the time of the next version
 //! that is still kept, which is never too early. A version that was restored and then replaced again records that
 //! later time itself. So a version may outlive its age limit, but is never dropped before it.
+//!
+//! Ages and the queue go by the ring's steady time, so a leap of the clocks expires nothing (rule H5).
 
 use std::time::Duration;
 
@@ -26,7 +28,8 @@ const LEAST_REST: Duration = Duration::from_secs(1);
 impl Execution {
     pub(crate) fn sweep(&mut self, elapsed: Duration, entries: usize) -> Result<(), MissingNode> {
         let Some(Sweep { due, project, mut reached }) = self.state.first_sweep()? else { return Ok(()) };
-        if due > self.time || self.requeued.contains(&project) {
+        let now = self.steady_time();
+        if due > now || self.requeued.contains(&project) {
             return Ok(());
         }
         let mut steps = (elapsed.as_millis() as usize + STEPS_PER_ENTRY * entries).clamp(1, STEPS);
@@ -56,14 +59,9 @@ impl Execution {
         match settings.keep_for().filter(|_| ledger.old_versions > 0) {
             // The sweep is not finished. Queue it behind the other due projects, so that a large project does not
             // hold them up.
-            _ if !is_last => self.queue_sweep(project, &mut ledger, self.time, reached)?,
+            _ if !is_last => self.queue_sweep(project, &mut ledger, now, reached)?,
             Some(age) => {
-                self.queue_sweep(
-                    project,
-                    &mut ledger,
-                    self.time + LEAST_REST.max(age / PASSES_PER_AGE),
-                    None,
-                )?;
+                self.queue_sweep(project, &mut ledger, now + LEAST_REST.max(age / PASSES_PER_AGE), None)?;
             }
             None => self.cancel_sweep(project, &mut ledger)?,
         }
@@ -127,8 +125,10 @@ impl Execution {
         replaced: Option<Time>,
     ) -> Result<bool, MissingNode> {
         let not_before = version.stack.replaced_again.unwrap_or_default();
-        let is_past =
-            |time: Time| settings.keep_for().is_some_and(|age| time.max(not_before) + age <= self.time);
+        let is_past = |time: Time| {
+            let replaced = self.timeline.steady(time).max(self.timeline.steady(not_before));
+            settings.keep_for().is_some_and(|age| replaced + age <= self.steady_time())
+        };
         if replaced.is_some_and(is_past) {
             return Ok(true);
         }

@@ -42,6 +42,9 @@ pub enum RareEvent {
     /// Voted again for a handover, in a later view.
     VotedAgainForHandover,
 
+    /// The wall clock jumped ahead, and is not believed yet. Check this server's time source.
+    ClockJumped,
+
     // Proof of faults
     /// Kept evidence that a member signed conflicting statements.
     KeptEvidence,

@@ -43,6 +43,10 @@ pub const OUTCOME_RETENTION: Duration = Duration::from_secs(300);
 /// A member prepares a header only if its time is within this much of the member's clock (rule H3).
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(3);
 
+/// A header that is stamped more than this after its parent is a leap (rule H5). It is the longest that an outcome is
+/// kept, and longer than a receipt lasts.
+pub const LEAP: Duration = REQUEST_LIFETIME.saturating_add(OUTCOME_RETENTION);
+
 /// How many epochs ahead a member of the catalog names its keys.
 pub const KEYS_AHEAD: usize = 8;
 

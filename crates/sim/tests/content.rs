@@ -222,6 +222,19 @@ fn an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock() {
 }
 
 #[test]
+fn a_receipts_chunks_outlast_a_leap_that_is_taken_back() {
+    let (mut sim, bytes) = (cluster(Shape::tolerating(1)), noise(0, ONE_CHUNK));
+    claim(&mut sim, &bytes);
+    for server in sim.shape.primaries() {
+        sim.kill(server);
+        sim.set_clock(server, 7 * 24 * 3600 * 1000);
+        sim.start(server);
+    }
+    sim.run_for(secs(200));
+    assert!(holders(&sim, &bytes).len() >= 3);
+}
+
+#[test]
 fn an_expired_file_goes_with_its_receipts_while_an_unsaved_upload_stays() {
     let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
     shape.periods.lease = secs(48 * 3600);

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::{Blob, Condition, Found, Hash, Move, Op, Outcome, Phase, ServerId, Setting, VersionNumber};
-use keel_sim::{Ask, CallId, Detail, Node, SeededRng, Shape, Sim, Told};
+use keel_proof::{
+    Blob, Condition, Found, Hash, Move, Op, Outcome, Phase, RingId, ServerId, Setting, VersionNumber,
+};
+use keel_sim::{Ask, CallId, Detail, Node, START_TIME, SeededRng, Shape, Sim, Told};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reads::{Purpose, ToMirror, ToReads};
@@ -241,4 +243,73 @@ fn a_copy_ends_though_a_version_expires_meanwhile_and_one_member_is_silent() {
     save(&mut sim, "b", b"it needs the copier's vote");
     assert!(sim.holds(copier, sim.projects[0], Hash::of_bytes(b"new")));
     assert_eq!(sim.check(), Ok(()));
+}
+
+const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
+
+/// A cluster with one old version, which has 30 days to live.
+fn with_history() -> Sim {
+    let mut sim = cluster(1, Duration::from_millis(50), Setting::KeepSeconds(Some(30 * 24 * 3600)));
+    save(&mut sim, "a", b"old");
+    save(&mut sim, "a", b"new");
+    sim
+}
+
+fn set_clocks(sim: &mut Sim, ahead_ms: i64) {
+    sim.shape.primaries().into_iter().for_each(|server| sim.set_clock(server, ahead_ms));
+}
+
+#[track_caller]
+fn still_saves_and_has_its_history(mut sim: Sim) {
+    save(&mut sim, "b", b"later");
+    let version = Some(VersionNumber(1));
+    let read = sim.call(2, Ask::Read { key: sim.file("a"), version, range: 0..3, recency: Recency::Fresh });
+    assert!(
+        matches!(read.told(), Some(Told::Found(found, _)) if matches!(found.value, Found::Version(Some(_))))
+    );
+    assert_eq!(holders(&sim, b"old"), 4);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_jump_of_the_running_members_clocks_is_not_certified() {
+    let mut sim = with_history();
+    set_clocks(&mut sim, YEAR_MS);
+    sim.run_for(secs(60));
+    save(&mut sim, "b", b"meanwhile");
+    set_clocks(&mut sim, 0);
+    still_saves_and_has_its_history(sim);
+}
+
+#[test]
+fn a_ring_that_has_certified_a_wrong_time_goes_on_once_the_clocks_are_right() {
+    for (restarts, lasts) in [(true, secs(5)), (false, secs(700))] {
+        let mut sim = with_history();
+        for (ahead_ms, lasts) in [(YEAR_MS, lasts), (0, secs(5))] {
+            let restarted = if restarts { sim.shape.primaries() } else { Vec::new() };
+            restarted.iter().for_each(|server| sim.kill(*server));
+            set_clocks(&mut sim, ahead_ms);
+            restarted.iter().for_each(|server| sim.start(*server));
+            sim.run_for(lasts);
+            let job = sim.operate(async |operator| operator.survey().await);
+            let certified =
+                sim.finish(&job, secs(5)).unwrap().rings[&RingId(1)].certificate().unwrap().header.time;
+            assert_eq!(certified > START_TIME + secs(3600), ahead_ms > 0);
+        }
+        still_saves_and_has_its_history(sim);
+    }
+}
+
+/// A monotonic clock stands still while its machine is suspended, so to these members the right time is a jump.
+#[test]
+fn members_that_a_ring_needs_soon_believe_a_jump_to_the_right_time() {
+    let mut sim = with_history();
+    for server in [ServerId(2), ServerId(3)] {
+        sim.kill(server);
+        sim.set_clock(server, -YEAR_MS);
+        sim.start(server);
+    }
+    sim.run_for(secs(30));
+    set_clocks(&mut sim, 0);
+    still_saves_and_has_its_history(sim);
 }

@@ -6,7 +6,7 @@
 use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Block, Hash, Height, Invalid, RingId};
+use keel_proof::{Block, Hash, Header, Height, Invalid, RingId};
 use keel_wire::consensus::FullBlock;
 
 use super::{Output, Replica, rules};
@@ -162,7 +162,7 @@ impl Replica {
         vouched: bool,
     ) {
         let FullBlock { block, contents } = full_block;
-        pin(ctx, self.ring(), &block, &executed);
+        pin(ctx, self.ring(), &self.blocks.last().header, &block, &executed);
         self.prefetch_upkeep(ctx, &executed);
         for (index, chunk, _) in saved_inline(&block, &executed) {
             ctx.out.push(Action::Write(Write::Chunk(chunk, contents[index].clone())));
@@ -216,14 +216,19 @@ pub(super) fn saved_inline<'a>(
 }
 
 /// Pins a block's content. `ring` is the replica's own ring, which differs from the block's if a child ring
-/// executes a block of its parent.
+/// executes a block of its parent. The pin outlasts a checkpoint of the final header `last`, even if the block takes
+/// back a leap, and so is stamped earlier (rule H5).
 ///
 /// ⚠ Call this before the content is written. The disk may have the same bytes already, and be about to collect
 /// them.
-pub(super) fn pin(ctx: &mut Ctx, ring: RingId, block: &Block, executed: &Executed) {
+pub(super) fn pin(ctx: &mut Ctx, ring: RingId, last: &Header, block: &Block, executed: &Executed) {
     let chunks: Vec<_> = saved_inline(block, executed).map(|(_, chunk, _)| chunk).collect();
     if !chunks.is_empty() {
-        ctx.out.push(Action::Write(Write::Pin(ring, block.header.time, Pinned::Chunks(chunks))));
+        ctx.out.push(Action::Write(Write::Pin(
+            ring,
+            block.header.time.max(last.time),
+            Pinned::Chunks(chunks),
+        )));
     }
 }
 

@@ -41,7 +41,7 @@ use std::sync::Arc;
 use keel_execution::{Executed, Rules};
 use keel_machine::{Action, Instant, Peer, Snapshot, Ticket};
 use keel_proof::{
-    Claim, Committee, Epoch, EpochChain, Evidence, Hash, Height, RequestKey, RingId, ServerId, Verified,
+    Claim, Committee, Epoch, EpochChain, Evidence, Hash, Height, RequestKey, RingId, ServerId, Time, Verified,
 };
 use keel_wire::consensus::{Progress, ToConsensus, ToMember};
 use keel_wire::{Message, Tag};
@@ -203,6 +203,12 @@ impl Replica {
     /// The highest height that we know to be certified, whether or not we hold that block.
     fn highest_certified(&self) -> Height {
         self.catch_up.best().map_or(Height(0), |best| best.header.height).max(self.blocks.height())
+    }
+
+    /// The time of the highest header that we know to be certified.
+    pub fn certified_time(&self) -> Time {
+        let best = self.catch_up.best().filter(|best| best.header.height > self.blocks.height());
+        best.map_or(self.blocks.last().header.time, |best| best.header.time)
     }
 
     pub fn blocks_mut(&mut self) -> &mut BlockTree {

@@ -162,7 +162,7 @@ impl Replica {
             && let Ok(executed) = rules.replay(&parent.header, &parent.state, &block)
             && saved_inline(&block, &executed).all(|(_, chunk, _)| ctx.context.disk.keeps(&chunk))
         {
-            pin(ctx, self.ring(), &block, &executed);
+            pin(ctx, self.ring(), &self.blocks.last().header, &block, &executed);
             let tip = BlockId { height: block.header.height, hash };
             self.blocks.hold(hash, Held::new(block, executed, None));
             self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));

@@ -39,17 +39,22 @@ impl Execution {
         // A policy is valid only while the administrators who signed it are in office.
         require(policy.catalog.appointment == catalog.appointment, Refusal::Outdated)?;
         // Limit the rate of reports, since each one makes every member run the planner.
-        let last = self.state.note::<(Time, Observation)>(note)?;
+        let last = self.observation(note)?;
         let is_due = last.is_none_or(|(time, _)| self.time.since(time) >= policy.limits.period() / 2);
         require(is_due, Refusal::Outdated)?;
         self.state.set_note(note, &(self.time, observation))?;
         self.balance(id, request, &policy)
     }
 
+    /// A member's latest observation, unless it is from a time that the ring has taken back (rule H5).
+    fn observation(&self, note: Note) -> Step<Option<(Time, Observation)>> {
+        Ok(self.state.note::<(Time, Observation)>(note)?.filter(|(time, _)| *time <= self.time))
+    }
+
     fn balance(&mut self, id: RequestId, request: &Request, policy: &Policy) -> Step {
         let (catalog, mut observations) = (self.rules.committee.clone(), Vec::new());
         for server in catalog.servers() {
-            observations.extend(self.state.note::<(Time, Observation)>(Note::Observation(server))?);
+            observations.extend(self.observation(Note::Observation(server))?);
         }
         // Build the directory from the catalog's state. This server's own directory may be ahead of that state, or
         // behind it.

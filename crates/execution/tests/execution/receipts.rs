@@ -75,3 +75,16 @@ fn a_receipt_outlives_its_epoch_but_not_its_members_disk() {
     assert_eq!(ring.rejection(lost), Invalid::Signature);
     assert_eq!(ring.submit(kept), saved(1));
 }
+
+#[test]
+fn a_receipt_from_a_time_that_was_taken_back_is_refused() {
+    let mut ring = Ring::with_project();
+    let right = ring.time;
+    assert!(ring.set_clocks(right + Duration::from_secs(3600)));
+    let receipts = receipts(&ring, project().id, LARGE, &[0, 1, 2]);
+    assert!(ring.set_clocks(right));
+    let entry = upload(&mut ring, &[0, 1, 2]);
+    assert_eq!(ring.submit(Entry { receipts, ..entry }), OUTDATED);
+    let entry = upload(&mut ring, &[0, 1, 2]);
+    assert_eq!(ring.submit(entry), saved(1));
+}

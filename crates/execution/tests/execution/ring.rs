@@ -83,7 +83,7 @@ impl Ring {
     pub fn new(ring: RingId) -> Self {
         let founding = Founding {
             name: "test".into(),
-            time: Time(0),
+            time: Time(1 << 50),
             administrators: Administrators { keys: ADMINISTRATORS.map(public).into(), threshold: 2 },
             sites: Vec::new(),
             servers: Vec::new(),
@@ -118,8 +118,13 @@ impl Ring {
         ring
     }
 
+    /// Lets time pass while the ring runs. If that would be a leap, the tip stands in for a recent empty block.
     pub fn wait(&mut self, duration: Duration) {
         self.time = self.time + duration;
+        if self.time.since(self.tip.header.time) > limits::LEAP && self.tip.header.height > Height(0) {
+            self.tip.header.time = self.time - Duration::from_secs(1);
+            self.recent.clear();
+        }
     }
 
     pub fn request(&mut self, author: u32, key: Key, op: Op) -> Request {

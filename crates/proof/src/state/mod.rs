@@ -10,6 +10,7 @@ mod lookup;
 mod rights;
 mod schema;
 mod spot_checks;
+mod timeline;
 mod upkeep;
 mod uploads;
 
@@ -24,6 +25,7 @@ pub use changes::Changes;
 pub use contents::{Bookmark, contents_of};
 pub use schema::Note;
 pub use spot_checks::SampleVersion;
+pub use timeline::Timeline;
 pub use upkeep::{Reached, Sweep};
 
 /// One immutable version of the state. Clones are cheap, and may be read from any thread.

@@ -83,6 +83,8 @@ pub enum Note {
     LastDecision,
     /// In the catalog: the last version of a group's record that the administrators published.
     GroupOrder(PublicKey),
+    /// The times that the ring has lived through, once its time has leapt.
+    Timeline,
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -175,6 +177,7 @@ mod tests {
             Balancer,
             LastDecision,
             GroupOrder(PublicKey([9; 32])),
+            Timeline,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -188,6 +191,7 @@ mod tests {
                 Balancer => vec![8],
                 LastDecision => vec![9],
                 GroupOrder(_) => [&[10][..], &[9; 32]].concat(),
+                Timeline => vec![11],
             };
             assert_eq!(crate::encode(&note), pinned);
         }

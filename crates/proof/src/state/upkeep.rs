@@ -11,6 +11,7 @@ use crate::{Key, Ledger, ProjectId, Time, Version, VersionNumber};
 /// have expired.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Sweep {
+    /// In the ring's [steady time](super::Timeline::steady).
     pub due: Time,
     pub project: ProjectId,
     /// `None` at the start of a pass.

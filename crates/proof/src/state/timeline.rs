@@ -1,0 +1,169 @@
+//! The times that a ring has lived through (rule H5).
+//!
+//! A ring's time *leaps* when a header is stamped long after its parent. Either the ring was stopped for that long,
+//! or its members' clocks are wrong, and nothing in the ring can tell which. So a leap is allowed, and is not trusted:
+//!
+//! - It adds nothing to any age. Ages go by the *steady time*, which leaves the leaps out.
+//! - It can be taken back. The ring's time may fall into a gap that it leapt over.
+//! - The ring never comes to the same moment twice, since it has forgotten the requests of that moment (rule X1).
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Changes, Note, State};
+use crate::Time;
+use crate::limits::LEAP;
+use crate::map::MissingNode;
+
+/// The most past spans that are kept. Beyond that, the narrowest gap is closed.
+const SPANS: usize = 32;
+
+/// A ring's time, as spans without a leap. The default is that of a ring which has never leapt.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Timeline {
+    present: Start,
+    /// In the order of their times. After a fall, some lie ahead of the present.
+    past: Vec<Span>,
+}
+
+/// The first header of a span.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Start {
+    time: Time,
+    steady: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Span {
+    start: Start,
+    /// The time of the span's last header.
+    end: Time,
+    /// The steady time of that header.
+    steady_end: Time,
+}
+
+impl Start {
+    fn steady_at(self, time: Time) -> Time {
+        self.steady + time.since(self.time)
+    }
+}
+
+impl Span {
+    /// How long the ring has run since this span ended.
+    fn age(&self, steady: Time) -> Duration {
+        steady.since(self.steady_end)
+    }
+
+    /// Whether a header at `time` could hold, or deny, a request whose outcome this span may have forgotten.
+    fn bars(&self, time: Time, steady: Time) -> bool {
+        self.start.time - LEAP <= time && time < self.end + self.age(steady).min(LEAP)
+    }
+}
+
+impl Timeline {
+    /// The timeline of a header at `time`, given that this is its parent's. `None` if no header may have that time.
+    pub fn then(&self, parent: Time, time: Time) -> Option<Self> {
+        let mut next = self.clone();
+        if time < parent || time.since(parent) > LEAP {
+            let steady = self.present.steady_at(parent);
+            let at = next.past.partition_point(|span| span.start.time <= self.present.time);
+            next.past.insert(at, Span { start: self.present, end: parent, steady_end: steady });
+            next.present = Start { time, steady };
+        }
+        let steady = next.present.steady_at(time);
+        if next.past.iter().any(|span| span.bars(time, steady)) {
+            return None;
+        }
+        if next.past.len() > SPANS {
+            next.close_narrowest_gap();
+        }
+        Some(next)
+    }
+
+    /// The steady time of one of the ring's headers, given its time. It may be too late, but never too early.
+    pub fn steady(&self, time: Time) -> Time {
+        let starts = self.past.iter().map(|span| span.start).chain([self.present]);
+        let start = starts.filter(|start| start.time <= time).max_by_key(|start| start.time);
+        start.unwrap_or_default().steady_at(time)
+    }
+
+    /// The time by which outcomes and leases may end, under a header at `time`. Just after a leap, that is the time
+    /// which it would be without the leap, so the ring can go back there at once.
+    pub fn settled(&self, time: Time) -> Time {
+        let steady = self.present.steady_at(time);
+        let recent = self.past.iter().filter(|span| span.age(steady) < LEAP);
+        recent.map(|span| span.end + span.age(steady)).fold(time, Time::min)
+    }
+
+    /// Where the next span begins that the ring has lived through already, if its time has fallen.
+    pub fn revoked_from(&self) -> Option<Time> {
+        self.past.iter().map(|span| span.start.time).find(|start| *start > self.present.time)
+    }
+
+    /// Joins two neighbours among the past spans, but not across the present.
+    fn close_narrowest_gap(&mut self) {
+        let Self { present, past } = self;
+        let is_apart = |at: &usize| !(past[at - 1].end..past[*at].start.time).contains(&present.time);
+        let gap = |at: &usize| past[*at].start.time.since(past[at - 1].end);
+        let Some(at) = (1..past.len()).filter(is_apart).min_by_key(gap) else { return };
+        let (upper, lower) = (past.remove(at), past[at - 1].start);
+        let steady = lower.steady.max(upper.start.steady - upper.start.time.since(lower.time));
+        past[at - 1] = Span { start: Start { steady, ..lower }, ..upper };
+    }
+}
+
+impl Changes {
+    pub fn timeline(&self) -> Result<Timeline, MissingNode> {
+        Ok(self.note(Note::Timeline)?.unwrap_or_default())
+    }
+}
+
+impl State {
+    pub fn timeline(&self) -> Result<Timeline, MissingNode> {
+        self.change().timeline()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Hash;
+
+    /// Clocks that jump about at random, with enough leaps that gaps are closed.
+    #[test]
+    fn no_time_that_was_settled_comes_again_and_no_age_is_overstated() {
+        for seed in 0..40u64 {
+            let (mut timeline, mut now, mut lived) = (Timeline::default(), Time(1 << 40), Time(1 << 40));
+            // Each header's time, its true steady time, and the latest time that has been settled since.
+            let mut headers = vec![(now, lived, now)];
+            for step in 0..600u64 {
+                let drawn = Hash::of("test", &(seed, step)).0;
+                let far = Duration::from_secs(u64::from(drawn[1]) * u64::from(drawn[2]));
+                let near = Duration::from_secs(drawn[1].into());
+                let time = [now + far, now - far, now + near, now + near][usize::from(drawn[0] % 4)];
+                let Some(next) = timeline.then(now, time) else { continue };
+                for (then, _, settled) in &headers {
+                    assert!(time < *then - LEAP || time >= (*then + LEAP).min(*settled), "{seed}, {step}");
+                }
+                lived = lived + Some(time.since(now)).filter(|step| *step <= LEAP).unwrap_or_default();
+                (timeline, now) = (next, time);
+                headers.push((now, lived, now));
+                for (then, steady, settled) in &mut headers {
+                    *settled = timeline.settled(now).max(*settled);
+                    assert!(timeline.steady(*then) >= *steady, "{seed}, {step}");
+                }
+                assert_eq!(timeline.steady(now), lived);
+            }
+            assert_eq!(timeline.past.len(), SPANS);
+        }
+    }
+
+    /// It is in the Merkle map: if this fails, members of two versions would find different roots.
+    #[test]
+    fn the_bytes_of_a_timeline() {
+        let timeline = Timeline::default().then(Time(1), Time(1 << 40));
+        let pinned = (1u64 << 40, 1u64, 1u32, 0u64, 0u64, 1u64, 1u64);
+        assert_eq!(crate::encode(&timeline.unwrap()), crate::encode(&pinned));
+    }
+}

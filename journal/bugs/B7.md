@@ -1,0 +1,33 @@
+# B7: clocks that jumped ahead together for seconds stopped every ring until that time came
+
+**State:** fixed
+
+## How it showed
+
+In the simulator, the primaries' clocks were a year ahead for 3 s. No ring saved again, and a recovery got stuck.
+
+## Cause
+
+A ring certified whatever time a quorum's clocks showed. Its time could never fall, and outcomes, leases and old versions all ended by it.
+
+## Fix
+
+Two rules in [the protocol](../../docs/protocol.md#headers-and-blocks). By H6, a running member does not believe a jump of its wall clock for up to 2 minutes.
+That cannot be the whole fix, since a cluster that restarts with wrong clocks looks just like one that was off for a month, and that one must come back by itself.
+So by H5 a ring may leap, but the leap counts towards no age, and the ring's time falls back once the clocks are right. The state lists the spans of time that the ring
+has had, and it never enters one again, which keeps "at most once".
+
+A recovery order that sets the time back was rejected. It needs all of H5's care for outcomes and leases anyway, and an operator besides.
+
+## Cost
+
+- A ring that has certified a wrong time pauses when the true time gets there, for as long as the clocks were wrong and 14 minutes more. After an error of under 7 minutes it waits for that long instead.
+- If all of a ring's members are suspended together for over 20 s, they refuse requests for 2 minutes after they wake.
+- An outage of over 7 minutes lengthens the life of old versions and of calls' tokens by as much.
+- What was saved under wrong clocks keeps its wrong date, and a lying server can show a header of that time as recent to a plain read that has no higher floor.
+- Each block reads one more note of the state, which was not measured. The note is a new format.
+
+## Tests
+
+In `sim/tests/retention.rs`: `a_jump_of_the_running_members_clocks_is_not_certified`, `a_ring_that_has_certified_a_wrong_time_goes_on_once_the_clocks_are_right` and
+`members_that_a_ring_needs_soon_believe_a_jump_to_the_right_time`. Also `execution/tests/execution/leaps.rs`, and the random walk in `proof/src/state/timeline.rs`. The planted bugs are `h5-` and `h6-`.
