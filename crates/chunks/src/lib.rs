@@ -98,7 +98,7 @@ impl ChunkServer {
                 self.reconciler.on_left(now, epoch_chain.committee(), &self.ctx);
             }
             Event::Copied(_) | Event::Stored { .. } | Event::Counted(..) | Event::Stop => {}
-            Event::Doubts(_) | Event::Damaged(_) => {}
+            Event::Doubts(_) | Event::Damaged(_) | Event::Held(_) => {}
         }
     }
 }

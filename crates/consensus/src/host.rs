@@ -309,7 +309,10 @@ impl Consensus {
             ctx.batch_signer.sync_key();
             ctx.rare(RingId::CATALOG, RareEvent::StartedWithoutVoteLog);
         }
-        self.replicas.iter().for_each(|replica| replica.log_and_pin(ctx));
+        for replica in self.replicas.iter() {
+            replica.log_and_pin(ctx);
+            replica.publish(ctx, Vec::new());
+        }
     }
 }
 

@@ -113,8 +113,8 @@ impl Replicas {
                         self.0.insert(replica.ring(), replica);
                     }
                     ChildStart::EpochChain { .. } => {}
-                    ChildStart::Blocks(ring, full_blocks) => {
-                        self.visit(ring, |replica| replica.inherit_blocks(full_blocks))
+                    ChildStart::Blocks(ring, blocks) => {
+                        self.visit(ring, |replica| replica.inherit_blocks(blocks))
                     }
                     ChildStart::State(snapshot) => {
                         if self

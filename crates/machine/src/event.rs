@@ -56,6 +56,9 @@ pub enum Event {
     /// on from the previous event's blocks, except after a restart or a state transfer, when there may be a gap and
     /// no blocks.
     Certified { snapshot: Snapshot, blocks: Vec<Arc<Block>> },
+    /// Consensus to reads, in place of `Certified` until it has caught up after a start (rule R1): this state is final,
+    /// and may be old. Other members may copy it, but no reader may be answered from it.
+    Held(Snapshot),
     /// Consensus to chunks: the ring's state as of this time is checkpointed, so no restart needs an earlier block.
     Checkpointed(RingId, Time),
     /// Consensus to reads: this member is too far behind to catch up by fetching blocks. Copy a recent state from

@@ -4,7 +4,7 @@
 //! another server, which pushes the final blocks to each of its *children*.
 //!
 //! The mirror is *current* only once that source has brought it up to date since the server started. Until then it
-//! answers no read, pushes to no child, and offers no state transfer.
+//! answers no read and pushes to no child, and only a primary offers a state transfer, to another (rule M6).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +49,8 @@ pub struct Mirror {
     chain: Option<Chain>,
     /// Whether the state has been brought up to date since the server started.
     current: bool,
+    /// The consensus part's final state while that part has not caught up, if it is newer than `chain`.
+    held: Option<Chain>,
     /// Whether our disk has lost a node of the chain's state.
     damaged: bool,
     following: Option<Following>,
@@ -86,6 +88,7 @@ impl Mirror {
             epoch_chain: recovered.map_or(founded, |snapshot| snapshot.epoch_chain.clone()),
             chain: recovered.cloned().map(Chain::new),
             current: false,
+            held: None,
             damaged: false,
             following: None,
             transfer: None,
@@ -175,6 +178,7 @@ impl Mirror {
     fn advance(&mut self, ctx: &mut Ctx, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
         self.learn(&snapshot.epoch_chain);
         self.reads.on_advance();
+        self.held.take_if(|held| progress(held.header()) <= progress(&snapshot.certificate.header));
         match &mut self.chain {
             Some(chain) => chain.advance(ctx.now.instant, snapshot, blocks),
             None => self.chain = Some(Chain::new(snapshot)),
@@ -230,6 +234,14 @@ impl Mirror {
         self.advance(ctx, snapshot, blocks);
     }
 
+    /// Consensus has a final state, and does not know yet whether that is the newest.
+    pub fn on_held(&mut self, snapshot: Snapshot) {
+        let header = &snapshot.certificate.header;
+        if self.chain.as_ref().is_none_or(|chain| progress(chain.header()) < progress(header)) {
+            self.held = Some(Chain::new(snapshot));
+        }
+    }
+
     /// Consensus is too far behind to catch up by blocks, or its state is damaged. Starts a state transfer.
     pub fn on_behind(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, damaged: bool) {
         if !ctx.passed(self.crossing_until) {
@@ -267,8 +279,8 @@ impl Mirror {
     fn copy_as_member(&mut self, ctx: &mut Ctx, damaged: bool) {
         if self.transfer.is_none() || damaged && !self.damaged {
             self.damaged |= damaged;
-            let members = ctx.topology.members(self.epoch_chain.committee());
-            self.transfer = Some(self.copy_from(ctx, members).with_content());
+            let holders = ctx.topology.holders(&self.epoch_chain);
+            self.transfer = Some(self.copy_from(ctx, holders).with_content());
         }
     }
 
@@ -357,9 +369,15 @@ impl Mirror {
     fn on_copy_message(&mut self, ctx: &mut Ctx, from: ServerId, message: ToMirror) {
         match (message, &mut self.transfer) {
             (ToMirror::Pin(epoch), _) => {
-                if self.current
-                    && let Some(chain) = &self.chain
-                {
+                // A ring without a quorum may never make us current, and ours may be its only copy. A state proves
+                // itself, and the copier takes the newest that it is offered.
+                let offered = if self.current {
+                    self.chain.as_ref()
+                } else {
+                    let is_needed = ctx.topology.is_primary(from) && ctx.topology.role == Role::Primary;
+                    self.held.as_ref().or(self.chain.as_ref()).filter(|_| is_needed && !self.damaged)
+                };
+                if let Some(chain) = offered {
                     self.supply.on_pin(ctx, from, epoch, chain);
                 }
             }

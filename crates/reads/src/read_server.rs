@@ -193,6 +193,10 @@ impl ReadServer {
                     mirror.on_certified(&mut ctx, snapshot, blocks);
                 }
             }
+            Event::Held(snapshot) => {
+                self.add_mirror(&snapshot.epoch_chain);
+                self.mirrors.entry(snapshot.ring()).and_modify(|mirror| mirror.on_held(snapshot));
+            }
             Event::Behind { epoch_chain, damaged } => {
                 self.add_mirror(&epoch_chain);
                 if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, epoch_chain.ring(), out) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Context;
-use keel_proof::{Committee, Directory, Placement, RingId, Role, ServerId, SiteId};
+use keel_proof::{Committee, Directory, EpochChain, Placement, RingId, Role, ServerId, SiteId};
 
 const FAN_OUT: usize = 4;
 
@@ -65,6 +65,13 @@ impl Topology {
         let mut members: Vec<_> = committee.servers().filter(|member| *member != self.context.me).collect();
         members.sort_by_cached_key(|member| self.round_trip(*member));
         members
+    }
+
+    /// The servers that a member may copy a ring from: the other members, and then the former members (rule M6).
+    pub fn holders(&self, epoch_chain: &EpochChain) -> Vec<ServerId> {
+        let former = epoch_chain.former_members().into_iter();
+        let former = former.filter(|server| *server != self.context.me && self.is_primary(*server));
+        self.members(epoch_chain.committee()).into_iter().chain(former).collect()
     }
 
     /// The servers that may be our parent, best first: our parent in the heap, the server ranked after it, our

@@ -1,9 +1,13 @@
 //! Orphans: blocks that have arrived and are not yet executed, most often because their parent has not been.
+//!
+//! A chain that a quorum has voted for may be larger than the room for orphans, and must still be fetched (rule H4). It
+//! is fetched from the top down, and only a [`Link`] is sure to be kept of each block. From the bottom up, the links
+//! then say which blocks to fetch again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use keel_proof::{Block, Hash, Height};
+use keel_proof::{Block, Hash, Header, Height};
 use keel_wire::consensus::FullBlock;
 
 /// Beyond this many bytes, orphans are dropped. They are fetched again when they are needed.
@@ -12,8 +16,18 @@ const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
 pub(crate) struct Orphan {
     pub full_block: FullBlock,
     pub origin: Origin,
+    /// Set if we have held the block before, and its content is still to be read from our disk.
+    pub content_is_on_disk: bool,
     bytes: usize,
     prefetch: Prefetch,
+}
+
+/// What we remember of a vouched block until a certificate passes it. Honest members hold each such block, at many
+/// times this cost.
+struct Link {
+    height: Height,
+    parent: Hash,
+    bytes: usize,
 }
 
 /// How far the prefetch of the map nodes that a block will read has come.
@@ -44,9 +58,10 @@ pub(crate) struct Orphans {
     by_parent: BTreeSet<(Hash, Hash)>,
     /// The orphans whose parent is held, in order of arrival.
     unblocked: VecDeque<Hash>,
-    /// All orphans, sorted so that the last is the first to be dropped.
+    /// The orphans that may be dropped, sorted so that the last is the first to go.
     drop_order: BTreeSet<(bool, Height, Hash)>,
     bytes: usize,
+    links: BTreeMap<Hash, Link>,
 }
 
 /// About how many bytes this block and its content take on the wire. The content is not read.
@@ -72,8 +87,28 @@ impl Orphans {
         self.drop_order.insert(drop_key(hash, &full_block, origin));
         let bytes = full_block_bytes(&full_block);
         self.bytes += bytes;
-        self.by_parent.insert((full_block.block.header.parent, hash));
-        self.by_hash.insert(hash, Orphan { full_block, origin, bytes, prefetch: Prefetch::NotBegun });
+        if origin == Origin::Vouched {
+            let Header { height, parent, .. } = full_block.block.header;
+            self.links.insert(hash, Link { height, parent, bytes });
+        }
+        let orphan =
+            Orphan { full_block, origin, content_is_on_disk: false, bytes, prefetch: Prefetch::NotBegun };
+        self.add(hash, orphan, parent_is_held);
+    }
+
+    /// Adds a block that this server has held, to be executed again on another state. It is never dropped for room,
+    /// since nobody else may have it. Without its content, it takes no more memory than it did before.
+    pub fn insert_own(&mut self, hash: Hash, block: Arc<Block>, parent_is_held: bool) {
+        self.remove(&hash);
+        let (full_block, origin) = (FullBlock { block, contents: Vec::new() }, Origin::Vouched);
+        let orphan =
+            Orphan { full_block, origin, content_is_on_disk: true, bytes: 0, prefetch: Prefetch::NotBegun };
+        self.add(hash, orphan, parent_is_held);
+    }
+
+    fn add(&mut self, hash: Hash, orphan: Orphan, parent_is_held: bool) {
+        self.by_parent.insert((orphan.full_block.block.header.parent, hash));
+        self.by_hash.insert(hash, orphan);
         if parent_is_held {
             self.unblocked.push_back(hash);
         }
@@ -141,7 +176,45 @@ impl Orphans {
         tip
     }
 
+    /// The block to fetch, with its ancestors, on the way from the final height up to `tip`. That is the newest block
+    /// which we have never seen. If there is none, it is the top of the lowest run of blocks that we have seen and
+    /// dropped, as much of the run as fits in `answer_bytes`. `is_here` says whether we have a block elsewhere.
+    pub fn next_to_fetch(
+        &self,
+        (mut height, mut hash): (Height, Hash),
+        final_height: Height,
+        answer_bytes: usize,
+        is_here: impl Fn(&Hash) -> bool,
+    ) -> Option<Hash> {
+        let (mut run, mut is_in_run) = (Vec::new(), false);
+        while !is_here(&hash) {
+            if height <= final_height {
+                return None;
+            }
+            let (at, parent) = if let Some(Orphan { full_block, .. }) = self.by_hash.get(&hash) {
+                is_in_run = false;
+                (height.min(full_block.block.header.height), full_block.block.header.parent)
+            } else if let Some(link) = self.links.get(&hash) {
+                if !std::mem::replace(&mut is_in_run, true) {
+                    run.clear();
+                }
+                run.push((hash, link.bytes));
+                (height.min(link.height), link.parent)
+            } else {
+                return Some(hash);
+            };
+            (height, hash) = (Height(at.0.saturating_sub(1)), parent);
+        }
+        // An answer stops once it is full. It reaches the lowest block only if those above that take less.
+        let ((mut top, _), mut room) = (run.pop()?, answer_bytes);
+        while let Some((hash, bytes)) = run.pop().filter(|(_, bytes)| *bytes < room) {
+            (top, room) = (hash, room - bytes);
+        }
+        Some(top)
+    }
+
     pub fn drop_up_to(&mut self, height: Height) {
+        self.links.retain(|_, link| link.height > height);
         let passed = |(hash, orphan): (&Hash, &Orphan)| {
             (orphan.full_block.block.header.height <= height).then_some(*hash)
         };
@@ -172,4 +245,44 @@ fn drop_key(hash: Hash, full_block: &FullBlock, origin: Origin) -> (bool, Height
 fn children(by_parent: &BTreeSet<(Hash, Hash)>, parent: Hash) -> impl Iterator<Item = Hash> + '_ {
     let pairs = by_parent.range((parent, Hash::default())..).take_while(move |(of, _)| *of == parent);
     pairs.map(|(_, child)| *child)
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Batch, Blob, ClusterId, Epoch, KeyRange, RingId, Time, View};
+
+    use super::*;
+
+    fn block(height: u64, parent: Hash) -> Arc<Block> {
+        let (cluster, ring, batch, root) =
+            (ClusterId::default(), RingId(1), Hash::default(), Hash::default());
+        let (range, epoch, height, time) = (KeyRange::born_in(ring), Epoch(0), Height(height), Time(0));
+        let header = Header {
+            cluster,
+            ring,
+            range,
+            epoch,
+            height,
+            parent,
+            time,
+            batch,
+            root,
+            handover: None,
+            updates: 0,
+        };
+        Arc::new(Block { header, batch: Batch { view: View(0), entries: Vec::new() } })
+    }
+
+    #[test]
+    fn a_block_that_we_held_before_is_never_dropped_for_room() {
+        let (mut orphans, own) = (Orphans::default(), block(1000, Hash::default()));
+        orphans.insert_own(own.header.hash(), Arc::clone(&own), true);
+        let contents = vec![Blob::from(vec![0; 1 << 20])];
+        for block in (1..100).map(|height| block(height, Hash::default())) {
+            let hash = block.header.hash();
+            orphans.insert(hash, FullBlock { block, contents: contents.clone() }, Origin::Vouched, false);
+        }
+        assert!(orphans.bytes < ORPHAN_BYTES + (2 << 20));
+        assert_eq!(orphans.take_ready().map(|(hash, _)| hash), Some(own.header.hash()));
+    }
 }

@@ -288,7 +288,8 @@ impl Replica {
     }
 
     /// Fetches a block and its ancestors from one peer. The leader of a new view is asked first, and then the
-    /// nearest peers that are not banned.
+    /// nearest peers that are not banned. Once they have all failed, former members are asked too, unless we hold a
+    /// certified header of this epoch (rule M6). They send no heartbeats, so we cannot tell which of them are up.
     fn fetch(&mut self, ctx: &mut Ctx, wanted: Wanted) {
         let is_fetching = self.catch_up.fetch.is_some() || self.catch_up.ranges.is_some();
         if is_fetching || self.catch_up.damaged || self.is_out_of_reach() {
@@ -302,6 +303,12 @@ impl Replica {
             let holds_the_base = is_new && server == self.pbft.leader();
             (!holds_the_base, self.pacemaker.is_banned(&pacemaker_ctx, server), ctx.delay_to(server))
         });
+        let lacks_this_epoch = self.blocks.last().header.epoch < self.pbft.committee().epoch;
+        if lacks_this_epoch && self.catch_up.failures >= peers.len() {
+            let is_listed =
+                |server: &ServerId| *server != self.me && ctx.context.directory.servers.contains_key(server);
+            peers.extend(self.epoch_chain.former_members().into_iter().filter(is_listed));
+        }
         let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
         let until = ctx.instant() + ctx.delay_to(from) * 2 + FETCH_TIMEOUT;
         self.catch_up.fetch = Some(Fetch { wanted, from, until });
@@ -388,9 +395,7 @@ impl Replica {
         self.blocks.jump_to(snapshot);
         self.on_state_replaced();
         self.orphans.parent_is_held(snapshot.certificate.header.hash());
-        for block in candidates {
-            self.receive(block.header.hash(), self.full_block(ctx, &block), Origin::Vouched);
-        }
+        candidates.into_iter().for_each(|block| self.receive_own(block));
         self.on_final_header_moved(ctx, 0);
         self.follow(ctx, snapshot.epoch_chain.since(self.pbft.committee().epoch))
             .expect("an epoch chain is verified");

@@ -132,13 +132,16 @@ impl Replica {
         self.on_proposals_certified(ctx, height);
     }
 
-    /// Tells the reads and chunks parts of the final state. Nothing is told until we have caught up after a start
-    /// (rule R1).
-    pub(super) fn publish(&self, ctx: &mut Ctx, blocks: Vec<Arc<Block>>) {
-        if let Some(snapshot) = self.snapshot().filter(|_| self.restart.is_done()) {
+    /// Tells the reads and chunks parts of the final state. Until we have caught up after a start (rule R1), the
+    /// state is only for other members to copy (rule M6).
+    pub fn publish(&self, ctx: &mut Ctx, blocks: Vec<Arc<Block>>) {
+        let Some(snapshot) = self.snapshot() else { return };
+        if self.restart.is_done() {
             let event = Event::Certified { snapshot, blocks };
             ctx.out.push(Action::Tell(Part::Reads, event.clone()));
             ctx.out.push(Action::Tell(Part::Chunks, event));
+        } else {
+            ctx.out.push(Action::Tell(Part::Reads, Event::Held(snapshot)));
         }
     }
 }

@@ -90,12 +90,11 @@ impl Replica {
             let held =
                 |hash| self.blocks.block(&hash).filter(|block| block.header.height > last.header.height);
             let blocks = successors(held(split.last_header().hash()), |block| held(block.header.parent));
-            let (ring, full_blocks) =
-                (epoch_chain.ring(), blocks.map(|block| self.full_block(ctx, block)).collect());
+            let (ring, blocks) = (epoch_chain.ring(), blocks.cloned().collect());
             let state = last.state.branch(ctx.context.disk.nodes(ring));
             let snapshot = self.snapshot().map(|ours| Snapshot { epoch_chain, state, ..ours });
             self.child_starts.extend(snapshot.map(ChildStart::State));
-            self.child_starts.push(ChildStart::Blocks(ring, full_blocks));
+            self.child_starts.push(ChildStart::Blocks(ring, blocks));
         }
     }
 }

@@ -3,12 +3,15 @@
 //!
 //! Proposed and fetched blocks take the same path: each waits as an orphan until its parent is held.
 
+use std::sync::Arc;
+
 use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content};
 use keel_proof::{Block, Hash, Header, Height, Invalid, RingId};
 use keel_wire::consensus::FullBlock;
 
+use super::serve_blocks::FETCH_BYTES;
 use super::{Output, Replica, rules};
 use crate::blocks::BlockId;
 use crate::blocks::block_tree::Held;
@@ -47,6 +50,22 @@ impl Replica {
         }
     }
 
+    /// Takes in a block that this server has held, to be executed again once its parent is held.
+    pub(super) fn receive_own(&mut self, block: Arc<Block>) {
+        let hash = block.header.hash();
+        if block.header.height > self.blocks.height() && !self.blocks.holds(&hash) {
+            let parent_is_held = self.blocks.holds(&block.header.parent);
+            self.orphans.insert_own(hash, block, parent_is_held);
+        }
+    }
+
+    fn with_content(&self, ctx: &Ctx, (hash, mut orphan): (Hash, Orphan)) -> (Hash, Orphan) {
+        if std::mem::take(&mut orphan.content_is_on_disk) {
+            orphan.full_block = self.full_block(ctx, &orphan.full_block.block);
+        }
+        (hash, orphan)
+    }
+
     /// Executes the orphans whose parents we hold, up to [`WORK_PER_POLL`].
     pub(super) fn execute_ready(&mut self, ctx: &mut Ctx) {
         if std::mem::take(&mut self.catch_up.revisit) {
@@ -66,7 +85,7 @@ impl Replica {
 
     fn next_to_execute(&mut self, ctx: &mut Ctx) -> Option<(Hash, Orphan)> {
         self.prefetch_orphans(ctx);
-        self.orphans.take_ready()
+        self.orphans.take_ready().map(|orphan| self.with_content(ctx, orphan))
     }
 
     /// Executes a block. If that goes to a worker, the block's waiting descendants go with it, so that a member
@@ -77,7 +96,8 @@ impl Replica {
         let (mut weight, mut last) = (weight_of(&first), hash);
         let mut blocks = vec![(hash, first, rules)];
         while (ctx.offload_weight..JOB_WEIGHT).contains(&weight)
-            && let Some((hash, child)) = self.orphans.take_child(last)
+            && let Some((hash, child)) =
+                self.orphans.take_child(last).map(|child| self.with_content(ctx, child))
         {
             let Some(rules) = self.rules_for_orphan(ctx, &hash, &child) else {
                 self.orphans.insert(hash, child.full_block, child.origin, false);
@@ -178,12 +198,12 @@ impl Replica {
         self.finalize_known(ctx);
     }
 
-    /// The newest block on the chain up to this one that we have neither executed nor received.
+    /// The block to fetch next on the chain up to this one. `None` if we have executed or received them all.
     pub(super) fn first_missing(&self, height: Height, hash: Hash) -> Option<Hash> {
-        let (height, hash) = self.orphans.first_absent((height, hash));
-        let is_here =
-            self.blocks.block(&hash).is_some() || self.blocks.holds(&hash) || self.is_executing(&hash);
-        (height > self.blocks.height() && !is_here).then_some(hash)
+        let is_here = |hash: &Hash| {
+            self.blocks.block(hash).is_some() || self.blocks.holds(hash) || self.is_executing(hash)
+        };
+        self.orphans.next_to_fetch((height, hash), self.blocks.height(), FETCH_BYTES, is_here)
     }
 
     /// Handles a fetched block whose batch or content was wrong.

@@ -10,12 +10,12 @@
 //! - S4. ⚠ The halves of a project share its chunks. So a replica pins all the chunks in its range, from when it is
 //!   opened until the chunks part knows its versions.
 
+use std::sync::Arc;
+
 use keel_machine::{Action, Pinned, RareEvent, Snapshot, Write};
-use keel_proof::{Epoch, EpochChain, EpochChange, RingId, Time};
-use keel_wire::consensus::FullBlock;
+use keel_proof::{Block, Epoch, EpochChain, EpochChange, RingId, Time};
 
 use super::Replica;
-use crate::blocks::orphans::Origin;
 use crate::ctx::Ctx;
 
 /// Something that a replica passes to the replica of a child ring.
@@ -25,7 +25,7 @@ pub(crate) enum ChildStart {
     /// The child ring's first state (rule S2).
     State(Snapshot),
     /// The blocks that lead from that state to a split which has no certificate (rule F5).
-    Blocks(RingId, Vec<FullBlock>),
+    Blocks(RingId, Vec<Arc<Block>>),
 }
 
 impl Replica {
@@ -33,10 +33,8 @@ impl Replica {
         std::mem::take(&mut self.child_starts)
     }
 
-    pub fn inherit_blocks(&mut self, full_blocks: Vec<FullBlock>) {
-        for full_block in full_blocks {
-            self.receive(full_block.block.header.hash(), full_block, Origin::Vouched);
-        }
+    pub fn inherit_blocks(&mut self, blocks: Vec<Arc<Block>>) {
+        blocks.into_iter().for_each(|block| self.receive_own(block));
     }
 
     /// The first actions of a replica that was just opened or recovered: it logs its epoch chain, and pins its

@@ -3,12 +3,15 @@
 //! At a split the chain branches. The ring goes on with the lower keys, and its *child ring* with the upper.
 //! A child ring's epoch chain is its parent's up to the split, so its epochs and heights carry on from there.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::limits::RING_MEMBERS;
 use crate::{
-    Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, Verified, Verifier,
+    Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, ServerId, Verified,
+    Verifier,
 };
 use crate::{KeyRange, RingId};
 
@@ -165,6 +168,15 @@ impl EpochChain {
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let epoch = self.committee().epoch.min(other.committee().epoch);
         self.committee_at(epoch).zip(other.committee_at(epoch)).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
+    /// The servers that were members and are no longer, the latest to leave first. Just after they leave, they may
+    /// have the only copy of the ring's last blocks and content. The list is cut short, but has room for the leavers
+    /// of a handover and of two recoveries.
+    pub fn former_members(&self) -> Vec<ServerId> {
+        let mut listed = BTreeSet::from_iter(self.committee().servers());
+        let all = self.committees.iter().rev().flat_map(|committee| committee.servers());
+        all.filter(|server| listed.insert(*server)).take(3 * RING_MEMBERS).collect()
     }
 
     /// The rings that this one split off from, its parent first.

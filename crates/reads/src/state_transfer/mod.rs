@@ -214,7 +214,7 @@ impl Transfer {
             self.choose(ctx);
         }
         if let Some(refill) = &mut self.refill {
-            refill.poll(ctx, self.epoch_chain.committee());
+            refill.poll(ctx, &self.epoch_chain);
         }
         self.end_round(ctx);
     }

@@ -1,4 +1,4 @@
-//! Fetches the content that a copied state refers to, from any of the other members, and stores it durably.
+//! Fetches the content that a copied state refers to, from any other member or former member, and stores it durably.
 //!
 //! A chunk may be gone because its version expired during the transfer. The transfer cannot tell, so it never
 //! decides that a chunk is not needed. Once every member has denied having a chunk, except at most f silent
@@ -12,7 +12,7 @@ use std::time::Duration;
 use keel_machine::flow::{Feedback, Window};
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
-use keel_proof::{Blob, Committee, KeyRange, ProjectId, ServerId};
+use keel_proof::{Blob, EpochChain, KeyRange, ProjectId, ServerId};
 use keel_wire::reads::Purpose;
 
 use crate::ctx::Ctx;
@@ -119,13 +119,15 @@ impl Refill {
         ctx.out.push(Action::Write(Write::Chunk(chunk, bytes)));
     }
 
-    pub fn poll(&mut self, ctx: &mut Ctx, committee: &Committee) {
-        let mut cost = 0;
+    pub fn poll(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
+        let (committee, mut cost) = (epoch_chain.committee(), 0);
         while cost < POLL_BYTES && self.can_go_on() {
             cost += LOOKUP_BYTES + self.step(ctx, &committee.range);
         }
         let topology = ctx.topology;
-        for failure in self.pulls.poll(ctx, || topology.members(committee)) {
+        for mut failure in self.pulls.poll(ctx, || topology.holders(epoch_chain)) {
+            // A former member need not be up.
+            failure.unanswered.retain(|server| committee.member(*server).is_ok());
             self.on_failure(ctx, failure, committee.faults());
         }
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_execution::Rules;
+use keel_machine::RareEvent;
 use keel_proof::content::Content;
 use keel_proof::map::MemoryNodes;
 use keel_proof::{BatchSignature, Blob, Block, Claim, Condition, Entry, Epoch, Hash, Height, Op, Phase};
@@ -13,8 +14,9 @@ use keel_proof::{Request, ServerId, View};
 use keel_sim::{Ask, Node, START_TIME, Sim, key};
 use keel_wire::Message;
 use keel_wire::consensus::{FullBlock, ToConsensus, ToMember, Vote};
+use keel_wire::reads::{ToMirror, ToReads};
 
-use crate::{JOB, RING, audit, between_members, cluster, save, saved, secs, servers};
+use crate::{JOB, LARGE, RING, audit, between_members, cluster, keep_saving, save, saved, secs, servers};
 
 #[track_caller]
 fn recover(sim: &mut Sim, lost: &[ServerId]) {
@@ -136,4 +138,113 @@ fn a_block_can_be_fetched_whatever_chunks_its_refused_saves_name() {
     let is_theirs = |block: &Arc<Block>| block.header.hash() == vote_target.header;
     assert!(blocks.borrow().iter().any(is_theirs) && sim.final_position(ServerId(3), RING).height >= height);
     audit(&mut sim, latest);
+}
+
+/// Server 3 is down for a moment. Meanwhile the leader confirms 79 MB of saves to their user, and keeps its commit votes
+/// from the other members. It then falls silent, and server 3 comes back. Returns the liar.
+fn leave_a_long_chain_uncertified(sim: &mut Sim) -> ServerId {
+    let (liar, restarted) = (sim.leader(RING), ServerId(3));
+    sim.kill(restarted);
+    sim.run_for(secs(1));
+    sim.lose(move |from, _, message| {
+        from == Node::Server(liar)
+            && match between_members(message) {
+                Some(ToMember::Vote(vote)) => vote.phase == Phase::Commit,
+                Some(ToMember::SyncInfo(_) | ToMember::Complain(_)) => true,
+                _ => false,
+            }
+    });
+    for group in 0..24 {
+        let ask = |nth| {
+            let (key, bytes) = (sim.file(&format!("{group}/{nth}")), sim.rng.bytes(64 * 1024).into());
+            sim.ask(1, Ask::Save(key, bytes, Condition::Always))
+        };
+        Vec::from_iter((0..50).map(ask)).into_iter().for_each(|call| _ = saved(sim, call));
+    }
+    sim.cut_power(liar);
+    sim.reconnect();
+    sim.start(restarted);
+    liar
+}
+
+#[test]
+fn a_prepared_chain_is_fetched_though_it_is_larger_than_the_room_for_orphans() {
+    let mut sim = cluster(1, [1]);
+    leave_a_long_chain_uncertified(&mut sim);
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
+}
+
+#[test]
+fn a_recovery_goes_on_from_a_prepared_chain_that_is_larger_than_the_room_for_orphans() {
+    let mut sim = cluster(1, [1, 3]);
+    let lost = [leave_a_long_chain_uncertified(&mut sim), ServerId(3)];
+    sim.cut_power(lost[1]);
+    recover(&mut sim, &lost);
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
+}
+
+/// A survivor that has restarted cannot finish rule R1, since too few members are left to answer.
+#[test]
+fn a_survivor_that_has_restarted_gives_its_state_to_one_that_is_behind() {
+    let mut sim = cluster(1, [1, 2]);
+    let (intact, lost, behind) = (ServerId(0), servers([1, 2]), ServerId(3));
+    save(&mut sim, 0, 100);
+    sim.kill(behind);
+    keep_saving(&mut sim, &[100, LARGE], |sim| sim.now() > secs(25));
+    let number = save(&mut sim, 0, 100);
+    let height = sim.final_position(intact, RING).height;
+    sim.run_for(secs(2));
+    lost.iter().chain([&intact]).for_each(|server| sim.cut_power(*server));
+    // Its checkpoint would not do, since under load it may have dropped the blocks that follow that.
+    sim.lose(move |from, _, message| {
+        if let Message::Reads(ToReads::Mirror { ring: RING, message: ToMirror::Pinned(tip) }) = message {
+            assert!(from != Node::Server(intact) || tip.certificate.header.height >= height);
+        }
+        false
+    });
+    [intact, behind].into_iter().for_each(|server| sim.start(server));
+    recover(&mut sim, &lost);
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+/// Server 3 is replaced while server 0 is down, and servers 1 and 2 are lost as the handover is certified. So only the
+/// leaver has the last blocks. If it has restarted after a long absence of server 0, it has only a state to give.
+#[test]
+fn a_leaver_gives_the_new_members_the_blocks_or_the_state_that_nobody_else_has() {
+    for (absence, leaver_restarts) in [(0, false), (0, true), (25, false), (25, true)] {
+        let mut sim = cluster(1, [3, 1, 2]);
+        let (behind, lost, leaver, joiner) = (ServerId(0), servers([1, 2]), ServerId(3), sim.shape.spare(0));
+        sim.kill(behind);
+        keep_saving(&mut sim, &[100, LARGE], |sim| sim.now() > secs(absence));
+        let number = save(&mut sim, 1, 100);
+        sim.operate(async move |operator| {
+            let mut moves = operator.plan_replacement(&operator.survey().await, &[leaver])?;
+            moves.retain(|planned| planned.member_change.ring == RING);
+            operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+        });
+        assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&leaver)));
+        sim.operate(async |_| {});
+        lost.iter().for_each(|server| sim.cut_power(*server));
+        if leaver_restarts {
+            sim.run_for(secs(12));
+            sim.kill(leaver);
+            sim.start(leaver);
+        }
+        if leaver_restarts && absence > 0 {
+            sim.wipe(joiner);
+            sim.start(joiner);
+        }
+        let copies = sim.rare.get(&RareEvent::CopiedState).copied();
+        sim.start(behind);
+        sim.run_for(secs(5));
+        if absence == 0 && !leaver_restarts {
+            assert_eq!(sim.rare.get(&RareEvent::CopiedState).copied(), copies, "a few blocks need no copy");
+        }
+        recover(&mut sim, &lost);
+        assert_eq!(save(&mut sim, 0, 100), number.next());
+        audit(&mut sim, number.next());
+    }
 }
