@@ -45,4 +45,4 @@ mod wal;
 
 pub use ctx::OFFLOAD_WEIGHT;
 pub use host::Consensus;
-pub use wal::record::{can_read_log, first_record, keys_in};
+pub use wal::record::{can_read_log, first_record, keys_in, unknown_ring_in_log};

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use keel_proof::PublicKey;
+use keel_proof::{PublicKey, RingId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -27,6 +27,11 @@ pub enum Error {
         "this version of Keel cannot read a record of the vote log in {}; keep the folder, and start the version that wrote it", .0.display()
     )]
     UnreadableLog(PathBuf),
+    #[error(
+        "this server has a part in ring {0}, which its founding.keel is too old to list; copy that file from a running \
+         server, and start this one again"
+    )]
+    UnknownRing(RingId),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error(transparent)]

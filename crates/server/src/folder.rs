@@ -46,7 +46,7 @@ impl Folder {
         }
         fs::create_dir_all(&self.0).map_err(|error| Error::File { path: self.0.clone(), error })?;
         if let Some(voting) = voting {
-            keel_store::found(&self.data(), keel_consensus::first_record(voting))?;
+            keel_store::found(&self.data(), identity.public(), keel_consensus::first_record(voting))?;
         }
         self.write(IDENTITY, format!("{}\n", Hash(identity.seed())).as_bytes())
     }

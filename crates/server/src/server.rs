@@ -77,11 +77,15 @@ impl Server {
         let mailboxes = Arc::new(Mailboxes::new(parts(me.role), memory.queue));
         let report = completions(Arc::clone(&mailboxes), stop.clone());
         let (store, recovered) =
-            Store::open(&folder.data(), &config.store(me.role), &directory, &verifier, report)?;
+            Store::open(&folder.data(), me.identity, &config.store(me.role), &directory, &verifier, report)?;
         // Each record passed its checksum, so a record that does not decode is another version's, and not damage. If
         // it counted as damage, the servers of a cluster that were upgraded together would all drop their logs.
         if me.role == Role::Primary && !keel_consensus::can_read_log(&recovered.records) {
             return Err(Error::UnreadableLog(folder.data()));
+        }
+        // Such a ring's votes would not be replayed, and the next checkpoint would drop them while their key lives on.
+        if let Some(ring) = keel_consensus::unknown_ring_in_log(&directory, &recovered) {
+            return Err(Error::UnknownRing(ring));
         }
         let store = Arc::new(store);
 

@@ -2,8 +2,10 @@
 //! part.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, mpsc};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use keel_machine::{Action, Input, Instant, Machine, Notice, Now, Part, RareEvent, Ticket, Write};
 use keel_net::random_key;
@@ -139,13 +141,87 @@ fn a_vote_log_that_another_version_wrote_is_refused_and_kept() {
     let temporary = tempfile::tempdir().unwrap();
     let folder = Folder::new(temporary.path());
     found(&folder, Role::Primary);
-    std::fs::remove_dir_all(folder.data()).unwrap();
+    fs::remove_dir_all(folder.data()).unwrap();
     let record_of_unknown_kind = vec![u8::MAX];
-    keel_store::found(&folder.data(), record_of_unknown_kind.into()).unwrap();
+    keel_store::found(&folder.data(), folder.identity().unwrap().public(), record_of_unknown_kind.into())
+        .unwrap();
 
     // The second start shows that the first left the record in place.
     for _ in 0..2 {
         let refusal = Server::start(&folder, Hooks::default()).err().expect("the server started");
         assert!(refusal.to_string().contains("cannot read a record of the vote log"), "{refusal}");
+    }
+}
+
+/// Every file and folder below this one, with its time and its bytes.
+fn contents(folder: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
+    let mut found = BTreeMap::new();
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        found.extend(if path.is_dir() { contents(&path) } else { BTreeMap::new() });
+        found.insert(
+            path.clone(),
+            (path.metadata().unwrap().modified().unwrap(), fs::read(path).unwrap_or_default()),
+        );
+    }
+    found
+}
+
+/// A primary's folder, whose store has been opened once.
+fn used(temporary: &Path, name: &str) -> Folder {
+    let folder = Folder::new(temporary.join(name));
+    found(&folder, Role::Primary);
+    let (identity, directory) = (folder.identity().unwrap().public(), folder.directory().unwrap());
+    let config = keel_store::Config::new(Role::Primary);
+    keel_store::Store::open(&folder.data(), identity, &config, &directory, &Default::default(), drop)
+        .unwrap();
+    folder
+}
+
+#[track_caller]
+fn assert_refused_and_untouched(folder: &Folder, why: &str) {
+    let before = contents(folder.path());
+    let refusal = Server::start(folder, Hooks::default()).err().expect("the server started");
+    assert!(refusal.to_string().contains(why), "{refusal}");
+    assert!(contents(folder.path()) == before, "the folder was changed");
+}
+
+#[test]
+fn the_data_of_another_cluster_is_refused_and_untouched() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = used(temporary.path(), "ours");
+    let mut founded_again = folder.directory().unwrap().directory_file();
+    founded_again.founding.time = Time(1);
+    folder.keep(&founded_again).unwrap();
+    assert_refused_and_untouched(&folder, "holds the data of cluster");
+}
+
+#[test]
+fn the_data_of_another_server_is_refused_and_untouched() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let temporary = tempfile::tempdir().unwrap();
+    let [ours, theirs] = ["ours", "theirs"].map(|name| used(temporary.path(), name));
+    fs::remove_dir_all(ours.data()).and_then(|()| fs::create_dir(ours.data())).unwrap();
+    fs::rename(theirs.data().join("log"), ours.data().join("log")).unwrap();
+    assert_refused_and_untouched(&ours, "does not say which server's");
+
+    fs::rename(ours.data().join("log"), theirs.data().join("log")).unwrap();
+    fs::rename(theirs.data(), ours.data()).unwrap();
+    assert_refused_and_untouched(&ours, "holds the data of the server");
+}
+
+#[test]
+fn a_server_does_not_start_without_the_votes_of_a_ring_that_its_directory_lacks() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let temporary = tempfile::tempdir().unwrap();
+    let folder = Folder::new(temporary.path());
+    found(&folder, Role::Primary);
+    fs::remove_dir_all(folder.data()).unwrap();
+    let vote_state = keel_proof::encode(&(1u8, RingId(99), 1u8, [0u8; 19]));
+    keel_store::found(&folder.data(), folder.identity().unwrap().public(), vote_state.into()).unwrap();
+
+    for _ in 0..2 {
+        let refusal = Server::start(&folder, Hooks::default()).err().expect("the server started");
+        assert!(matches!(refusal, Error::UnknownRing(RingId(99))), "{refusal}");
     }
 }

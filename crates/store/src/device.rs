@@ -2,12 +2,15 @@
 
 use std::fs::{self, File};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{io, thread};
 
 use keel_machine::Space;
 use rustix::io::Errno;
+
+use crate::page_cache;
 
 /// A disk is nearly full below this much free space, or below a tenth of its size if that is less.
 const RESERVE_BYTES: u64 = 2 << 30;
@@ -29,6 +32,32 @@ impl Device {
     /// Makes the existence of this file or folder durable, by syncing its parent folder.
     pub fn sync_name(self, path: &Path) -> io::Result<()> {
         self.sync_folder(path.canonicalize()?.parent().unwrap_or(path))
+    }
+
+    /// Opens a file that an earlier process wrote, so that reads see what is on the device and nothing else.
+    ///
+    /// ⚠ A killed process may have left bytes in the page cache only, and the sync here stores those. But after a
+    /// failed sync, the kernel keeps the lost pages as if they were stored, and no later sync writes them. So the
+    /// file's pages are then evicted.
+    pub fn open_as_stored(self, path: &Path) -> io::Result<File> {
+        let file = File::open(path)?;
+        file.sync_data()?;
+        page_cache::evict(&file)?;
+        Ok(file)
+    }
+
+    /// Does [`Self::open_as_stored`] to every file below a folder, if there is such a folder.
+    pub fn keep_only_stored(self, folder: &Path) -> io::Result<()> {
+        if !folder.is_dir() {
+            return Ok(());
+        }
+        for entry in fs::read_dir(folder)? {
+            match entry?.path() {
+                path if path.is_file() => drop(self.open_as_stored(&path)?),
+                path => self.keep_only_stored(&path)?,
+            }
+        }
+        Ok(())
     }
 
     pub fn delay(self) {
@@ -67,6 +96,31 @@ pub fn punch(_: &Path, _: Range<u64>) -> io::Result<()> {
 pub fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
         || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+}
+
+/// Reads a range of a file, up to the file's end. Pages that the device cannot read come out as zeros, and the
+/// offset of the first is returned too. After a failed sync, the pages that were lost may fail in this way, and that
+/// must not cost the pages around them.
+pub fn read_around_damage(file: &File, range: Range<u64>) -> io::Result<(Vec<u8>, Option<u64>)> {
+    const PAGE: u64 = 4096;
+    let Range { start, end } = range.start..range.end.min(file.metadata()?.len());
+    let (mut bytes, mut first_bad) = (vec![0; end.saturating_sub(start) as usize], None);
+    match file.read_exact_at(&mut bytes, start) {
+        Err(error) if is_damage(&error) => page_cache::read_page_by_page(file)?,
+        read => return read.map(|()| (bytes, None)),
+    }
+    for page in start / PAGE..end.div_ceil(PAGE) {
+        let at = start.max(page * PAGE);
+        let piece = &mut bytes[(at - start) as usize..(end.min((page + 1) * PAGE) - start) as usize];
+        match file.read_exact_at(piece, at) {
+            Err(error) if is_damage(&error) => {
+                piece.fill(0);
+                first_bad.get_or_insert(at);
+            }
+            read => read?,
+        }
+    }
+    Ok((bytes, first_bad))
 }
 
 pub fn numbered(folder: &Path, number: u64) -> PathBuf {

@@ -10,6 +10,22 @@ pub enum Error {
     Locked(PathBuf),
     #[error("{0} already holds a vote log: found a server only in a new folder")]
     Founded(PathBuf),
+    #[error(
+        "{folder} holds the data of cluster {theirs}, but founding.keel is that of cluster {ours}; nothing was changed. \
+         Put the right founding.keel back, from any server that still has it. Servers are added with `keel admin add`, \
+         and `keel admin init` founds another cluster"
+    )]
+    OtherCluster { folder: PathBuf, theirs: String, ours: String },
+    #[error(
+        "{folder} holds the data of the server {theirs}, but identity.key is that of {ours}; nothing was changed. \
+         Give this server its own data, or an empty folder, which it fills from the others"
+    )]
+    OtherServer { folder: PathBuf, theirs: String, ours: String },
+    #[error(
+        "{folder} holds data, and does not say which {kind}'s; nothing was changed. Give this server an empty folder. \
+         Only if you are sure that the data is its own, create the empty file {mark} there"
+    )]
+    NoOwner { folder: PathBuf, kind: &'static str, mark: String },
     #[error("the working directory is gone: `cd` to another, and start the server again")]
     NoWorkingDirectory,
     #[error("cannot use {folder}: {why}")]

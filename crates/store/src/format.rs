@@ -12,7 +12,7 @@ const FORMAT: &str = "5";
 
 const PREFIX: &str = "format-";
 
-/// Fails if the folder is marked with another format. Otherwise marks it with this one.
+/// Fails if the folder is marked with another format.
 pub fn check(folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name();
@@ -24,6 +24,10 @@ pub fn check(folder: &Path) -> io::Result<()> {
             return Err(io::Error::new(io::ErrorKind::Unsupported, why));
         }
     }
+    Ok(())
+}
+
+pub fn mark(folder: &Path) -> io::Result<()> {
     File::create(folder.join(format!("{PREFIX}{FORMAT}"))).map(drop)
 }
 
@@ -36,7 +40,7 @@ mod tests {
     #[test]
     fn the_bytes_of_a_new_vote_log() {
         let folder = tempfile::tempdir().unwrap();
-        crate::found(folder.path(), Blob::from(vec![7; 3])).unwrap();
+        crate::found(folder.path(), keel_proof::PublicKey([1; 32]), Blob::from(vec![7; 3])).unwrap();
         let segment = std::fs::read_dir(folder.path().join("log")).unwrap().next().unwrap().unwrap();
         let bytes = std::fs::read(segment.path()).unwrap();
         let (header, group) = (&bytes[..4], &bytes[4096 + 32..][..28]);

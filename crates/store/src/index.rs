@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::Excluded;
 use std::panic::{self, AssertUnwindSafe};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -21,6 +21,9 @@ use crate::device::{self, Device};
 /// The name of a marker file in the index's folder. If it exists, the next start reads the whole index to check for
 /// damage.
 const SUSPECT: &str = "suspect";
+
+/// How much of the journal is read at once.
+const STEP_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, BorshSerialize)]
 pub enum Table {
@@ -57,6 +60,8 @@ pub struct Batch<'a> {
 
 impl Index {
     pub fn open(folder: PathBuf, device: Device, memory_bytes: u64) -> io::Result<Self> {
+        device.keep_only_stored(&folder)?;
+        end_journal_where_unreadable(&folder)?;
         let folder = Arc::new(folder);
         let attempt = || Self::open_as_is(Arc::clone(&folder), device, memory_bytes).map_err(to_io);
         let why = match panic::catch_unwind(AssertUnwindSafe(attempt)) {
@@ -176,6 +181,22 @@ impl Batch<'_> {
     pub fn commit(self) -> io::Result<()> {
         self.index.written(self.changes.commit())
     }
+}
+
+/// Cuts the newest journal short at its first unreadable page. That is what a failed sync may leave, and the library
+/// would refuse the whole index for it, with the checkpoints.
+fn end_journal_where_unreadable(folder: &Path) -> io::Result<()> {
+    let number = |entry: fs::DirEntry| entry.file_name().to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
+    let Some(newest) = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(number).max() else {
+        return Ok(());
+    };
+    let journal = fs::File::options().read(true).write(true).open(folder.join(format!("{newest}.jnl")))?;
+    for start in (0..journal.metadata()?.len()).step_by(STEP_BYTES) {
+        if let (_, Some(end)) = device::read_around_damage(&journal, start..start + STEP_BYTES as u64)? {
+            return journal.set_len(end);
+        }
+    }
+    Ok(())
 }
 
 /// Converts the library's error. Any error that did not come from the operating system is taken to mean damaged

@@ -7,6 +7,7 @@
 //! index/   chunk locations, leases, checkpoints rebuilt from the packs and from peers if damaged
 //! cache/   cached chunks                        never synced; emptied at each start
 //! format-N an empty file, whose name gives the version of this layout
+//! server-KEY, cluster-ID   empty files, whose names say whose the folder is
 //! ```
 //!
 //! The caller's thread makes a write readable, and queues it. Each part has a *pack writer*, a thread that puts the
@@ -27,6 +28,7 @@ mod format;
 mod index;
 mod inherited_nodes;
 mod nodes;
+mod owner;
 mod pack_writer;
 mod page_cache;
 mod queue;
@@ -41,7 +43,7 @@ use std::{io, thread};
 
 use keel_machine::{Disk, Lookup, Part, PrefetchClass, Recovered, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Directory, Role, Time, Verifier};
+use keel_proof::{Blob, Directory, PublicKey, Role, Time, Verifier};
 
 pub use checkpoint::Checkpoint;
 pub use chunks::Pins;
@@ -57,6 +59,7 @@ use chunks::Compactor;
 use device::Device;
 use log::{Contents, Folder, Log};
 use nodes::Collection;
+use owner::Owner;
 use pack_writer::PackWriter;
 use queue::Queue;
 use readers::{BULK_THREADS, Readers, SMALL_THREADS};
@@ -86,9 +89,9 @@ pub struct Store {
 }
 
 /// Makes a new primary's data folder, with one record in its vote log.
-pub fn found(folder: &Path, first_record: Blob) -> Result<(), Error> {
+pub fn found(folder: &Path, identity: PublicKey, first_record: Blob) -> Result<(), Error> {
     let at = |error| Error::at(folder, error);
-    let _lock = lock(folder)?;
+    let _lock = lock(folder, &[Owner::server(identity)])?;
     let (mut log, contents) = open_log(folder, Device::default()).map_err(at)?;
     if !contents.records.is_empty() {
         return Err(Error::Founded(folder.into()));
@@ -98,9 +101,11 @@ pub fn found(folder: &Path, first_record: Blob) -> Result<(), Error> {
 }
 
 impl Store {
-    /// Locks the folder, makes it if need be, and recovers what it holds.
+    /// Locks the folder, makes it if need be, and recovers what it holds. A folder of another server or cluster is
+    /// refused, and left as it is.
     pub fn open(
         folder: &Path,
+        identity: PublicKey,
         config: &Config,
         directory: &Directory,
         verifier: &Verifier,
@@ -110,7 +115,7 @@ impl Store {
         // The index's library panics if the process has no working directory, and that panic would be taken for
         // damage.
         std::env::current_dir().map_err(|_| Error::NoWorkingDirectory)?;
-        let _lock = lock(folder)?;
+        let _lock = lock(folder, &[Owner::server(identity), Owner::cluster(directory.cluster)])?;
         let shared = Arc::new(Shared::open(folder, config, Box::new(report)).map_err(at)?);
         let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
         let (to_collect, collections) = mpsc::sync_channel(COLLECTOR_LAG);
@@ -306,15 +311,23 @@ impl Drop for Lock {
     }
 }
 
-fn lock(folder: &Path) -> Result<Lock, Error> {
+/// Locks the folder, and marks it with its format and its owners, unless it has others.
+fn lock(folder: &Path, owners: &[Owner]) -> Result<Lock, Error> {
     let at = |error| Error::at(folder, error);
+    let check =
+        || format::check(folder).map_err(at).and_then(|()| owners.iter().try_for_each(|it| it.check(folder)));
     fs::create_dir_all(folder).and_then(|()| Device::default().sync_name(folder)).map_err(at)?;
+    check()?;
     let file = File::create(folder.join("lock")).map_err(at)?;
-    match file.try_lock() {
-        Ok(()) => format::check(folder).map(|()| Lock(file)).map_err(at),
-        Err(TryLockError::WouldBlock) => Err(Error::Locked(folder.into())),
-        Err(TryLockError::Error(error)) => Err(at(error)),
-    }
+    let lock = match file.try_lock() {
+        Ok(()) => Lock(file),
+        Err(TryLockError::WouldBlock) => return Err(Error::Locked(folder.into())),
+        Err(TryLockError::Error(error)) => return Err(at(error)),
+    };
+    // Another server may have had the lock since the first check.
+    check()?;
+    format::mark(folder).and_then(|()| owners.iter().try_for_each(|owner| owner.mark(folder))).map_err(at)?;
+    Ok(lock)
 }
 
 fn open_log(folder: &Path, device: Device) -> io::Result<(Log<Folder>, Contents)> {

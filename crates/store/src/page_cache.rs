@@ -107,6 +107,17 @@ pub fn open_for_random_reads(path: &Path) -> io::Result<File> {
     File::open(path).inspect(os::advise_random_reads)
 }
 
+/// Makes each later read fetch only its own pages. The kernel otherwise reads many as one, and they fail as one.
+pub fn read_page_by_page(file: &File) -> io::Result<()> {
+    os::advise_random_reads(file);
+    evict(file)
+}
+
+/// Drops a file's pages from the page cache, except those that have yet to be written.
+pub fn evict(file: &File) -> io::Result<()> {
+    os::evict(file)
+}
+
 #[cfg(target_os = "linux")]
 mod os {
     use std::io::IoSliceMut;
@@ -131,6 +142,10 @@ mod os {
     pub fn advise_random_reads(file: &File) {
         _ = fadvise(file, 0, None, Advice::Random);
     }
+
+    pub fn evict(file: &File) -> std::io::Result<()> {
+        Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -146,6 +161,10 @@ mod os {
     }
 
     pub fn advise_random_reads(_: &File) {}
+
+    pub fn evict(_: &File) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 #[cfg(test)]

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_machine::Recovered;
 use keel_proof::{
-    Blob, Block, EpochChange, Evidence, ProvenOrder, QuorumCert, RingId, SecretKey, VotingKeys, encode,
+    Blob, Block, Directory, EpochChange, Evidence, ProvenOrder, QuorumCert, RingId, SecretKey, VotingKeys,
+    encode,
 };
 
 use crate::fences::Fences;
@@ -75,6 +77,17 @@ impl Log {
 /// Whether this version of Keel can decode every record of a recovered log.
 pub fn can_read_log(records: &[Blob]) -> bool {
     records.iter().all(|bytes| borsh::from_slice::<Record>(bytes).is_ok())
+}
+
+/// A ring whose records cannot be replayed, because neither the directory nor a checkpoint says how it was founded.
+pub fn unknown_ring_in_log(directory: &Directory, recovered: &Recovered) -> Option<RingId> {
+    let is_known = |ring: &RingId| {
+        directory.rings.contains_key(&ring.founded())
+            || recovered.snapshots.iter().any(|it| it.ring() == *ring)
+    };
+    // Decode only the variant's tag and the ring, since the rest of a record may be large.
+    let ring_of = |record: &Blob| RingId::deserialize(&mut record.strip_prefix(&[1])?).ok();
+    recovered.records.iter().filter_map(ring_of).find(|ring| !is_known(ring))
 }
 
 /// The record that a newly founded primary's log must start with.

@@ -11,7 +11,7 @@ use crate::device::{self, Device};
 pub trait Files {
     fn list(&self) -> io::Result<Vec<u64>>;
 
-    /// `None` if there is no such file, or the disk cannot read it back.
+    /// `None` if there is no such file. Whatever the disk cannot read back comes out as zeros.
     fn read(&self, file: u64) -> io::Result<Option<Vec<u8>>>;
 
     /// Creates the file if need be.
@@ -42,6 +42,7 @@ impl Folder {
         // The log holds the voting key.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         device.sync_name(&path)?;
+        device.keep_only_stored(&path)?;
         Ok(Self { path, device, open: None })
     }
 
@@ -64,9 +65,9 @@ impl Files for Folder {
     }
 
     fn read(&self, file: u64) -> io::Result<Option<Vec<u8>>> {
-        match fs::read(self.path_of(file)) {
+        match File::open(self.path_of(file)).and_then(|file| device::read_around_damage(&file, 0..u64::MAX)) {
             Err(error) if device::is_damage(&error) => Ok(None),
-            read => read.map(Some),
+            read => read.map(|(bytes, _)| Some(bytes)),
         }
     }
 

@@ -9,7 +9,7 @@
 //! A table only spares a restart from reading the whole segment. It can be rebuilt, so it is never synced.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -47,6 +47,9 @@ pub struct Writer {
     path: PathBuf,
     file: File,
     is_synced: bool,
+    /// How a write or a sync failed. Several threads share a writer, and a second sync would report success for
+    /// the bytes that the first one lost.
+    failure: Option<io::ErrorKind>,
 }
 
 impl Tag {
@@ -71,13 +74,7 @@ impl Table {
         if let Some(table) = checked.and_then(|(_, rest)| borsh::from_slice(rest).ok()) {
             return Ok(table);
         }
-        let (file, mut bytes) = (File::open(segment)?, Vec::new());
-        // A killed process may have left the segment in the page cache only.
-        device.sync(&file)?;
-        match file.take(u32::MAX.into()).read_to_end(&mut bytes) {
-            Err(error) if !device::is_damage(&error) => return Err(error),
-            _ => {}
-        }
+        let (bytes, _) = device::read_around_damage(&device.open_as_stored(segment)?, 0..u32::MAX.into())?;
         let table = Self::scan(&bytes);
         table.store(segment);
         Ok(table)
@@ -116,7 +113,7 @@ impl Writer {
         remove_table(&path)?;
         let file = File::create_new(&path)?;
         device.sync_folder(folder)?;
-        Ok(Self { number, table: Table::default(), path, file, is_synced: true })
+        Ok(Self { number, table: Table::default(), path, file, is_synced: true, failure: None })
     }
 
     /// The nodes can be read at once.
@@ -131,13 +128,13 @@ impl Writer {
         }
         self.table.length += frames.len() as u32;
         self.is_synced = false;
-        self.file.write_all(&frames)?;
+        self.unless_failed(|mut file| file.write_all(&frames))?;
         Ok(&self.table.labels[before..])
     }
 
     pub fn sync(&mut self, device: Device) -> io::Result<()> {
         if !self.is_synced {
-            device.sync(&self.file)?;
+            self.unless_failed(|file| device.sync(file))?;
             self.is_synced = true;
         }
         Ok(())
@@ -145,6 +142,13 @@ impl Writer {
 
     pub fn close(&mut self, device: Device) -> io::Result<()> {
         self.sync(device).map(|()| self.table.store(&self.path))
+    }
+
+    fn unless_failed(&mut self, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        match self.failure {
+            Some(kind) => Err(kind.into()),
+            None => change(&self.file).inspect_err(|error| self.failure = Some(error.kind())),
+        }
     }
 }
 
@@ -166,6 +170,17 @@ fn table_path(segment: &Path) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_segment_that_failed_once_is_never_reported_as_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut writer = Writer::create(folder.path(), 1, Device::default()).unwrap();
+        writer.append(&[&Node::decode(vec![0, 5, 0, 0, 0, 0, 0, 0, 0, 0].into()).unwrap()]).unwrap();
+        let working = std::mem::replace(&mut writer.file, File::open("/dev/null").unwrap());
+        assert!(writer.sync(Device::default()).is_err());
+        writer.file = working;
+        assert!(writer.close(Device::default()).is_err() && !table_path(&writer.path).exists());
+    }
 
     /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]

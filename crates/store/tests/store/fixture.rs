@@ -10,6 +10,7 @@ use keel_proof::*;
 use keel_store::{Completion, Config, Store};
 
 pub const RING: RingId = RingId::CATALOG;
+pub const IDENTITY: PublicKey = PublicKey([1; 32]);
 
 pub struct Server {
     pub folder: tempfile::TempDir,
@@ -61,7 +62,7 @@ impl Server {
         let (sender, completions) = mpsc::channel();
         let report = move |completion| drop(sender.send(completion));
         let (store, recovered) =
-            Store::open(folder, &self.config, &self.directory, &Verifier::default(), report)?;
+            Store::open(folder, IDENTITY, &self.config, &self.directory, &Verifier::default(), report)?;
         Ok(Running { store, recovered, completions })
     }
 

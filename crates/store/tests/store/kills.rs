@@ -11,7 +11,7 @@ use keel_proof::state::State;
 use keel_proof::{Blob, Role, Time, encode};
 use keel_store::{Completion, Store};
 
-use crate::fixture::{RING, Server, chunk, saved};
+use crate::fixture::{IDENTITY, RING, Server, chunk, saved};
 use crate::nodes::size_of_state;
 
 /// The test runs itself as the victim, with the folder in this variable.
@@ -53,8 +53,15 @@ fn vote_for_ever(folder: &str) -> ! {
         Completion::Synced(_, Ticket(vote)) => sender.send(vote).unwrap(),
         other => panic!("{other:?}"),
     };
-    let (store, recovered) =
-        Store::open(folder.as_ref(), &server.config, &server.directory, &Default::default(), report).unwrap();
+    let (store, recovered) = Store::open(
+        folder.as_ref(),
+        IDENTITY,
+        &server.config,
+        &server.directory,
+        &Default::default(),
+        report,
+    )
+    .unwrap();
     drop(server);
     let (mut next, mut done) = (recovered.records.len() as u64, recovered.records.len() as u64);
     loop {

@@ -1,5 +1,6 @@
 //! The whole store, on the real file system.
 
+mod failed_syncs;
 mod fixture;
 mod inherited_nodes;
 mod kills;
@@ -12,7 +13,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use fixture::{RING, Server, chunk, key, saved};
+use fixture::{IDENTITY, RING, Server, chunk, key, saved};
 use keel_machine::{Part, Ticket, Write};
 use keel_proof::state::State;
 use keel_proof::{Blob, Height, Role};
@@ -53,8 +54,11 @@ fn used_primary() -> Server {
 #[test]
 fn a_founded_folder_yields_its_record_and_is_not_founded_twice() {
     let server = Server::new(Role::Primary);
-    keel_store::found(server.folder.path(), record("key")).unwrap();
-    assert!(matches!(keel_store::found(server.folder.path(), record("other")), Err(Error::Founded(_))));
+    keel_store::found(server.folder.path(), IDENTITY, record("key")).unwrap();
+    assert!(matches!(
+        keel_store::found(server.folder.path(), IDENTITY, record("other")),
+        Err(Error::Founded(_))
+    ));
     assert_eq!(server.start().recovered.records, [record("key")]);
 }
 

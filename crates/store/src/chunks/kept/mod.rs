@@ -8,7 +8,7 @@ mod reclaim;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, Read, Seek};
+use std::io;
 use std::mem;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::PathBuf;
@@ -218,16 +218,9 @@ impl Kept {
 
     /// Indexes the part of a pack that the index did not cover when the server stopped.
     fn index_tail(&self, pack: u64, covered: u64, length: u64) -> io::Result<()> {
-        let mut file = File::open(device::numbered(&self.folder, pack))?;
-        // A killed process may have left the tail in the page cache only.
-        self.device.sync(&file)?;
+        let file = self.device.open_as_stored(&device::numbered(&self.folder, pack))?;
         self.device.sync_folder(&self.folder)?;
-        let mut tail = Vec::new();
-        file.seek(io::SeekFrom::Start(covered))?;
-        match file.take(2 * PACK_BYTES).read_to_end(&mut tail) {
-            Err(error) if !device::is_damage(&error) => return Err(error),
-            _ => {}
-        }
+        let (tail, _) = device::read_around_damage(&file, covered..covered + 2 * PACK_BYTES)?;
         let chunks = pack::scan(pack, covered as u32, &tail);
         // If the index has never heard of this pack, it may be a new index that replaced a damaged one. The chunks'
         // leases are then lost, so mark them as such.

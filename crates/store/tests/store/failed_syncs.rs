@@ -1,0 +1,132 @@
+//! A sync really fails, and the fault passes. After a restart, the store must not take the lost bytes, which are
+//! still in the page cache, for stored.
+//!
+//! These tests mount a file system, and so do nothing where that is not allowed.
+
+use std::fs;
+use std::process::Command;
+
+use keel_machine::{Lease, Part, Ticket, Write};
+use keel_proof::state::State;
+use keel_proof::{Role, Time};
+use keel_store::Completion;
+
+use crate::fixture::{RING, Running, Server, chunk, key, saved};
+
+/// A thinly provisioned volume under one of the store's folders. Writes to it fail while its pool is full.
+struct Volume {
+    pool: tempfile::TempDir,
+    folder: std::path::PathBuf,
+}
+
+impl Volume {
+    fn under(server: &Server, name: &str) -> Option<Self> {
+        let volume = Self { pool: tempfile::tempdir().unwrap(), folder: server.path(name) };
+        let is_made = volume.run(
+            "mkdir $FOLDER && mount -t tmpfs -o size=40m pool $POOL && truncate -s 32M $POOL/volume &&
+             mkfs.ext4 -q -b 4096 -m 0 -E lazy_itable_init=0,lazy_journal_init=0 $POOL/volume &&
+             fallocate -l 32M $POOL/volume && mount -o loop $POOL/volume $FOLDER && fstrim $FOLDER",
+        );
+        if !is_made {
+            eprintln!("skipped: cannot mount a loop device");
+        }
+        is_made.then_some(volume)
+    }
+
+    fn run(&self, script: &str) -> bool {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).env("POOL", self.pool.path()).env("FOLDER", &self.folder);
+        command.status().is_ok_and(|status| status.success())
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        self.run("umount -l $FOLDER; umount -l $POOL");
+    }
+}
+
+/// Does `save` for round 0. Round 1 then fails, and is done again after a restart, with round 2. Last, the page cache
+/// is lost, and every round must be `is_stored`.
+fn fail_a_sync(
+    folder: &str,
+    save: impl Fn(&Server, &Running, u64),
+    is_stored: impl Fn(&Running, u64) -> bool,
+) {
+    let server = Server::new(Role::Primary);
+    drop(server.start());
+    fs::remove_dir_all(server.path(folder)).unwrap();
+    let Some(volume) = Volume::under(&server, folder) else { return };
+    let succeeds = |running: &Running, round| {
+        save(&server, running, round);
+        !matches!(running.completions.recv().unwrap(), Completion::Failed(_))
+    };
+
+    let running = server.start();
+    assert!(succeeds(&running, 0));
+    assert!(volume.run("sync -f $FOLDER && ! cat /dev/zero > $POOL/ballast 2> /dev/null"));
+    assert!(!succeeds(&running, 1), "no sync failed");
+    drop(running);
+    assert!(volume.run("rm $POOL/ballast"));
+
+    let running = server.start();
+    assert!(succeeds(&running, 1) && succeeds(&running, 2));
+    drop(running);
+    // A process that another test is starting may hold the files open for a moment.
+    assert!(volume.run(
+        "for _ in $(seq 600); do umount $FOLDER && exec mount -o loop $POOL/volume $FOLDER; sleep 0.1; done; false"
+    ));
+    let running = server.start();
+    (0..3).for_each(|round| assert!(is_stored(&running, round), "round {round} was confirmed, and is lost"));
+}
+
+#[test]
+fn chunks_that_a_failed_sync_lost_are_written_again() {
+    let save = |_: &Server, running: &Running, round| {
+        let (id, bytes) = chunk(round, 1 << 20);
+        running.store.write(Part::Chunks, Write::Chunk(id, bytes));
+        running.store.sync(Part::Chunks, Ticket(1));
+    };
+    fail_a_sync("packs", save, |running, round| running.store.disk().is_sound(&chunk(round, 1 << 20).0));
+}
+
+#[test]
+fn the_log_builds_on_no_group_that_a_failed_sync_lost() {
+    let record = |round| chunk(round, 1 << 20).1;
+    let save = |_: &Server, running: &Running, round| {
+        running.store.write(Part::Consensus, Write::Record(record(round)));
+        running.store.sync(Part::Consensus, Ticket(1));
+    };
+    fail_a_sync("log", save, |running, round| running.recovered.records.contains(&record(round)));
+}
+
+#[test]
+fn nodes_that_a_failed_sync_lost_are_written_again() {
+    let save = |server: &Server, running: &Running, round| {
+        let empty = State::empty(running.store.disk().nodes(RING));
+        let state = (0..=round).fold(empty, |state, round| saved(&state, round * 1000..(round + 1) * 1000));
+        running.store.checkpoint(Part::Reads, Ticket(1), vec![server.certify(round + 1, &state)]);
+    };
+    fail_a_sync("nodes", save, |running, round| {
+        let has = |file| {
+            running.recovered.snapshots.iter().any(|it| matches!(it.state.latest(&key(file)), Ok(Some(_))))
+        };
+        (round * 1000..(round + 1) * 1000).all(has)
+    });
+}
+
+#[test]
+fn the_index_builds_on_no_entry_that_a_failed_sync_lost() {
+    let chunks = |round| (round * 2000..(round + 1) * 2000).map(|number| chunk(number, 100));
+    let save = |_: &Server, running: &Running, round| {
+        for (id, bytes) in chunks(round) {
+            running.store.write(Part::Chunks, Write::Chunk(id, bytes));
+            running.store.write(Part::Chunks, Write::Lease(id, Lease::Firm(Time(7))));
+        }
+        running.store.sync(Part::Chunks, Ticket(1));
+    };
+    fail_a_sync("index", save, |running, round| {
+        chunks(round)
+            .all(|(id, _)| running.store.disk().kept(&id).is_some_and(|kept| kept.lease == Some(Time(7))))
+    });
+}

@@ -1,0 +1,23 @@
+# H11: a server started on another server's data, and was never admitted
+
+**State:** fixed
+
+## How it showed
+
+A new disk was seeded from a neighbour. The server offered the neighbour's voting key, which every ring refused for ever, and nothing said why.
+
+## Cause
+
+`data` did not say whose it was.
+
+## Fix
+
+The same as for [H15](H15.md). Another server's `log`, copied by hand into a folder that is already marked as this server's, is still not noticed.
+
+## Cost
+
+A disk cannot be seeded with a neighbour's whole folder.
+
+## Tests
+
+`the_data_of_another_server_is_refused_and_untouched` in `server/tests/runtime.rs`. The planted bug is `data-of-another-server-is-used`.
