@@ -91,6 +91,10 @@ def encode_list(items):
     return little(len(items), 4) + b"".join(item.raw for item in items)
 
 
+def encode_option(data):
+    return b"\1" + data if data else b"\0"
+
+
 def bounds(key_range):
     return [(key.project, key.path) for key in (key_range.start, key_range.end)]
 
@@ -98,7 +102,7 @@ def bounds(key_range):
 def check_file(text, cluster):
     """Step 1."""
     words = text.split()
-    require(words[:3] == ["keel", "certificate", "1"], "it is not a certificate of format 1")
+    require(words[:3] == ["keel", "certificate", "2"], "it is not a certificate of format 2")
     data = bytes.fromhex("".join(words[3:]))
     require(blake3(data[:-8])[:8] == data[-8:], "the checksum is wrong")
     save_proof = decode("SaveProof", data[:-8])
@@ -131,8 +135,7 @@ def check_file(text, cluster):
 
 def planned_committee(cluster, plan):
     start, end = (little(ring << 96, 16) + little(0, 4) for ring in (plan.ring, plan.ring + 1))
-    appointment = b"\1" + plan.appointment if plan.appointment else b"\0"
-    fields = [cluster, little(plan.ring, 8), bytes(8), start, end, bytes(8), b"\0", appointment]
+    fields = [cluster, little(plan.ring, 8), bytes(8), start, end, bytes(8), b"\0", encode_option(plan.appointment), b"\0"]
     return decode("Committee", b"".join(fields) + encode_list(plan.members))
 
 
@@ -240,6 +243,7 @@ def check_epoch_change(present, epoch_change):
         last, successors, split = command.last, [command.next], None
         require(command.next.recovered_from == H("keel/head/1", last.raw), "a recovery names another header")
         require(last.epoch <= present.epoch and (last.ring - present.ring) % 2**32 == 0, "its header does not fit")
+        require(command.next.appointment == epoch_change.proven_order.order.appointment, "it names other administrators")
     require(len(successors) == (2 if split else 1), "only an ordered split has two successors")
     first, members = successors[0], successors[0].members
     if split:
@@ -267,13 +271,15 @@ def check_split(present, command, lower, upper):
     for half in (lower, upper):
         found = (half.cluster, half.epoch, half.first_view, half.recovered_from, half.appointment, half.members)
         require(found == expected, "a split changes more than the range")
+        require(half.seated == (present.recovered_from or present.seated), "a split changes more than the range")
 
 
 def check_proven_order(present, proven_order):
     """Step 7. Returns the command."""
 
     def digest(order):
-        return H("keel/order/1", order.cluster + order.command.raw)
+        planned = encode_option(order.appointment) + little(order.planned, 8)
+        return H("keel/order/2", order.cluster + planned + order.command.raw)
 
     def check_order(administrators, order):
         require(order.cluster == present.cluster and len(order.signatures) <= 64, "an order is malformed")
@@ -292,6 +298,8 @@ def check_proven_order(present, proven_order):
         administrators = published.record.administrators
         check_order(administrators, rotation)
     check_order(administrators, proven_order.order)
+    named = [order.appointment for order in (*proven_order.rotations, proven_order.order)]
+    require(named == [None, *map(digest, proven_order.rotations)], "an order was signed under other administrators")
     if proven_order.decision:
         policy = first_published(proven_order.order, "Policy").record
         require(policy.catalog.appointment == [None, *map(digest, proven_order.rotations)][-1], "the policy has lapsed")

@@ -2,9 +2,9 @@
 
 use keel_client::{Certified, divide_quota};
 use keel_proof::catalog::Project;
+use keel_proof::limits::ORDER_LIFETIME;
 use keel_proof::{Command, KeyRange, Ledger, Op, SetCap};
 
-use crate::operator::ORDER_LIFETIME;
 use crate::{Authority, Error, Operator, Remote};
 
 impl Operator<Remote> {

@@ -11,6 +11,12 @@ pub enum Error {
     #[error("the catalog did not take it: {0}")]
     Catalog(#[from] keel_client::Error),
     #[error(
+        "someone has changed the catalog's record {0:?} since this command read it; run this command again"
+    )]
+    Changed(String),
+    #[error("the order has expired, or another order came first; run this command again")]
+    Outdated,
+    #[error(
         "ring {ring} has no server to take the seat of {leaver}; add a primary at a site where the ring has no other member"
     )]
     NoJoiner { ring: RingId, leaver: String },

@@ -14,7 +14,7 @@ pub struct EvidenceFile {
 
 impl Document for EvidenceFile {
     const KIND: &'static str = "evidence";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 }
 
 impl EvidenceFile {

@@ -31,7 +31,7 @@ pub use liveness::{STOPPED_AFTER, Stoppage, Watched};
 pub use moves::{Progress, Stage};
 pub use operator::{Authority, Operator};
 pub use plan::Move;
-pub use publish::Invite;
+pub use publish::{Amendment, Invite};
 pub use recover::{Recovered, Recovery};
 pub use remote::Remote;
 pub use split::{Halves, Limits};

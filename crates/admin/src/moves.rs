@@ -122,20 +122,37 @@ impl<T: Transport> Operator<T> {
         moves: &[Move],
         mut progress: impl FnMut(&[Progress]),
     ) -> Result<(), Error> {
-        let proven_orders = self.proven_orders(
-            authority,
-            moves.iter().map(|planned| Command::ChangeMembers(planned.member_change.clone())),
-        )?;
-        let goal = |(Move { member_change, bytes, .. }, proven_order): (&Move, &ProvenOrder)| Goal {
-            ring: member_change.ring,
-            members: member_change.to.iter().map(|next_member| next_member.server).collect(),
-            joiners: member_change.joiners().map(|next_member| next_member.server).collect(),
-            bytes: *bytes,
-            means: Means::Handover(Box::new(proven_order.clone())),
-        };
         for step in 0..=moves.iter().map(|planned| planned.step).max().unwrap_or(0) {
-            let due = moves.iter().zip(&proven_orders).filter(|(planned, _)| planned.step == step);
-            self.drive_to_goals(&Vec::from_iter(due.map(goal)), &mut progress).await?;
+            let mut due = Vec::from_iter(moves.iter().filter(|planned| planned.step == step).cloned());
+            // An order names the move before it, which nobody can know ahead. So each step is signed when it is due.
+            if step > 0 {
+                self.follow_on(&mut due).await?;
+            }
+            let commands = due.iter().map(|planned| Command::ChangeMembers(planned.member_change.clone()));
+            let proven_orders = self.proven_orders(authority, commands)?;
+            let goal = |(Move { member_change, bytes, .. }, proven_order): (&Move, ProvenOrder)| Goal {
+                ring: member_change.ring,
+                members: member_change.to.iter().map(|next_member| next_member.server).collect(),
+                joiners: member_change.joiners().map(|next_member| next_member.server).collect(),
+                bytes: *bytes,
+                means: Means::Handover(Box::new(proven_order)),
+            };
+            self.drive_to_goals(&Vec::from_iter(due.iter().zip(proven_orders).map(goal)), &mut progress)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Binds these moves to the members that their rings got in the step before.
+    async fn follow_on(&self, moves: &mut [Move]) -> Result<(), Error> {
+        let survey = self.survey().await;
+        for Move { member_change, .. } in moves {
+            let overtaken = Error::Overtaken(member_change.ring);
+            let Some(ring) = survey.rings.get(&member_change.ring) else { return Err(overtaken) };
+            member_change.seating = ring.committee().seating();
+            if !member_change.is_for(ring.committee()) {
+                return Err(overtaken);
+            }
         }
         Ok(())
     }

@@ -13,12 +13,10 @@ use crate::{Error, Heard, Question, RingSurvey, Transport};
 /// How long to wait for a new epoch's first certificate. An idle ring certifies a header about once a second.
 const EPOCH_BEGINS: Duration = Duration::from_secs(5);
 
-/// How long an order is valid, which leaves time for administrators on other machines to sign it.
-pub(crate) const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-
 /// A source of the administrators' signatures.
 pub trait Authority: Sync {
-    /// Signs these orders. This may wait for people, so a job asks for as many orders at once as it can.
+    /// Signs these orders. This may wait for people, so a job asks for as many orders at once as it can. An order
+    /// may come back with an earlier date, if the same command was signed then.
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error>;
 
     /// The recovery orders that were signed before, which must be used again (rule F4).
@@ -55,8 +53,8 @@ impl<T: Transport> Operator<T> {
         authority: &dyn Authority,
         commands: impl IntoIterator<Item = Command>,
     ) -> Result<Vec<ProvenOrder>, Error> {
-        let orders: Vec<_> =
-            commands.into_iter().map(|command| Order::new(self.directory.cluster, command)).collect();
+        let now = self.transport.now();
+        let orders: Vec<_> = commands.into_iter().map(|command| self.directory.order(now, command)).collect();
         let signed = if orders.is_empty() { orders } else { authority.sign(orders)? };
         signed.into_iter().map(|order| self.proven_order(order)).collect()
     }

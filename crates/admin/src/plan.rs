@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use keel_proof::limits::MOVE_LIFETIME;
 use keel_proof::{Directory, MemberChange, NextMember, RingId, Server, ServerId, SiteId, Time};
 use keel_wire::admin::Activity;
 
@@ -14,7 +15,7 @@ use crate::{Error, Operator, Survey, Transport};
 
 /// An order to move lasts for one to two of these periods, since copying a large ring takes days. Its expiry is a
 /// multiple of the period, so a job that is run again asks for exactly the orders that were signed the first time.
-const PROVEN_ORDER_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+const PROVEN_ORDER_PERIOD: Duration = Duration::from_secs(MOVE_LIFETIME.as_secs() / 2);
 
 /// Every seat counts as this many bytes beyond its ring's size, for the work of agreement.
 const SEAT_WEIGHT: u64 = 1 << 30;
@@ -25,6 +26,7 @@ const EVEN_ENOUGH: u64 = 10;
 /// One planned handover.
 #[derive(Clone, Debug)]
 pub struct Move {
+    /// Its `seating` is that of the survey, which holds only for a ring's first move.
     pub member_change: MemberChange,
     /// How many moves of the same ring come before this one.
     pub step: usize,
@@ -207,7 +209,13 @@ impl<'a> Planner<'a> {
                 let from =
                     std::mem::replace(&mut from, to.iter().map(|next_member| next_member.server).collect());
                 moves.push(Move {
-                    member_change: MemberChange { ring, from, to, expires },
+                    member_change: MemberChange {
+                        ring,
+                        seating: surveyed.committee().seating(),
+                        from,
+                        to,
+                        expires,
+                    },
                     step,
                     bytes: surveyed.bytes(),
                 });

@@ -5,7 +5,7 @@ use futures_util::future::{join_all, try_join_all};
 use keel_client::{Client, MissedRings, Pick, Recency, User};
 use keel_proof::catalog::{Invitation, Record, invitation_key, membership_key};
 use keel_proof::group::Group;
-use keel_proof::{Command, DirectoryFile, Document, Order, RingId, SecretKey};
+use keel_proof::{Command, DirectoryFile, Document, Order, Outcome, Refusal, RingId, SecretKey};
 use keel_proof::{EpochChange, SiteId, Time};
 
 use crate::{Authority, Error, Operator, Remote};
@@ -27,7 +27,7 @@ pub struct Invite {
 
 impl Document for Invite {
     const KIND: &'static str = "invite";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 }
 
 impl Invite {
@@ -69,21 +69,75 @@ impl Invite {
     }
 }
 
-impl Operator<Remote> {
-    /// Writes these records in order, replacing whatever the catalog has now. Afterwards the user's client has the
-    /// new directory, but this operator keeps its old one.
-    pub async fn publish(&self, authority: &dyn Authority, records: Vec<Record>) -> Result<(), Error> {
-        let user = self.user();
-        let replacing = async |record: Record| {
-            let found = user.stat(&record.key(), Pick::Latest, Recency::Fresh).await?;
-            Ok::<_, Error>((found.value.map(|version| version.number).unwrap_or_default(), record))
-        };
-        let records = try_join_all(records.into_iter().map(replacing)).await?;
-        let order = |some: &[_]| Order::new(self.directory.cluster, Command::Publish(some.to_vec()));
-        for order in authority.sign(records.chunks(RECORDS_AN_ORDER).map(order).collect())? {
-            user.order(order).await?.saved()?;
+/// A record to publish, with the record that the catalog had in its place when it was planned.
+pub struct Amendment {
+    pub old: Option<Record>,
+    pub new: Record,
+}
+
+impl Amendment {
+    fn applies_to(&self, latest: Option<Record>) -> bool {
+        match (&self.old, latest) {
+            // A manager must not defeat an order by using up an invitation.
+            (Some(Record::Group(old)), Some(Record::Group(now))) => {
+                old.managers == now.managers && old.invitations >= now.invitations
+            }
+            (old, latest) => *old == latest,
         }
-        Ok(user.client().refresh_layout().await?)
+    }
+}
+
+impl Operator<Remote> {
+    /// Writes records that were planned on this operator's directory, or that are new. Afterwards the user's client has
+    /// the new directory, but this operator keeps its old one.
+    pub async fn publish(&self, authority: &dyn Authority, records: Vec<Record>) -> Result<(), Error> {
+        self.submit_publication(self.sign_publication(authority, self.amending(records)).await?).await
+    }
+
+    /// As [`Self::publish`], for records outside the layout that may exist already.
+    pub async fn amend(&self, authority: &dyn Authority, amendments: Vec<Amendment>) -> Result<(), Error> {
+        self.submit_publication(self.sign_publication(authority, amendments).await?).await
+    }
+
+    /// Pairs each record with the record of this operator's directory that it replaces.
+    pub fn amending(&self, records: Vec<Record>) -> Vec<Amendment> {
+        let amendment = |new: Record| Amendment { old: self.directory.amendment(&new.key()).cloned(), new };
+        records.into_iter().map(amendment).collect()
+    }
+
+    /// Gathers the signatures for these amendments. It is an error if the catalog no longer has the records that they
+    /// were planned on, since they would then undo someone else's change.
+    pub async fn sign_publication(
+        &self,
+        authority: &dyn Authority,
+        amendments: Vec<Amendment>,
+    ) -> Result<Vec<Order>, Error> {
+        let replacing = async |amendment: Amendment| {
+            let key = amendment.new.key();
+            let found = self.user().stat(&key, Pick::Latest, Recency::Fresh).await?.value;
+            if !amendment.applies_to(found.as_ref().and_then(|it| Record::from_metadata(&it.metadata))) {
+                return Err(Error::Changed(key.path));
+            }
+            let (number, written) = found.map(|it| (it.number, it.time)).unwrap_or_default();
+            Ok((written, (number, amendment.new)))
+        };
+        let (written, records): (Vec<_>, Vec<_>) =
+            try_join_all(amendments.into_iter().map(replacing)).await?.into_iter().unzip();
+        // The catalog refuses an order that is older than what it replaces, and this machine's clock may be behind.
+        let planned = written.into_iter().fold(keel_net::now(), Time::max);
+        let order = |some: &[_]| self.directory.order(planned, Command::Publish(some.to_vec()));
+        authority.sign(records.chunks(RECORDS_AN_ORDER).map(order).collect())
+    }
+
+    pub async fn submit_publication(&self, orders: Vec<Order>) -> Result<(), Error> {
+        for order in orders {
+            let outcome = self.user().order(order).await?;
+            if outcome.value == Outcome::Refused(Refusal::Outdated) {
+                return Err(Error::Outdated);
+            }
+            outcome.saved()?;
+        }
+        Ok(self.user().client().refresh_layout().await?)
     }
 
     pub async fn invite(

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use keel_proof::limits::ORDER_LIFETIME;
 use keel_proof::{Command, Key, ProvenOrder, RingId, Split};
 use keel_wire::admin::Instruction;
 
-use crate::operator::ORDER_LIFETIME;
 use crate::{Authority, Error, Operator, RingSurvey, Survey, Transport};
 
 const POLL: Duration = Duration::from_millis(500);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use keel_proof::balance::median;
 use keel_proof::{
-    Certificate, Committee, Epoch, EpochChain, Evidence, Member, PublicKey, QuorumCert, RingId, ServerId,
-    VotingKeys,
+    Certificate, Committee, Endorsement, Epoch, EpochChain, Evidence, Member, PublicKey, QuorumCert, RingId,
+    ServerId, VotingKeys,
 };
 use keel_proof::{EpochChange, Verified, Verifier, View};
 use keel_wire::admin::{Activity, Doubt, Holdings, Inventory, Report, SeatReport};
@@ -18,6 +18,8 @@ use crate::{Operator, Question, Transport};
 pub struct Survey {
     /// The primaries that answered, and the voting keys that each would bring to a new epoch.
     pub voting: BTreeMap<ServerId, VotingKeys>,
+    /// Each of those primaries' signature on its keys.
+    pub endorsements: Vec<Endorsement>,
     pub rings: BTreeMap<RingId, RingSurvey>,
     /// For each primary, the other members that it says fail or ignore storage challenges.
     pub doubts: BTreeMap<ServerId, Vec<Doubt>>,
@@ -65,7 +67,8 @@ impl<T: Transport> Operator<T> {
             .collect();
         let offered =
             |(server, report): (&ServerId, &Report)| Some((*server, self.offered(*server, report)?));
-        let voting: BTreeMap<_, _> = reports.iter().filter_map(offered).collect();
+        let endorsed: BTreeMap<_, _> = reports.iter().filter_map(offered).collect();
+        let voting: BTreeMap<_, _> = endorsed.iter().map(|(server, it)| (*server, it.voting)).collect();
         // A server that offers keys which are not its own counts as silent.
         reports.retain(|server, _| voting.contains_key(server));
         let mut rings = BTreeMap::new();
@@ -79,17 +82,19 @@ impl<T: Transport> Operator<T> {
             rings.insert(ring.epoch_chain.ring(), ring);
         }
         let doubts = reports.into_iter().map(|(server, report)| (server, report.doubts)).collect();
-        Survey { voting, rings, doubts }
+        Survey { voting, endorsements: endorsed.into_values().collect(), rings, doubts }
     }
 
-    /// The voting keys that a server offers, if it proves that it holds them.
-    fn offered(&self, server: ServerId, report: &Report) -> Option<VotingKeys> {
+    /// The voting keys that a server offers, if it has signed them and proves that it holds them.
+    fn offered(&self, server: ServerId, report: &Report) -> Option<Endorsement> {
         let identity = self.directory.servers.get(&server)?.identity;
         let possessed = |offer| self.verifier.offered_key(identity, offer).ok().map(Verified::into_inner);
-        Some(VotingKeys {
+        let voting = VotingKeys {
             rings: possessed(&report.voting.rings)?,
             catalog: possessed(&report.voting.catalog)?,
-        })
+        };
+        Some(Endorsement { identity, voting, signature: report.endorsement })
+            .filter(|it| it.is_valid(&self.verifier))
     }
 
     /// The epoch chain of one announced ring that some server reports, and that is not in `found` yet.

@@ -2,9 +2,9 @@
 
 use keel_client::Recency;
 use keel_proof::catalog::{Project, project_key};
+use keel_proof::limits::ORDER_LIFETIME;
 use keel_proof::{Command, KeyRange, Op, PublicKey, SetOwner};
 
-use crate::operator::ORDER_LIFETIME;
 use crate::{Authority, Error, Operator, Remote};
 
 impl Operator<Remote> {

@@ -52,7 +52,7 @@ struct Memory {
 
 impl Document for Memory {
     const KIND: &'static str = "memory";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 }
 
 impl Profile {

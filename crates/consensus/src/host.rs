@@ -6,7 +6,9 @@ use std::time::Duration;
 use keel_machine::{
     Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, RareEvent, Recovered, Write,
 };
-use keel_proof::{Attestation, BatchSignature, Claim, Epoch, Hash, OfferedKey, Receipt, RingId, VotingKeys};
+use keel_proof::{
+    Attestation, BatchSignature, Claim, Endorsement, Epoch, Hash, OfferedKey, Receipt, RingId, VotingKeys,
+};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Instruction, Report};
 use keel_wire::consensus::{ReplyTo, ToConsensus, ToMember};
@@ -413,5 +415,7 @@ fn report<'a>(ctx: &Ctx, replicas: impl IntoIterator<Item = &'a Replica>, doubts
     let identity = ctx.context.identity.public();
     let rings = OfferedKey::new(ctx.batch_signer.keys.newest(), identity);
     let voting = VotingKeys { rings, catalog: ctx.offer(RingId::CATALOG) };
-    Reply::Report(Box::new(Report { voting, seats: replicas, doubts: doubts.to_vec() }))
+    let keys = VotingKeys { rings: rings.key, catalog: voting.catalog.key };
+    let endorsement = Endorsement::new(&ctx.context.identity, keys).signature;
+    Reply::Report(Box::new(Report { voting, endorsement, seats: replicas, doubts: doubts.to_vec() }))
 }

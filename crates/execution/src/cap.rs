@@ -10,11 +10,8 @@ use crate::execution::{Execution, Step, require};
 impl Execution {
     /// If this is the last such order that the ring applied, this succeeds and changes nothing.
     pub(crate) fn set_cap(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
-        let committee = &self.rules.committee;
-        let command =
-            self.rules.verifier.proven_order(committee.cluster, committee.appointment, proven_order);
         let Command::SetCap(SetCap { project, bytes, shares, expires }) =
-            command.map_err(|_| Refusal::Denied)?.into_inner()
+            self.verify_proven_order(proven_order)?
         else {
             return Err(Refusal::Invalid.into());
         };
@@ -27,7 +24,7 @@ impl Execution {
         require(ledger.cap.order_expires < *expires && self.time <= *expires, Refusal::Outdated)?;
         // A ring that has split since the order was made has no share in it.
         let (_, share) =
-            shares.iter().find(|(range, _)| *range == committee.range).ok_or(Refusal::Outdated)?;
+            shares.iter().find(|(range, _)| *range == self.rules.committee.range).ok_or(Refusal::Outdated)?;
         let reserved = bytes.unwrap_or(0).saturating_sub(*share);
         let cap = Cap { bytes: *bytes, reserved, order_expires: *expires };
         self.ledgers.insert(project.id, Ledger { cap, ..ledger });

@@ -21,8 +21,9 @@ use keel_proof::map::MissingNode;
 use keel_proof::state::{Changes, Note, State};
 use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
 use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Time, Version};
-use keel_proof::{OfferedKey, VersionNumber, encode};
+use keel_proof::{OfferedKey, Server, ServerId, VersionNumber, encode};
 
+use crate::balance::Balancer;
 use crate::execution::{Execution, Step, require};
 use crate::files::{Write, number_of};
 
@@ -82,10 +83,16 @@ impl Execution {
         let Command::Publish(records) = self.command_of(&administrators, order)? else {
             return Err(Refusal::Invalid.into());
         };
+        // The catalog's own committee takes an appointment only later, so the records decide.
+        let mut directory = self.published_directory()?;
+        require(order.appointment == directory.appointment(), Refusal::Outdated)?;
+        require(!order.has_expired(self.time), Refusal::Outdated)?;
         let keys: BTreeSet<Key> = records.iter().map(|(_, record)| record.key()).collect();
         require(keys.len() == records.len(), Refusal::Invalid)?;
         for (replaces, record) in records {
             self.check_publication(order, *replaces, record)?;
+            require(self.fits_layout(&directory, record)?, Refusal::Invalid)?;
+            directory.amend(record.clone());
         }
         let rotation = records.iter().find(|(_, record)| matches!(record, Record::Administrators(_)));
         let rotation = rotation
@@ -97,7 +104,7 @@ impl Execution {
             self.publish(id, request, record)?;
             if let Record::Group(group) = record {
                 let version = number_of(self.state.latest(&record.key())?.as_ref());
-                self.state.set_note(Note::GroupOrder(group.key()), &version)?;
+                self.state.set_note(Note::GroupOrder(group.key()), &(version, self.time))?;
             }
         }
         Ok(())
@@ -186,14 +193,17 @@ impl Execution {
     /// Checks one record of an order. `replaces` is the version of the record that the order was signed against.
     fn check_publication(&self, order: &Order, replaces: VersionNumber, record: &Record) -> Step {
         // Version numbers never restart, so an order applies only once, whatever request carries it.
-        let latest = number_of(self.state.latest(&record.key())?.as_ref());
+        let latest = self.state.latest(&record.key())?.map(|it| (it.number, it.time)).unwrap_or_default();
         // A manager's invitations also make new versions of a group's record. Those must not make an order
         // outdated, or a manager could defeat every order for their own dismissal while it is being signed.
-        let last_ordered = match record {
+        let (last_ordered, written) = match record {
             Record::Group(group) => self.state.note(Note::GroupOrder(group.key()))?.unwrap_or(latest),
             _ => latest,
         };
-        require((last_ordered..=latest).contains(&replaces), Refusal::Outdated)?;
+        require((last_ordered..=latest.0).contains(&replaces), Refusal::Outdated)?;
+        // A number can be guessed ahead, so the version must also be older than the order. Otherwise an order could be
+        // kept until it undoes a later one.
+        require(written <= order.planned, Refusal::Outdated)?;
         self.check_record(record)?;
         if let Record::Administrators(successors) = record {
             // The new administrators must have signed too. Otherwise a mistyped key could lock everyone out for
@@ -209,10 +219,7 @@ impl Execution {
                 (1..=keys.len()).contains(&usize::from(*threshold)) && !keys.iter().any(PublicKey::is_weak)
             }
             Record::Site(_) | Record::Departure(_) => true,
-            Record::Server(server) => {
-                !server.identity.is_weak()
-                    && self.record(&record.key())? != Some(Record::Departure(server.id))
-            }
+            Record::Server(server) => !server.identity.is_weak(),
             Record::Invitation(invitation) => !invitation.ticket.is_weak(),
             Record::Group(group) => group.check().is_ok(),
             Record::Membership(membership) => self.record(&group_key(&membership.group))?.is_some(),
@@ -235,6 +242,43 @@ impl Execution {
             }
         };
         require(sound && fits(record), Refusal::Invalid)
+    }
+
+    /// The directory that the catalog's state gives. This server's own directory may be ahead of that, or behind it.
+    pub(crate) fn published_directory(&self) -> Step<Directory> {
+        let mut directory =
+            Directory::new((*self.rules.directory.founding).clone()).expect("the founding was checked");
+        self.state.layout()?.into_iter().for_each(|record| directory.amend(record));
+        Ok(directory)
+    }
+
+    /// Whether a record agrees with the other records of the layout, which may have changed since it was planned.
+    fn fits_layout(&self, directory: &Directory, record: &Record) -> Step<bool> {
+        Ok(match record {
+            Record::Server(new) => match directory.servers.get(&new.id) {
+                // Committees name a server by its id, its site and its key, so only the address may change.
+                Some(old) => *new == Server { address: new.address.clone(), ..old.clone() },
+                // A server that was removed may have been stolen.
+                None => (directory.servers.values().chain(directory.departed.values()))
+                    .all(|other| other.id != new.id && other.identity != new.identity),
+            },
+            Record::Departure(server) => {
+                directory.servers.get(&server.id) == Some(server) && !self.has_seat(directory, server.id)?
+            }
+            Record::Ring(plan) => {
+                plan.appointment == directory.appointment()
+                    && plan.members.iter().all(|member| !directory.departed.contains_key(&member.server))
+            }
+            _ => true,
+        })
+    }
+
+    /// Whether the catalog knows this server to be a member of some ring, or has decided to make it one.
+    fn has_seat(&self, directory: &Directory, server: ServerId) -> Step<bool> {
+        let balancer: Balancer = self.state.note(Note::Balancer)?.unwrap_or_default();
+        let committees = directory.committees(&self.rules.committee);
+        let is_member = committees.values().any(|committee| committee.member(server).is_ok());
+        Ok(is_member || balancer.is_seating(server, self.time))
     }
 
     fn is_sound(&self, plan: &RingPlan) -> bool {

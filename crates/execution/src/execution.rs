@@ -42,7 +42,7 @@ pub(crate) struct Execution {
     pub(crate) requeued: BTreeSet<ProjectId>,
     /// The total size of the versions that this batch has dropped.
     pub(crate) released: u64,
-    parent: Header,
+    pub(crate) parent: Header,
     outcomes: Vec<(RequestKey, Outcome)>,
     /// How many of this batch's entries have changed a file.
     updates: u64,

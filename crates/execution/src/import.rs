@@ -59,7 +59,7 @@ impl Execution {
         Ok(catalog)
     }
 
-    fn catalog_as_founded(&self) -> Committee {
+    pub(crate) fn catalog_as_founded(&self) -> Committee {
         let plan = self.rules.directory.founding.rings.iter().find(|plan| plan.ring == RingId::CATALOG);
         plan.expect("a directory has a catalog").committee(self.rules.committee.cluster)
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::state::Note;
 use keel_proof::{
-    Committee, Epoch, Member, NextMember, OfferedKey, ProvenOrder, Refusal, Request, Time, View,
+    Committee, Epoch, Hash, Member, NextMember, OfferedKey, ProvenOrder, Refusal, Request, Time, View,
 };
 
 use crate::execution::{Execution, Step, require};
@@ -42,6 +42,9 @@ impl Execution {
         let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?);
         require(epoch == current.epoch && member_change.applies_to(current, self.time), Refusal::Outdated)?;
         require(member_change.leavers().count() <= current.faults(), Refusal::Invalid)?;
+        // A policy lets the catalog move seats, and not add enough of them to outvote the members.
+        let keeps_size = member_change.to.len() == current.members.len();
+        require(keeps_size || proven_order.decision.is_none(), Refusal::Invalid)?;
 
         let mut members = Vec::new();
         for next_member in &member_change.to {
@@ -53,7 +56,8 @@ impl Execution {
                 }
             }
         }
-        let mut next = Committee { members, ..current.successor(self.view) };
+        let seated = Some(Hash::of("keel/seating/1", &self.parent));
+        let mut next = Committee { seated, members, ..current.successor(self.view) };
         require(next.check_shape().is_ok(), Refusal::Invalid)?;
 
         // Pick the next epoch's first leader: the present leader if it stays, and otherwise the staying member that
@@ -65,7 +69,7 @@ impl Execution {
         let mut views = (0..next.members.len() as u64).map(|ahead| View(self.view.0.saturating_add(ahead)));
         next.first_view = views.find(|view| next.leader(*view) == leader).unwrap_or(self.view);
         self.successors.push(next);
-        self.note_applied(proven_order)
+        Ok(())
     }
 
     /// This server's entry in the next committee. `None` unless the server is a member already, or has lately asked

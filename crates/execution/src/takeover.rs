@@ -11,21 +11,25 @@ use crate::execution::{Execution, Step, require};
 impl Execution {
     /// If the ring has applied this order before, this succeeds and changes nothing.
     pub(crate) fn set_owner(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
-        let committee = &self.rules.committee;
-        let command =
-            self.rules.verifier.proven_order(committee.cluster, committee.appointment, proven_order);
         let Command::SetOwner(SetOwner { project, owner, expires }) =
-            command.map_err(|_| Refusal::Denied)?.into_inner()
+            self.verify_proven_order(proven_order)?
         else {
             return Err(Refusal::Invalid.into());
         };
         require(project.id == request.key.project && project.check().is_ok(), Refusal::Invalid)?;
         require(self.owners(project.id)? > 0, Refusal::NoProject)?;
         let order = proven_order.order.digest();
-        if self.state.takeovers(project.id)?.iter().any(|earlier| earlier.order == order) {
+        let takeovers = self.state.takeovers(project.id)?;
+        if takeovers.iter().any(|earlier| earlier.order == order) {
             return Ok(());
         }
         require(self.time <= *expires, Refusal::Outdated)?;
+        // An order whose run failed ends with the next takeover. The owners' own changes do not end it, or an owner
+        // could defeat every order while it is being signed.
+        require(
+            takeovers.iter().all(|earlier| earlier.time <= proven_order.order.planned),
+            Refusal::Outdated,
+        )?;
         self.change_rights(project.id, &[(*owner, Some(Right::Own))])?;
         Ok(self.state.add_takeover(project.id, Takeover { order, owner: *owner, time: self.time })?)
     }

@@ -32,7 +32,7 @@ pub use cluster::order::{
 pub use cluster::placement::Placement;
 pub use cluster::proven_order::{FoundingSummary, ProvenOrder};
 pub use cluster::{balance, catalog, group};
-pub use consensus::committee::{Committee, Member, VotingKeys};
+pub use consensus::committee::{Committee, Endorsement, Member, VotingKeys};
 pub use consensus::epoch_chain::{Cut, EpochChain, EpochChange};
 pub use consensus::evidence::Evidence;
 pub use consensus::fresh::{Attestation, Freshness};

@@ -53,5 +53,11 @@ pub const KEYS_AHEAD: usize = 8;
 /// The most signatures on one order of the administrators.
 pub const ORDER_SIGNATURES: usize = 64;
 
+/// How long an order is valid, which leaves time for administrators on other machines to sign it.
+pub const ORDER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
+/// How long an order to move a seat may be valid, since copying a large ring takes days.
+pub const MOVE_LIFETIME: Duration = Duration::from_secs(60 * 24 * 3600);
+
 /// The most members of a ring, which is f = 3.
 pub const RING_MEMBERS: usize = 10;

@@ -87,11 +87,15 @@ fn a_member_that_is_down_has_a_new_key_in_each_epoch_and_votes_when_it_is_back()
 
 const DONE: Outcome = Outcome::Saved(VersionNumber(0));
 
-fn rotation(sim: &Sim, generation: u64, from: u32, to: u32) -> Order {
+fn rotation(sim: &Sim, before: &[Order], from: u32, to: u32) -> Order {
     let (old, new) = (key("administrator", from), key("administrator", to));
     let record = Record::Administrators(Administrators { keys: [new.public()].into(), threshold: 1 });
-    let command = Command::Publish(vec![(VersionNumber(generation), record)]);
-    Order::new(sim.directory.cluster, command).signed_by(&old).signed_by(&new)
+    let command = Command::Publish(vec![(VersionNumber(before.len() as u64 + 1), record)]);
+    order_after(sim, before, command).signed_by(&old).signed_by(&new)
+}
+
+fn order_after(sim: &Sim, rotations: &[Order], command: Command) -> Order {
+    Order { appointment: rotations.last().map(Order::digest), ..Order::new(sim.directory.cluster, command) }
 }
 
 fn epoch_changes(sim: &mut Sim, ring: RingId) -> Vec<EpochChange> {
@@ -119,9 +123,14 @@ fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {
     let told = sim.call(0, Ask::List(sim.projects[0], Recency::Fresh)).told().cloned();
     let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
     let last = found.certificate.header.clone();
-    let next = Committee { recovered_from: Some(last.hash()), ..sim.committee(RING).successor(View(0)) };
+    let appointment = rotations.last().map(Order::digest);
+    let next = Committee {
+        recovered_from: Some(last.hash()),
+        appointment,
+        ..sim.committee(RING).successor(View(0))
+    };
     let command = Command::Recover { last: Box::new(last), next: Box::new(next) };
-    let order = Order::new(sim.directory.cluster, command).signed_by(&key("administrator", signer));
+    let order = order_after(sim, rotations, command).signed_by(&key("administrator", signer));
     let proven_order = ProvenOrder::new(sim.directory.founding.founding_summary(), rotations.to_vec(), order);
     let epoch_changes = vec![EpochChange::Recovery(Box::new(proven_order))];
     submit(sim, CATALOG, Op::Announce { ring: RING, epoch_changes }) == DONE
@@ -130,10 +139,11 @@ fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {
 #[test]
 fn retired_administrators_cannot_recover_a_ring() {
     let mut sim = cluster();
-    let (there, back) = (rotation(&sim, 1, 0, 1), rotation(&sim, 2, 1, 0));
+    let there = rotation(&sim, &[], 0, 1);
+    let back = rotation(&sim, std::slice::from_ref(&there), 1, 0);
     rotate(&mut sim, std::slice::from_ref(&there));
     works(&mut sim);
-    let forged = rotation(&sim, 1, 0, 9);
+    let forged = rotation(&sim, &[], 0, 9);
     assert!(!takes_over(&mut sim, 0, &[]) && !takes_over(&mut sim, 9, &[forged]));
 
     // Retired administrators also fail if they show their own appointment again after their predecessors are back.
@@ -146,7 +156,7 @@ fn retired_administrators_cannot_recover_a_ring() {
 #[test]
 fn a_change_of_administrators_that_the_catalog_never_took_binds_no_ring() {
     let mut sim = cluster();
-    let given_up = vec![rotation(&sim, 1, 0, 9)];
+    let given_up = vec![rotation(&sim, &[], 0, 9)];
     for ring in [CATALOG, RING] {
         assert_eq!(
             submit(&mut sim, ring, Op::Appoint(given_up.clone())),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
     Certificate, Committee, Epoch, EpochChange, Evidence, Height, OfferedKey, ProvenOrder, PublicKey,
-    QuorumCert, RingId, ServerId, Time, View, VotingKeys,
+    QuorumCert, RingId, ServerId, Signature, Time, View, VotingKeys,
 };
 
 /// An order of the administrators for one ring, with what the server may need to learn before it can obey.
@@ -24,6 +24,8 @@ pub struct Instruction {
 pub struct Report {
     /// The voting keys that the server would use in a new epoch.
     pub voting: VotingKeys<OfferedKey>,
+    /// The signature of the server's [`keel_proof::Endorsement`] of those keys.
+    pub endorsement: Signature,
     pub seats: Vec<SeatReport>,
     pub doubts: Vec<Doubt>,
 }

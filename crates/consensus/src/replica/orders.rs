@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use keel_machine::{Context, RareEvent};
-use keel_proof::{Command, Epoch, EpochChange, Invalid, Op, QuorumCert, Split, Verified};
+use keel_proof::{Command, Epoch, EpochChange, Invalid, Op, ProvenOrder, QuorumCert, Split, Verified};
 use keel_wire::admin::{Activity, Instruction, SeatReport};
 
 use super::Replica;
@@ -38,6 +38,11 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
         Command::Fence { ring, .. } | Command::Split(Split { ring, .. }) => (*ring, false),
         _ => return Err(Invalid::Malformed("the order is not for a ring")),
     };
+    // A fence that was signed and never sent must not stop the ring months later.
+    let Instruction { proven_order: ProvenOrder { order, .. }, .. } = instruction;
+    if matches!(order.command, Command::Fence { .. }) && order.has_expired(ctx.now.time) {
+        return Err(Invalid::Malformed("the fence has expired; check this machine's clock"));
+    }
     if ring != instruction.ring {
         return Err(Invalid::Ring { expected: instruction.ring, found: ring });
     }

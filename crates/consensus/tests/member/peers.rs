@@ -157,6 +157,7 @@ impl Peers {
         };
         let (from, to) = (self.rules.committee.servers().collect(), [0, SPARE, 2, 3].map(next_member).into());
         self.proven_order(Command::ChangeMembers(MemberChange {
+            seating: None,
             ring: RING,
             from,
             to,

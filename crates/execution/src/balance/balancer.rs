@@ -103,15 +103,6 @@ impl RingHistory {
     }
 }
 
-impl<'a> Situation<'a> {
-    /// The newest committee that the catalog knows of each ring.
-    pub(super) fn committees(&self) -> BTreeMap<RingId, &'a Committee> {
-        let founded = self.directory.rings.values().map(|committee| &**committee);
-        let announced = self.directory.announcements.values().map(|announcement| &announcement.committee);
-        founded.chain(announced).chain([self.catalog]).map(|committee| (committee.ring, committee)).collect()
-    }
-}
-
 impl Balancer {
     /// Takes each member's latest observation, with its time. Returns the decisions that have ended, followed by
     /// the new decisions.
@@ -127,7 +118,7 @@ impl Balancer {
             // There were no reports for a while, so nobody knows whether the silent servers stayed silent.
             self.servers.values_mut().for_each(|server| server.silent_since = None);
         }
-        let committees = situation.committees();
+        let committees = situation.directory.committees(catalog);
         for server in situation.directory.primaries() {
             self.track_silence(server.id, &agreed, &policy.limits, now);
         }
@@ -216,7 +207,7 @@ impl Balancer {
             history.moves_singly = false;
             return Status::Done;
         }
-        let was_overtaken = !committee.servers().eq(member_change.from.iter().copied());
+        let was_overtaken = !member_change.is_for(committee);
         if was_overtaken || joiner_is_dead {
             return Status::Abandoned;
         }
@@ -234,6 +225,14 @@ impl Balancer {
             self.servers.entry(joiner.server).or_default().failures.begin(now, rest);
         }
         Status::Abandoned
+    }
+
+    /// Whether an open decision can still give this server a seat.
+    pub(crate) fn is_seating(&self, server: ServerId, now: Time) -> bool {
+        self.open.values().any(|decision| match &decision.change {
+            Change::Seat(change) => now <= change.expires && change.joiners().any(|it| it.server == server),
+            Change::Split(_) => false,
+        })
     }
 
     pub(super) fn is_dead(&self, server: ServerId) -> bool {

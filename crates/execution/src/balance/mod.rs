@@ -17,7 +17,7 @@ mod plan;
 use keel_proof::balance::{OBSERVED_RINGS, Observation, Policy};
 use keel_proof::catalog::{Record, policy_key};
 use keel_proof::state::Note;
-use keel_proof::{Directory, Refusal, Request, RequestId, RingId, Time};
+use keel_proof::{Refusal, Request, RequestId, RingId, Time};
 
 pub use balancer::{Balancer, Situation};
 
@@ -56,11 +56,7 @@ impl Execution {
         for server in catalog.servers() {
             observations.extend(self.observation(Note::Observation(server))?);
         }
-        // Build the directory from the catalog's state. This server's own directory may be ahead of that state, or
-        // behind it.
-        let mut directory =
-            Directory::new((*self.rules.directory.founding).clone()).expect("the founding was checked");
-        self.state.layout()?.into_iter().for_each(|record| directory.amend(record));
+        let directory = self.published_directory()?;
         let mut balancer: Balancer = self.state.note(Note::Balancer)?.unwrap_or_default();
         let situation = Situation { directory: &directory, catalog: &catalog, policy, now: self.time };
         for decision in balancer.step(situation, &observations) {

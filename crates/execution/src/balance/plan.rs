@@ -296,6 +296,7 @@ impl<'a> Plan<'a> {
             }),
             Reason::UnevenLoad | Reason::DeadServer => Change::Seat(MemberChange {
                 ring,
+                seating: committee.seating(),
                 from: committee.servers().collect(),
                 to: self.seats[&ring].clone(),
                 expires: after(MOVE_PERIODS) + Duration::from_secs(load.bytes / copy_rate),

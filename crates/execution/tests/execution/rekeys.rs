@@ -80,6 +80,7 @@ fn a_joiner_must_hold_the_key_that_it_offers() {
     let mut to = committee.next_members();
     to[3] = NextMember { server: ServerId(9), identity: public(joiner), ..to[3] };
     let member_change = MemberChange {
+        seating: committee.seating(),
         ring: committee.ring,
         from: committee.servers().collect(),
         to,

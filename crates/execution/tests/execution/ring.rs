@@ -199,9 +199,16 @@ impl Ring {
 
     pub fn order(&mut self, signers: &[u32], records: &[(u64, Record)]) -> Outcome {
         let records = records.iter().map(|(replaces, record)| (VersionNumber(*replaces), record.clone()));
-        let order = Order::new(self.rules.committee.cluster, Command::Publish(records.collect()));
+        let order = self.directory().order(self.time, Command::Publish(records.collect()));
         let order = signers.iter().fold(order, |order, signer| order.signed_by(&key(*signer)));
         self.run(GUEST, self.rules.committee.range.start.clone(), Op::Order(order.into()))
+    }
+
+    /// The directory that this ring's state gives, if it is the catalog.
+    pub fn directory(&self) -> Directory {
+        let mut directory = (*self.rules.directory).clone();
+        self.tip.state.layout().unwrap().into_iter().for_each(|record| directory.amend(record));
+        directory
     }
 
     pub fn publish(&mut self, records: &[(u64, Record)]) -> Outcome {

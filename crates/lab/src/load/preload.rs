@@ -12,7 +12,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Client, User};
 use keel_proof::catalog::{self, Record};
-use keel_proof::{Command, Order, PublicKey, Right, SiteId, VersionNumber};
+use keel_proof::{Command, PublicKey, Right, SiteId, VersionNumber};
 use tokio::sync::Semaphore;
 
 use super::actor::{ClientKind, OperationContext};
@@ -81,7 +81,7 @@ pub(super) async fn create(plan: &Plan, client: &Client, project: &Project) -> R
     let owner = client.user(project.owner.clone());
     let (name, key, patient) = (project.name.clone(), owner.key(), owner.with_patience(SET_UP_PATIENCE));
     let enrolment = Record::User(catalog::User { key, name: format!("{name}-owner"), revoked: false });
-    let order = Order::new(plan.directory.cluster, Command::Publish(vec![(VersionNumber(0), enrolment)]));
+    let order = plan.directory.order(keel_net::now(), Command::Publish(vec![(VersionNumber(0), enrolment)]));
     let (home, faults) = (SiteId(project.home as u16), plan.setup.workload.faults_tolerated as u8);
     let create = async {
         patient.order(order.signed_by(&plan.setup.administrator())).await?.saved()?;

@@ -242,8 +242,7 @@ impl Verifier {
     ) -> Result<Verified<&'a Command>, Invalid> {
         let policy = Policy::published_by(order.into_inner()).filter(|policy| !policy.paused);
         let policy = policy.ok_or(Invalid::Malformed("a decision rests on no policy"))?;
-        // The policy's signers may also be a threshold of the next administrators, so valid signatures alone do not
-        // show that the policy still holds.
+        // Otherwise the administrators who were retired could recover the policy's committee.
         if policy.catalog.appointment != proven_order.rotations.last().map(Order::digest) {
             return Err(Invalid::Malformed("the policy lapsed when the administrators changed"));
         }

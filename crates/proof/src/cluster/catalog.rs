@@ -8,7 +8,7 @@ use crate::group::{Group, Inviter, Membership};
 use crate::limits::ENTRY_BYTES;
 use crate::removal::Removal;
 use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata, Op, ProjectId, PublicKey};
-use crate::{EpochChange, RingId, RingPlan, Server, ServerId, Site, SiteId, Time, encode};
+use crate::{EpochChange, RingId, RingPlan, Server, Site, SiteId, Time, encode};
 
 const LABEL: &str = "record";
 
@@ -32,8 +32,8 @@ pub enum Record {
     Ring(RingPlan),
     User(User),
     Project(Project),
-    /// Replaces the record of a server that was removed. The server's id is never used again.
-    Departure(ServerId),
+    /// Replaces the record of a server that was removed. The server's id and its key are never used again.
+    Departure(Server),
     Announcement(Announcement),
     /// The order that appointed this generation of administrators. The catalog keeps it so that proven orders can
     /// include it. It is kept encoded, since an order holds records, and decoding must not nest without bound.
@@ -172,7 +172,7 @@ impl Record {
         match self {
             Self::Administrators(_) => administrators_key(),
             Self::Site(site) => key(format!("{LAYOUT}sites/{}", site.id)),
-            Self::Server(Server { id, .. }) | Self::Departure(id) => key(format!("{LAYOUT}servers/{id}")),
+            Self::Server(server) | Self::Departure(server) => key(format!("{LAYOUT}servers/{}", server.id)),
             Self::Announcement(announcement) => announcement_key(announcement.committee.ring),
             Self::Rotation { generation, .. } => rotation_key(*generation),
             Self::Invitation(invitation) => invitation_key(&invitation.ticket),

@@ -1,6 +1,6 @@
 //! The cluster's sites, servers and rings: the founding document, amended by the catalog's records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::balance::Policy;
 use crate::catalog::{Announcement, Record, in_runs};
 use crate::{
-    Administrators, ClusterId, Committee, Document, EpochChain, Founding, Hash, Invalid, Key, Order,
+    Administrators, ClusterId, Command, Committee, Document, EpochChain, Founding, Hash, Invalid, Key, Order,
+    Time,
 };
 use crate::{Epoch, EpochChange, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Verifier};
 
@@ -28,7 +29,7 @@ pub struct Directory {
     /// The latest announced epoch of each ring that the catalog knows to have changed since its founding.
     pub announcements: BTreeMap<RingId, Announcement>,
     /// The servers that were removed.
-    pub departed: BTreeSet<ServerId>,
+    pub departed: BTreeMap<ServerId, Server>,
     /// The orders that appointed new administrators, by generation.
     pub rotations: BTreeMap<u64, Order>,
     /// The policy for automatic balancing.
@@ -48,7 +49,7 @@ pub struct DirectoryFile {
 
 impl Document for DirectoryFile {
     const KIND: &'static str = "cluster";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 }
 
 impl From<Founding> for DirectoryFile {
@@ -77,7 +78,7 @@ impl Directory {
             placements: founding.sites.iter().map(|site| (site.id, OnceLock::new())).collect(),
             founding: Arc::new(founding),
             announcements: BTreeMap::new(),
-            departed: BTreeSet::new(),
+            departed: BTreeMap::new(),
             rotations: BTreeMap::new(),
             policy: None,
             amendments: BTreeMap::new(),
@@ -97,8 +98,8 @@ impl Directory {
             Record::Server(server) => drop(self.servers.insert(server.id, server)),
             Record::Ring(plan) => drop(self.rings.insert(plan.ring, Arc::new(plan.committee(self.cluster)))),
             Record::Departure(server) => {
-                self.servers.remove(&server);
-                self.departed.insert(server);
+                self.servers.remove(&server.id);
+                self.departed.insert(server.id, server);
             }
             Record::Announcement(new) => {
                 let known = self.announcements.get(&new.committee.ring);
@@ -129,6 +130,16 @@ impl Directory {
         self.rotations.values().last().map(Order::digest)
     }
 
+    /// An order for the present administrators to sign.
+    pub fn order(&self, planned: Time, command: Command) -> Order {
+        Order { appointment: self.appointment(), planned, ..Order::new(self.cluster, command) }
+    }
+
+    /// The catalog's record at this key of the layout, as this directory knows it.
+    pub fn amendment(&self, key: &Key) -> Option<&Record> {
+        self.amendments.get(key)
+    }
+
     /// The policy, unless the administrators who signed it have been replaced.
     pub fn policy_in_force(&self) -> Option<&Policy> {
         self.policy.as_ref().filter(|policy| policy.catalog.appointment == self.appointment())
@@ -139,6 +150,13 @@ impl Directory {
             founding: (*self.founding).clone(),
             amendments: self.amendments.values().cloned().collect(),
         }
+    }
+
+    /// The newest committee of each ring that the catalog knows. `catalog` is its own.
+    pub fn committees<'a>(&'a self, catalog: &'a Committee) -> BTreeMap<RingId, &'a Committee> {
+        let founded = self.rings.values().map(|committee| &**committee);
+        let announced = self.announcements.values().map(|announcement| &announcement.committee);
+        founded.chain(announced).chain([catalog]).map(|committee| (committee.ring, committee)).collect()
     }
 
     pub fn epoch_chain(&self, ring: RingId) -> Option<EpochChain> {
@@ -210,7 +228,8 @@ impl Directory {
     }
 
     pub fn server_name(&self, id: ServerId) -> String {
-        self.servers.get(&id).map_or_else(|| format!("server {id}"), |server| server.name.clone())
+        let known = self.servers.get(&id).or_else(|| self.departed.get(&id));
+        known.map_or_else(|| format!("server {id}"), |server| server.name.clone())
     }
 
     /// The servers' names, as a list for a person to read.

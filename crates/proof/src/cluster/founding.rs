@@ -75,6 +75,7 @@ impl RingPlan {
             first_view: View(0),
             recovered_from: None,
             appointment: self.appointment,
+            seated: None,
             members: self.members.clone(),
         }
     }

@@ -1,11 +1,14 @@
 //! What the administrators may order. An order needs a threshold of their keys.
+//!
+//! ⚠ Whoever has seen a signed order can submit it, at a moment of their choice. So an order names the administrators
+//! under whom it applies, the state that it was planned on, and when it was planned. `docs/protocol.md` has a table.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::{Project, Record};
-use crate::limits::ORDER_SIGNATURES;
+use crate::limits::{ORDER_LIFETIME, ORDER_SIGNATURES};
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
 use crate::{Committee, Epoch, Header, Key, KeyRange, Member, RingId, Server, ServerId, SiteId, Time};
 
@@ -82,7 +85,10 @@ pub struct Split {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MemberChange {
     pub ring: RingId,
-    /// The order applies only while these are the members, in this order.
+    /// The order applies only while this is the ring's [`Committee::seating`], and so only once. The members alone
+    /// would not do, since a seat can move back.
+    pub seating: Option<Hash>,
+    /// The members that the order replaces, in their order.
     pub from: Vec<ServerId>,
     /// The next members, with the home member first.
     pub to: Vec<NextMember>,
@@ -100,14 +106,22 @@ pub struct NextMember {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Order {
     pub cluster: ClusterId,
+    /// The administrators under whom the order applies, as in [`Committee::appointment`]. Its signers may be among
+    /// the next administrators too, so their keys alone would not show this.
+    pub appointment: Option<Hash>,
+    /// When the order was planned. No administrator signs an order that is dated ahead.
+    pub planned: Time,
     pub command: Command,
     pub signatures: Vec<(PublicKey, Signature)>,
 }
 
 impl MemberChange {
     pub fn applies_to(&self, committee: &Committee, time: Time) -> bool {
-        self.ring == committee.ring
-            && time <= self.expires
+        self.is_for(committee) && time <= self.expires
+    }
+
+    pub fn is_for(&self, committee: &Committee) -> bool {
+        (self.ring, self.seating) == (committee.ring, committee.seating())
             && committee.servers().eq(self.from.iter().copied())
     }
 
@@ -152,12 +166,31 @@ impl NextMember {
 }
 
 impl Order {
+    /// An order of the founders that is dated at the end of time, for tests. `keel admin sign` refuses it, so all
+    /// else uses [`crate::Directory::order`].
     pub fn new(cluster: ClusterId, command: Command) -> Self {
-        Self { cluster, command, signatures: Vec::new() }
+        Self { cluster, appointment: None, planned: Time(u64::MAX), command, signatures: Vec::new() }
+    }
+
+    /// The last time at which a server acts on this order. A recovery has none: it is a link in its ring's epoch
+    /// chain, which must verify for ever.
+    pub fn expires(&self) -> Option<Time> {
+        match &self.command {
+            Command::Publish(_) | Command::Fence { .. } => Some(self.planned + ORDER_LIFETIME),
+            Command::ChangeMembers(MemberChange { expires, .. })
+            | Command::Split(Split { expires, .. })
+            | Command::SetOwner(SetOwner { expires, .. })
+            | Command::SetCap(SetCap { expires, .. }) => Some(*expires),
+            Command::Recover { .. } => None,
+        }
+    }
+
+    pub fn has_expired(&self, time: Time) -> bool {
+        self.expires().is_some_and(|expires| expires < time)
     }
 
     pub fn digest(&self) -> Hash {
-        Hash::of("keel/order/1", &(self.cluster, &self.command))
+        Hash::of("keel/order/2", &(self.cluster, self.appointment, self.planned, &self.command))
     }
 
     pub fn signed_by(mut self, administrator: &SecretKey) -> Self {

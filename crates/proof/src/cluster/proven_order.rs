@@ -57,12 +57,14 @@ impl ProvenOrder {
     /// Whether this verified proven order is consistent with `known`, a committee of the catalog. A decision must not
     /// come from an earlier epoch, or from a fork before `known`, because whoever has stolen the keys of an ended
     /// epoch can certify any number of later epochs.
+    ///
+    /// ⚠ The policy's committee is no root of trust. The decision's proof must begin at `known`, or pass through it.
     pub fn agrees_with(&self, known: &Committee) -> bool {
         let (Some(decision), Some(policy)) = (&self.decision, Policy::published_by(&self.order.command))
         else {
             return true;
         };
-        known.epoch <= policy.catalog.epoch || decision.passes_through(known)
+        *known == policy.catalog || decision.passes_through(known)
     }
 
     /// Whether a joiner that holds `held` should use this proven order instead. Anyone can hand out an old decision, which
@@ -84,6 +86,8 @@ impl ProvenOrder {
         if let Command::ChangeMembers(member_change) = self.command() { Some(member_change) } else { None }
     }
 }
+
+const OTHER_ADMINISTRATORS: Invalid = Invalid::Malformed("the order was signed under other administrators");
 
 /// The administrators whom an order appoints, with the version of the record that the order replaces.
 fn appointed(rotation: &Order) -> Option<(VersionNumber, &Administrators)> {
@@ -112,6 +116,9 @@ impl Verifier {
             appointment,
             &proven_order.rotations,
         )?;
+        if proven_order.order.appointment != proven_order.rotations.last().map(Order::digest) {
+            return Err(OTHER_ADMINISTRATORS);
+        }
         let command = self.order(cluster, &signers, &proven_order.order)?;
         match &proven_order.decision {
             Some(decision) => self.decision(proven_order, command, decision),
@@ -131,11 +138,14 @@ impl Verifier {
         if appointment.is_some_and(|known| rotations.iter().all(|rotation| rotation.digest() != known)) {
             return Err(Invalid::Malformed("these administrators have been replaced"));
         }
-        let mut administrators = founders;
+        let (mut administrators, mut previous) = (founders, None);
         for (generation, rotation) in (1..).map(VersionNumber).zip(rotations) {
             self.order(cluster, administrators, rotation)?;
-            // Each change must name its own place in the series. Otherwise an old change could be shown again, if its
-            // first signers were ever reappointed.
+            // Each change must name the change before it. Otherwise it could be kept for later, or shown again, while
+            // its signers are still or again in office.
+            if rotation.appointment != previous.replace(rotation.digest()) {
+                return Err(OTHER_ADMINISTRATORS);
+            }
             let next = appointed(rotation).filter(|(replaces, _)| *replaces == generation);
             (_, administrators) =
                 next.ok_or(Invalid::Malformed("a change of administrators is out of place"))?;

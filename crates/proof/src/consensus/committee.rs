@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::{PATH_BYTES, RING_MEMBERS};
 use crate::{
     Claim, ClusterId, Epoch, Hash, Invalid, Key, KeyRange, NextMember, PublicKey, RingId, SecretKey,
-    ServerId, SiteId, Statement, View,
+    ServerId, Signature, SiteId, Statement, Verifier, View,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +27,15 @@ pub struct VotingKeys<K = PublicKey> {
     pub catalog: K,
 }
 
+/// A server's signature on its voting keys. With it, an administrator who cannot ask the server can still check whose
+/// keys an order names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsement {
+    pub identity: PublicKey,
+    pub voting: VotingKeys,
+    pub signature: Signature,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Committee {
     pub cluster: ClusterId,
@@ -40,6 +49,8 @@ pub struct Committee {
     /// The digest of the order that appointed the administrators, or `None` under the founders. The administrators
     /// whom that order replaced have no say in this epoch.
     pub appointment: Option<Hash>,
+    /// What [`Self::seating`] was when the last handover ended. Read it through that method.
+    pub seated: Option<Hash>,
     /// The home member first, and then the order in which the others lead.
     pub members: Vec<Member>,
 }
@@ -47,6 +58,20 @@ pub struct Committee {
 impl VotingKeys {
     pub fn of(&self, ring: RingId) -> PublicKey {
         if ring == RingId::CATALOG { self.catalog } else { self.rings }
+    }
+}
+
+impl Endorsement {
+    pub fn new(identity: &SecretKey, voting: VotingKeys) -> Self {
+        Self { identity: identity.public(), voting, signature: identity.sign(&Self::digest(voting)) }
+    }
+
+    pub fn is_valid(&self, verifier: &Verifier) -> bool {
+        verifier.signature(&self.identity, &Self::digest(self.voting), &self.signature).is_ok()
+    }
+
+    fn digest(voting: VotingKeys) -> Hash {
+        Hash::of("keel/endorsement/1", &voting)
     }
 }
 
@@ -88,9 +113,16 @@ impl Committee {
         self.members.iter().copied().map(NextMember::from).collect()
     }
 
+    /// Names the move or the recovery that gave the ring its members, or is `None` while it has its founders. New keys,
+    /// new administrators and splits leave it as it is. It hashes a header, so nobody can know it ahead.
+    pub fn seating(&self) -> Option<Hash> {
+        self.recovered_from.or(self.seated)
+    }
+
     /// The same ring in its next epoch, for the caller to amend.
     pub fn successor(&self, first_view: View) -> Self {
-        Self { epoch: self.epoch.next(), first_view, recovered_from: None, ..self.clone() }
+        let (epoch, seated) = (self.epoch.next(), self.seating());
+        Self { epoch, first_view, recovered_from: None, seated, ..self.clone() }
     }
 
     /// Both halves of a split, in the next epoch: this ring below `at`, and its child ring from there on.

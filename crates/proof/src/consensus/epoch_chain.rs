@@ -260,6 +260,8 @@ impl Verifier {
                 )?;
                 let fits = match epoch_change.child_ring() {
                     Some(upper) => is_split_by(last, current, [next.clone(), upper]),
+                    // Otherwise a recovery could give retired administrators their say back.
+                    None if next.appointment != proven_order.order.appointment => false,
                     None => goes_on_from(last, current, next),
                 };
                 if !fits {

@@ -35,7 +35,7 @@ pub struct ProvenSave {
 
 impl Document for SaveProof {
     const KIND: &'static str = "certificate";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 }
 
 impl Verifier {

@@ -79,9 +79,7 @@ pub enum Note {
     Observation(ServerId),
     /// In the catalog: what the balancer remembers between observations.
     Balancer,
-    /// The time of the catalog's header that proved the last decision that the ring applied.
-    LastDecision,
-    /// In the catalog: the last version of a group's record that the administrators published.
+    /// In the catalog: the last version of a group's record that the administrators published, and its time.
     GroupOrder(PublicKey),
     /// The times that the ring has lived through, once its time has leapt.
     Timeline,
@@ -175,7 +173,6 @@ mod tests {
             Founder(ProjectId(9)),
             Observation(ServerId(9)),
             Balancer,
-            LastDecision,
             GroupOrder(PublicKey([9; 32])),
             Timeline,
         ] {
@@ -189,7 +186,6 @@ mod tests {
                 Founder(_) => [&[6, 9][..], &[0; 15]].concat(),
                 Observation(_) => vec![7, 9, 0, 0, 0],
                 Balancer => vec![8],
-                LastDecision => vec![9],
                 GroupOrder(_) => [&[10][..], &[9; 32]].concat(),
                 Timeline => vec![11],
             };

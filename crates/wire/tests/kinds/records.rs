@@ -187,7 +187,7 @@ fn administration(pins: &mut Pins) {
         Record::Ring(plan()),
         Record::User(User { key: USER, name: name(), revoked: true }),
         Record::Project(project.clone()),
-        Record::Departure(SERVER),
+        Record::Departure(server()),
         Record::Announcement(Announcement { committee: committee(), cuts }),
         Record::Rotation { generation: 1, order: blob() },
         Record::Invitation(invitation()),
@@ -200,8 +200,14 @@ fn administration(pins: &mut Pins) {
     ]);
     let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([
-        Command::Publish(vec![(NUMBER, Record::Departure(SERVER))]),
-        Command::ChangeMembers(MemberChange { ring: RING, from: vec![SERVER], to, expires: TIME }),
+        Command::Publish(vec![(NUMBER, Record::Departure(server()))]),
+        Command::ChangeMembers(MemberChange {
+            ring: RING,
+            seating: Some(HASH),
+            from: vec![SERVER],
+            to,
+            expires: TIME,
+        }),
         Command::Fence { ring: RING, epoch: EPOCH },
         Command::Recover { last: Box::new(header()), next: Box::new(committee()) },
         Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
@@ -209,7 +215,7 @@ fn administration(pins: &mut Pins) {
         Command::SetCap(SetCap { project, bytes: Some(2), shares: vec![(range(), 1)], expires: TIME }),
     ]);
     pins.variants([Role::Primary, Role::Secondary]);
-    pins.structure(DirectoryFile { founding: founding(), amendments: vec![Record::Departure(SERVER)] });
+    pins.structure(DirectoryFile { founding: founding(), amendments: vec![Record::Departure(server())] });
     let (founding, answer) = (founding(), answer());
     pins.structure(SaveProof {
         founding,
@@ -224,8 +230,13 @@ fn administration(pins: &mut Pins) {
 const LOAD: Load = Load { updates_per_s: 1, bytes: 2 };
 
 fn balancing(pins: &mut Pins) {
-    let member_change =
-        MemberChange { ring: RING, from: vec![SERVER], to: vec![MEMBER.into()], expires: TIME };
+    let member_change = MemberChange {
+        ring: RING,
+        seating: Some(HASH),
+        from: vec![SERVER],
+        to: vec![MEMBER.into()],
+        expires: TIME,
+    };
     pins.variants([decision().change, Change::Seat(member_change.clone())]);
     pins.variants([Reason::TooBusy, Reason::TooLarge, Reason::UnevenLoad, Reason::DeadServer]);
     pins.variants([Status::Open, Status::Done, Status::Abandoned]);

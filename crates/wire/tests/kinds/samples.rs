@@ -109,6 +109,7 @@ pub fn committee() -> Committee {
         first_view: VIEW,
         recovered_from,
         appointment: Some(HASH),
+        seated: Some(HASH),
         members,
     }
 }
@@ -123,7 +124,13 @@ pub fn administrators() -> Administrators {
 
 pub fn order() -> Order {
     let command = Command::Fence { ring: RING, epoch: EPOCH };
-    Order { cluster: CLUSTER, command, signatures: vec![(USER, SIGNATURE)] }
+    Order {
+        cluster: CLUSTER,
+        appointment: Some(HASH),
+        planned: TIME,
+        command,
+        signatures: vec![(USER, SIGNATURE)],
+    }
 }
 
 pub fn proven_order() -> Box<ProvenOrder> {
@@ -239,6 +246,7 @@ pub fn report() -> Report {
         full_link_mbit_s: Some(100),
     };
     Report {
+        endorsement: SIGNATURE,
         voting: VotingKeys { rings: OFFER, catalog: OFFER },
         seats: vec![seat],
         doubts: vec![Doubt { server: SERVER, failed: 1, evasive: true }],

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_admin::Amendment;
 use keel_client::{Error, Recency};
 use keel_proof::catalog::Record;
 use keel_proof::group::Group;
@@ -55,7 +56,8 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
         let record = Record::Group(group.clone());
         say!("{}", words::record(admin_ctx.directory(), &record));
         admin_ctx.confirm("Go ahead?")?;
-        admin_ctx.operator.publish(&admin_ctx.keyring, vec![record]).await?;
+        let amendment = Amendment { old: before.map(Record::Group), new: record };
+        admin_ctx.operator.amend(&admin_ctx.keyring, vec![amendment]).await?;
     }
     // A manager's removal of a member may have reached only the catalog. That member would be listed nowhere, and
     // would keep every right.

@@ -147,7 +147,7 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
 /// Assigns ids to the file's sites and servers. Those that the cluster already has keep their ids.
 fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
     let mut last_site = old.sites.keys().max().copied().unwrap_or_default();
-    let mut last_server = old.servers.keys().chain(&old.departed).max().copied().unwrap_or_default();
+    let mut last_server = old.servers.keys().chain(old.departed.keys()).max().copied().unwrap_or_default();
     let site = |name: &str| {
         old.site_named(name).unwrap_or_else(|| {
             last_site.0 += 1;
@@ -209,7 +209,10 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
     admin_ctx.confirm(&format!("Remove {} for good?", directory.server_names(leavers.iter().copied())))?;
     admin_ctx
         .operator
-        .publish(&admin_ctx.keyring, leavers.into_iter().map(Record::Departure).collect())
+        .publish(
+            &admin_ctx.keyring,
+            leavers.iter().map(|id| Record::Departure(directory.servers[id].clone())).collect(),
+        )
         .await?;
     say!("Removed. Stop them, wipe their disks, and take their lines out of the cluster's file.");
     admin_ctx.user_ctx.remember()

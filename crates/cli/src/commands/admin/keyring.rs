@@ -1,7 +1,7 @@
 //! Gathering a threshold of the administrators' signatures.
 //!
 //! A job's orders are written to a file in the profile. If the available keys are too few, the job waits while that
-//! file goes to the other administrators. The file's name is the hash of its orders, so a job that is run again
+//! file goes to the other administrators. The file's name is the hash of its commands, so a job that is run again
 //! finds the signatures that it already has.
 
 use std::fs;
@@ -23,6 +23,9 @@ use crate::commands::files;
 const FOLDER: &str = "orders";
 const POLL: Duration = Duration::from_millis(200);
 
+/// An order of an earlier run is used again only if it is valid for this much longer.
+const LEAST_LIFE: Duration = Duration::from_secs(60);
+
 /// Make an administrator's key, or show it if it exists. Prints the public half.
 #[derive(clap::Args)]
 pub struct Keygen {
@@ -41,7 +44,7 @@ struct Orders(Vec<Order>);
 
 impl Document for Orders {
     const KIND: &'static str = "orders";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 }
 
 /// The administrators' keys that this command has, and the folder in which orders wait for other signatures.
@@ -96,6 +99,11 @@ fn add_signatures<'a>(order: &mut Order, keys: impl IntoIterator<Item = &'a Secr
     }
 }
 
+/// What a job asks for again when it is run again.
+fn undated(orders: &[Order]) -> Vec<(Option<Hash>, &Command)> {
+    orders.iter().map(|order| (order.appointment, &order.command)).collect()
+}
+
 impl Keyring {
     pub fn open(profile: &Profile, directory: Arc<Directory>, files: &[PathBuf]) -> Result<Self> {
         let keys = files.iter().map(|file| read_key(file)).chain([Ok(profile.key().clone())]);
@@ -109,12 +117,19 @@ impl Keyring {
 
     /// Signs the orders, and waits until their file has enough signatures.
     fn gather(&self, orders: Vec<Order>) -> Result<Vec<Order>> {
+        let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/2", &undated(&orders))));
+        let is_reusable = |kept: &[Order]| {
+            let is_current = |(kept, new): (&Order, &Order)| {
+                kept.planned <= new.planned && !kept.has_expired(new.planned + LEAST_LIFE)
+            };
+            undated(kept) == undated(&orders) && kept.iter().zip(&orders).all(is_current)
+        };
+        let kept = files::read(&file).ok().filter(|Orders(kept)| is_reusable(kept));
+        let mut orders = kept.map_or(orders, |Orders(kept)| kept);
         let digests: Vec<_> = orders.iter().map(Order::digest).collect();
-        let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/1", &digests)));
         // The file is ignored while it is half copied, or holds other orders.
         let signed =
             || files::read(&file).ok().filter(|Orders(it)| it.iter().map(Order::digest).eq(digests.clone()));
-        let mut orders = signed().map_or(orders, |Orders(orders)| orders);
         for order in &mut orders {
             let signers = self.signers(order);
             let entitled = |key: &&SecretKey| {
@@ -132,6 +147,11 @@ impl Keyring {
             );
         }
         while self.shortfall(&orders).is_some() {
+            let has_expired = orders.iter().any(|order| order.has_expired(keel_net::now()));
+            ensure!(
+                !has_expired,
+                "it expired before enough administrators signed it; run this command again"
+            );
             std::thread::sleep(POLL);
             orders = signed().map_or(orders, |Orders(orders)| orders);
         }

@@ -50,7 +50,7 @@ struct KeyBackup {
 
 impl Document for KeyBackup {
     const KIND: &'static str = "key-backup";
-    const FORMAT: u32 = 1;
+    const FORMAT: u32 = 2;
 }
 
 pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> {

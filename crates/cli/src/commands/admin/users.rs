@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use keel_admin::Amendment;
 use keel_client::Recency;
 use keel_proof::catalog::{Record, User, user_key};
 use keel_proof::{Document, PublicKey, RingId};
@@ -85,7 +86,8 @@ pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
 pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
     let (key, mut users) = (args.user.parse::<PublicKey>().ok(), everyone(admin_ctx).await?);
     users.retain(|user| user.name == args.user || Some(user.key) == key);
-    if users.is_empty() {
+    let is_enrolled = !users.is_empty();
+    if !is_enrolled {
         // An owner may share a project with a key that was never enrolled.
         let Some(key) = key else {
             return usage(format!("no user is named {:?}; see `keel admin users`", args.user));
@@ -93,11 +95,14 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
         users.push(User { key, name: String::new(), revoked: false });
     }
     let active = users.iter().filter(|user| !user.revoked);
-    let records: Vec<_> = active.map(|user| Record::User(User { revoked: true, ..user.clone() })).collect();
-    if !records.is_empty() {
-        records.iter().for_each(|record| say!("{}", words::record(admin_ctx.directory(), record)));
+    let amendments = Vec::from_iter(active.map(|user| Amendment {
+        old: is_enrolled.then(|| Record::User(user.clone())),
+        new: Record::User(User { revoked: true, ..user.clone() }),
+    }));
+    if !amendments.is_empty() {
+        amendments.iter().for_each(|it| say!("{}", words::record(admin_ctx.directory(), &it.new)));
         admin_ctx.confirm("This cannot be undone. Go ahead?")?;
-        admin_ctx.operator.publish(&admin_ctx.keyring, records).await?;
+        admin_ctx.operator.amend(&admin_ctx.keyring, amendments).await?;
     }
     spread(admin_ctx, &users).await?;
     say!(

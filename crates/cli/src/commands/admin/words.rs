@@ -76,7 +76,7 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             server.address,
             server.identity
         ),
-        Record::Departure(server) => format!("remove {} from the cluster", directory.server_name(*server)),
+        Record::Departure(server) => format!("remove {} from the cluster", server.name),
         Record::Ring(plan) => {
             format!("found ring {} with [{}]", plan.ring, members(directory, &plan.members))
         }

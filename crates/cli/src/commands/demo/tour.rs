@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel_client::{Certified, HOME_VARIABLE, Pick, Recency, User, WHOLE};
 use keel_proof::catalog::{self, Record};
-use keel_proof::{Command, Condition, Directory, Key, Order, Outcome, Role, VersionNumber};
+use keel_proof::{Command, Condition, Directory, Key, Outcome, Role, VersionNumber};
 use keel_s3::Gateway;
 
 use super::founding::Demo;
@@ -55,8 +55,10 @@ pub async fn take(demo: &Demo) -> Result<String> {
 async fn enrol(demo: &Demo, user: &User) -> Result<()> {
     if user.enrolment(Recency::Fresh).await?.is_none() {
         let record = Record::User(catalog::User { key: user.key(), name: "you".into(), revoked: false });
-        let order =
-            Order::new(demo.profile.directory().cluster, Command::Publish(vec![(VersionNumber(0), record)]));
+        let order = demo
+            .profile
+            .directory()
+            .order(keel_net::now(), Command::Publish(vec![(VersionNumber(0), record)]));
         user.order(order.signed_by(demo.profile.key())).await?.saved()?;
     }
     Ok(())
