@@ -177,6 +177,29 @@ fn no_link_lets_a_download_write_or_delete_outside_its_folder() {
 }
 
 #[test]
+fn no_folder_is_named_through_a_link_that_a_download_made() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p outside/sub; echo safe | tee outside/key > outside/sub/key; ln -s outside own");
+    plant(&cluster, &[("links/data", "120777", "../outside"), ("s/key", "100644", "x")]);
+    shell.script("keel sync keel://demo/links first; mv first work; ln -s work/data shortcut");
+    let before = shape(&shell, "outside");
+    for folder in ["work/data", "work/data/", "work/data/.", "work/data/sub", "work/data/new", "shortcut/"] {
+        for command in ["cp -r keel://demo/s", "sync --delete --force keel://demo/s"] {
+            shell.fails(&format!("{command} {folder}"), 2, "is a link to");
+        }
+        shell.fails(&format!("cp keel://demo/s/key {folder}/key"), 2, "came from Keel");
+    }
+    for command in ["cp -r", "sync"] {
+        shell.fails(&format!("{command} work/data keel://demo/leak"), 2, "came from Keel");
+        shell.fails(&format!("{command} keel://demo/s own"), 2, "end it with /");
+    }
+    shell.script("cd work/data; ! keel cp -r keel://demo/s .");
+    assert_eq!(shape(&shell, "outside"), before);
+    shell.script("keel cp -r keel://demo/s own/; keel sync keel://demo/s own/new");
+}
+
+#[test]
 fn a_writer_cannot_make_a_download_setuid_or_open_up_the_folder_that_the_user_named() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

@@ -10,6 +10,7 @@ use crate::harness::{Cluster, Process, eventually};
 use crate::projects::Shell;
 
 const CHANGED: &str = "left alone, because it has changed at the destination";
+const GONE_BACK: &str = "as a restored backup";
 const NEVER_COPIED: &str = "no sync has copied it";
 
 fn noise(seed: u8, megabytes: u32) -> Vec<u8> {
@@ -20,17 +21,18 @@ fn text(shell: &Shell, name: &str) -> String {
     String::from_utf8(shell.read(name).unwrap()).unwrap()
 }
 
-/// Starts the first sync of two folders, and pauses it once it has made its plan, which it shows by
-/// writing its record. It may have got any distance past that point.
+/// Starts a sync, and pauses it once it has made its plan, which it shows by writing to its record. So it must be
+/// the first sync of its folders, or find a new file on both sides. It may have got any distance past that point.
 fn paused_after_its_plan(shell: &Shell, arguments: &str) -> Process {
     let records = || {
-        let files = fs::read_dir(shell.profile.folder().join("syncs")).into_iter().flatten();
-        files.filter(|file| file.as_ref().unwrap().path().extension().is_none()).count()
+        let files = fs::read_dir(shell.profile.folder().join("syncs")).into_iter().flatten().flatten();
+        let records = files.filter(|file| file.path().extension().is_none());
+        Vec::from_iter(records.map(|file| file.metadata().unwrap().len()))
     };
     let before = records();
     let mut command = shell.command(&format!("sync --timeout 100 {arguments}"));
     let sync = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    eventually("the sync has its plan", || records() > before);
+    eventually("the sync has its plan", || records() != before);
     sync.signal(Signal::STOP);
     sync
 }
@@ -53,10 +55,10 @@ fn a_change_at_the_destination_is_left_alone_in_either_direction() {
     shell.fails("sync ./d/ keel://demo/d/", 4, CHANGED);
     assert_eq!(shell.run("cat keel://demo/d/paper keel://demo/d/other"), "colleague\n2\n");
 
-    shell.script("keel sync keel://demo/d e; echo \"a day's work\" > e/paper; touch -d @1 e/paper");
+    shell.script("keel sync keel://demo/d e; echo \"a day's work\" > e/paper");
     shell.fails("sync keel://demo/d e", 4, CHANGED);
     assert_eq!(text(&shell, "e/paper"), "a day's work\n");
-    // One record serves both directions, so the edit goes up although its time is old.
+    // One record serves both directions, so the edit goes up.
     shell.run("sync e keel://demo/d");
     assert_eq!(shell.run("cat keel://demo/d/paper"), "a day's work\n");
 
@@ -72,20 +74,110 @@ fn a_change_at_the_destination_is_left_alone_in_either_direction() {
 }
 
 #[test]
-fn a_file_that_no_sync_has_copied_is_replaced_only_if_it_is_older() {
+fn a_file_that_no_sync_has_copied_is_never_replaced() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
         "mkdir up down; echo source | tee up/older > up/newer; touch -d 2001-01-01 up/newer
          echo theirs > theirs; touch -d 1999-01-01 theirs
-         keel cp theirs keel://demo/s/older; keel cp theirs keel://demo/s/newer; touch -d tomorrow up/older",
+         keel cp theirs keel://demo/s/older; keel cp theirs keel://demo/s/newer; touch -d tomorrow up/older
+         echo local | tee down/older > down/newer; touch -d 1990-01-01 down/older",
     );
-    shell.fails("sync up keel://demo/s", 4, NEVER_COPIED);
-    assert_eq!(shell.run("cat keel://demo/s/older keel://demo/s/newer"), "source\ntheirs\n");
+    // The first sync has no record, and the second has one that lacks these names.
+    for _ in 0..2 {
+        shell.fails("sync up keel://demo/s", 4, NEVER_COPIED);
+        assert_eq!(shell.run("cat keel://demo/s/older keel://demo/s/newer"), "theirs\ntheirs\n");
+    }
+    for _ in 0..2 {
+        shell.fails("sync keel://demo/s down", 4, NEVER_COPIED);
+        assert_eq!([text(&shell, "down/older"), text(&shell, "down/newer")], ["local\n", "local\n"]);
+        shell.script("echo again | keel cp - keel://demo/s/newer");
+    }
+}
 
-    shell.script("echo local | tee down/older > down/newer; touch -d 1990-01-01 down/older");
-    shell.fails("sync keel://demo/s down", 4, NEVER_COPIED);
-    assert_eq!([text(&shell, "down/older"), text(&shell, "down/newer")], ["source\n", "local\n"]);
+#[test]
+fn a_folder_that_comes_back_from_a_backup_replaces_nothing() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir d; echo 1 > d/a; keel sync d keel://demo/d; keel sync keel://demo/d other; cp -a d synced
+         echo 2 > d/a; touch -d yesterday d/a; cp -a d unsynced
+         echo 3 > d/a; echo 3 > d/added; keel sync d keel://demo/d; keel sync keel://demo/d other",
+    );
+    // One has old bytes with a new time, and the other an old time on bytes that no sync saw.
+    for restore in ["cp synced/a d/a", "cp -a unsynced/a d/a"] {
+        shell.script(&format!("{restore}; rm -f d/added"));
+        shell.fails("sync --delete d keel://demo/d", 4, GONE_BACK);
+        assert_eq!(shell.run("cat keel://demo/d/a keel://demo/d/added"), "3\n3\n");
+    }
+    // If it does reach Keel, other folders keep the newer work.
+    shell.script("keel cp - keel://demo/d/a < synced/a");
+    shell.fails("sync keel://demo/d other", 4, GONE_BACK);
+    assert_eq!(text(&shell, "other/a"), "3\n");
+
+    shell.script("keel sync --force d keel://demo/d; echo 4 > d/a; touch -d tomorrow d/a");
+    shell.script("keel sync d keel://demo/d; echo 5 > d/a; keel sync d keel://demo/d");
+}
+
+#[test]
+fn a_folder_that_comes_back_from_a_backup_deletes_nothing() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir d; echo 1 > d/a; cp -a d backup; touch -d yesterday backup");
+    shell.script("echo 2 > d/added; keel sync d keel://demo/d");
+    // The first keeps the folder and gives it its old time. The second makes a new one, with new times.
+    for restore in ["rm d/added; cp -a backup/. d", "rm -r d; cp -r backup d"] {
+        shell.script(restore);
+        shell.fails("sync --delete d keel://demo/d", 4, GONE_BACK);
+        assert_eq!(shell.run("cat keel://demo/d/added"), "2\n");
+    }
+}
+
+#[test]
+fn a_write_through_a_mapping_is_saved_and_never_destroyed() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    // The pause lets the file's stamp grow old enough to be recorded.
+    shell.write(
+        "job.py",
+        "import mmap, subprocess, sys, time
+with open(sys.argv[1] + '/state', 'w+b') as file:
+    file.truncate(5)
+    mapped = mmap.mmap(file.fileno(), 5)
+    mapped[:] = b'step1'
+    time.sleep(3.2)
+    subprocess.run(['keel', 'sync', *sys.argv[1:]], check=True)
+    mapped[:] = b'final'",
+    );
+    let in_memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    for (at, top) in [".".as_ref(), in_memory.path()].map(std::path::Path::display).iter().enumerate() {
+        let (saved, raced) = (format!("{top}/saved keel://demo/{at}"), format!("keel://demo/raced{at}"));
+        shell.script(&format!(
+            "mkdir {top}/saved {top}/raced; python3 job.py {saved} & python3 job.py {top}/raced {raced}; wait $!
+             keel sync {saved}; echo colleague | keel cp - {raced}/state"
+        ));
+        assert_eq!(shell.run(&format!("cat keel://demo/{at}/state")), "final");
+        shell.fails(&format!("sync {raced} {top}/raced"), 4, CHANGED);
+        assert_eq!(text(&shell, &format!("{top}/raced/state")), "final");
+    }
+}
+
+#[test]
+fn nothing_is_deleted_if_a_file_cannot_be_copied() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir -p d/run; echo 1 | tee d/run/x > d/file; keel sync d keel://demo/d
+         bad=$(printf 'r\\351'); mv d/run d/$bad; mv d/file moved; mkdir d/file; mv moved d/file/$bad",
+    );
+    for sync in ["sync --delete --dry-run", "sync --delete"] {
+        shell.fails(&format!("{sync} d keel://demo/d"), 1, "nothing was deleted");
+    }
+    assert_eq!(shell.run("cat keel://demo/d/run/x keel://demo/d/file"), "1\n1\n");
+    // A pipe cannot be a file under a new name.
+    shell.script("rm -r d/*; mkfifo d/pipe");
+    shell.fails("sync --delete d keel://demo/d", 1, "it is a pipe");
+    assert_eq!(shell.run("ls -r keel://demo"), "d/\nhello.txt\n");
 }
 
 #[test]
@@ -105,15 +197,10 @@ fn delete_spares_what_is_new_or_changed_at_the_destination() {
     shell.script("echo 3 > down/sub/edited; echo 3 > down/added; touch -d @1 down/added; touch down/plain");
     shell.fails("sync --delete keel://demo/s down", 4, CHANGED);
     assert_eq!(shell.script("find down -type f | sort"), "down/added\ndown/kept\ndown/sub/edited\n");
-
-    // On a first sync, only what is older than the source goes.
-    shell.script("mkdir first; touch -d @1 first/old; touch -d tomorrow first/new");
-    shell.fails("sync --delete keel://demo/s first", 4, NEVER_COPIED);
-    assert_eq!(shell.script("ls first"), "kept\nnew\n");
 }
 
 #[test]
-fn a_first_sync_deletes_only_what_is_older_than_all_of_the_source() {
+fn a_first_sync_deletes_nothing() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.script(
@@ -121,7 +208,7 @@ fn a_first_sync_deletes_only_what_is_older_than_all_of_the_source() {
          touch -d 2000-01-01 down/outdated; touch -d 2002-01-01 down/between",
     );
     shell.fails("sync --delete keel://demo/s down", 4, NEVER_COPIED);
-    assert_eq!(shell.script("ls down"), "between\nedited\nkept\n");
+    assert_eq!(shell.script("ls down"), "between\nedited\nkept\noutdated\n");
 
     // A colleague adds a file, and the user then edits another.
     shell.script("echo colleague | keel cp - keel://demo/s/added; touch -d tomorrow up/edited");
@@ -201,10 +288,10 @@ fn a_write_that_races_with_a_sync_survives() {
     eventually("a save races with an upload", || {
         let at = attempts.next().unwrap();
         shell.script(&format!(
-            "for name in large stray; do echo old | keel cp - keel://demo/{at}/$name; done"
+            "rm -rf up; mkdir up; echo old | tee up/large > up/stray; keel sync up keel://demo/{at}
+             rm up/stray; touch up/both; keel cp up/both keel://demo/{at}/"
         ));
         shell.write("up/large", noise(at, 8));
-        shell.script("touch -d tomorrow up/large");
         let sync = paused_after_its_plan(&shell, &format!("--delete up keel://demo/{at}"));
         shell.script(&format!(
             "for name in large stray; do echo new | keel cp - keel://demo/{at}/$name; done"
@@ -213,11 +300,14 @@ fn a_write_that_races_with_a_sync_survives() {
         assert!(shell.run(&format!("cat keel://demo/{at}/large keel://demo/{at}/stray")) == "new\nnew\n");
         code == Some(4)
     });
-    shell.run("cp -r up keel://demo/source");
     eventually("an edit races with a download", || {
         let at = attempts.next().unwrap();
-        shell.script(&format!("mkdir {at}; touch -d @1 {at}/large {at}/stray"));
-        let sync = paused_after_its_plan(&shell, &format!("--delete keel://demo/source {at}"));
+        let source = format!("keel://demo/{at}");
+        shell.script(&format!(
+            "mkdir {at}; touch -d @1 {at}/large {at}/stray; keel sync {at} {source}
+             keel rm {source}/stray; keel cp up/large up/both {source}/; cp -p up/both {at}"
+        ));
+        let sync = paused_after_its_plan(&shell, &format!("--delete {source} {at}"));
         // With all the bytes there, the download may be over. `folder/expect.rs` tests its last instant.
         let sizes = shell.script(&format!("find {at} -type f -size +7000k"));
         if !sizes.is_empty() {
@@ -226,7 +316,8 @@ fn a_write_that_races_with_a_sync_survives() {
         shell.script(&format!("echo new | tee {at}/large > {at}/stray"));
         assert_eq!(resume(sync), Some(4));
         assert!(
-            shell.script(&format!("cat {at}/large {at}/stray; ls -A {at}")) == "new\nnew\nlarge\nstray\n"
+            shell.script(&format!("cat {at}/large {at}/stray; ls -A {at}"))
+                == "new\nnew\nboth\nlarge\nstray\n"
         );
         true
     });

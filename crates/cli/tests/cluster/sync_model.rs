@@ -1,20 +1,24 @@
 //! Two people edit their copies of one folder at random, and sync them both ways, often at the same time.
 //!
 //! Every edit writes a text that no other edit does. A text may vanish only if a person who had a copy
-//! overwrote or deleted it. After every sync, each other text must still be somewhere.
+//! overwrote or deleted it. After every sync, each other text must still be somewhere. Meanwhile folders come back
+//! from backups, copies fail, syncs are killed, and links lead to a folder that no sync may touch.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use keel_proof::Hash;
 
 use crate::harness::Cluster;
 use crate::projects::Shell;
 
-const SEEDS: u64 = 3;
+const SEEDS: u64 = 4;
 const ROUNDS: u64 = 25;
 const PEOPLE: [&str; 2] = ["ada", "bo"];
 /// Some names are the folders of other names, so files and folders replace each other.
@@ -44,20 +48,48 @@ fn texts(path: &Path) -> BTreeSet<String> {
     }
 }
 
+/// One person's copy of the folder.
+struct Folder {
+    name: String,
+    /// The folders that were lost when a backup took their place. An edit is meant to replace their texts too.
+    lost: Vec<PathBuf>,
+    backups: usize,
+}
+
 /// Makes one random edit, and updates `wanted`: the texts that nobody has meant to lose.
-fn edit(top: &Path, rng: &mut SeededRng, wanted: &mut BTreeSet<String>) {
-    let (name, text) = (NAMES[rng.below(NAMES.len())], format!("text{:04}", rng.throws));
+fn edit(shell: &Shell, folder: &Folder, rng: &mut SeededRng, wanted: &mut BTreeSet<String>) {
+    let (name, text) = (NAMES[rng.below(NAMES.len())], format!("text{}-{:04}", rng.seed, rng.throws));
+    let (top, kind) = (shell.path(&folder.name), rng.below(7));
     let path = top.join(name);
-    let files_on_the_way = Path::new(name).ancestors().map(|it| top.join(it)).filter(|it| !it.is_dir());
-    for old in files_on_the_way.chain([path.clone()]).collect::<Vec<_>>() {
-        texts(&old).iter().for_each(|text| _ = wanted.remove(text));
-        _ = fs::remove_file(&old).or_else(|_| fs::remove_dir_all(&old));
+    let is_in_folders = Path::new(name).ancestors().skip(1).all(|it| !top.join(it).is_symlink());
+    let is_in_place = kind == 6 && is_in_folders && path.symlink_metadata().is_ok_and(|it| it.is_file());
+    // Outermost first, so that nothing is removed through a link.
+    for old in Vec::from_iter(Path::new(name).ancestors()).into_iter().rev() {
+        if old != name && top.join(old).symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            continue;
+        }
+        let copies = folder.lost.iter().chain([&top]).map(|top| top.join(old));
+        copies.flat_map(|copy| texts(&copy)).for_each(|text| _ = wanted.remove(&text));
+        if !is_in_place {
+            _ = fs::remove_file(top.join(old)).or_else(|_| fs::remove_dir_all(top.join(old)));
+        }
     }
     fs::create_dir_all(path.parent().unwrap()).unwrap();
-    match rng.below(6) {
+    match kind {
         0 => return,
         1 => return fs::create_dir(path).unwrap(),
-        2 => symlink(&text, path).unwrap(),
+        2 => {
+            let target = shell.path("outside").join(&text);
+            fs::create_dir(&target).unwrap();
+            symlink(&target, path).unwrap();
+            wanted.insert(target.display().to_string());
+            return;
+        }
+        _ if is_in_place => {
+            let write = "import mmap, sys; file = open(sys.argv[1], 'r+b'); mmap.mmap(file.fileno(), 0)[:] = \
+                         sys.argv[2].encode()";
+            shell.script(&format!("python3 -c \"{write}\" {} {text}", path.display()));
+        }
         kind => {
             fs::write(&path, &text).unwrap();
             fs::set_permissions(path, fs::Permissions::from_mode(if kind == 3 { 0o700 } else { 0o644 }))
@@ -67,42 +99,85 @@ fn edit(top: &Path, rng: &mut SeededRng, wanted: &mut BTreeSet<String>) {
     wanted.insert(text);
 }
 
-/// Of two files that no sync has copied, the source may replace the destination unless that is newer. So
-/// that this never happens, all local times are long before any save, and a downloader's are the latest.
-fn set_times(shell: &Shell, folder: &str, round: u64, is_download: bool) {
-    let seconds = 2 * round + u64::from(is_download);
-    shell.script(&format!("find {folder} ! -type d -exec touch -h -d @{seconds} {{}} +"));
+/// Now and then takes a backup, or puts one in the folder's place. Returns whether it did the latter.
+fn back_up_or_restore(shell: &Shell, folder: &mut Folder, rng: &mut SeededRng) -> bool {
+    let Folder { name, lost, backups } = folder;
+    match rng.below(8) {
+        0 | 1 => {
+            shell.script(&format!("cp -a {name} {name}.{backups}"));
+            *backups += 1;
+            false
+        }
+        2 if *backups > 0 => {
+            lost.push(shell.path(&format!("{name}.lost{}", lost.len())));
+            fs::rename(shell.path(name), lost.last().unwrap()).unwrap();
+            shell.script(&format!("cp -a {name}.{} {name}", rng.below(*backups)));
+            true
+        }
+        _ => false,
+    }
+}
+
+/// Chooses a sync, and the exit codes that it may have.
+fn choose_sync(shell: &Shell, folder: &str, shared: &str, rng: &mut SeededRng) -> (String, &'static [i32]) {
+    let sync = ["sync", "sync --delete"][rng.below(2)];
+    match rng.below(12) {
+        // Either side may be missing, a file or a link.
+        0 => (format!("{sync} {shared}/a {folder}/a"), &[0, 1, 2, 3, 4]),
+        1 => {
+            fs::write(unstorable(shell, folder), "").unwrap();
+            (format!("{sync} {folder} {shared}"), &[1])
+        }
+        2..7 => (format!("{sync} {shared} {folder}"), &[0, 4]),
+        _ => (format!("{sync} {folder} {shared}"), &[0, 4]),
+    }
+}
+
+fn unstorable(shell: &Shell, folder: &str) -> PathBuf {
+    shell.path(folder).join(OsStr::from_bytes(b"\xe9"))
 }
 
 fn run(shell: &Shell, seed: u64) {
     let (mut rng, mut wanted) = (SeededRng { seed, throws: 0 }, BTreeSet::new());
-    let (shared, folders) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
-    let [first, second] = &folders;
-    shell.script(&format!("mkdir {first}; keel sync {first} {shared}; keel sync {shared} {second}"));
-    for round in 0..ROUNDS {
-        let lines = folders.each_ref().map(|folder| {
-            (0..rng.below(3)).for_each(|_| edit(&shell.path(folder), &mut rng, &mut wanted));
-            let is_download = rng.below(2) == 0;
-            set_times(shell, folder, round, is_download);
-            let sync = ["sync", "sync --delete"][rng.below(2)];
-            if is_download {
-                format!("{sync} {shared} {folder}")
-            } else {
-                format!("{sync} {folder} {shared}")
-            }
-        });
-        let start = |line: &String| shell.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn();
-        for sync in lines.iter().map(start).collect::<Vec<_>>() {
-            let ended = sync.unwrap().wait_with_output().unwrap();
-            assert!(matches!(ended.status.code(), Some(0 | 4)), "seed {seed}, round {round}: {ended:?}");
-        }
+    let (shared, names) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
+    let mut folders = names.clone().map(|name| Folder { name, lost: Vec::new(), backups: 0 });
+    let [first, second] = &names;
+    shell.script(&format!(
+        "mkdir -p {first} outside; keel sync {first} {shared}; keel sync {shared} {second}"
+    ));
+    let kept = || {
         shell.script(&format!("rm -rf all; keel cp -r {shared} all || true"));
-        let kept: BTreeSet<_> = [first, second, "all"].iter().flat_map(|it| texts(&shell.path(it))).collect();
-        assert!(wanted.is_subset(&kept), "seed {seed}, round {round}: {lines:?} lost {:?}", &wanted - &kept);
+        BTreeSet::from_iter([first, second, "all"].iter().flat_map(|it| texts(&shell.path(it))))
+    };
+    for round in 0..ROUNDS {
+        let syncs = folders.each_mut().map(|folder| {
+            if back_up_or_restore(shell, folder, &mut rng) {
+                wanted = &wanted & &kept();
+            }
+            (0..rng.below(3)).for_each(|_| edit(shell, folder, &mut rng, &mut wanted));
+            choose_sync(shell, &folder.name, &shared, &mut rng)
+        });
+        let start = |line| shell.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        for (mut sync, codes) in syncs.each_ref().map(|(line, codes)| (start(line), codes)) {
+            if rng.below(10) == 0 {
+                std::thread::sleep(Duration::from_millis(rng.below(60) as u64));
+                sync.kill().unwrap();
+                sync.wait().unwrap();
+                continue;
+            }
+            let ended = sync.wait_with_output().unwrap();
+            let is_expected = ended.status.code().is_some_and(|code| codes.contains(&code));
+            assert!(is_expected, "seed {seed}, round {round}: {ended:?}");
+        }
+        names.iter().for_each(|name| _ = fs::remove_file(unstorable(shell, name)));
+        let kept = kept();
+        assert!(wanted.is_subset(&kept), "seed {seed}, round {round}: {syncs:?} lost {:?}", &wanted - &kept);
+        assert_eq!(shell.script("find outside -mindepth 2"), "", "seed {seed}, round {round}: {syncs:?}");
     }
+    // A sync that was killed may have left drafts, which are never uploaded.
     shell.script(&format!(
         "keel sync --delete --force {first} {shared}; keel sync --delete --force {shared} {second}
-         diff -r --no-dereference {first} {second}; keel verify -r {shared} --local {second}"
+         diff -r --no-dereference -x '.keel-*' {first} {second}; keel verify -r {shared} --local {second}"
     ));
 }
 

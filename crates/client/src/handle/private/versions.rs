@@ -173,18 +173,27 @@ impl User {
         mut source: impl Read + Seek,
     ) -> io::Result<bool> {
         for encoder in self.past_encoders(project) {
-            let (mut builder, mut bytes) = (Builder::new(&encoder), Vec::new());
-            source.rewind()?;
-            while source.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
-                builder.push(&encoder, &bytes, &mut Vec::new());
-                bytes.clear();
-            }
-            if builder.finish(&encoder, &mut Vec::new()).readers == content {
+            if content_under(&encoder, &mut source)? == content {
                 return Ok(true);
             }
         }
         Ok(false)
     }
+
+    /// Every content for which [`Self::is_content_of`] holds: one for each key that the project has had.
+    pub fn contents_of(&self, project: ProjectId, mut source: impl Read + Seek) -> io::Result<Vec<Content>> {
+        self.past_encoders(project).iter().map(|encoder| content_under(encoder, &mut source)).collect()
+    }
+}
+
+fn content_under(encoder: &Encoder, source: &mut (impl Read + Seek)) -> io::Result<Content> {
+    let (mut builder, mut bytes) = (Builder::new(encoder), Vec::new());
+    source.rewind()?;
+    while source.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
+        builder.push(encoder, &bytes, &mut Vec::new());
+        bytes.clear();
+    }
+    Ok(builder.finish(encoder, &mut Vec::new()).readers)
 }
 
 /// The stored bytes that hold this range of a file of one chunk.

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::Copied;
 use crate::commands::user::folder::{
-    Attributes, Expect, Kind, LocalEntry, LocalPath, State, link_target, on_disk,
+    Attributes, DownloadedLinks, Expect, Kind, LocalEntry, LocalPath, link_target, on_disk,
 };
 use crate::commands::user::show::{Line, printable};
 use crate::commands::user::user_ctx::{Stored, UserCtx};
@@ -20,8 +20,7 @@ pub async fn download(user_ctx: &UserCtx, file: &Stored, path: LocalPath, expect
     let line = wrote(file, &path.to_path());
     let written = write(user_ctx, file, path.clone(), expect).await;
     let written = written.with_context(|| format!("{} to {path}", file.address))?;
-    let source = State { attributes: file.attributes(), content: file.content, stamp: None };
-    Ok(Copied { line, source, destination: written.state(file.content) })
+    Ok(Copied { line, source: file.state(), destination: written.state(file.content) })
 }
 
 async fn write(user_ctx: &UserCtx, file: &Stored, path: LocalPath, expect: Expect) -> Result<LocalEntry> {
@@ -29,7 +28,12 @@ async fn write(user_ctx: &UserCtx, file: &Stored, path: LocalPath, expect: Expec
     let attributes = Attributes { modified: stored.modified.or(Some(file.time.into())), ..stored };
     if attributes.kind == Kind::Link {
         let target = link_target(user_ctx, file).await?;
-        return on_disk(move || path.write_link(&target, attributes, expect)).await;
+        let links = DownloadedLinks::of(&user_ctx.profile);
+        return on_disk(move || {
+            links.note(&path.to_path(), &target).context("cannot write to the profile")?;
+            path.write_link(&target, attributes, expect)
+        })
+        .await;
     }
     // A file of one chunk has nothing to resume. Thousands may be in flight, so none holds a file open while it
     // waits.

@@ -13,7 +13,9 @@ use keel_proof::Condition;
 use super::{Args, Source};
 use crate::commands::user::address::{Address, Place};
 use crate::commands::user::exit::usage;
-use crate::commands::user::folder::{Attributes, Entry, Kind, Listing, LocalPath};
+use crate::commands::user::folder::{
+    Attributes, DownloadedLinks, Entry, Kind, Listing, LocalPath, require_slash_on_link,
+};
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::{Stored, UserCtx};
 
@@ -69,7 +71,12 @@ impl Plan {
             sources.gather(user_ctx, args, source).await?;
         }
         let from_folder = !sources.folders.is_empty();
-        let to_folder = from_folder || names_a_folder(&args.destination)?;
+        let to_folder = names_a_folder(&args.destination)? || from_folder;
+        if let Place::Local(path) = &args.destination {
+            // A link at the name of one file is replaced, and not followed.
+            let folder = if to_folder { path } else { path.parent().unwrap_or(path) };
+            DownloadedLinks::of(&user_ctx.profile).check(folder)?;
+        }
         if args.sources.len() > 1 && !to_folder {
             return usage("with several sources, the destination is a folder: end it with /");
         }
@@ -153,6 +160,7 @@ impl Sources {
                 self.add_file(address.file_name().into(), Source::Keel(file))
             }
             (Place::Local(path), Place::Keel(to)) if path.is_dir() && args.recursive => {
+                DownloadedLinks::of(&user_ctx.profile).check(path)?;
                 self.add_folder(Listing::of_local(path, to, &args.excludes)?)
             }
             (Place::Local(path), _) if path.is_dir() => {
@@ -198,17 +206,12 @@ fn in_keel(source: Source) -> Stored {
     file
 }
 
-/// Whether the destination is a folder. A link to a folder needs a final slash, since an earlier download may have
-/// made that link.
+/// Whether the destination is a folder.
 fn names_a_folder(destination: &Place) -> Result<bool> {
     match destination {
         Place::Keel(address) => Ok(address.is_folder()),
         Place::Local(path) if path.as_os_str().as_bytes().ends_with(b"/") => Ok(true),
-        Place::Local(path) if path.is_dir() && path.is_symlink() => usage(format!(
-            "{} is a link to a folder; to copy into that folder, end it with /",
-            path.display()
-        )),
-        Place::Local(path) => Ok(path.is_dir()),
+        Place::Local(path) => require_slash_on_link(path).map(|()| path.is_dir()),
         Place::Standard => Ok(false),
     }
 }

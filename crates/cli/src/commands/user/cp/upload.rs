@@ -11,7 +11,9 @@ use serde_json::json;
 
 use super::Copied;
 use crate::commands::user::address::Address;
-use crate::commands::user::folder::{Attributes, Entry, Kind, LocalEntry, State, Timestamp, on_disk};
+use crate::commands::user::folder::{
+    Attributes, Entry, Kind, LocalEntry, State, Timestamp, on_disk, write_back,
+};
 use crate::commands::user::pipes;
 use crate::commands::user::show::{self, Line};
 use crate::commands::user::user_ctx::{Stored, UserCtx};
@@ -55,6 +57,9 @@ impl Source {
             Self::Local(listed) => return stage_local(user_ctx, key, listed, md5).await,
             Self::Typed { path, .. } => {
                 let before = attributes_of(path);
+                if before.modified.is_some() {
+                    write_back(path.clone()).await?;
+                }
                 let staged = user_ctx.user.stage_file(key, path, md5).await?;
                 ensure!(attributes_of(path) == before, CHANGED);
                 (staged, before)
@@ -63,11 +68,11 @@ impl Source {
                 (user_ctx.user.stage(key, md5.watch(pipes::input())).await?, Attributes::bare(Kind::File))
             }
             Self::Keel(file) => {
-                (user_ctx.user.stage_copy(&file.key, file.content, key).await?, file.attributes())
+                return Ok((user_ctx.user.stage_copy(&file.key, file.content, key).await?, file.state()));
             }
         };
-        let content = if let Self::Keel(file) = self { file.content } else { staged.content };
-        Ok((staged, State { attributes, content, stamp: None }))
+        let content = staged.content;
+        Ok((staged, State { attributes, content, stamp: None, changed: None }))
     }
 
     /// A copy within Keel keeps its source's labels, and so its source's MD5.
@@ -132,7 +137,10 @@ async fn stage_local(
             let before = look().await?;
             let staged = match kind {
                 Kind::Link => user_ctx.user.stage(key, md5.watch(&before.read_link()?[..])).await?,
-                _ => user_ctx.user.stage_file(key, &before.path.to_path(), md5).await?,
+                _ => {
+                    write_back(before.path.to_path()).await?;
+                    user_ctx.user.stage_file(key, &before.path.to_path(), md5).await?
+                }
             };
             ensure!(look().await?.stamp == before.stamp, CHANGED);
             (before, staged)

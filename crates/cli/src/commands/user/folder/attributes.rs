@@ -5,6 +5,7 @@
 //! as absent.
 
 use std::fmt;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{Metadata, Time, Version};
@@ -135,6 +136,13 @@ impl Timestamp {
 impl From<Time> for Timestamp {
     fn from(time: Time) -> Self {
         let since_1970 = time.since(Time(0));
+        Self { seconds: since_1970.as_secs() as i64, nanos: since_1970.subsec_nanos() }
+    }
+}
+
+impl From<SystemTime> for Timestamp {
+    fn from(time: SystemTime) -> Self {
+        let since_1970 = time.duration_since(UNIX_EPOCH).unwrap_or_default();
         Self { seconds: since_1970.as_secs() as i64, nanos: since_1970.subsec_nanos() }
     }
 }

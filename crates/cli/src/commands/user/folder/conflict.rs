@@ -9,9 +9,23 @@ pub enum Conflict {
     #[error("left alone, because it has been deleted in Keel since the last sync; --force saves it again")]
     Deleted,
     #[error(
-        "left alone, because it is newer at the destination, and no sync has copied it; --force replaces it"
+        "left alone, because it differs at the destination, and no sync has copied it; --force replaces it"
     )]
-    Newer,
+    Unseen,
+    #[error(
+        "left alone, because the source has gone back to an older state, as a restored backup does; --force \
+         replaces it"
+    )]
+    Older,
+    #[error(
+        "left alone, because its folder at the source is an older or another one, as a restored backup is; --force \
+         deletes it"
+    )]
+    OtherFolder,
+    #[error(
+        "nothing was deleted, because of the other errors; mend or --exclude those names, and sync again"
+    )]
+    DeletesHeld,
     #[error(
         "left alone, because it is new at the destination, and no sync has copied it; --force deletes it"
     )]

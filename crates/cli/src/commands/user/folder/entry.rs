@@ -5,13 +5,14 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::WHOLE;
-use keel_proof::ProjectId;
 use keel_proof::content::Content;
-use rustix::fs::{AtFlags, FileType, Stat};
+use keel_proof::{Key, ProjectId};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
 use super::{Attributes, Kind, LocalPath, Timestamp, on_disk};
@@ -38,10 +39,13 @@ pub struct LocalEntry {
     pub stamp: Stamp,
     /// Whether the last change was over a tick before the stamp was taken, so that any later change shows.
     is_settled: bool,
+    /// Whether it was listed in a file system that lives in memory. There a write through a mapping may leave the
+    /// stamp as it was.
+    pub(super) is_in_memory: bool,
 }
 
-/// The results of `stat` that change when a local file is written. Every write moves `changed`, which no program
-/// can set back.
+/// The results of `stat` that change when a local file is written. Every write after a [`write_back`] moves
+/// `changed`, which no program can set back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
     inode: u64,
@@ -57,6 +61,11 @@ impl Stamp {
     }
 }
 
+/// Something local that holds no bytes of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("it is a {0}")]
+pub(super) struct Special(&'static str);
+
 /// What an entry held at some moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct State {
@@ -64,6 +73,9 @@ pub struct State {
     pub content: Content,
     /// A local file that still has this stamp still has this content.
     pub stamp: Option<Stamp>,
+    /// When a local file was last changed, or a version was saved. Unlike the modification time, no program chooses
+    /// it.
+    pub changed: Option<Timestamp>,
 }
 
 impl Entry {
@@ -95,8 +107,10 @@ impl Entry {
     pub fn state(&self, bytes: Content) -> State {
         match self {
             Self::Local(local) => local.state(bytes),
-            Self::Keel(file) => State { attributes: file.attributes(), content: file.content, stamp: None },
-            Self::Implied => State { attributes: self.attributes(), content: bytes, stamp: None },
+            Self::Keel(file) => file.state(),
+            Self::Implied => {
+                State { attributes: self.attributes(), content: bytes, stamp: None, changed: None }
+            }
         }
     }
 
@@ -104,23 +118,39 @@ impl Entry {
     pub fn looks_like(&self, earlier: &State) -> bool {
         self.attributes().kind == earlier.attributes.kind
             && match self {
-                Self::Local(local) => self.is_folder() || earlier.stamp == Some(local.stamp),
+                Self::Local(local) => {
+                    self.is_folder() || (earlier.stamp == Some(local.stamp) && !local.is_in_memory)
+                }
                 Self::Keel(file) => file.content == earlier.content,
                 Self::Implied => true,
             }
     }
 
-    /// Whether the entry has the bytes of an earlier state. Nothing is fetched, since that version may
-    /// have expired. So a file that was joined from S3 parts counts as changed once its stamp has changed.
-    ///
-    /// `project` is the one whose content the state names.
-    pub async fn still_holds(&self, earlier: &State, user_ctx: &UserCtx, project: ProjectId) -> Result<bool> {
+    /// Whether the entry has the bytes of an earlier state, which had this key in Keel. A local file is read
+    /// whatever its stamp says, since it is about to be destroyed.
+    pub async fn still_holds(&self, earlier: &State, user_ctx: &UserCtx, key: &Key) -> Result<bool> {
+        let local = match self {
+            Self::Local(local) if !self.is_folder() => local,
+            _ => return Ok(self.looks_like(earlier)),
+        };
+        let State { attributes, content, .. } = *earlier;
+        if !local.could_hold(attributes.kind, content) {
+            return Ok(false);
+        }
+        if local.contents(user_ctx, key.project).await?.contains(&content) {
+            return Ok(true);
+        }
+        // Content that was joined from S3 parts has other chunks, which only its index shows. If that version has
+        // expired, the file counts as changed.
+        let path = local.path.to_path();
+        Ok(content.depth > 0 && user_ctx.user.matches_file(key, content, &path).await.unwrap_or(false))
+    }
+
+    /// The contents by which this project may know the entry's bytes.
+    pub async fn contents(&self, user_ctx: &UserCtx, project: ProjectId) -> Result<Vec<Content>> {
         match self {
-            _ if self.looks_like(earlier) => Ok(true),
-            Self::Local(local) if local.could_hold(earlier.attributes.kind, earlier.content) => {
-                local.saves_as(earlier.content, user_ctx, project).await
-            }
-            _ => Ok(false),
+            Self::Local(local) if !self.is_folder() => local.contents(user_ctx, project).await,
+            _ => Ok(Vec::from_iter(self.stored().map(|file| file.content))),
         }
     }
 
@@ -147,6 +177,15 @@ impl Entry {
 impl Stored {
     pub fn attributes(&self) -> Attributes {
         Attributes::of_labels(&self.address.path, self.content.size, &self.metadata)
+    }
+
+    pub fn state(&self) -> State {
+        State {
+            attributes: self.attributes(),
+            content: self.content,
+            stamp: None,
+            changed: Some(self.time.into()),
+        }
     }
 }
 
@@ -176,9 +215,9 @@ impl LocalEntry {
             FileType::RegularFile => Kind::File,
             FileType::Symlink => Kind::Link,
             FileType::Directory => Kind::Folder,
-            FileType::Socket => bail!("it is a socket"),
-            FileType::Fifo => bail!("it is a pipe"),
-            _ => bail!("it is a device"),
+            FileType::Socket => bail!(Special("socket")),
+            FileType::Fifo => bail!(Special("pipe")),
+            _ => bail!(Special("device")),
         };
         let modified = Timestamp { seconds: stat.st_mtime as i64, nanos: stat.st_mtime_nsec as u32 };
         let changed = Timestamp { seconds: stat.st_ctime as i64, nanos: stat.st_ctime_nsec as u32 };
@@ -187,6 +226,7 @@ impl LocalEntry {
             attributes: Attributes::new(kind, stat.st_mode as u32, modified),
             stamp: Stamp { inode: stat.st_ino as u64, size: stat.st_size as u64, modified, changed },
             is_settled: is_over_a_tick_ago(changed),
+            is_in_memory: false,
         })
     }
 
@@ -197,7 +237,12 @@ impl LocalEntry {
     }
 
     pub fn state(&self, content: Content) -> State {
-        State { attributes: self.attributes, content, stamp: self.is_settled.then_some(self.stamp) }
+        State {
+            attributes: self.attributes,
+            content,
+            stamp: self.is_settled.then_some(self.stamp),
+            changed: Some(self.stamp.changed),
+        }
     }
 
     /// The bytes of a link's target.
@@ -214,21 +259,42 @@ impl LocalEntry {
         if !self.could_hold(file.attributes().kind, file.content) {
             Ok(false)
         } else if self.attributes.kind == Kind::Link {
-            self.saves_as(file.content, user_ctx, file.key.project).await
+            Ok(self.contents(user_ctx, file.key.project).await?.contains(&file.content))
         } else {
+            write_back(self.path.to_path()).await?;
             Ok(user_ctx.user.matches_file(&file.key, file.content, &self.path.to_path()).await?)
         }
     }
 
-    /// Whether an upload of this file or link to this project would have had this content.
-    async fn saves_as(&self, content: Content, user_ctx: &UserCtx, project: ProjectId) -> Result<bool> {
+    /// The content that an upload of this file or link would have had, under each key that the project has had.
+    async fn contents(&self, user_ctx: &UserCtx, project: ProjectId) -> Result<Vec<Content>> {
         let (entry, user) = (self.clone(), user_ctx.user.clone());
-        let compare = move || match entry.attributes.kind {
-            Kind::Link => Ok(user.is_content_of(project, content, io::Cursor::new(entry.read_link()?))?),
-            _ => Ok(user.is_content_of(project, content, File::open(entry.path.to_path())?)?),
+        if entry.attributes.kind == Kind::File {
+            write_back(self.path.to_path()).await?;
+        }
+        let read = move || match entry.attributes.kind {
+            Kind::Link => Ok(user.contents_of(project, io::Cursor::new(entry.read_link()?))?),
+            _ => Ok(user.contents_of(project, File::open(entry.path.to_path())?)?),
         };
-        on_disk(compare).await.with_context(|| format!("cannot read {}", self.path))
+        on_disk(read).await.with_context(|| format!("cannot read {}", self.path))
     }
+}
+
+/// ⚠ Writes a file's dirty pages to its disk. Call it after taking the file's stamp, and before reading its bytes.
+/// A write through a mapping moves the file's times only if the page was clean.
+pub async fn write_back(path: PathBuf) -> Result<()> {
+    on_disk(move || {
+        let file =
+            rustix::fs::open(&path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+        match file.and_then(rustix::fs::fdatasync) {
+            // A file system that cannot sync has no pages to write.
+            Ok(()) | Err(Errno::INVAL | Errno::ROFS | Errno::NOTSUP | Errno::NOSYS) => Ok(()),
+            Err(error) => {
+                Err(io::Error::from(error)).with_context(|| format!("cannot read {}", LocalPath::top(&path)))
+            }
+        }
+    })
+    .await
 }
 
 fn is_over_a_tick_ago(time: Timestamp) -> bool {

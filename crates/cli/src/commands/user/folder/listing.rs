@@ -12,9 +12,13 @@ use keel_client::{Draft, Error};
 use keel_proof::limits::PATH_BYTES;
 use rustix::fs::{Access, AtFlags, Dir};
 
+use super::entry::Special;
 use super::{Entry, Excludes, Kind, LocalEntry, LocalPath};
 use crate::commands::user::address::Address;
 use crate::commands::user::user_ctx::UserCtx;
+
+/// The `statfs` types of tmpfs, ramfs and hugetlbfs.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
 /// The entries of a folder, by name. A name is a path from the top of the folder, and the top's own name is empty.
 /// A folder's name ends in a slash, so it sorts just before everything that the folder holds.
@@ -35,6 +39,8 @@ pub struct Unstorable {
     pub name: String,
     pub path: LocalPath,
     pub why: String,
+    /// False for a socket, a pipe or a device.
+    pub may_hold_bytes: bool,
 }
 
 impl Listing {
@@ -94,6 +100,8 @@ impl Walk<'_> {
         let items: Vec<_> = Dir::read_from(&folder).and_then(Iterator::collect).map_err(io::Error::from)?;
         let entry = LocalEntry::of_stat(path, &rustix::fs::fstat(&folder).map_err(io::Error::from)?)?;
         self.listing.entries.insert(name.to_owned(), Entry::Local(entry));
+        let is_in_memory =
+            rustix::fs::fstatfs(&folder).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)));
         for item in &items {
             let part = OsStr::from_bytes(rustix::fs::DirEntry::file_name(item).to_bytes());
             let text = part.to_string_lossy();
@@ -105,16 +113,24 @@ impl Walk<'_> {
                 self.listing.excluded.push(name);
             } else if Draft::is_hidden_name(&text) {
                 self.listing.drafts.push((name, path));
-            } else if let Err(error) = self.add(&folder, part, &name, &path) {
+            } else if let Err(error) = self.add(&folder, part, &name, &path, is_in_memory) {
                 self.refuse(name, &path, error);
             }
         }
         Ok(())
     }
 
-    fn add(&mut self, folder: &OwnedFd, part: &OsStr, name: &str, path: &LocalPath) -> Result<()> {
+    fn add(
+        &mut self,
+        folder: &OwnedFd,
+        part: &OsStr,
+        name: &str,
+        path: &LocalPath,
+        is_in_memory: bool,
+    ) -> Result<()> {
         ensure!(part.to_str().is_some(), "its name is not UTF-8");
-        let Some(entry) = LocalEntry::in_folder(folder, part, path)? else { return Ok(()) };
+        let Some(mut entry) = LocalEntry::in_folder(folder, part, path)? else { return Ok(()) };
+        entry.is_in_memory = is_in_memory;
         let kind = entry.attributes.kind;
         let name = if kind == Kind::Folder { format!("{name}/") } else { name.to_owned() };
         let in_keel = self.in_keel.join(&name).path;
@@ -132,6 +148,11 @@ impl Walk<'_> {
 
     fn refuse(&mut self, name: String, path: &LocalPath, why: anyhow::Error) {
         let name = name.trim_end_matches('/').to_owned();
-        self.listing.unstorable.push(Unstorable { name, path: path.clone(), why: format!("{why:#}") });
+        self.listing.unstorable.push(Unstorable {
+            name,
+            path: path.clone(),
+            why: format!("{why:#}"),
+            may_hold_bytes: !why.is::<Special>(),
+        });
     }
 }

@@ -8,15 +8,17 @@ mod conflict;
 mod entry;
 mod exclude;
 mod expect;
+mod links;
 mod listing;
 mod path;
 mod write;
 
 pub use attributes::{Attributes, Kind, Timestamp};
 pub use conflict::Conflict;
-pub use entry::{Entry, LocalEntry, Stamp, State, link_target};
+pub use entry::{Entry, LocalEntry, Stamp, State, link_target, write_back};
 pub use exclude::Excludes;
 pub use expect::Expect;
+pub use links::{DownloadedLinks, require_slash_on_link};
 pub use listing::{Listing, Unstorable, folders_above};
 pub use path::LocalPath;
 

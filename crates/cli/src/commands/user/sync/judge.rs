@@ -1,11 +1,19 @@
 //! Decides what a sync may do with one name. These are all the rules that protect work at the destination.
+//!
+//! ⚠ A sync replaces or deletes a file only if a sync has seen those very bytes on both sides, and the source has
+//! not gone back to an older state. Anything else is a conflict. A time can be a reason to leave a file alone, and
+//! is never a reason to destroy one.
+
+use std::collections::BTreeMap;
 
 use anyhow::Result;
-use keel_proof::ProjectId;
+use keel_proof::Key;
 use keel_proof::content::Content;
 
-use super::record::Agreed;
-use crate::commands::user::folder::{Attributes, Conflict, Entry, Kind, State, Timestamp};
+use super::record::{Agreed, Record};
+use crate::commands::user::folder::{
+    Attributes, Conflict, Entry, Kind, LocalEntry, State, Timestamp, folders_above,
+};
 use crate::commands::user::user_ctx::UserCtx;
 
 /// The permission bits that a running or killed download may have added to a folder.
@@ -21,21 +29,27 @@ pub enum Action {
 
 pub struct Judge<'a> {
     pub user_ctx: &'a UserCtx,
-    /// The project of a side that is in Keel. If the other side is local, the record names that project's content.
-    pub project: ProjectId,
+    pub record: &'a Record,
+    /// The folder of a side that is in Keel. If the other side is local, the record names that project's content.
+    pub in_keel: Key,
     pub force: bool,
     /// Whether a name that has gone from the destination was deleted on purpose. In Keel a delete is a
     /// version that someone saved. A local file that is missing holds no work, and is fetched again.
     pub respects_deletes: bool,
-    /// On the first sync of two folders, the time of the source's oldest file. A stray file is surely no
-    /// newer than the source only if it is older than that.
-    pub first_sync_source_time: Option<Timestamp>,
+    /// The folders of a local source, by name.
+    pub source_folders: BTreeMap<String, LocalEntry>,
 }
 
 impl Judge<'_> {
     /// Decides on a name that the source has. `last` is what the record says. An error is a [`Conflict`], or a
     /// failure to compare.
-    pub async fn update(&self, source: &Entry, old: Option<&Entry>, last: Option<Agreed>) -> Result<Action> {
+    pub async fn update(
+        &self,
+        name: &str,
+        source: &Entry,
+        old: Option<&Entry>,
+        last: Option<Agreed>,
+    ) -> Result<Action> {
         let Some(old) = old else {
             self.protect(last.is_some() && self.respects_deletes, Conflict::Deleted)?;
             return Ok(Action::Copy);
@@ -54,30 +68,63 @@ impl Judge<'_> {
         match (shared, last) {
             (Some(content), _) => return Ok(Action::SetAttributes(content)),
             _ if self.force => {}
-            (None, Some(last)) => self.protect(
-                !old.still_holds(&last.destination, self.user_ctx, self.project).await?,
-                Conflict::Changed,
-            )?,
-            (None, None) => self.protect(latest_time(old) > earliest_time(source), Conflict::Newer)?,
+            (None, Some(last)) => {
+                self.protect(self.has_gone_back(name, source, &last).await?, Conflict::Older)?;
+                self.protect(!self.is_as_left(name, old, &last).await?, Conflict::Changed)?;
+            }
+            (None, None) => return Err(Conflict::Unseen.into()),
         }
         Ok(Action::Copy)
     }
 
-    /// Whether a name that only the destination has may be deleted. After the first sync, whatever no sync has
-    /// copied counts as new work.
-    pub async fn check_delete(&self, stray: &Entry, last: Option<Agreed>) -> Result<()> {
-        match last {
+    /// Whether a name that only the destination has may be deleted.
+    pub async fn check_delete(&self, name: &str, stray: &Entry) -> Result<()> {
+        match self.record.get(name) {
             _ if self.force => Ok(()),
-            Some(Agreed { destination, .. }) => {
-                let is_unchanged = stray.still_holds(&destination, self.user_ctx, self.project).await?
-                    && !has_other_mode(stray, &destination);
+            Some(last) => {
+                self.protect(!self.was_deleted_from_its_folder(name, &last), Conflict::OtherFolder)?;
+                let is_unchanged =
+                    self.is_as_left(name, stray, &last).await? && !has_other_mode(stray, &last.destination);
                 self.protect(!is_unchanged, Conflict::Changed)
             }
-            // A folder's time is ignored. It only reflects changes among its names, and each name is judged
-            // separately.
-            None if stray.is_folder() => self.protect(self.first_sync_source_time.is_none(), Conflict::Added),
-            None => self.protect(latest_time(stray) > self.first_sync_source_time, Conflict::Added),
+            None => Err(Conflict::Added.into()),
         }
+    }
+
+    /// Whether the destination has the bytes that the last sync left there.
+    async fn is_as_left(&self, name: &str, entry: &Entry, last: &Agreed) -> Result<bool> {
+        let key = Key::new(self.in_keel.project, format!("{}{name}", self.in_keel.path));
+        entry.still_holds(&last.destination, self.user_ctx, &key).await
+    }
+
+    /// Whether the source has bytes that an earlier sync replaced, or a time before the last sync's.
+    async fn has_gone_back(&self, name: &str, source: &Entry, last: &Agreed) -> Result<bool> {
+        if source.looks_like(&last.source) {
+            return Ok(false);
+        }
+        // The earliest of these counts, so that a file which was dated in the future can still be edited.
+        let times = [last.source.attributes.modified, last.source.changed, last.destination.changed];
+        let then = times.into_iter().flatten().min();
+        if source.attributes().modified.zip(then).is_some_and(|(now, then)| now < then) {
+            return Ok(true);
+        }
+        if !self.record.had_size(name, source.size()) {
+            return Ok(false);
+        }
+        let contents = source.contents(self.user_ctx, self.in_keel.project).await?;
+        let is_former = contents.iter().any(|content| self.record.had(name, *content));
+        Ok(is_former && !contents.contains(&last.source.content))
+    }
+
+    /// Whether a name that the source lacks was deleted there. A backup lacks names too. But a delete moves its
+    /// folder's time, and leaves that folder in place, while a restored folder is older than the name, or is new.
+    fn was_deleted_from_its_folder(&self, name: &str, last: &Agreed) -> bool {
+        let above = [""].into_iter().chain(folders_above(name));
+        let nearest = above.filter_map(|folder| self.source_folders.get(folder)).last();
+        let Some((folder, seen)) = nearest.zip(last.source.changed) else { return true };
+        let created = folder.path.to_path().metadata().and_then(|folder| folder.created());
+        folder.attributes.modified >= Some(seen)
+            && !created.is_ok_and(|created| Timestamp::from(created) > seen)
     }
 
     fn protect(&self, holds_work: bool, why: Conflict) -> Result<()> {
@@ -109,19 +156,4 @@ fn has_other_mode(entry: &Entry, earlier: &State) -> bool {
     let ignored = if earlier.attributes.kind == Kind::Folder { OWNER_ALL } else { 0 };
     let modes = entry.attributes().mode.zip(earlier.attributes.mode);
     modes.is_some_and(|(now, then)| now | ignored != then | ignored)
-}
-
-/// How new a destination entry is. A version in Keel has two times, its file's and its save's, and the later
-/// counts.
-fn latest_time(entry: &Entry) -> Option<Timestamp> {
-    times(entry).max()
-}
-
-/// How new a source entry is. The earlier of its times counts, so a false label gains a writer nothing.
-pub fn earliest_time(entry: &Entry) -> Option<Timestamp> {
-    times(entry).min()
-}
-
-fn times(entry: &Entry) -> impl Iterator<Item = Timestamp> {
-    entry.attributes().modified.into_iter().chain(entry.stored().map(|file| file.time.into()))
 }

@@ -15,7 +15,7 @@ use serde_json::json;
 use super::address::Place;
 use super::batch::Batch;
 use super::exit::usage;
-use super::folder::Excludes;
+use super::folder::{DownloadedLinks, Excludes, require_slash_on_link};
 use super::show::{Line, printable};
 use super::user_ctx::UserCtx;
 use apply::Applier;
@@ -30,8 +30,8 @@ const FLUSH_EVERY: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 #[command(
     after_help = "A sync remembers what it copied. What has changed at the destination since then is left alone and \
-reported, with exit code 4. So is a file that no sync has copied, if it differs and is newer than the source. \
-Permissions, times, links and empty folders are copied too.
+reported, with exit code 4. So is a different file that no sync has copied, and one whose source has gone back to \
+an older state. Permissions, times, links and empty folders are copied too.
 
 Examples:
   keel sync results keel://demo/results
@@ -45,7 +45,7 @@ pub struct Args {
     /// Delete the files that only the destination has, once everything else is copied.
     #[arg(long)]
     delete: bool,
-    /// Replace or delete even what has changed at the destination.
+    /// Replace or delete even what would be left alone as a conflict.
     #[arg(short, long)]
     force: bool,
     /// Say what would be done, and change nothing.
@@ -67,6 +67,14 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         _ => return usage("a sync is between two folders, of which one is a keel://project/folder"),
     }
     let record = Record::open(user_ctx, &args.source, &args.destination).await?;
+    for place in [&args.source, &args.destination] {
+        if let Place::Local(top) = place {
+            DownloadedLinks::of(&user_ctx.profile).check(top)?;
+        }
+    }
+    if let Place::Local(top) = &args.destination {
+        require_slash_on_link(top)?;
+    }
     let mut plan = Plan::make(user_ctx, args, &record).await?;
     let (errors, is_idle) = (std::mem::take(&mut plan.errors), plan.is_idle(&record));
     if is_idle && errors.is_empty() {

@@ -7,10 +7,12 @@ use futures_util::{StreamExt, stream};
 use keel_client::{Draft, Error};
 
 use super::Args;
-use super::judge::{Action, Judge, earliest_time};
+use super::judge::{Action, Judge};
 use super::record::{Agreed, Record};
 use crate::commands::user::address::Place;
-use crate::commands::user::folder::{Conflict, Entry, Listing, LocalPath, folders_above};
+use crate::commands::user::folder::{
+    Conflict, Entry, Listing, LocalEntry, LocalPath, Unstorable, folders_above,
+};
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::UserCtx;
 
@@ -56,18 +58,17 @@ impl Plan {
             tokio::join!(list(user_ctx, args, &args.source), list_destination(user_ctx, args));
         // A source that is missing is an error, never a reason to delete everything.
         let (mut source, destination) = (source?, destination?);
-        let source_time =
-            source.entries.values().filter(|entry| !entry.is_folder()).filter_map(earliest_time).min();
         let ((Place::Keel(in_keel), _) | (_, Place::Keel(in_keel))) = (&args.source, &args.destination)
         else {
             unreachable!("one side of a sync is in Keel")
         };
         let judge = Judge {
             user_ctx,
-            project: user_ctx.key(in_keel).await?.project,
+            record,
+            in_keel: user_ctx.key(&in_keel.join("")).await?,
             force: args.force,
             respects_deletes: destination.is_some() && matches!(args.destination, Place::Keel(_)),
-            first_sync_source_time: source_time.filter(|_| record.is_first_sync()),
+            source_folders: local_folders(&source),
         };
         // A destination that is missing altogether is filled from scratch.
         let forgotten = match &destination {
@@ -83,7 +84,7 @@ impl Plan {
         }
         let mut old = std::mem::take(&mut destination.entries);
         let strays = old.extract_if(.., |name, _| !source.entries.contains_key(name)).collect();
-        let mut blocked = plan.add_removals(args, &judge, record, strays, &source, &destination).await;
+        let mut blocked = plan.add_removals(args, &judge, strays, &source, &destination).await;
         for unreadable in
             destination.unstorable.iter().filter(|entry| has_name(&source, &entry.name) && !args.force)
         {
@@ -93,6 +94,9 @@ impl Plan {
         source.entries.retain(|name, _| !blocked.hold(name));
         plan.add_updates(args, &judge, record, source.entries, old).await;
         plan.errors.extend(source.unstorable.into_iter().map(anyhow::Error::new));
+        if plan.errors.iter().any(forbids_deletes) {
+            plan.hold_deletes();
+        }
         if args.delete {
             plan.add_abandoned_drafts(destination.drafts);
         }
@@ -131,7 +135,6 @@ impl Plan {
         &mut self,
         args: &Args,
         judge: &Judge<'_>,
-        record: &Record,
         strays: Vec<(String, Entry)>,
         source: &Listing,
         destination: &Listing,
@@ -152,7 +155,7 @@ impl Plan {
             let may_remove = (args.delete || is_replaced) && !occupied.contains(&name);
             let verdict = match obstructed {
                 _ if may_remove && matches!(entry, Entry::Implied) => continue,
-                _ if may_remove => judge.check_delete(&entry, record.get(&name)).await,
+                _ if may_remove => judge.check_delete(&name, &entry).await,
                 Some(file) if name == format!("{file}/") && !blocked.hold(file) => {
                     Err(Conflict::FolderInTheWay.into())
                 }
@@ -173,6 +176,18 @@ impl Plan {
         blocked
     }
 
+    /// Takes every removal out of the plan, and the copies that needed one.
+    fn hold_deletes(&mut self) {
+        if self.obstacles.is_empty() && self.strays.is_empty() {
+            return;
+        }
+        let mut blocked = Subtrees::default();
+        self.obstacles.drain(..).for_each(|obstacle| blocked.insert(&obstacle.name));
+        self.updates.retain(|update| !blocked.hold(&update.name));
+        self.strays.clear();
+        self.errors.push(Conflict::DeletesHeld.into());
+    }
+
     fn add_abandoned_drafts(&mut self, drafts: Vec<(String, LocalPath)>) {
         let copies = self.updates.iter().filter(|update| matches!(update.action, Action::Copy));
         let resumed: BTreeSet<_> = copies.map(|update| draft_name(&update.name)).collect();
@@ -190,7 +205,8 @@ impl Plan {
     ) {
         let judged = async |(old, name, source): (Option<Entry>, String, Entry)| {
             let last = record.get(&name).map(|last| if args.checksum { without_stamps(last) } else { last });
-            let action = judge.update(&source, old.as_ref(), last).await.with_context(|| printable(&name))?;
+            let action =
+                judge.update(&name, &source, old.as_ref(), last).await.with_context(|| printable(&name))?;
             Ok(Update { name, source, old, action })
         };
         let pairs = sources.into_iter().map(|(name, source)| (old.remove(&name), name, source));
@@ -259,6 +275,23 @@ fn leave_top_alone(args: &Args, source: &mut Listing, destination: &mut Listing)
         source.entries.remove("");
         destination.entries.remove("");
     }
+}
+
+/// ⚠ Whether this error casts doubt on all that the source lacks. A file that cannot be copied may be one of those
+/// under a new name, and a source that has partly gone back may simply be from before they were made.
+fn forbids_deletes(error: &anyhow::Error) -> bool {
+    match error.downcast_ref::<Unstorable>() {
+        Some(unstorable) => unstorable.may_hold_bytes,
+        None => matches!(error.downcast_ref(), None | Some(Conflict::Older | Conflict::OtherFolder)),
+    }
+}
+
+fn local_folders(listing: &Listing) -> BTreeMap<String, LocalEntry> {
+    let folder = |(name, entry): (&String, &Entry)| match entry {
+        Entry::Local(local) if entry.is_folder() => Some((name.clone(), local.clone())),
+        _ => None,
+    };
+    listing.entries.iter().filter_map(folder).collect()
 }
 
 fn on_neither_side(args: &Args, record: &Record, source: &Listing, destination: &Listing) -> Vec<String> {

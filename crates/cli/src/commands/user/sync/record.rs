@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 
 use anstream::eprintln;
 use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::content::Content;
 use keel_proof::{Hash, encode};
 
 use crate::commands::user::address::Place;
@@ -20,7 +22,7 @@ use crate::commands::user::user_ctx::UserCtx;
 /// The records' folder in the profile. A record's name is hashed with `NAME_DOMAIN`, which changes with the format,
 /// so a record in another format is not found.
 const FOLDER: &str = "syncs";
-const NAME_DOMAIN: &str = "sync record 1";
+const NAME_DOMAIN: &str = "sync record 2";
 
 const MACHINE_ID: &str = "/etc/machine-id";
 /// The `statfs` types of ext2 to ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs. Any other may be shared between
@@ -35,9 +37,15 @@ pub struct Agreed {
     pub destination: State,
 }
 
-/// Names with the states of the two sides, or `None` for a name that is forgotten. The file is a series of
-/// these, each with its checksum.
-type Changes = BTreeMap<String, Option<[State; 2]>>;
+/// The file is a series of these, each with its checksum.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Changes {
+    /// Names with the states of the two sides, or `None` for a name that is forgotten.
+    names: BTreeMap<String, Option<[State; 2]>>,
+    /// Every content that a name has had before its present one, as digests of the name with the size, and of the
+    /// content. They outlive the name, since a backup may be of any age.
+    former: BTreeSet<(u64, u64)>,
+}
 
 /// One record serves both directions. It is locked for as long as it is open.
 pub struct Record {
@@ -51,7 +59,6 @@ pub struct Record {
     unwritten: Changes,
     /// Whether the file is missing, has a damaged end, or is mostly outdated.
     needs_rewrite: bool,
-    is_first_sync: bool,
 }
 
 impl Record {
@@ -76,44 +83,55 @@ impl Record {
             }
             locked => locked?,
         }
-        let is_first_sync = !path.try_exists()?;
-        let bytes = if is_first_sync { Vec::new() } else { fs::read(&path)? };
-        let (mut rest, mut written, mut count) = (&bytes[..], Changes::new(), 0);
+        let is_missing = !path.try_exists()?;
+        let bytes = if is_missing { Vec::new() } else { fs::read(&path)? };
+        let (mut rest, mut written, mut count) = (&bytes[..], Changes::default(), 0);
         while let Some((changes, after)) = decode(rest) {
-            (count, rest) = (count + changes.len(), after);
-            written.extend(changes);
+            (count, rest) = (count + changes.names.len(), after);
+            written.extend(&changes);
         }
-        written.retain(|_, states| states.is_some());
+        written.names.retain(|_, states| states.is_some());
         Ok(Self {
             path,
             _lock: lock,
             is_reversed,
             local_destination,
-            needs_rewrite: is_first_sync || !rest.is_empty() || count > 2 * written.len(),
+            needs_rewrite: is_missing || !rest.is_empty() || count > 2 * written.names.len(),
             written,
-            unwritten: Changes::new(),
-            is_first_sync,
+            unwritten: Changes::default(),
         })
     }
 
-    pub fn is_first_sync(&self) -> bool {
-        self.is_first_sync
+    /// Whether this name has had a content of this size before its present one. If not, its file need not be read.
+    pub fn had_size(&self, name: &str, size: u64) -> bool {
+        let sized = digest(&(name, size));
+        self.written.former.range((sized, 0)..=(sized, u64::MAX)).next().is_some()
+    }
+
+    /// Whether this name has had this content before its present one.
+    pub fn had(&self, name: &str, content: Content) -> bool {
+        self.written.former.contains(&former(name, content))
     }
 
     pub fn get(&self, name: &str) -> Option<Agreed> {
-        let [source, destination] = self.orient((*self.written.get(name)?)?);
+        let [source, destination] = self.orient((*self.written.names.get(name)?)?);
         Some(Agreed { source, destination })
     }
 
     pub fn names(&self) -> impl Iterator<Item = &String> {
-        self.written.keys()
+        self.written.names.keys()
     }
 
     /// Notes what the two sides now hold under this name. `None` forgets the name.
     pub fn note(&mut self, name: &str, agreed: Option<Agreed>) {
-        if self.get(name) != agreed || self.unwritten.contains_key(name) {
-            self.unwritten
-                .insert(name.into(), agreed.map(|agreed| self.orient([agreed.source, agreed.destination])));
+        let contents = |agreed: Option<Agreed>| {
+            agreed.into_iter().flat_map(|agreed| [agreed.source.content, agreed.destination.content])
+        };
+        let replaced = contents(self.get(name)).filter(|old| contents(agreed).all(|new| new != *old));
+        self.unwritten.former.extend(replaced.map(|content| former(name, content)));
+        if self.get(name) != agreed || self.unwritten.names.contains_key(name) {
+            let states = agreed.map(|agreed| self.orient([agreed.source, agreed.destination]));
+            self.unwritten.names.insert(name.into(), states);
         }
     }
 
@@ -125,7 +143,7 @@ impl Record {
 
     fn sync_destination(&self) -> io::Result<()> {
         let Some(top) = &self.local_destination else { return Ok(()) };
-        let parents = self.unwritten.keys().map(|name| folders_above(name).last().unwrap_or_default());
+        let parents = self.unwritten.names.keys().map(|name| folders_above(name).last().unwrap_or_default());
         for parent in parents.collect::<BTreeSet<_>>() {
             // A folder that has been removed since has nothing left to sync. The dot rules out a pipe.
             if let Ok(folder) = File::open(top.join(parent).join(".")) {
@@ -136,24 +154,40 @@ impl Record {
     }
 
     fn write(&mut self) -> io::Result<()> {
-        self.written.extend(self.unwritten.clone());
+        self.written.extend(&self.unwritten);
         // After a write that fails part way, nothing may be appended.
         if std::mem::replace(&mut self.needs_rewrite, true) {
             let draft = self.path.with_extension("new");
             append(File::create(&draft)?, &self.written)?;
             fs::rename(draft, &self.path)?;
             File::open(self.path.with_file_name(""))?.sync_all()?;
-        } else if !self.unwritten.is_empty() {
+        } else if !self.unwritten.names.is_empty() {
             append(File::options().append(true).open(&self.path)?, &self.unwritten)?;
         }
         self.needs_rewrite = false;
-        self.unwritten.clear();
+        self.unwritten = Changes::default();
         Ok(())
     }
 
     fn orient(&self, [first, second]: [State; 2]) -> [State; 2] {
         if self.is_reversed { [second, first] } else { [first, second] }
     }
+}
+
+impl Changes {
+    fn extend(&mut self, later: &Self) {
+        self.names.extend(later.names.clone());
+        self.former.extend(&later.former);
+    }
+}
+
+fn former(name: &str, content: Content) -> (u64, u64) {
+    (digest(&(name, content.size)), digest(&content))
+}
+
+/// A short hash. A collision at worst makes a sync report a conflict.
+fn digest(value: &impl BorshSerialize) -> u64 {
+    u64::from_le_bytes(*Hash::of(NAME_DOMAIN, value).0.first_chunk().expect("a hash has eight bytes"))
 }
 
 fn append(mut file: File, changes: &Changes) -> io::Result<()> {
@@ -164,7 +198,7 @@ fn append(mut file: File, changes: &Changes) -> io::Result<()> {
 
 /// The first changes in `bytes`, unless they are torn or damaged, and the bytes after them.
 fn decode(mut bytes: &[u8]) -> Option<(Changes, &[u8])> {
-    let (checksum, body): (Hash, Vec<u8>) = borsh::BorshDeserialize::deserialize(&mut bytes).ok()?;
+    let (checksum, body): (Hash, Vec<u8>) = BorshDeserialize::deserialize(&mut bytes).ok()?;
     let changes = borsh::from_slice(&body).ok().filter(|_| Hash::of_bytes(&body) == checksum)?;
     Some((changes, bytes))
 }
@@ -205,8 +239,6 @@ fn resolve(path: &Path) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
-    use keel_proof::content::Content;
-
     use super::*;
     use crate::commands::user::folder::{Attributes, Kind};
 
@@ -215,6 +247,7 @@ mod tests {
             attributes: Attributes::bare(Kind::File),
             content: Content::of_chunk(bytes),
             stamp: None,
+            changed: None,
         };
         Some(Agreed { source: state(source), destination: state(destination) })
     }
