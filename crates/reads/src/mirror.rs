@@ -51,6 +51,8 @@ pub struct Mirror {
     current: bool,
     /// The consensus part's final state while that part has not caught up, if it is newer than `chain`.
     held: Option<Chain>,
+    /// Whether the chain's state came from a parent, so that our consensus part has never seen it.
+    is_followed: bool,
     /// Whether our disk has lost a node of the chain's state.
     damaged: bool,
     following: Option<Following>,
@@ -89,6 +91,7 @@ impl Mirror {
             chain: recovered.cloned().map(Chain::new),
             current: false,
             held: None,
+            is_followed: false,
             damaged: false,
             following: None,
             transfer: None,
@@ -178,6 +181,7 @@ impl Mirror {
     fn advance(&mut self, ctx: &mut Ctx, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
         self.learn(&snapshot.epoch_chain);
         self.reads.on_advance();
+        self.is_followed = self.following.is_some();
         self.held.take_if(|held| progress(held.header()) <= progress(&snapshot.certificate.header));
         match &mut self.chain {
             Some(chain) => chain.advance(ctx.now.instant, snapshot, blocks),
@@ -280,7 +284,9 @@ impl Mirror {
         if self.transfer.is_none() || damaged && !self.damaged {
             self.damaged |= damaged;
             let holders = ctx.topology.holders(&self.epoch_chain);
-            self.transfer = Some(self.copy_from(ctx, holders).with_content());
+            let is_usable = self.is_followed && self.held.is_none() && !self.damaged;
+            let followed = self.chain.as_ref().filter(|_| is_usable).map(|chain| chain.snapshot.clone());
+            self.transfer = Some(self.copy_from(ctx, holders).with_content().or_else(followed));
         }
     }
 

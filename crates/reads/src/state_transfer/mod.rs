@@ -46,6 +46,8 @@ pub struct Transfer {
     /// No state older than this is accepted.
     floor: (Epoch, Height),
     base: Option<Base>,
+    /// The state to end with if nobody offers one.
+    fallback: Option<Snapshot>,
     /// Fetches the content. Only a member has it.
     refill: Option<Refill>,
     /// Whether this round has all its nodes, and is now fetching their content.
@@ -82,6 +84,7 @@ impl Transfer {
             epoch_chain,
             floor,
             base,
+            fallback: None,
             refill: None,
             is_refilling: false,
             rounds: 0,
@@ -98,6 +101,16 @@ impl Transfer {
 
     pub fn with_content(self) -> Self {
         Self { refill: Some(Refill::new()), ..self }
+    }
+
+    /// A new member of the catalog has followed it, and so may have a newer state than any that the members can offer.
+    /// It then takes that state, and leaves the content to the chunks part.
+    pub fn or_else(self, followed: Option<Snapshot>) -> Self {
+        let is_kept = |followed: &Snapshot| {
+            let header = &followed.certificate.header;
+            !self.epoch_chain.has_lost(header.epoch, header.height)
+        };
+        Self { fallback: followed.filter(is_kept), ..self }
     }
 
     /// Once every source has been dropped: what the last source did wrong.
@@ -229,6 +242,7 @@ impl Transfer {
         }
         self.stage = match best.take() {
             Some((source, snapshot)) => {
+                self.fallback = None;
                 let header = &snapshot.certificate.header;
                 let (epoch, height) = self.floor;
                 // After a recovery that went back, serial numbers are reused, so the base proves nothing.
@@ -246,7 +260,10 @@ impl Transfer {
                 let descent = Descent::new(source, header.root, self.base);
                 Stage::Fetching(snapshot, descent)
             }
-            None => Stage::Failed(Offence::Slow),
+            None => match self.fallback.take() {
+                Some(followed) => Stage::Storing(followed.clone(), ctx.checkpoint(followed)),
+                None => Stage::Failed(Offence::Slow),
+            },
         };
     }
 

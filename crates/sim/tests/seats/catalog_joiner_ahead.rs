@@ -4,6 +4,7 @@ use keel_proof::{Phase, RingId, ServerId, SiteId};
 use keel_sim::{Detail, Node, Shape, Sim, key};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reads::{ToMirror, ToReads};
 
 use crate::secs;
 
@@ -28,6 +29,12 @@ fn recover_the_catalog(followers_are_ahead: bool) {
     sim.reconnect();
     sim.run_for(secs(10));
 
+    // A new member must not depend on another's copy, since it may be the only new member that works.
+    let spares = [0, 1].map(|nth| Node::Server(sim.shape.spare(nth)));
+    sim.lose(move |from, _, message| {
+        spares.contains(&from)
+            && matches!(message, Message::Reads(ToReads::Mirror { message: ToMirror::Pinned(_), .. }))
+    });
     for attempt in 1..=2 {
         let job = sim.operate(async move |operator| {
             let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
@@ -47,9 +54,7 @@ fn control_the_catalog_is_recovered() {
     recover_the_catalog(false);
 }
 
-// Known issue B18.
 #[test]
-#[should_panic(expected = "the catalog is still stopped")]
 fn the_catalog_is_recovered_though_its_new_members_have_seen_one_more_certificate() {
     recover_the_catalog(true);
 }
