@@ -73,7 +73,7 @@ try:
     if json.loads(keel("ada", "whoami", "--json"))["cluster"] == true_id and "ada" not in keel(TRUE, "admin", "users").split():
         print("BUG: under the true cluster's id, Ada holds a certificate for an update that no true server has seen")
     # `keel login` also writes the amendments into a profile that was sound before.
-    keel(TRUE, "back-up-key", "old.key"); keel("old", "login", "old.key"); keel("old", "login", "forged.keel", "--site", "hamburg")
+    keel(TRUE, "back-up-key", "old.key"); keel("old", "login", "--backup", "old.key"); keel("old", "login", "forged.keel", "--site", "hamburg")
     print("a profile that was sound, after `keel login forged.keel`:", keel("old", "cat", "keel://demo/scratch", check=False).stderr.decode(), end="")
     sys.exit(1)
 except Exception as error:

@@ -7,7 +7,7 @@
 cd "$(mktemp -d)"; trap 'rm -rf "$PWD"' EXIT
 node() { KEEL_HOME=$PWD/node keel "$@"; }      # the founder's second machine
 fresh() { KEEL_HOME=$PWD/fresh keel "$@"; }    # a third, which never saw the old project
-keel back-up-key me.key >/dev/null && node login me.key >/dev/null && fresh login me.key >/dev/null || exit 2
+keel back-up-key me.key >/dev/null && node login --backup me.key >/dev/null && fresh login --backup me.key >/dev/null || exit 2
 keel project create trial >/dev/null && node ls keel://trial || exit 2
 keel project rm trial && keel project create trial --private >/dev/null || exit 2
 holders() { python3 - "$1" "$KEEL_HOME"/../servers/*-primary <<'END'

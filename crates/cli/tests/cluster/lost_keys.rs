@@ -6,7 +6,7 @@ use std::process::Command;
 
 use keel_client::HOME_VARIABLE;
 
-use crate::harness::{Cluster, KEEL, succeeds};
+use crate::harness::{Cluster, KEEL, fails, succeeds};
 use crate::projects::Shell;
 
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
@@ -61,5 +61,16 @@ fn a_backup_of_a_key_is_private_and_replaces_nothing() {
     user.run("back-up-key mine.key");
     assert_eq!(user.path("mine.key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
     user.fails("back-up-key mine.key", 2, "exists already");
-    other.fails(&format!("login {}", user.path("mine.key").display()), 1, "another user");
+    other.fails(&format!("login --backup {}", user.path("mine.key").display()), 1, "another user");
+}
+
+#[test]
+fn a_key_that_is_sent_as_an_invitation_is_refused() {
+    let cluster = Cluster::start();
+    let (sender, home) = (Shell::new(&cluster), cluster.folder().join("ada"));
+    sender.run("back-up-key ada.invite");
+    let mut login = Command::new(KEEL);
+    login.arg("login").arg(sender.path("ada.invite")).env(HOME_VARIABLE, &home);
+    fails(&mut login, 2, "could act as you");
+    assert!(!home.exists());
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_admin::Invite;
 use keel_client::{Error, Profile, Recency};
-use keel_proof::{DirectoryFile, Document, EpochChange, Refusal, RingId, SecretKey, SiteId};
+use keel_proof::{DirectoryFile, Document, EpochChange, Refusal, RingId, SecretKey, SiteId, Unreadable};
 
 use crate::commands::files;
 use crate::commands::user::Options;
@@ -19,13 +19,17 @@ use crate::commands::user::user_ctx::site_named;
 /// Make your key, pin the cluster, and enrol. Or use your own key again, from its backup.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file that an administrator sent you, or one from `keel back-up-key`. Given a cluster's founding.keel,
-    /// this only pins the cluster, and enrols nobody.
+    /// The invitation that you were sent. Given a cluster's founding.keel, this only pins the cluster, and enrols
+    /// nobody.
     #[arg(value_name = "FILE")]
     file: PathBuf,
+    /// The file is one that you wrote yourself, with `keel back-up-key`. Never use this for a file that someone sent
+    /// you, since they could then act as you.
+    #[arg(long)]
+    backup: bool,
 }
 
-/// Write your key to a file, with which `keel login` sets up another machine, or this one again.
+/// Write your key to a file, with which `keel login --backup` sets up another machine, or this one again.
 #[derive(clap::Args)]
 #[command(
     after_help = "Whoever has the file is you, so keep it as you would a password. It is not encrypted.
@@ -64,7 +68,7 @@ pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> 
     let backup = KeyBackup { directory_file, catalog, site: profile.site(), seed: profile.key().seed() };
     files::write(file, &backup.to_text())?;
     say!(
-        "Wrote your key to {0}. Keep it secret, and off this machine. `keel login {0}` takes it.",
+        "Wrote your key to {0}. Keep it secret, and off this machine. `keel login --backup {0}` takes it.",
         file.display()
     );
     Ok(())
@@ -82,12 +86,21 @@ fn restore(backup: &KeyBackup, options: &Options) -> Result<()> {
 }
 
 pub async fn run(args: &Args, options: &Options) -> Result<()> {
+    if args.backup {
+        return restore(&files::read(&args.file)?, options);
+    }
     let text = fs::read(&args.file).unwrap_or_default();
     if let Ok(directory_file) = DirectoryFile::from_text(&text) {
         return pin(&directory_file, None, None, options).map(drop);
     }
-    if let Ok(backup) = KeyBackup::from_text(&text) {
-        return restore(&backup, options);
+    // An invitation comes from someone else, and a key must not. So the file's content never decides which it is.
+    if !matches!(KeyBackup::from_text(&text), Err(Unreadable::Kind(_))) {
+        return usage(format!(
+            "{} is no invitation. It holds a key, with which whoever made the file could act as you and read your \
+             private projects. If someone sent it to you, delete it and tell the administrators. Only if you wrote it \
+             yourself, with `keel back-up-key`, add --backup",
+            args.file.display()
+        ));
     }
     let invite: Invite = files::read(&args.file)?;
     let profile = pin(&invite.directory_file, Some(invite.site), None, options)?;
