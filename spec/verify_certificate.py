@@ -237,18 +237,25 @@ def check_epoch_change(present, epoch_change):
         named = H("keel/successors/1", encode_list(successors))
         require(epoch_change.certificate.header.handover == named, "a handover names other successors")
         split = epoch_change.split
+        require(len(successors) == (2 if split else 1), "only an ordered split has two successors")
     else:
         command = check_proven_order(present, epoch_change.proven_order)
         require(command.variant == "Recover", "a recovery has some other order")
         last, successors, split = command.last, [command.next], None
-        require(command.next.recovered_from == H("keel/head/1", last.raw), "a recovery names another header")
+        if command.next.recovered_from is None:
+            if command.next.range != last.range:
+                successors.append(upper_half(last, command.next))
+                check_halves(present, *successors)
+            named = last.handover == H("keel/successors/1", encode_list(successors))
+            require(named and (last.ring, last.epoch) == (present.ring, present.epoch), "it completes another handover")
+        else:
+            require(command.next.recovered_from == H("keel/head/1", last.raw), "a recovery names another header")
+            require(command.next.appointment == epoch_change.proven_order.order.appointment, "it names other administrators")
         require(last.epoch <= present.epoch and (last.ring - present.ring) % 2**32 == 0, "its header does not fit")
-        require(command.next.appointment == epoch_change.proven_order.order.appointment, "it names other administrators")
-    require(len(successors) == (2 if split else 1), "only an ordered split has two successors")
     first, members = successors[0], successors[0].members
     if split:
         check_split(present, check_proven_order(present, split), *successors)
-    else:
+    elif len(successors) == 1:
         require((first.cluster, first.range) == (present.cluster, present.range), "an epoch changes its ring's range")
     require((first.ring, first.epoch) == (present.ring, present.epoch + 1), "a successor is not the next epoch")
     require(len(members) in (4, 7, 10), "a ring must have 4, 7 or 10 members")
@@ -262,11 +269,26 @@ def check_epoch_change(present, epoch_change):
 def check_split(present, command, lower, upper):
     is_ours = command.variant == "Split" and (command.split.ring, command.split.range) == (present.ring, present.range)
     require(is_ours, "the order is not for this split")
+    check_halves(present, lower, upper)
+
+
+def child_ring(parent):
+    branch = int.from_bytes(H("keel/offshoot/1", little(parent.ring, 8) + parent.range.raw)[:4], "big")
+    return max(branch, 1) << 32 | parent.ring % 2**32
+
+
+def upper_half(last, lower):
+    """The second successor of a split that a recovery completes, whose order has only the first."""
+    start = lower.cluster + little(child_ring(last), 8) + little(lower.epoch, 8)
+    rest = lower.raw[len(start) + len(lower.range.raw) :]
+    return decode("Committee", start + lower.range.end.raw + last.range.end.raw + rest)
+
+
+def check_halves(present, lower, upper):
     (start, end), (at, _) = bounds(present.range), bounds(upper.range)
     require(start < at < end and len(at[1]) <= 1024, "a split's boundary is outside its ring")
     require((bounds(lower.range), bounds(upper.range)) == ([start, at], [at, end]), "the halves are not the ring")
-    branch = int.from_bytes(H("keel/offshoot/1", little(present.ring, 8) + present.range.raw)[:4], "big")
-    require(upper.ring == max(branch, 1) << 32 | present.ring % 2**32, "the new ring has the wrong number")
+    require(upper.ring == child_ring(present), "the new ring has the wrong number")
     expected = (present.cluster, present.epoch + 1, upper.first_view, None, present.appointment, present.members)
     for half in (lower, upper):
         found = (half.cluster, half.epoch, half.first_view, half.recovered_from, half.appointment, half.members)

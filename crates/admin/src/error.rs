@@ -28,6 +28,18 @@ pub enum Error {
         "ring {ring}: no answer from {silent}; bring them back, or name them with --lost if they are gone for good"
     )]
     Unaccounted { ring: RingId, silent: String },
+    #[error(
+        "ring {0}: the catalog knows of a later epoch than any server that answers; bring back a member of that epoch"
+    )]
+    BehindTheCatalog(RingId),
+    #[error(
+        "ring {0}: another recovery of it is under way, or has ended; run this command again to finish it"
+    )]
+    Rival(RingId),
+    #[error(
+        "ring {0}: it had changed its members, and saves of its new members may be lost; run this command again to see the plan"
+    )]
+    Riskier(RingId),
     #[error("ring {0}: no member that has any of its data is left, so there is nothing to recover from")]
     NoSurvivor(RingId),
     #[error("ring {0}: a ring needs primaries at four sites, and fewer answer")]

@@ -18,11 +18,6 @@ pub trait Authority: Sync {
     /// Signs these orders. This may wait for people, so a job asks for as many orders at once as it can. An order
     /// may come back with an earlier date, if the same command was signed then.
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error>;
-
-    /// The recovery orders that were signed before, which must be used again (rule F4).
-    fn recoveries(&self) -> Vec<Order> {
-        Vec::new()
-    }
 }
 
 /// A threshold of the administrators' keys, all on this machine.

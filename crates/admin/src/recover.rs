@@ -1,36 +1,32 @@
-//! Recovery: bringing back a ring that has no quorum.
+//! Recovery: bringing back a ring that has no quorum. `docs/protocol.md` argues why these rules are safe.
 //!
-//! 1. Fence the survivors (rules F1 and F2), so that nothing more can be saved in this epoch.
-//! 2. Choose the highest held lock that any of them proves (rule F3). A saved update has 2f+1 signers, and each of
-//!    them holds the update's header or a later one. So if one honest signer survives, nothing saved is lost.
+//! 1. Fence every member that answers (rule F1), so that nothing more can be saved in this epoch.
+//! 2. Choose the highest header that anyone proves (rule F3). A saved update has 2f+1 signers, and each of them
+//!    holds the update's header or a later one. So if one honest signer survives, nothing saved is lost.
 //! 3. Wait until f+1 survivors hold the chosen header, since the one that showed it may be a liar.
 //! 4. Only then sign the order that names that header and the next members.
+//! 5. Have the survivors agree that this is the epoch's one successor (rule F4), and only then send the order.
 //!
 //! A member that has lost its key may still hold the highest header, so it takes part in every step. But it may
 //! have forgotten a vote, so it does not count as a surviving signer.
 //!
-//! Rule F4: an epoch must have only one successor, or clients would follow different chains for ever. So a recovery
-//! order that was signed before is used again. And a recovery that goes on from a handover skips the epoch that the
-//! handover named.
-//!
-//! Rule F5: if the chosen header is a split, some client or server may be in both halves already. So the first
-//! order only completes that split, and each half is then recovered as a ring that has certified nothing.
+//! Rule F5: if the chosen header is a handover, someone may have its certificate, and the next epoch may have saved.
+//! So the order only completes that handover, and each committee that it names is then recovered in its turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use keel_execution::Rules;
 use keel_proof::map::MemoryNodes;
-use keel_proof::{
-    Command, Committee, Epoch, Hash, Header, Member, ProvenOrder, PublicKey, QuorumCert, RingId, ServerId,
-};
-use keel_proof::{EpochChange, Verified, View};
+use keel_proof::{Command, Committee, Epoch, Header, Member, ProvenOrder, QuorumCert, RingId, ServerId};
+use keel_proof::{EpochChain, EpochChange, Reservation, Verified, View};
 use keel_wire::admin::{Activity, Instruction};
 
 use crate::moves::{Goal, Means};
 use crate::plan::Planner;
+use crate::survey::Seat;
 use crate::{Authority, Error, Operator, Progress, RingSurvey, Survey, Transport, Watched};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -47,8 +43,10 @@ pub struct Recovery {
     pub survivors: Vec<ServerId>,
     /// The members that have some of the ring's data, but not their voting key.
     pub keyless: Vec<ServerId>,
-    /// The servers that are copying the ring's data to join it, which a handover may have named as members.
-    pub joiners: Vec<ServerId>,
+    /// The servers that were named as lost, or have been removed from the cluster. They are not waited for.
+    pub lost: Vec<ServerId>,
+    /// The primaries that answered the survey.
+    pub answered: Vec<ServerId>,
     /// The missing members that keep their seats, because no other server can take those seats and the ring must
     /// not shrink.
     pub absentees: Vec<ServerId>,
@@ -64,27 +62,34 @@ pub struct Recovered {
     pub last: Header,
 }
 
-/// The header that a fenced epoch ends in.
-struct Chosen {
-    last: Header,
-    /// The committees that the header names, if it is a handover of that epoch.
-    successors: Vec<Committee>,
+/// The orders that end one epoch, in the sequence in which they are sent.
+struct Orders {
+    tentative: ProvenOrder,
+    firm: ProvenOrder,
+    recovery: ProvenOrder,
 }
 
-/// How a fenced epoch ended.
-enum Ended {
-    Recovered(Box<Header>, Goal),
-    /// The epoch ended in a split, and both halves still have to be recovered.
-    Split(Vec<Recovery>),
+/// Why a ring's recovery did not go straight on to its next step.
+enum Detour {
+    Failed(Error),
+    /// The fenced epoch has ended, as this epoch chain proves.
+    Ended(EpochChain),
+    /// A server has shown saves above the chosen header while the order was being signed.
+    Outdated,
+}
+
+impl From<Error> for Detour {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
 }
 
 impl Recovery {
     /// How many signers of any saved update are certain to be among the survivors. Nothing is lost if one of those
     /// is honest. If this is 0, the latest saves may have been known only to the lost members.
     pub fn witnesses(&self) -> usize {
-        let committee = self.found.committee();
-        // The fence waits for no more than a quorum.
-        self.survivors.len().min(committee.quorum()).saturating_sub(committee.faults())
+        let later = self.successors().iter().map(|later| witnesses(later, &self.survivors_in(later)));
+        later.fold(witnesses(self.found.committee(), &self.survivors), usize::min)
     }
 
     /// The members that the ring's data is taken from.
@@ -94,32 +99,138 @@ impl Recovery {
 
     /// The highest header found so far. Fencing may find a higher one.
     pub fn highest(&self) -> Option<Header> {
-        let held = highest_held(&self.found, &self.holders()).map(|lock| lock.header.clone());
+        let held = highest_proven(&[&self.found], |_| true).map(|lock| lock.header.clone());
         held.or_else(|| self.found.certificate().map(|certificate| certificate.header.clone()))
+    }
+
+    /// The members that say that an earlier run has fenced them.
+    pub fn fenced(&self) -> Vec<ServerId> {
+        fenced_members(&self.found, &self.lost)
+    }
+
+    /// The next members, if an earlier run has settled them. They then take the place of [`Self::next`].
+    pub fn reserved(&self) -> Option<&Committee> {
+        self.binding(&self.found).map(|firm| &firm.next).filter(|next| next.recovered_from.is_some())
+    }
+
+    /// The committees that the highest header names, if it is a handover.
+    fn successors(&self) -> &[Committee] {
+        let highest = highest_proven(&[&self.found], |_| true);
+        highest.and_then(|highest| named_by(&highest.header, &self.found)).unwrap_or_default()
+    }
+
+    /// The members of a handover's committee that answered, and have the keys that it names.
+    fn survivors_in(&self, later: &Committee) -> Vec<ServerId> {
+        let has_key = |Member { server, voting, .. }: &&Member| {
+            self.survivors.contains(server)
+                || !self.lost.contains(server)
+                    && self.found.seats.get(server).is_some_and(|seat| seat.voting == *voting)
+        };
+        later.members.iter().filter(has_key).map(|member| member.server).collect()
+    }
+
+    /// Whether these are all the holders, or a quorum of survivors. Any 2f+1 survivors include an honest signer of
+    /// every saved update. So we need not wait for more, and a liar among the rest cannot hold us up.
+    fn are_enough(&self, done: &[ServerId]) -> bool {
+        self.holders().iter().all(|server| done.contains(server))
+            || done.iter().filter(|server| self.survivors.contains(server)).count()
+                >= self.found.committee().quorum()
+    }
+
+    /// Rule F4: the reservation whose order may have been sent, so that its successor must be used again.
+    fn binding<'a>(&self, now: &'a RingSurvey) -> Option<&'a Reservation> {
+        highest_firm(now).filter(|firm| !self.outdates(now, firm))
+    }
+
+    /// Whether these reports show that going on from this reservation would drop saves. If enough members had
+    /// survived when it was made, a header that is only prepared was never saved.
+    fn outdates(&self, now: &RingSurvey, reservation: &Reservation) -> bool {
+        let counts = |server| reservation.may_lose_saves && self.holders().contains(&server);
+        highest_proven(&[&self.found, now], counts).is_some_and(|highest| {
+            Some(highest.position()) > reservation.position && highest.header != reservation.last
+        })
+    }
+
+    fn instruction(&self, proven_order: ProvenOrder) -> Instruction {
+        let epoch_changes = self.found.epoch_changes();
+        Instruction { ring: self.next.ring, proven_order, epoch_changes, prepared: None }
+    }
+
+    /// The members that answered the survey, whether or not they are named as lost.
+    fn running(&self) -> Vec<ServerId> {
+        self.found.committee().servers().filter(|server| self.answered.contains(server)).collect()
     }
 }
 
-/// The highest header of the newest epoch that any of these servers holds and proves to be prepared. A member that
-/// has lost its log but not its state has no held lock, so its certificate counts too.
-fn highest_held(ring: &RingSurvey, among: &[ServerId]) -> Option<Verified<Arc<QuorumCert>>> {
-    let seats = among.iter().filter_map(|server| ring.seats.get(server));
-    let headers = seats.flat_map(|seat| {
-        [seat.held_lock.clone(), seat.certificate.as_ref().map(|certificate| certificate.as_quorum())]
-    });
-    headers
+fn witnesses(committee: &Committee, survivors: &[ServerId]) -> usize {
+    // The fence waits for no more than a quorum.
+    survivors.len().min(committee.quorum()).saturating_sub(committee.faults())
+}
+
+fn fenced_members(ring: &RingSurvey, lost: &[ServerId]) -> Vec<ServerId> {
+    let is_fenced = |server: &ServerId| !lost.contains(server) && ring.is(*server, Activity::Fenced);
+    ring.committee().servers().filter(is_fenced).collect()
+}
+
+/// The highest header of the newest epoch that any server proves to be certified, or that a server whose lock
+/// `counts` holds and proves to be prepared. A member that has lost its log but not its state has only a certificate.
+fn highest_proven(
+    surveys: &[&RingSurvey],
+    counts: impl Fn(ServerId) -> bool,
+) -> Option<Verified<Arc<QuorumCert>>> {
+    let shown = surveys
+        .iter()
+        .flat_map(|ring| ring.seats.iter().flat_map(|(server, seat)| held_by(ring, seat, counts(*server))));
+    shown.max_by_key(|quorum| quorum.position())
+}
+
+/// The highest header of the newest epoch that this server holds.
+fn held_by(ring: &RingSurvey, seat: &Seat, with_lock: bool) -> Option<Verified<Arc<QuorumCert>>> {
+    let lock = seat.held_lock.clone().filter(|_| with_lock);
+    [lock, seat.certificate.as_ref().map(|certificate| certificate.as_quorum())]
+        .into_iter()
         .flatten()
         .filter(|quorum| quorum.header.epoch == ring.committee().epoch)
         .max_by_key(|quorum| quorum.position())
 }
 
+/// The committees that a handover names, as some server reports them. The header has only their hash.
+fn named_by<'a>(header: &Header, ring: &'a RingSurvey) -> Option<&'a [Committee]> {
+    ring.seats.values().map(|seat| &seat.successors[..]).find(|successors| names(header, successors))
+}
+
+fn names(header: &Header, successors: &[Committee]) -> bool {
+    header.handover == (!successors.is_empty()).then(|| Header::digest_of_successors(successors))
+}
+
+fn reservations(ring: &RingSurvey) -> impl Iterator<Item = &Reservation> {
+    ring.seats.values().flat_map(|seat| &seat.reservations)
+}
+
+fn highest_firm(ring: &RingSurvey) -> Option<&Reservation> {
+    reservations(ring).filter(|reservation| reservation.is_firm).max_by_key(|firm| firm.rank())
+}
+
+/// What one step of a recovery waits for.
+struct Step<'a> {
+    instruction: Instruction,
+    /// The servers that are asked until the step ends.
+    awaited: &'a [ServerId],
+    /// More servers, which are asked again only if they answer the first time.
+    others: &'a [ServerId],
+    /// The wait, in the words of an error.
+    what: &'a str,
+}
+
 impl<T: Transport> Operator<T> {
-    /// Plans the recovery of every ring that has stopped saving, or that has no quorum without the servers in
-    /// `lost`. This changes nothing.
+    /// Plans the recovery of every ring that has stopped saving, that has no quorum without the servers in `lost`,
+    /// or that has a fenced member. This changes nothing.
     pub async fn plan_recovery(
         &self,
         first: &Survey,
         lost: &[ServerId],
     ) -> BTreeMap<RingId, Result<Recovery, Error>> {
+        let lost = &Vec::from_iter(lost.iter().chain(self.directory.departed.keys()).copied());
         let needs_the_lost = |ring: &RingSurvey| {
             let committee = ring.committee();
             let left = committee
@@ -127,10 +238,12 @@ impl<T: Transport> Operator<T> {
                 .filter(|server| !lost.contains(server) && first.voting.contains_key(server));
             committee.servers().any(|server| lost.contains(&server)) && left.count() < committee.quorum()
         };
-        let others = first.rings.iter().filter(|(_, ring)| !needs_the_lost(ring)).map(|(id, _)| *id);
+        // Only a recovery lets a fenced member vote again.
+        let is_due = |ring: &RingSurvey| needs_the_lost(ring) || !fenced_members(ring, lost).is_empty();
+        let others = first.rings.iter().filter(|(_, ring)| !is_due(ring)).map(|(id, _)| *id);
         let Watched { survey, stopped, .. } = self.watch(first, &Vec::from_iter(others), lost).await;
         let mut planner = Planner::new(&self.directory, &survey, lost);
-        let due = survey.rings.iter().filter(|(id, ring)| stopped.contains_key(id) || needs_the_lost(ring));
+        let due = survey.rings.iter().filter(|(id, ring)| stopped.contains_key(id) || is_due(ring));
         due.map(|(id, ring)| (*id, self.plan_ring(&mut planner, &survey, ring, lost))).collect()
     }
 
@@ -144,13 +257,18 @@ impl<T: Transport> Operator<T> {
         let old = found.committee();
         let (ring, keyless) = (old.ring, found.keyless(lost));
         let survivors = [found.survivors(lost), survey.unaware_members(found, lost)].concat();
-        let silent: Vec<_> = old
-            .servers()
-            .filter(|server| !lost.contains(server) && !survey.voting.contains_key(server))
-            .collect();
-        if survivors.len() < old.quorum() && !silent.is_empty() {
-            return Err(Error::Unaccounted { ring, silent: self.directory.server_names(silent) });
-        }
+        let silent_in = |committee: &Committee| {
+            let is_silent = |server: &ServerId| !lost.contains(server) && !survey.voting.contains_key(server);
+            Vec::from_iter(committee.servers().filter(is_silent))
+        };
+        let account_for = |committee: &Committee, present: usize| match silent_in(committee) {
+            silent if present < committee.quorum() && !silent.is_empty() => {
+                Err(Error::Unaccounted { ring, silent: self.directory.server_names(silent) })
+            }
+            _ => Ok(()),
+        };
+        account_for(old, survivors.len())?;
+        let silent = silent_in(old);
         if survivors.is_empty() && keyless.is_empty() {
             return Err(Error::NoSurvivor(ring));
         }
@@ -175,11 +293,18 @@ impl<T: Transport> Operator<T> {
         };
         next.check_shape().map_err(|_| Error::TooFewSites(ring))?;
         next.first_view = first_view(found, &survivors, &next);
-        let is_joining = |server: &ServerId| {
-            old.member(*server).is_err() && !lost.contains(server) && !found.is(*server, Activity::Retired)
-        };
-        let joiners = found.seats.keys().copied().filter(is_joining).collect();
-        Ok(Recovery { found: found.clone(), survivors, keyless, joiners, absentees, next })
+        let (lost, answered) = (lost.to_vec(), survey.voting.keys().copied().collect());
+        let plan = Recovery { found: found.clone(), survivors, keyless, lost, answered, absentees, next };
+        // A later committee may be saving out of our sight: one that a handover names, or an earlier recovery.
+        for later in plan.successors() {
+            account_for(later, plan.survivors_in(later).len())?;
+        }
+        if let Some(outdated) = highest_firm(found).filter(|firm| plan.outdates(found, firm)) {
+            let is_present =
+                |server: &ServerId| plan.answered.contains(server) && !plan.lost.contains(server);
+            account_for(&outdated.next, outdated.next.servers().filter(is_present).count())?;
+        }
+        Ok(plan)
     }
 
     /// Runs until the rings save again and their new members have all their content. One ring's failure does not
@@ -190,16 +315,22 @@ impl<T: Transport> Operator<T> {
         plans: &[Recovery],
         progress: impl FnMut(&[Progress]),
     ) -> Result<Vec<Result<Recovered, Error>>, Error> {
-        let (mut plans, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
-        while !plans.is_empty() {
-            for ended in self.end_epochs(authority, &std::mem::take(&mut plans)).await? {
+        let (mut due, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
+        while !due.is_empty() {
+            let plans = std::mem::take(&mut due);
+            for (plan, ended) in plans.iter().zip(self.end_epochs(authority, &plans).await?) {
                 match ended {
-                    Ok(Ended::Recovered(last, goal)) => {
-                        results.push(Ok(Recovered { ring: goal.ring, last: *last }));
+                    Ok((recovered, goal)) => {
+                        results.push(Ok(recovered));
                         goals.push(goal);
                     }
-                    Ok(Ended::Split(halves)) => plans.extend(halves),
-                    Err(error) => results.push(Err(error)),
+                    Err(Detour::Failed(error)) => results.push(Err(error)),
+                    Err(Detour::Outdated) => due.push(plan.clone()),
+                    Err(Detour::Ended(epoch_chain)) => {
+                        for later in self.plan_successors(plan, &epoch_chain).await {
+                            later.map_or_else(|error| results.push(Err(error)), |later| due.push(later));
+                        }
+                    }
                 }
             }
         }
@@ -209,164 +340,333 @@ impl<T: Transport> Operator<T> {
         Ok(results)
     }
 
-    /// Steps 1 to 4, for all the rings at once, so that the administrators sign only twice.
+    /// Steps 1 to 5, for all the rings at once, so that the administrators sign only twice.
     async fn end_epochs(
         &self,
         authority: &dyn Authority,
         plans: &[Recovery],
-    ) -> Result<Vec<Result<Ended, Error>>, Error> {
+    ) -> Result<Vec<Result<(Recovered, Goal), Detour>>, Error> {
         let fence =
             |plan: &Recovery| Command::Fence { ring: plan.next.ring, epoch: plan.found.committee().epoch };
         let fences = self.proven_orders(authority, plans.iter().map(fence))?;
-        let headers =
-            join_all(plans.iter().zip(fences).map(|(plan, fence)| self.choose_header(plan, fence))).await;
-
-        let mut signed: Vec<_> =
-            authority.recoveries().into_iter().flat_map(|order| self.proven_order(order)).collect();
         let chosen =
-            plans.iter().zip(&headers).filter(|(plan, _)| epoch_changes_for(plan, &signed).is_empty());
-        let commands: Vec<_> =
-            chosen.flat_map(|(plan, last)| last.iter().flat_map(|header| commands(plan, header))).collect();
-        signed.extend(self.proven_orders(authority, commands)?);
+            join_all(plans.iter().zip(&fences).map(|(plan, fence)| self.choose_successor(plan, fence))).await;
 
-        let end = async |(plan, header): (&Recovery, Result<Chosen, Error>)| {
-            header?;
-            let mut proven_orders = epoch_changes_for(plan, &signed);
-            if EpochChange::Recovery(Box::new(proven_orders[0].clone())).child_ring().is_some() {
-                self.complete_split(plan, proven_orders.remove(0)).await
-            } else {
-                self.begin_epoch(plan, proven_orders).await
-            }
+        let commands = chosen.iter().flatten().flat_map(|chosen| {
+            let reserve = |is_firm| Command::Reserve(Box::new(Reservation { is_firm, ..chosen.clone() }));
+            [reserve(false), reserve(true), chosen.recovery()]
+        });
+        let mut signed = self.proven_orders(authority, commands)?.into_iter();
+        let mut next = || signed.next().expect("each command has been signed");
+        let signed = Vec::from_iter(chosen.into_iter().map(|chosen| {
+            chosen.map(|chosen| (chosen, Orders { tentative: next(), firm: next(), recovery: next() }))
+        }));
+
+        let end = async |plan: &Recovery, signed: Result<(Reservation, Orders), Detour>| {
+            let (chosen, Orders { tentative, firm, recovery }) = signed?;
+            self.reserve(plan, &chosen, tentative, firm).await?;
+            self.begin_epoch(plan, chosen, recovery).await
         };
-        Ok(join_all(plans.iter().zip(headers).map(end)).await)
+        let ended = plans.iter().zip(signed).zip(fences).map(async |((plan, signed), fence)| {
+            let ended = end(plan, signed).await;
+            if let Err(Detour::Ended(epoch_chain)) = &ended {
+                self.spread(plan, epoch_chain, fence).await?;
+            }
+            ended
+        });
+        Ok(join_all(ended).await)
     }
 
-    /// Steps 1 to 3.
-    async fn choose_header(&self, plan: &Recovery, proven_order: ProvenOrder) -> Result<Chosen, Error> {
-        let (Recovery { found, survivors, .. }, holders) = (plan, &plan.holders());
-        let committee @ &Committee { ring, epoch, .. } = found.committee();
-        let mut instruction =
-            Instruction { ring, proven_order, epoch_changes: found.epoch_changes(), prepared: None };
-        let is_fenced =
-            |now: &RingSurvey, server| now.is(server, Activity::Fenced) && now.committee().epoch == epoch;
-        // Any 2f+1 survivors include an honest signer of every saved update. So we need not wait for more, and a
-        // liar among the rest cannot hold this up.
-        let is_enough = |fenced: &[ServerId]| {
-            fenced.len() == holders.len()
-                || fenced.iter().filter(|server| survivors.contains(server)).count() >= committee.quorum()
+    /// Steps 1 to 3. Returns the reservation to ask for.
+    async fn choose_successor(&self, plan: &Recovery, fence: &ProvenOrder) -> Result<Reservation, Detour> {
+        let (found, committee) = (&plan.found, plan.found.committee());
+        let fenced = self.fence(plan, plan.instruction(fence.clone()), |_| false).await?;
+        let highest = highest_proven(&[found, &fenced], |_| true);
+        let (highest, now) = match self.fetch_header(plan, fence, &fenced, highest.as_ref()).await {
+            Ok(now) => (highest, now),
+            // A liar that is named as lost may show a header and withhold its block. If no holder has that header
+            // and nobody has its certificate, we go on without it.
+            Err(Detour::Failed(stuck @ Error::Stuck { .. })) => {
+                let fenced = self.fence(plan, plan.instruction(fence.clone()), |_| false).await?;
+                let held = highest_proven(&[found, &fenced], |server| plan.holders().contains(&server));
+                if held.as_ref().map(|it| it.position()) >= highest.map(|it| it.position()) {
+                    return Err(stuck.into());
+                }
+                let now = self.fetch_header(plan, fence, &fenced, held.as_ref()).await?;
+                (held, now)
+            }
+            Err(detour) => return Err(detour),
+        };
+        let last = highest.as_ref().map_or_else(|| self.start_of_epoch(found), |it| it.header.clone());
+        let successors = highest.as_ref().and_then(|it| named_by(&it.header, &now)).unwrap_or_default();
+        // Both halves of a split have the same members.
+        if let Some(later) = successors.first() {
+            self.fence_successors(plan, fence, later).await?;
+        }
+        let ours = || Reservation {
+            attempt: 0,
+            is_firm: false,
+            next: successors
+                .first()
+                .cloned()
+                .unwrap_or_else(|| Committee { recovered_from: Some(last.hash()), ..plan.next.clone() }),
+            last: last.clone(),
+            position: highest.as_ref().map(|it| it.position()),
+            may_lose_saves: witnesses(committee, &plan.survivors) == 0,
+        };
+        let mut chosen = plan.binding(&now).cloned().unwrap_or_else(ours);
+        // A run that repeats the last attempt needs the same orders, whose signatures it may have already.
+        chosen.attempt = reservations(&now).max_by_key(|taken| taken.rank()).map_or(0, |taken| {
+            taken.attempt.saturating_add(u32::from(taken.successor() != chosen.successor()))
+        });
+        let announced = self.directory.announcements.get(&committee.ring).map(|it| &it.committee);
+        if chosen.next.recovered_from.is_some()
+            && announced
+                .is_some_and(|announced| announced.epoch > committee.epoch && *announced != chosen.next)
+        {
+            return Err(Error::BehindTheCatalog(committee.ring).into());
+        }
+        Ok(chosen)
+    }
+
+    /// Rule F1. Sends an order that fences to every member, since one that is named as lost may be running. It ends
+    /// early if `is_futile`.
+    async fn fence(
+        &self,
+        plan: &Recovery,
+        instruction: Instruction,
+        is_futile: impl Fn(&RingSurvey) -> bool,
+    ) -> Result<RingSurvey, Detour> {
+        let (committee, holders) = (plan.found.committee(), plan.holders());
+        let (members, asked) = (Vec::from_iter(committee.servers()), instruction.proven_order.clone());
+        let has_obeyed = |now: &RingSurvey, server| {
+            now.is(server, Activity::Fenced)
+                && asked.reservation().is_none_or(|ours| {
+                    let mut taken = now.seats[&server].reservations.iter();
+                    taken.any(|it| it.rank() == ours.rank() && it.is_firm >= ours.is_firm)
+                })
+        };
+        // Of those that answer and do not obey, only f can be liars. So the others are worth waiting for.
+        let is_enough = |now: &RingSurvey, done: &[ServerId]| {
+            let unfenced =
+                members.iter().filter(|server| now.seats.contains_key(server) && !done.contains(server));
+            is_futile(now) || plan.are_enough(done) && unfenced.count() <= committee.faults()
         };
         let what = "to be fenced (name with --lost any that is faulty)";
-        let fenced = self.repeat_until(found, holders, &instruction, what, is_fenced, is_enough).await?;
+        let step = Step { instruction, awaited: &holders, others: &members, what };
+        self.repeat_in_epoch(plan, step, has_obeyed, is_enough).await
+    }
 
-        let Some(highest) = highest_held(&fenced, holders) else {
-            return Ok(Chosen { last: self.start_of_epoch(found), successors: Vec::new() });
+    /// Step 3. Returns the holders' latest reports.
+    async fn fetch_header(
+        &self,
+        plan: &Recovery,
+        fence: &ProvenOrder,
+        fenced: &RingSurvey,
+        highest: Option<&Verified<Arc<QuorumCert>>>,
+    ) -> Result<RingSurvey, Detour> {
+        // An epoch that has prepared nothing builds on its handover, which perhaps only a leaver holds.
+        let start = match plan.found.epoch_chain.since(Epoch(0)).last() {
+            Some(EpochChange::Handover { certificate, .. }) => Some(certificate.header.height),
+            _ => None,
         };
-        // Rule F2. Someone may have this handover's certificate, so fence everyone who could be part of a quorum in
-        // the next epoch.
-        if highest.header.handover.is_some() {
-            let everyone = [&holders[..], &plan.joiners].concat();
-            self.repeat_until(found, &everyone, &instruction, what, is_fenced, |done| done == everyone)
-                .await?;
+        if highest.is_none() && start.is_none() {
+            return Ok(fenced.clone());
         }
-        instruction.prepared = Some(Arc::clone(&highest));
-        let are_named = |successors: &[Committee]| {
-            highest.header.handover
-                == (!successors.is_empty()).then(|| Header::digest_of_successors(successors))
-        };
+        let holders = plan.holders();
         let holds = |now: &RingSurvey, server| {
-            highest_held(now, &[server]).is_some_and(|lock| lock.position() >= highest.position())
-                && (highest.header.handover.is_none() || are_named(&now.seats[&server].successors))
+            now.seats.get(&server).is_some_and(|seat| {
+                let Some(highest) = highest else {
+                    return seat.certificate.as_ref().map(|it| it.header.height) >= start;
+                };
+                held_by(now, seat, true).is_some_and(|lock| lock.position() >= highest.position())
+                    && (highest.header.handover.is_none() || names(&highest.header, &seat.successors))
+            })
         };
-        let sources =
-            self.directory.server_names(holders.iter().copied().filter(|server| holds(&fenced, *server)));
+        let has_shown = |server: &ServerId| holds(fenced, *server) || holds(&plan.found, *server);
+        let sources = self.directory.server_names(self.directory.servers.keys().copied().filter(has_shown));
         let what =
             format!("to fetch the highest header from {sources} (name with --lost any that is faulty)");
-        let needed = holders.len().min(committee.faults() + 1);
-        let held = self
-            .repeat_until(found, holders, &instruction, &what, holds, |done| done.len() >= needed)
-            .await?;
-        let successors =
-            held.seats.into_values().map(|seat| seat.successors).find(|committees| are_named(committees));
-        Ok(Chosen { last: highest.header.clone(), successors: successors.unwrap_or_default() })
+        let needed = holders.len().min(plan.found.committee().faults() + 1);
+        let is_enough = |_: &RingSurvey, done: &[ServerId]| {
+            done.iter().filter(|server| holders.contains(server)).count() >= needed
+        };
+        let instruction =
+            Instruction { prepared: highest.map(|it| Arc::clone(it)), ..plan.instruction(fence.clone()) };
+        let step = Step { instruction, awaited: &holders, others: &plan.running(), what: &what };
+        let mut now = self.repeat_in_epoch(plan, step, holds, is_enough).await?;
+        for (server, seat) in &fenced.seats {
+            now.seats.entry(*server).or_insert_with(|| seat.clone());
+        }
+        Ok(now)
     }
 
-    /// Rule F5: completes the split. Returns a plan for each half, with the members that were planned for the whole
-    /// ring.
-    async fn complete_split(&self, plan: &Recovery, proven_order: ProvenOrder) -> Result<Ended, Error> {
-        let (Recovery { found, next, .. }, holders) = (plan, plan.holders());
-        let child_ring = next.ring.child_ring(&next.range);
-        let instruction = Instruction {
-            ring: next.ring,
-            proven_order,
-            epoch_changes: found.epoch_changes(),
-            prepared: None,
+    /// Rule F2. Someone may have the certificate of the handover that names this committee, so fence enough of its
+    /// members that it can certify nothing more.
+    async fn fence_successors(
+        &self,
+        plan: &Recovery,
+        fence: &ProvenOrder,
+        later: &Committee,
+    ) -> Result<(), Detour> {
+        let mut awaited = plan.survivors_in(later);
+        let is_silent = |server: &ServerId| !plan.lost.contains(server) && !plan.answered.contains(server);
+        awaited.extend(later.servers().filter(is_silent));
+        let is_enough = |_: &RingSurvey, done: &[ServerId]| {
+            awaited.iter().all(|server| done.contains(server)) || done.len() >= later.quorum()
         };
-        let follows =
-            |now: &RingSurvey, server| now.seats.get(&server).is_some_and(|seat| seat.epoch >= next.epoch);
-        let what = "to complete a split (name with --lost any that is faulty)";
-        self.repeat_until(found, &holders, &instruction, what, follows, |done| done == holders).await?;
-        let mut survey = self.survey().await;
-        let half = |ring| {
-            let found =
-                survey.rings.remove(&ring).filter(|surveyed| surveyed.committee().epoch == next.epoch);
-            let found =
-                found.ok_or_else(|| Error::Stuck { ring, what: "its members to report a split".into() })?;
-            let (members, appointment) = (next.members.clone(), next.appointment);
-            let next = Committee { members, appointment, ..found.committee().successor(next.first_view) };
-            Ok(Recovery { found, next, ..plan.clone() })
-        };
-        [next.ring, child_ring].into_iter().map(half).collect::<Result<_, _>>().map(Ended::Split)
+        let (others, what) =
+            (Vec::from_iter(later.servers()), "to be fenced (name with --lost any that is faulty)");
+        let step =
+            Step { instruction: plan.instruction(fence.clone()), awaited: &awaited, others: &others, what };
+        self.repeat_in_epoch(plan, step, |now, server| now.is(server, Activity::Fenced), is_enough)
+            .await
+            .map(drop)
     }
 
-    /// Sends the signed recovery order, until a quorum of the next committee has entered its epoch.
+    /// Rule F4: the two phases of Paxos. Signatures may have taken days, so the members' reports are judged anew.
+    async fn reserve(
+        &self,
+        plan: &Recovery,
+        chosen: &Reservation,
+        tentative: ProvenOrder,
+        firm: ProvenOrder,
+    ) -> Result<(), Detour> {
+        let has_rival = |now: &RingSurvey| {
+            reservations(now).any(|taken| taken.rank() > chosen.rank())
+                || plan.binding(now).is_some_and(|firm| firm.successor() != chosen.successor())
+        };
+        let promised = self.fence(plan, plan.instruction(tentative), has_rival).await?;
+        if has_rival(&promised) {
+            return Err(Error::Rival(plan.next.ring).into());
+        }
+        if plan.outdates(&promised, chosen) {
+            return Err(Detour::Outdated);
+        }
+        let is_shut_out = |now: &RingSurvey| reservations(now).any(|taken| taken.rank() > chosen.rank());
+        if is_shut_out(&self.fence(plan, plan.instruction(firm), is_shut_out).await?) {
+            return Err(Error::Rival(plan.next.ring).into());
+        }
+        Ok(())
+    }
+
+    /// Sends the recovery order, until a quorum of the next committee has entered its epoch. If the order only
+    /// completes a handover, that committee has yet to be recovered.
     async fn begin_epoch(
         &self,
         plan: &Recovery,
-        mut proven_orders: Vec<ProvenOrder>,
-    ) -> Result<Ended, Error> {
-        let Recovery { found, survivors, absentees, .. } = plan;
-        let proven_order = proven_orders.pop().expect("it has been signed");
-        let Command::Recover { last, next } = proven_order.order.command.clone() else {
-            unreachable!("it is a recovery")
-        };
-        let mut epoch_changes = found.epoch_changes();
-        epoch_changes
-            .extend(proven_orders.into_iter().map(|skipped| EpochChange::Recovery(Box::new(skipped))));
-        let instruction = Instruction { ring: next.ring, proven_order, epoch_changes, prepared: None };
-
+        Reservation { last, next, .. }: Reservation,
+        proven_order: ProvenOrder,
+    ) -> Result<(Recovered, Goal), Detour> {
+        if next.recovered_from.is_none() {
+            let (mut epoch_chain, recovery) = (plan.found.epoch_chain.clone(), Box::new(proven_order));
+            let extended = epoch_chain.extend(&self.verifier, &[EpochChange::Recovery(recovery)]);
+            extended.map_err(|why| Error::Signing(why.to_string()))?;
+            return Err(Detour::Ended(epoch_chain));
+        }
+        let Recovery { found, survivors, absentees, answered, lost, .. } = plan;
         let members: Vec<_> = next.servers().collect();
-        let mut told = members.clone();
-        told.extend(plan.holders().iter().filter(|server| !members.contains(server)));
         let follows = |now: &RingSurvey, server| {
             members.contains(&server) && now.seats.get(&server).is_some_and(|seat| seat.epoch >= next.epoch)
         };
-        let is_enough = |entered: &[ServerId]| entered.len() >= next.quorum();
-        self.repeat_until(found, &told, &instruction, "to enter the new epoch", follows, is_enough).await?;
-        let joiners = next
-            .servers()
-            .filter(|server| !survivors.contains(server) && !absentees.contains(server))
-            .collect();
-        let means = Means::Recovery(next.epoch);
-        Ok(Ended::Recovered(last, Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means }))
+        let is_enough = |_: &RingSurvey, entered: &[ServerId]| entered.len() >= next.quorum();
+        // Whoever has a replica is told, since an earlier run may have fenced it.
+        let others = [plan.running(), found.seats.keys().copied().collect()].concat();
+        let (instruction, what) = (plan.instruction(proven_order), "to enter the new epoch");
+        self.repeat_until(
+            found,
+            Step { instruction, awaited: &members, others: &others, what },
+            follows,
+            is_enough,
+        )
+        .await?;
+        let is_joiner = |server: &ServerId| {
+            answered.contains(server) && [survivors, absentees, lost].iter().all(|it| !it.contains(server))
+        };
+        let (joiners, means) = (next.servers().filter(is_joiner).collect(), Means::Recovery(next.epoch));
+        let goal = Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means };
+        Ok((Recovered { ring: next.ring, last }, goal))
     }
 
-    /// Repeats an instruction until the servers whose reports satisfy `wanted` are enough for `is_enough`. `what`
-    /// describes the wait in an error.
+    /// Shows the members that the fenced epoch has ended. Otherwise a liar could show that to the operator alone.
+    async fn spread(
+        &self,
+        plan: &Recovery,
+        epoch_chain: &EpochChain,
+        fence: ProvenOrder,
+    ) -> Result<(), Error> {
+        let epoch_changes = epoch_chain.since(Epoch(0)).to_vec();
+        // An order that we have just signed goes as such, and opens a replica at a joiner that has none.
+        let instruction = match epoch_changes.last() {
+            Some(EpochChange::Recovery(order)) => Instruction {
+                epoch_changes: epoch_changes[..epoch_changes.len() - 1].to_vec(),
+                ..plan.instruction(*order.clone())
+            },
+            _ => Instruction { epoch_changes, ..plan.instruction(fence) },
+        };
+        let follows = |now: &RingSurvey, server| {
+            now.seats.get(&server).is_some_and(|seat| seat.epoch >= epoch_chain.committee().epoch)
+        };
+        let others = [plan.running(), plan.found.seats.keys().copied().collect()].concat();
+        let what = "to complete a handover (name with --lost any that is faulty)";
+        let step = Step { instruction, awaited: &plan.holders(), others: &others, what };
+        self.repeat_until(&plan.found, step, follows, |_, done| plan.are_enough(done)).await.map(drop)
+    }
+
+    /// Rule F5: plans the recovery of each committee that has followed the fenced one by a handover.
+    async fn plan_successors(
+        &self,
+        plan: &Recovery,
+        epoch_chain: &EpochChain,
+    ) -> Vec<Result<Recovery, Error>> {
+        let (survey, fenced) = (self.survey().await, plan.found.committee().epoch);
+        let mut planner = Planner::new(&self.directory, &survey, &plan.lost);
+        let child_rings = epoch_chain.child_rings(fenced).map(|child_ring| child_ring.ring());
+        let plan_later = |ring| {
+            let found = survey.rings.get(&ring).filter(|found| found.committee().epoch > fenced);
+            let found = found
+                .ok_or_else(|| Error::Stuck { ring, what: "its members to report a handover".into() })?;
+            if found.committee().recovered_from.is_some() {
+                return Err(Error::Rival(ring));
+            }
+            let later = self.plan_ring(&mut planner, &survey, found, &plan.lost)?;
+            // The operator has agreed only to the risk that the first plan showed.
+            if later.witnesses() == 0 && plan.witnesses() > 0 { Err(Error::Riskier(ring)) } else { Ok(later) }
+        };
+        [plan.next.ring].into_iter().chain(child_rings).map(plan_later).collect()
+    }
+
+    /// As [`Self::repeat_until`], for a step that makes sense only while the fenced epoch has not ended.
+    async fn repeat_in_epoch(
+        &self,
+        plan: &Recovery,
+        step: Step<'_>,
+        wanted: impl Fn(&RingSurvey, ServerId) -> bool,
+        is_enough: impl Fn(&RingSurvey, &[ServerId]) -> bool,
+    ) -> Result<RingSurvey, Detour> {
+        let has_ended = |now: &RingSurvey| now.committee().epoch > plan.found.committee().epoch;
+        let now = self
+            .repeat_until(&plan.found, step, wanted, |now, done| has_ended(now) || is_enough(now, done))
+            .await?;
+        if has_ended(&now) { Err(Detour::Ended(now.epoch_chain)) } else { Ok(now) }
+    }
+
+    /// Repeats a step's instruction until the servers whose reports satisfy `wanted` are enough for `is_enough`.
     async fn repeat_until(
         &self,
         found: &RingSurvey,
-        servers: &[ServerId],
-        instruction: &Instruction,
-        what: &str,
+        Step { instruction, awaited, others, what }: Step<'_>,
         wanted: impl Fn(&RingSurvey, ServerId) -> bool,
-        is_enough: impl Fn(&[ServerId]) -> bool,
+        is_enough: impl Fn(&RingSurvey, &[ServerId]) -> bool,
     ) -> Result<RingSurvey, Error> {
         let (started, mut reports) = (self.transport.now(), BTreeMap::new());
+        let mut servers = Vec::from_iter(BTreeSet::from_iter(awaited.iter().chain(others).copied()));
         loop {
-            reports.extend(self.instruct(servers, instruction).await?);
+            reports.extend(self.instruct(&servers, &instruction).await?);
+            servers.retain(|server| awaited.contains(server) || reports.contains_key(server));
             let now = self.combine_reports(found.epoch_chain.clone(), &reports);
             let (done, lagging): (Vec<_>, Vec<_>) = servers.iter().partition(|server| wanted(&now, **server));
-            if is_enough(&done) {
+            if is_enough(&now, &done) {
                 return Ok(now);
             }
             if self.transport.now().since(started) > PATIENCE {
@@ -409,41 +709,4 @@ fn first_view(found: &RingSurvey, survivors: &[ServerId], next: &Committee) -> V
     let failed = old.servers().max_by_key(followers).filter(|_| survivors.len() >= old.quorum());
     let first = next.servers().position(|server| survivors.contains(&server) && Some(server) != failed);
     View(first.unwrap_or(0) as u64)
-}
-
-/// The commands that take a ring from its fenced epoch to its next members.
-///
-/// If `last` is a handover, someone may have its certificate, and so be in the next epoch already. The first
-/// command then gives that epoch to members that do not exist, and a second command ends it. Everyone can follow
-/// the second, whether or not they saw the handover (rule F4). If `last` is a split, one command completes that
-/// split (rule F5).
-fn commands(plan: &Recovery, Chosen { last, successors }: &Chosen) -> Vec<Command> {
-    if let [lower, _] = &successors[..] {
-        return vec![Command::Recover { last: Box::new(last.clone()), next: Box::new(lower.clone()) }];
-    }
-    let mut epochs = vec![Committee { recovered_from: Some(last.hash()), ..plan.next.clone() }];
-    if last.handover.is_some() && last.epoch == plan.found.committee().epoch {
-        epochs.push(Committee { epoch: plan.next.epoch.next(), ..epochs[0].clone() });
-        epochs[0].members.iter_mut().zip(0..).for_each(|(member, nth)| *member = nobody(*member, nth));
-    }
-    epochs
-        .into_iter()
-        .map(|next| Command::Recover { last: Box::new(last.clone()), next: Box::new(next) })
-        .collect()
-}
-
-/// A member whose key nobody has.
-fn nobody(member: Member, nth: u32) -> Member {
-    let key = PublicKey(Hash::of("keel/nobody/1", &nth).0);
-    Member { server: ServerId(u32::MAX - nth), identity: key, voting: key, ..member }
-}
-
-/// The signed orders that continue the plan's ring from its fenced epoch, in sequence.
-fn epoch_changes_for(plan: &Recovery, signed: &[ProvenOrder]) -> Vec<ProvenOrder> {
-    let beginning = |epoch: Epoch| {
-        signed.iter().find(|proven_order| {
-            matches!(&proven_order.order.command, Command::Recover { next, .. } if (next.ring, next.epoch) == (plan.next.ring, epoch))
-        })
-    };
-    [plan.next.epoch, plan.next.epoch.next()].into_iter().map_while(beginning).cloned().collect()
 }

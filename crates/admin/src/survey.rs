@@ -9,7 +9,7 @@ use keel_proof::{
     Certificate, Committee, Endorsement, Epoch, EpochChain, Evidence, Member, PublicKey, QuorumCert, RingId,
     ServerId, VotingKeys,
 };
-use keel_proof::{EpochChange, Verified, Verifier, View};
+use keel_proof::{Directory, EpochChange, ProvenOrder, Reservation, Verified, Verifier, View};
 use keel_wire::admin::{Activity, Doubt, Holdings, Inventory, Report, SeatReport};
 use keel_wire::reply::Reply;
 
@@ -43,6 +43,8 @@ pub struct Seat {
     pub certificate: Option<Verified<Certificate>>,
     /// The server's held lock (rule F3), if that is of the ring's newest epoch.
     pub held_lock: Option<Verified<Arc<QuorumCert>>>,
+    /// The administrators' reservations for the newest epoch's successor that the server shows (rule F4).
+    pub reservations: Vec<Reservation>,
     /// This field and those below are the server's own claims.
     pub successors: Vec<Committee>,
     pub voting: PublicKey,
@@ -154,7 +156,9 @@ impl<T: Transport> Operator<T> {
             .filter_map(|proof| verifier.evidence(&epoch_chain, proof.clone()).ok());
         RingSurvey {
             evidence: evidence.map(|proof| (proof.culprit, proof)).collect(),
-            seats: said().map(|(server, seat)| (server, Seat::new(verifier, &epoch_chain, seat))).collect(),
+            seats: said()
+                .map(|(server, seat)| (server, Seat::new(verifier, &self.directory, &epoch_chain, seat)))
+                .collect(),
             epoch_chain,
             certifies: None,
         }
@@ -285,11 +289,27 @@ impl RingSurvey {
 }
 
 impl Seat {
-    fn new(verifier: &Verifier, epoch_chain: &EpochChain, report: &SeatReport) -> Self {
+    fn new(
+        verifier: &Verifier,
+        directory: &Directory,
+        epoch_chain: &EpochChain,
+        report: &SeatReport,
+    ) -> Self {
         let certificate = |certificate: Certificate| {
             verifier.certificate(epoch_chain.committee_at(certificate.header.epoch)?, certificate).ok()
         };
+        let committee = epoch_chain.committee();
+        let is_signed = |proven_order: &&ProvenOrder| {
+            [directory.appointment(), committee.appointment]
+                .into_iter()
+                .all(|known| verifier.proven_order(directory.cluster, known, proven_order).is_ok())
+        };
+        let reservations = report.reservations.iter().take(2).filter(is_signed);
         Self {
+            reservations: (reservations.filter_map(ProvenOrder::reservation))
+                .filter(|it| (it.next.ring, it.next.epoch) == (committee.ring, committee.epoch.next()))
+                .cloned()
+                .collect(),
             certificate: report.certificate.clone().and_then(certificate),
             held_lock: report
                 .held_lock

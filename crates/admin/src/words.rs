@@ -58,7 +58,7 @@ pub fn stage(progress: &Progress) -> String {
         Stage::Checking => "is checking that it has all content".into(),
         Stage::Lacking(versions) => format!("lacks the content of {versions} versions"),
         Stage::AwaitingEpoch => "is ready, and waits for the ring to admit it".into(),
-        Stage::Fenced => "is fenced".into(),
+        Stage::Fenced => "is fenced by a recovery; if none is under way, run `keel admin recover`".into(),
         Stage::Voting => "votes, and has all content".into(),
     }
 }

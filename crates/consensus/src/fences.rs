@@ -1,12 +1,13 @@
-//! Rule F2: a fence also stops a server from voting in the epoch that a handover of the fenced epoch begins.
+//! What a server promises the administrators in a recovery.
 //!
-//! A liar may hold the certificate of a handover that the fenced members have only prepared. The recovery goes on from
-//! that handover and skips the epoch after it, so nothing may be saved in that epoch either.
+//! - F2. A fence also stops a server from voting in the epoch that a handover of the fenced epoch begins. A liar may
+//!   hold the certificate of a handover that the fenced members have only prepared, and show it at any time.
+//! - F4. A fenced server takes no reservation below one that it has taken, and reports the highest firm one.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Epoch, EpochChain, EpochChange, RingId};
+use keel_proof::{Epoch, EpochChain, EpochChange, ProvenOrder, Reservation, RingId};
 
 /// Every epoch in which this server was fenced. All replicas share the list, because a handover may begin a new ring.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -22,10 +23,49 @@ impl Fences {
     }
 
     /// Whether the epoch chain's newest epoch began with a handover from an epoch in which this server was fenced. The
-    /// handover may be certified, or a split that the administrators have completed (rule F5).
+    /// handover may be certified, or completed by the administrators (rule F5).
     pub fn carry_into(&self, epoch_chain: &EpochChain) -> bool {
         let ended = epoch_chain.since(Epoch(0)).last().map(EpochChange::last_header);
         epoch_chain.committee().recovered_from.is_none()
             && ended.is_some_and(|header| self.0.contains(&(header.ring, header.epoch)))
+    }
+}
+
+/// The reservations that one replica has taken: its state as an acceptor.
+#[derive(Default)]
+pub(crate) struct Reservations {
+    firm: Option<ProvenOrder>,
+    /// Set only while the highest reservation is not firm.
+    tentative: Option<ProvenOrder>,
+}
+
+impl Reservations {
+    /// Whether this reservation is above all that were taken. Of one attempt's two, the firm one is the higher.
+    pub fn are_below(&self, new: &Reservation) -> bool {
+        let mut taken = self.all().filter_map(ProvenOrder::reservation);
+        taken.all(|old| (old.rank(), old.is_firm) < (new.rank(), new.is_firm))
+    }
+
+    pub fn take(&mut self, proven_order: ProvenOrder) {
+        if proven_order.reservation().is_some_and(|reservation| reservation.is_firm) {
+            *self = Self { firm: Some(proven_order), tentative: None };
+        } else {
+            self.tentative = Some(proven_order);
+        }
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&ProvenOrder) -> bool) {
+        self.firm.take_if(|proven_order| !keep(proven_order));
+        self.tentative.take_if(|proven_order| !keep(proven_order));
+    }
+
+    /// In the order in which they were taken.
+    pub fn all(&self) -> impl Iterator<Item = &ProvenOrder> {
+        self.firm.iter().chain(&self.tentative)
+    }
+
+    /// Those for the successor of this epoch.
+    pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &ProvenOrder> {
+        self.all().filter(move |it| it.reservation().is_some_and(|it| it.next.epoch == epoch.next()))
     }
 }

@@ -27,7 +27,7 @@ pub use cluster::document::{Document, Unreadable};
 pub use cluster::founding::{Founding, RingPlan, Role, Server, Site};
 pub use cluster::layout::Layout;
 pub use cluster::order::{
-    Administrators, Command, MemberChange, NextMember, Order, SetCap, SetOwner, Split, Takeover,
+    Administrators, Command, MemberChange, NextMember, Order, Reservation, SetCap, SetOwner, Split, Takeover,
 };
 pub use cluster::placement::Placement;
 pub use cluster::proven_order::{FoundingSummary, ProvenOrder};

@@ -56,6 +56,9 @@ pub struct SeatReport {
     pub held_lock: Option<Arc<QuorumCert>>,
     /// The committees that `held_lock` names, if it is a handover. The header has only their hash.
     pub successors: Vec<Committee>,
+    /// The highest reservation that the server has taken in this epoch, and the highest firm one (rule F4). They are
+    /// synced if the server says that it is fenced.
+    pub reservations: Vec<ProvenOrder>,
     pub evidence: Vec<Evidence>,
     pub view: View,
     pub activity: Activity,

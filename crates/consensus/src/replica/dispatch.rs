@@ -15,6 +15,7 @@ use super::{Output, Replica, genesis};
 use crate::blocks::BlockTree;
 use crate::blocks::orphans::{Origin, Orphans};
 use crate::ctx::Ctx;
+use crate::fences::Reservations;
 use crate::pacemaker::Pacemaker;
 use crate::pbft::Pbft;
 use crate::pool::Pool;
@@ -56,6 +57,7 @@ impl Replica {
             child_starts: Vec::new(),
             early: Vec::new(),
             fence_sync: Ticket(0),
+            reservations: Reservations::default(),
         };
         if let Some(snapshot) = snapshot {
             replica.blocks.jump_to(snapshot);

@@ -57,6 +57,7 @@ pub(crate) use self::split::ChildStart;
 use crate::blocks::BlockTree;
 use crate::blocks::orphans::Orphans;
 use crate::ctx::Ctx;
+use crate::fences::Reservations;
 use crate::pacemaker::{self, Pacemaker};
 use crate::pbft::Pbft;
 use crate::pool::Pool;
@@ -94,8 +95,10 @@ pub(crate) struct Replica {
     child_starts: Vec<ChildStart>,
     /// Messages that arrived before we had entered their epoch, oldest first.
     early: Vec<(ServerId, Epoch, ToMember)>,
-    /// The sync that makes our fence durable. Until it ends, we do not report that we are fenced (rule F1).
+    /// The sync that makes our fence and reservations durable. Until it ends, we do not report that we are fenced
+    /// (rules F1 and F4).
     fence_sync: Ticket,
+    reservations: Reservations,
 }
 
 impl Replica {

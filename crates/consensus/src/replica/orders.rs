@@ -4,17 +4,21 @@
 //!   asks for the handover: see `membership`.
 //! - *Fence* (rule F1). A member stops voting in this epoch for good, and says so once that is synced. Everything
 //!   that was ever saved is then at or below the highest held lock of the fenced members.
+//! - *Reserve* (rule F4). A member is fenced, and notes which successor the administrators mean to give this epoch.
 //! - *Split.* A member submits the order to its ring: see `split`.
 //! - *Recover.* The next epoch builds on the header that the administrators name.
 
 use std::sync::Arc;
 
 use keel_machine::{Context, RareEvent};
-use keel_proof::{Command, Epoch, EpochChange, Invalid, Op, ProvenOrder, QuorumCert, Split, Verified};
+use keel_proof::{
+    Command, Epoch, EpochChange, Invalid, Op, ProvenOrder, QuorumCert, Reservation, Split, Verified,
+};
 use keel_wire::admin::{Activity, Instruction, SeatReport};
 
 use super::Replica;
 use crate::ctx::Ctx;
+use crate::wal::record::ReplicaRecord;
 
 /// Whether an order may open a replica of a ring for which this server has none.
 pub(crate) enum Opens {
@@ -35,12 +39,14 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
                 && member_change.joiners().any(|joiner| joiner.server == *me),
         ),
         Command::Recover { next, .. } => (next.ring, next.member(*me).is_ok()),
+        Command::Reserve(reservation) => (reservation.next.ring, false),
         Command::Fence { ring, .. } | Command::Split(Split { ring, .. }) => (*ring, false),
         _ => return Err(Invalid::Malformed("the order is not for a ring")),
     };
     // A fence that was signed and never sent must not stop the ring months later.
     let Instruction { proven_order: ProvenOrder { order, .. }, .. } = instruction;
-    if matches!(order.command, Command::Fence { .. }) && order.has_expired(ctx.now.time) {
+    if matches!(order.command, Command::Fence { .. } | Command::Reserve(_)) && order.has_expired(ctx.now.time)
+    {
         return Err(Invalid::Malformed("the fence has expired; check this machine's clock"));
     }
     if ring != instruction.ring {
@@ -72,6 +78,7 @@ impl Replica {
                 }
             }
             Command::Fence { ring, epoch } if ring == self.ring() => self.fence(ctx, epoch),
+            Command::Reserve(reservation) => self.reserve(ctx, &reservation, proven_order),
             Command::Recover { .. } => self.follow(ctx, &[EpochChange::Recovery(Box::new(proven_order))])?,
             _ => return Err(Invalid::Malformed("the order is not for this server and ring")),
         }
@@ -103,6 +110,24 @@ impl Replica {
         }
     }
 
+    /// Rule F4.
+    fn reserve(&mut self, ctx: &mut Ctx, reservation: &Reservation, proven_order: ProvenOrder) {
+        let epoch = self.pbft.committee().epoch;
+        if reservation.next.epoch != epoch.next() {
+            return;
+        }
+        self.fence(ctx, epoch);
+        // Otherwise the keys of retired administrators could shut out every attempt of their successors.
+        let Context { verifier, directory, .. } = ctx.context;
+        self.reservations
+            .retain(|taken| verifier.proven_order(directory.cluster, directory.appointment(), taken).is_ok());
+        if self.reservations.are_below(reservation) {
+            ctx.log(self.ring(), ReplicaRecord::Reservation(Box::new(proven_order.clone())));
+            self.reservations.take(proven_order);
+            self.fence_sync = ctx.batch_signer.sync_soon();
+        }
+    }
+
     /// This replica's report for an operator.
     pub fn report(&self, ctx: &Ctx) -> SeatReport {
         let is_fenced =
@@ -129,6 +154,7 @@ impl Replica {
             certificate: self.blocks.certificate().cloned().map(Verified::into_inner),
             held_lock: self.pbft.held_lock().cloned().map(Verified::into_inner),
             successors: kept.map_or(Vec::new(), |kept| kept.successors.clone()),
+            reservations: self.reservations.after(self.pbft.committee().epoch).cloned().collect(),
             evidence: self.evidence.values().cloned().map(Verified::into_inner).collect(),
             view: self.pbft.view(),
             activity,

@@ -134,6 +134,7 @@ impl Replica {
                 ReplicaRecord::EpochChange(epoch_change) => _ = self.follow(ctx, &[epoch_change]),
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
                 ReplicaRecord::Joining(proven_order) => self.membership.joining = Some(*proven_order),
+                ReplicaRecord::Reservation(proven_order) => self.reservations.take(*proven_order),
             }
         }
         self.pass_on_uncertified_splits(ctx);
@@ -201,6 +202,9 @@ impl Replica {
         let blocks = blocks.into_iter().map(ReplicaRecord::Block);
         for record in joining.into_iter().chain(blocks).chain(locks).chain(evidence) {
             ctx.log(self.ring(), record);
+        }
+        for proven_order in self.reservations.after(self.pbft.committee().epoch) {
+            ctx.log(self.ring(), ReplicaRecord::Reservation(Box::new(proven_order.clone())));
         }
         ctx.log(self.ring(), ReplicaRecord::VoteState(self.pbft.state()));
     }

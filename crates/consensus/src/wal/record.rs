@@ -37,6 +37,8 @@ pub(crate) enum ReplicaRecord {
     Evidence(Box<Evidence>),
     /// The order that lets this server join the ring, while it copies the ring's state.
     Joining(Box<ProvenOrder>),
+    /// A reservation that the member has taken (rule F4).
+    Reservation(Box<ProvenOrder>),
 }
 
 impl From<pbft::Record> for ReplicaRecord {
@@ -149,6 +151,7 @@ mod tests {
                 Record::Replica(_, ReplicaRecord::EpochChange(_)) => "epoch change",
                 Record::Replica(_, ReplicaRecord::Evidence(_)) => "evidence",
                 Record::Replica(_, ReplicaRecord::Joining(_)) => "joining",
+                Record::Replica(_, ReplicaRecord::Reservation(_)) => "reservation",
             };
             (kind, encode(&record).len())
         });
@@ -159,6 +162,7 @@ mod tests {
             ("epoch change", 238),
             ("evidence", 266),
             ("joining", 93),
+            ("reservation", 93),
         ];
         assert_eq!(Vec::from_iter(kinds), pinned);
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::Position;
 use crate::catalog::{Project, Record};
 use crate::limits::{ORDER_LIFETIME, ORDER_SIGNATURES};
 use crate::{ClusterId, Hash, Invalid, PublicKey, SecretKey, Signature, Verified, Verifier, VersionNumber};
@@ -37,6 +38,23 @@ pub enum Command {
     Split(Split),
     SetOwner(SetOwner),
     SetCap(SetCap),
+    Reserve(Box<Reservation>),
+}
+
+/// Asks a fenced epoch's members to agree on its one successor, before the [`Command::Recover`] for it is sent (rule
+/// F4). This is a ballot of Paxos, with the administrators as proposers and the members as acceptors.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reservation {
+    pub attempt: u32,
+    /// Each attempt has two orders. The first only shuts out earlier attempts. The second, which is firm, is sent if
+    /// no member has a firm one for another successor. Later attempts must then take up this successor.
+    pub is_firm: bool,
+    pub last: Header,
+    pub next: Committee,
+    /// Where `last` was prepared, unless it is the header that the epoch builds on.
+    pub position: Option<Position>,
+    /// Whether too few members survived to be sure that `last` includes every save.
+    pub may_lose_saves: bool,
 }
 
 /// Makes a user an owner of a project, whose owners may all be gone. Nobody else's right changes.
@@ -115,6 +133,22 @@ pub struct Order {
     pub signatures: Vec<(PublicKey, Signature)>,
 }
 
+impl Reservation {
+    /// The order of attempts. Two that have one number and differ in their successors never rank the same.
+    pub fn rank(&self) -> (Epoch, u32, Hash) {
+        (self.next.epoch, self.attempt, self.successor())
+    }
+
+    /// The digest of what is reserved.
+    pub fn successor(&self) -> Hash {
+        Hash::of("keel/reservation/1", &(&self.last, &self.next))
+    }
+
+    pub fn recovery(&self) -> Command {
+        Command::Recover { last: Box::new(self.last.clone()), next: Box::new(self.next.clone()) }
+    }
+}
+
 impl MemberChange {
     pub fn applies_to(&self, committee: &Committee, time: Time) -> bool {
         self.is_for(committee) && time <= self.expires
@@ -176,7 +210,9 @@ impl Order {
     /// chain, which must verify for ever.
     pub fn expires(&self) -> Option<Time> {
         match &self.command {
-            Command::Publish(_) | Command::Fence { .. } => Some(self.planned + ORDER_LIFETIME),
+            Command::Publish(_) | Command::Fence { .. } | Command::Reserve(_) => {
+                Some(self.planned + ORDER_LIFETIME)
+            }
             Command::ChangeMembers(MemberChange { expires, .. })
             | Command::Split(Split { expires, .. })
             | Command::SetOwner(SetOwner { expires, .. })

@@ -11,8 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::balance::{DecisionProof, Policy};
 use crate::catalog::Record;
 use crate::{
-    Administrators, ClusterId, Command, Committee, Hash, Header, Invalid, MemberChange, Order, Verified,
-    Verifier, VersionNumber,
+    Administrators, ClusterId, Command, Committee, Hash, Header, Invalid, MemberChange, Order, Reservation,
+    Verified, Verifier, VersionNumber,
 };
 
 /// The founding document, with all but the administrators reduced to a hash.
@@ -80,6 +80,10 @@ impl ProvenOrder {
             (Some(_), None) => false,
             (None, _) => self.order != held.order,
         }
+    }
+
+    pub fn reservation(&self) -> Option<&Reservation> {
+        if let Command::Reserve(reservation) = self.command() { Some(reservation) } else { None }
     }
 
     pub fn member_change(&self) -> Option<&MemberChange> {

@@ -26,7 +26,7 @@ pub enum EpochChange {
         split: Option<Box<ProvenOrder>>,
     },
     /// The ring had no quorum, and the administrators named its last header and next members. If that header is a
-    /// split, their order takes the place of its certificate, and names the same lower half as the header (rule F5).
+    /// handover, their order takes the place of its certificate, and names the same first successor (rule F5).
     Recovery(Box<ProvenOrder>),
 }
 
@@ -81,7 +81,8 @@ impl EpochChange {
             Self::Handover { successors, .. } => successors.get(1).cloned(),
             Self::Recovery(proven_order) => {
                 let (last, lower) = recovery(&proven_order.order.command).ok()?;
-                lower.recovered_from.is_none().then(|| Committee {
+                let is_split = lower.recovered_from.is_none() && lower.range != last.range;
+                is_split.then(|| Committee {
                     ring: last.ring.child_ring(&last.range),
                     range: KeyRange { start: lower.range.end.clone(), end: last.range.end.clone() },
                     ..lower.clone()
@@ -115,6 +116,14 @@ fn goes_on_from(last: &Header, current: &Committee, next: &Committee) -> bool {
         == (current.ring.founded(), current.cluster, &current.range)
         && last.epoch <= current.epoch
         && next.recovered_from == Some(last.hash())
+}
+
+/// Rule F5: whether `last` hands the whole of the `current` ring over to exactly `next`.
+fn is_handed_over_by(last: &Header, current: &Committee, next: &Committee) -> bool {
+    (last.ring, last.epoch) == (current.ring, current.epoch)
+        && last.handover == Some(Header::digest_of_successors(std::slice::from_ref(next)))
+        && next.cluster == current.cluster
+        && next.range == current.range
 }
 
 /// Rule F5: whether these are the halves of the `current` ring, and exactly those that `last` names.
@@ -260,6 +269,7 @@ impl Verifier {
                 )?;
                 let fits = match epoch_change.child_ring() {
                     Some(upper) => is_split_by(last, current, [next.clone(), upper]),
+                    None if next.recovered_from.is_none() => is_handed_over_by(last, current, next),
                     // Otherwise a recovery could give retired administrators their say back.
                     None if next.appointment != proven_order.order.appointment => false,
                     None => goes_on_from(last, current, next),

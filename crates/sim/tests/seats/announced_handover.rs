@@ -1,4 +1,4 @@
-//! A recovery from a handover skips the epoch that the handover names. The catalog may have been told of that epoch.
+//! A recovery completes a handover that only a liar has seen certified. The catalog may have been told of it.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -80,9 +80,7 @@ fn control_the_operator_sees_the_recovered_ring() {
     assert_eq!(survey_after_a_recovery(false), (Epoch(2), false));
 }
 
-// Known issue B10.
 #[test]
-#[should_panic(expected = "left: (Epoch(1), true)")]
 fn the_operator_sees_the_recovered_ring_though_the_skipped_epoch_was_announced() {
     assert_eq!(survey_after_a_recovery(true), (Epoch(2), false));
 }

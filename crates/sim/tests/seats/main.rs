@@ -13,6 +13,7 @@ mod orphans_memory;
 mod past_keys_stall;
 mod recoveries;
 mod stolen_ring;
+mod successors;
 mod uploads;
 
 use std::time::Duration;

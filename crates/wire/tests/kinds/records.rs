@@ -213,6 +213,14 @@ fn administration(pins: &mut Pins) {
         Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
         Command::SetOwner(SetOwner { project: project.clone(), owner: USER, expires: TIME }),
         Command::SetCap(SetCap { project, bytes: Some(2), shares: vec![(range(), 1)], expires: TIME }),
+        Command::Reserve(Box::new(keel_proof::Reservation {
+            attempt: 1,
+            is_firm: true,
+            last: header(),
+            next: committee(),
+            position: None,
+            may_lose_saves: false,
+        })),
     ]);
     pins.variants([Role::Primary, Role::Secondary]);
     pins.structure(DirectoryFile { founding: founding(), amendments: vec![Record::Departure(server())] });

@@ -237,6 +237,7 @@ pub fn report() -> Report {
         certificate: Some(certificate()),
         held_lock: None,
         successors: Vec::new(),
+        reservations: Vec::new(),
         evidence: vec![evidence()],
         view: VIEW,
         activity: Activity::Copying,

@@ -185,11 +185,4 @@ impl Authority for Keyring {
     fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, Error> {
         self.gather(orders).map_err(|error| Error::Signing(format!("{error:#}")))
     }
-
-    fn recoveries(&self) -> Vec<Order> {
-        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let orders =
-            files.filter_map(|file| files::read(&file.path()).ok()).flat_map(|Orders(orders)| orders);
-        orders.filter(|order| matches!(order.command, Command::Recover { .. })).collect()
-    }
 }

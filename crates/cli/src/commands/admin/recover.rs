@@ -11,7 +11,7 @@ use crate::commands::user::show::date;
 /// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The servers or sites that are gone for good, or are known to lie. Their answers are not waited for.
+    /// The servers or sites that are gone for good, or are known to lie. They lose their seats, and are not waited for.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     lost: Vec<String>,
     /// Only these rings.
@@ -55,7 +55,7 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
 }
 
 fn findings(directory: &Directory, plan: &Recovery) -> String {
-    let (old, next) = (plan.found.committee(), &plan.next);
+    let (old, next) = (plan.found.committee(), plan.reserved().unwrap_or(&plan.next));
     let header =
         plan.highest().map(|header| format!("height {}, stamped {}", header.height, date(header.time)));
     let risk = match plan.witnesses() {
@@ -65,10 +65,18 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         many => format!("nothing saved is lost, unless {many} of the survivors lie"),
     };
     let why = match plan.survivors.len() {
+        _ if !plan.fenced().is_empty() => {
+            format!(
+                "has a recovery that was not finished, which fenced {}",
+                directory.server_names(plan.fenced())
+            )
+        }
         few if few < old.quorum() => format!("has {few} of the {} members it needs", old.quorum()),
         enough => format!("saves nothing, though {enough} members say that they can vote"),
     };
-    let missing = Vec::from_iter(old.servers().filter(|server| !plan.holders().contains(server)));
+    let (running, missing): (Vec<_>, Vec<_>) =
+        (old.servers().filter(|server| !plan.holders().contains(server)))
+            .partition(|server| plan.lost.contains(server) && plan.answered.contains(server));
     let names = |servers: &[ServerId]| match servers {
         [] => "none".into(),
         _ => directory.server_names(servers.iter().copied()),
@@ -82,6 +90,12 @@ fn findings(directory: &Directory, plan: &Recovery) -> String {
         format!("  at risk    {risk}"),
         format!("  next       {}", directory.server_names(next.servers())),
     ];
+    if !running.is_empty() {
+        lines.push(format!(
+            "  RUNNING    {}: named as lost, but answering; check the names. They are fenced too, and what they prove is kept",
+            names(&running)
+        ));
+    }
     if !plan.absentees.is_empty() {
         let absentees = names(&plan.absentees);
         lines.push(format!("  absent     {absentees}, kept because no other site is free; `keel admin replace` mends that later"));

@@ -38,6 +38,13 @@ pub fn command(directory: &Directory, command: &Command) -> String {
         Command::Fence { ring: id, epoch } => {
             format!("{}: stop epoch {epoch} for good", ring(directory, *id))
         }
+        Command::Reserve(reservation) => format!(
+            "{} (attempt {}{}): {}",
+            if reservation.is_firm { "reserve" } else { "ask to reserve" },
+            reservation.attempt,
+            if reservation.may_lose_saves { ", SAVES MAY BE LOST" } else { "" },
+            self::command(directory, &reservation.recovery())
+        ),
         Command::Recover { last, next } => format!(
             "{}: begin epoch {} from height {} of {} (header {:.16}), with [{}]",
             ring(directory, next.ring),

@@ -1,0 +1,339 @@
+//! An epoch has one successor, which keeps every save, however recoveries are interrupted, repeated or misdirected.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use keel_admin::Error as JobError;
+use keel_client::core::Recency;
+use keel_proof::{Command, Condition, Hash, Outcome, Phase, ServerId, SiteId, VersionNumber};
+use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
+use keel_wire::Message;
+use keel_wire::admin::Activity;
+use keel_wire::consensus::{ToConsensus, ToMember};
+
+use crate::recoveries::{Archive, begin_recovering_all, lose_recovery_orders, recover};
+use crate::{JOB, RING, audit, between_members, cluster, save, secs, servers};
+
+/// The ring is 1, 2, 3 and 0. The joiner replaces server 3, so the ring does not grow.
+const LIAR: ServerId = ServerId(1);
+const STAYER: ServerId = ServerId(2);
+
+fn save_text(sim: &mut Sim, user: usize, text: &str) -> Option<Outcome> {
+    sim.call(user, Ask::Save(sim.file("file"), text.as_bytes().to_vec().into(), Condition::Always)).outcome()
+}
+
+/// Servers 0 and 3 vote for the handover, and are cut off from the other servers before its certificate reaches
+/// them. The liar, server 2 and the joiner then save version 2 in the next epoch. Returns the joiner.
+fn save_in_the_next_epoch(sim: &mut Sim) -> ServerId {
+    assert_eq!(save_text(sim, 0, "one"), Some(Outcome::Saved(VersionNumber(1))));
+    let is_cut_off = |node| matches!(node, Node::Server(ServerId(0 | 3)));
+    let mut handover = None::<Hash>;
+    sim.lose(move |from, to, message| match between_members(message) {
+        Some(ToMember::Propose { full_block, .. }) if full_block.block.header.handover.is_some() => {
+            handover = Some(full_block.block.header.hash());
+            false
+        }
+        Some(ToMember::Vote(vote)) if Some(vote.vote_target.header) == handover => {
+            vote.phase == Phase::Commit && is_cut_off(to)
+        }
+        _ => {
+            let between_servers = matches!((from, to), (Node::Server(_), Node::Server(_)));
+            handover.is_some() && between_servers && is_cut_off(from) != is_cut_off(to)
+        }
+    });
+    sim.operate(async |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &[ServerId(3)])?;
+        moves.retain(|planned| planned.member_change.ring == RING);
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&ServerId(3))));
+    sim.operate(async |_| {});
+    assert_eq!(save_text(sim, 2, "two, saved in epoch 1"), Some(Outcome::Saved(VersionNumber(2))));
+    sim.shape.spare(0)
+}
+
+/// The liar is destroyed, and so is the site of server 2. That is f faults and a site. The joiner has version 2 on
+/// its disk, and is restarting.
+#[test]
+fn a_recovery_from_a_handover_waits_for_the_joiner_and_keeps_what_the_next_epoch_saved() {
+    let spares = [3, 1, 2].map(SiteId).into();
+    let mut sim =
+        Sim::new(1, Shape { spares, secondaries: Vec::new(), ..Shape::tolerating(1) }, Detail::Nothing);
+    let (joiner, lost) = (save_in_the_next_epoch(&mut sim), [LIAR, STAYER]);
+    [LIAR, STAYER, joiner].into_iter().for_each(|server| sim.cut_power(server));
+    sim.reconnect();
+    sim.run_for(secs(3));
+    let refused = recover(&mut sim, &lost);
+    assert!(matches!(refused, Err(JobError::Unaccounted { ring: RING, .. })), "{refused:?}");
+    let job = sim.operate(async move |operator| {
+        operator.plan_recovery(&operator.survey().await, &[LIAR, STAYER, joiner]).await.remove(&RING)
+    });
+    assert_eq!(sim.finish(&job, JOB).unwrap().unwrap().unwrap().witnesses(), 0, "saves may be lost");
+
+    sim.start(joiner);
+    sim.run_for(secs(3));
+    recover(&mut sim, &lost).unwrap();
+    assert_eq!(save_text(&mut sim, 0, "another"), Some(Outcome::Saved(VersionNumber(3))));
+    let (version, range) = (Some(VersionNumber(2)), 0..u64::MAX);
+    let ask = Ask::Read { key: sim.file("file"), version, range, recency: Recency::Fresh };
+    let Some(Told::Found(_, bytes)) = sim.call(3, ask).told().cloned() else { panic!("the read fails") };
+    assert_eq!(String::from_utf8_lossy(&bytes), "two, saved in epoch 1");
+}
+
+/// Nothing is lost, and the operator names nobody. Server 2 and the joiner are only beyond a partition. The liar
+/// runs as two copies, one for each side.
+#[test]
+fn a_recovery_during_a_partition_does_not_fork_the_ring() {
+    let shape = Shape {
+        spares: [3, 2].map(SiteId).into(),
+        secondaries: Vec::new(),
+        twins: vec![LIAR],
+        ..Shape::tolerating(1)
+    };
+    let mut sim = Sim::new(1, shape, Detail::Nothing);
+    assert_eq!(save_text(&mut sim, 0, "one"), Some(Outcome::Saved(VersionNumber(1))));
+    let (joiner, spare) = (sim.shape.spare(0), sim.shape.spare(1));
+
+    // As above, and the liar's second copy gets no commit vote for the handover either.
+    let near = [0, 3, spare.0].map(|id| Node::Server(ServerId(id)));
+    let near = [&near[..], &[Node::User(0), Node::User(sim.auditor())]].concat();
+    let far = [Node::Server(STAYER), Node::Server(joiner), Node::User(2)];
+    let voted = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&voted);
+    let mut handover = None::<Hash>;
+    sim.lose(move |_, to, message| match between_members(message) {
+        Some(ToMember::Propose { full_block, .. }) if full_block.block.header.handover.is_some() => {
+            handover = Some(full_block.block.header.hash());
+            false
+        }
+        Some(ToMember::Vote(vote))
+            if Some(vote.vote_target.header) == handover && vote.phase == Phase::Commit =>
+        {
+            counted.set(counted.get() + u32::from(to == Node::Server(STAYER)));
+            to != Node::Server(STAYER)
+        }
+        _ => false,
+    });
+    sim.operate(async |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &[ServerId(3)])?;
+        moves.retain(|planned| planned.member_change.ring == RING);
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    assert!(sim.run_until(JOB, |_| voted.get() >= 3));
+    sim.operate(async |_| {});
+    sim.split_twins(&near);
+    sim.cut(&near, &far);
+    sim.cut(&far, &near);
+    sim.run_for(Duration::from_secs(5));
+
+    let job = sim.operate(async |operator| {
+        let mut plans = operator.plan_recovery(&operator.survey().await, &[]).await;
+        let plan = plans.remove(&RING).unwrap()?;
+        operator.recover(&vec![key("administrator", 0)], &[plan], |_| {}).await?.remove(0)
+    });
+    _ = sim.finish(&job, JOB).expect("the job ends");
+    let outcomes = [save_text(&mut sim, 0, "near"), save_text(&mut sim, 2, "far")];
+    assert!(outcomes[0].is_none() || outcomes[0] != outcomes[1], "two users were told {outcomes:?}");
+}
+
+fn activities(sim: &mut Sim, server: ServerId) -> Vec<Activity> {
+    let job = sim.operate(async move |operator| {
+        Vec::from_iter(
+            operator.survey().await.rings.values().filter_map(|ring| Some(ring.seats.get(&server)?.activity)),
+        )
+    });
+    sim.finish(&job, JOB).expect("the job ends")
+}
+
+/// Three members are down. A recovery fences the fourth and has its orders signed, and is then interrupted, before
+/// or after the survivor has taken its reservation. The three come back, and save. Returns the latest version.
+fn save_after_an_interrupted_recovery(sim: &mut Sim, archive: &Archive, is_reserved: bool) -> VersionNumber {
+    let lost = servers(1..4);
+    save(sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    let sent = lose_recovery_orders(sim);
+    sim.lose(move |_, _, message| {
+        matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it))
+            if !is_reserved && matches!(it.proven_order.order.command, Command::Reserve(_)))
+    });
+    begin_recovering_all(sim, archive, &lost);
+    assert!(
+        sim.run_until(JOB, |_| archive.recoveries().len() == 2 && (!is_reserved || sent.borrow().len() == 2))
+    );
+    sim.operate(async |_| {});
+    sim.run_for(secs(1));
+    sim.reconnect();
+    lost.iter().for_each(|server| sim.start(*server));
+    save(sim, 1, 100);
+    save(sim, 1, 100)
+}
+
+#[test]
+fn an_order_that_was_signed_before_later_saves_is_not_used_again() {
+    for is_reserved in [false, true] {
+        let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+        let latest = save_after_an_interrupted_recovery(&mut sim, &archive, is_reserved);
+        sim.cut_power(ServerId(3));
+        let job = begin_recovering_all(&mut sim, &archive, &servers([3]));
+        assert_eq!(sim.finish(&job, JOB).expect("the job ends").unwrap().len(), 2);
+        assert_eq!(save(&mut sim, 2, 100), latest.next());
+        audit(&mut sim, latest.next());
+    }
+}
+
+#[test]
+fn a_recovery_that_is_run_again_frees_a_fenced_member_of_a_ring_that_has_resumed() {
+    let mut sim = cluster(1, 1..4);
+    let latest = save_after_an_interrupted_recovery(&mut sim, &Archive::default(), false);
+    assert_eq!(activities(&mut sim, ServerId(0)), [Activity::Fenced; 2]);
+    recover(&mut sim, &[]).unwrap();
+    assert_eq!(activities(&mut sim, ServerId(0)), [Activity::Voting; 2]);
+    assert_eq!(save(&mut sim, 2, 100), latest.next());
+    audit(&mut sim, latest.next());
+}
+
+/// Holds up the orders that follow the fence, as slow administrators do, until the flag is set.
+fn sign_slowly(sim: &mut Sim) -> Rc<Cell<bool>> {
+    let is_signed = Rc::new(Cell::new(false));
+    let signed = Rc::clone(&is_signed);
+    sim.lose(move |_, _, message| {
+        matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it))
+            if !signed.get() && !matches!(it.proven_order.order.command, Command::Fence { .. }))
+    });
+    is_signed
+}
+
+#[test]
+fn members_that_are_named_as_lost_and_answer_are_fenced() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    let number = save(&mut sim, 0, 100);
+    let is_signed = sign_slowly(&mut sim);
+    let job = begin_recovering_all(&mut sim, &archive, &servers(1..4));
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    let during = crate::begin_save(&mut sim, 1, 100);
+    sim.run_for(secs(5));
+    assert_eq!(sim.history.call(during).outcome(), None, "the ring saves after the fence");
+    is_signed.set(true);
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(crate::saved(&mut sim, during), number.next());
+    audit(&mut sim, number.next());
+}
+
+/// The one member that is not named has missed the last save.
+#[test]
+fn a_recovery_keeps_what_only_the_members_that_are_named_as_lost_prove() {
+    let mut sim = cluster(1, 0..3);
+    save(&mut sim, 0, 100);
+    sim.cut_power(ServerId(3));
+    let number = save(&mut sim, 0, 100);
+    servers([1, 2]).iter().for_each(|server| sim.cut_power(*server));
+    // It can fetch nothing until it is fenced.
+    let mut is_fenced = false;
+    sim.lose(move |_, to, message| {
+        let is_for_it = to == Node::Server(ServerId(3));
+        is_fenced |= is_for_it
+            && matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it)) if it.ring == RING && (it.prepared.is_some()));
+        is_for_it && !is_fenced && between_members(message).is_some()
+    });
+    sim.start(ServerId(3));
+    sim.run_for(secs(2));
+    recover(&mut sim, &servers(0..3)).unwrap();
+    assert_eq!(save(&mut sim, 1, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+#[test]
+fn a_recovery_keeps_what_members_save_that_come_back_while_its_order_is_signed() {
+    let (mut sim, archive, lost) = (cluster(1, 1..4), Archive::default(), servers(1..4));
+    save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    // The job is not polled while the signatures are gathered, as in the real command.
+    let (signer, named, is_signed) = (archive.clone(), lost.clone(), sign_slowly(&mut sim));
+    let signed = Rc::clone(&is_signed);
+    let job = sim.operate(async move |operator| {
+        let plans = operator.plan_recovery(&operator.survey().await, &named).await;
+        let plans = Vec::from_iter(plans.into_values().flatten());
+        let mut recovery = pin!(operator.recover(&signer, &plans, |_| {}));
+        poll_fn(|context| {
+            assert!(recovery.as_mut().poll(context).is_pending());
+            if signer.recoveries().is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
+        while !signed.get() {
+            operator.survey().await;
+        }
+        recovery.await?.into_iter().collect::<Result<Vec<_>, _>>()
+    });
+    assert!(sim.run_until(JOB, |_| !archive.recoveries().is_empty()));
+    lost.iter().for_each(|server| sim.start(*server));
+    let number = save(&mut sim, 1, 100);
+    sim.run_for(secs(1));
+    is_signed.set(true);
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(save(&mut sim, 2, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+/// Two administrators answer one outage, and give different names as lost. Each has her orders signed. The first
+/// then either ends her recovery, or has its order lost on the way.
+#[test]
+fn of_two_recoveries_at_once_only_one_sends_its_order() {
+    for first_ends in [true, false] {
+        let (mut sim, archives) = (cluster(1, [1, 1, 2, 2]), [Archive::default(), Archive::default()]);
+        let number = save(&mut sim, 0, 100);
+        servers([1, 2]).iter().for_each(|server| sim.cut_power(*server));
+        let named = [[0, 2], [1, 3]]
+            .map(|spares| [servers([1, 2]), spares.map(|nth| sim.shape.spare(nth)).into()].concat());
+        let (sent, may_reserve) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+        let (noted, opened) = (Rc::clone(&sent), Rc::clone(&may_reserve));
+        sim.lose(move |_, _, message| match message {
+            Message::Consensus(ToConsensus::AdminOrder(_, it)) if it.ring == RING => {
+                match it.proven_order.command() {
+                    Command::Recover { next, .. } => {
+                        let successor = Hash::of("successor", next);
+                        assert!(
+                            noted.replace(Some(successor)).is_none_or(|old| old == successor),
+                            "two orders are sent"
+                        );
+                        !first_ends
+                    }
+                    Command::Reserve(_) => !opened.get(),
+                    _ => false,
+                }
+            }
+            _ => false,
+        });
+        let job = sim.operate(async move |operator| {
+            let plan = async |lost: &[ServerId]| {
+                [operator.plan_recovery(&operator.survey().await, lost).await.remove(&RING).unwrap().unwrap()]
+            };
+            let plans = [plan(&named[0]).await, plan(&named[1]).await];
+            let mut second = pin!(operator.recover(&archives[1], &plans[1], |_| {}));
+            poll_fn(|context| {
+                assert!(second.as_mut().poll(context).is_pending());
+                if archives[1].recoveries().is_empty() { Poll::Pending } else { Poll::Ready(()) }
+            })
+            .await;
+            operator.survey().await;
+            may_reserve.set(true);
+            let mut first = pin!(operator.recover(&archives[0], &plans[0], |_| {}));
+            poll_fn(|context| {
+                assert!(first.as_mut().poll(context).is_pending());
+                if sent.get().is_none() { Poll::Pending } else { Poll::Ready(()) }
+            })
+            .await;
+            operator.survey().await;
+            second.await.unwrap().remove(0)
+        });
+        let second = sim.finish(&job, JOB).expect("the job ends");
+        assert!(matches!(second, Err(JobError::Rival(RING))), "{second:?}");
+        sim.reconnect();
+        recover(&mut sim, &servers([1, 2])).unwrap();
+        assert_eq!(save(&mut sim, 0, 100), number.next());
+        audit(&mut sim, number.next());
+    }
+}
