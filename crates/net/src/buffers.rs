@@ -5,7 +5,8 @@ use keel_wire::FRAME_BYTES;
 /// Limits on the memory of frames, in bytes.
 #[derive(Clone, Copy)]
 pub struct Buffers {
-    /// For the frames that users are sending us. One user, or one server, may have a quarter of this.
+    /// For the frames that users are sending us, and as much again for secondaries. One user, or one primary, may have
+    /// a quarter of this.
     pub arriving: usize,
     /// The largest frame that a client may send.
     pub client_frame: usize,

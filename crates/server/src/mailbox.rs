@@ -32,7 +32,7 @@ const BACKLOG_BYTES: usize = 2 * 1024 * 1024;
 /// only a few may be queued.
 const LIMITED_BACKLOG_BYTES: usize = 16 * MESSAGE_OVERHEAD_BYTES;
 
-/// Charged for each message besides its size on the wire.
+/// Charged for each message besides its size on the wire, unless [`Message::memory_bytes`] is more.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 
 /// The assumed cost of a new queue's first turn. If it were free, a group could get ahead by opening a thousand
@@ -188,7 +188,8 @@ impl Mailbox {
         let pools =
             if matches!(payer.peer, Peer::Server(_)) { &self.server_memory } else { &self.client_memory };
         let pool = if message.lane() == Lane::Bulk { &pools.bulk } else { &pools.other };
-        let memory = pool.take(payer.account, wire_bytes + MESSAGE_OVERHEAD_BYTES).await;
+        let bytes = message.memory_bytes().max(wire_bytes + MESSAGE_OVERHEAD_BYTES);
+        let memory = pool.take(payer.account, bytes).await;
         QueuedMessage { payer, message, following: Vec::new(), memory }
     }
 
@@ -300,7 +301,9 @@ impl Pool {
         Self { all: Arc::new(Semaphore::new(bytes)), groups: PerKey::default(), for_each_group }
     }
 
+    /// A message that is larger than a group's part takes all of that part.
     async fn take(&self, account: Account, bytes: usize) -> [Option<OwnedSemaphorePermit>; 2] {
+        let bytes = bytes.min(self.for_each_group);
         let take = async |from: Arc<Semaphore>| from.acquire_many_owned(bytes as u32).await.ok();
         let group = self.groups.get(account.group(), || Semaphore::new(self.for_each_group));
         [take(group).await, take(Arc::clone(&self.all)).await]
@@ -532,6 +535,22 @@ mod tests {
             post(Transfer::Here(Blob::default()), (1 << 20) - MESSAGE_OVERHEAD_BYTES);
         }
         assert!(post(Transfer::Lack, 0));
+    }
+
+    #[test]
+    fn a_message_that_waits_is_counted_at_its_decoded_size() {
+        let mailbox = Mailbox::new(0);
+        let post = |empty_nodes| {
+            let nodes = vec![(Hash::default(), Blob::default()); empty_nodes];
+            let message = keel_wire::reads::ToMirror::Nodes { root: Hash::default(), nodes };
+            let message = Message::Reads(ToReads::Mirror { ring: RingId(0), message });
+            let wire_bytes = keel_proof::encode(&message).len();
+            let posting = pin!(mailbox.post(server(0), message, wire_bytes));
+            posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
+        };
+        // On the wire this is less than a backlog, and in memory it is more.
+        assert!(post(BACKLOG_BYTES / size_of::<(Hash, Blob)>() + 1));
+        assert!(!post(0));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The messages that clients and servers exchange. The network may lose, repeat or reorder any of them.
 //!
-//! No type here is recursive, so decoding takes memory in proportion to the frame.
+//! No type here is recursive, so decoding takes memory in proportion to the frame: see [`Message::memory_bytes`].
 
 pub mod admin;
 pub mod chunks;
@@ -10,6 +10,7 @@ pub mod reads;
 pub mod reply;
 
 mod lane;
+mod memory;
 mod tag;
 
 use std::time::Duration;

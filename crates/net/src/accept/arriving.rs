@@ -2,13 +2,18 @@
 //!
 //! A frame's buffer grows as its bytes arrive, so its length prefix alone reserves nothing. Each account has its
 //! own budget, so a sender that never finishes its frames holds up only itself. The users of one sponsor also share
-//! a budget.
+//! a budget, and so do all secondaries, since any number of them may lie.
+//!
+//! A frame that takes more memory once it is decoded draws that too, and waits for it undecoded.
 
+use std::future::ready;
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::admission::Account;
-use keel_wire::Lane;
+use keel_wire::{Lane, Message};
 use tokio::io::AsyncRead;
 use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
@@ -26,10 +31,23 @@ const GROWTH: usize = 8;
 /// another budget.
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
+/// How much of a secondary's frame is left out of the budget of all secondaries. So liars who use up that budget do
+/// not hold up the others' requests.
+const UNSHARED_BYTES: usize = GROWTH * FREE_BYTES;
+
+/// What decides a connection's budgets, besides its account.
+#[derive(Clone, Copy)]
+pub(super) struct Source {
+    pub lane: Lane,
+    pub is_secondary: bool,
+}
+
 pub(super) struct Arriving {
     bytes: usize,
-    /// The budget of all users together. Servers and the shared accounts need no such budget, since they are few.
+    /// The budget of all users together. Primaries and the shared accounts need no such budget, since few primaries
+    /// may lie, and there are three such accounts.
     all_users: Arc<Budget>,
+    all_secondaries: Arc<Budget>,
     groups: PerKey<Account, Budget>,
     /// Keyed by account, and by whether the frames are a server's bulk content. That has its own budget, so that a
     /// slow disk does not hold up the server's proposals.
@@ -56,41 +74,84 @@ struct Draft {
 impl Arriving {
     pub fn new(bytes: usize) -> Self {
         let (groups, budgets) = Default::default();
-        Self { bytes, all_users: Arc::new(Budget::new(bytes)), groups, budgets }
+        let [all_users, all_secondaries] = [bytes; 2].map(|bytes| Arc::new(Budget::new(bytes)));
+        Self { bytes, all_users, all_secondaries, groups, budgets }
     }
 
     pub async fn read_body(
         &self,
         stream: &mut (impl AsyncRead + Unpin),
         length: usize,
-        lane: Lane,
+        source: Source,
         account: impl Fn() -> Account,
     ) -> Result<(Vec<u8>, Reservation), LinkError> {
         let (mut body, mut reservation) = (Vec::new(), Reservation::default());
         frame::read_up_to(stream, &mut body, length.min(FREE_BYTES)).await?;
         while body.len() < length {
-            let (next, mut patience) = (length.min(GROWTH * body.len()), LOOK_AGAIN);
-            let more = next - body.len();
-            while timeout(patience, self.reserve(&mut reservation, account(), lane, more)).await.is_err() {
-                patience *= 2;
-            }
+            let next = length.min(GROWTH * body.len());
+            self.grow(&mut reservation, body.len()..next, source, &account).await;
             frame::read_up_to(stream, &mut body, next).await?;
         }
         Ok((body, reservation))
     }
 
-    async fn reserve(&self, reservation: &mut Reservation, account: Account, lane: Lane, bytes: usize) {
-        let (share, is_apart) = match account {
-            Account::Server(_) => (self.bytes / 4, lane == Lane::Bulk),
-            Account::User(_) => (self.bytes / 4, false),
-            Account::Newcomers | Account::Strangers | Account::Offenders => (self.bytes / 16, false),
+    /// Decodes a frame, and adds to its reservation what the message takes beyond the frame's own size.
+    pub async fn decode(
+        &self,
+        body: &[u8],
+        reservation: &mut Reservation,
+        source: Source,
+        account: impl Fn() -> Account,
+    ) -> Result<Message, LinkError> {
+        let message = frame::decode::<Message>(body)?;
+        let growth = body.len().max(FREE_BYTES)..message.memory_bytes();
+        if growth.len() <= FREE_BYTES {
+            return Ok(message);
+        }
+        let mut growing = pin!(self.grow(reservation, growth, source, &account));
+        tokio::select! {
+            biased;
+            () = &mut growing => return Ok(message),
+            () = ready(()) => drop(message),
+        }
+        growing.await;
+        frame::decode(body)
+    }
+
+    /// Waits until the frame may grow from one size to another.
+    async fn grow(
+        &self,
+        reservation: &mut Reservation,
+        size: Range<usize>,
+        source: Source,
+        account: &impl Fn() -> Account,
+    ) {
+        let mut patience = LOOK_AGAIN;
+        loop {
+            let budgets = self.budgets_of(account(), source, size.end);
+            if timeout(patience, reservation.draw(&budgets, size.len())).await.is_ok() {
+                return;
+            }
+            patience *= 2;
+        }
+    }
+
+    /// The budgets that a frame of this size draws on, narrowest first.
+    fn budgets_of(&self, account: Account, source: Source, size: usize) -> Vec<Arc<Budget>> {
+        let share = match account {
+            Account::Server(_) if source.is_secondary => self.bytes / 8,
+            Account::Server(_) | Account::User(_) => self.bytes / 4,
+            Account::Newcomers | Account::Strangers | Account::Offenders => self.bytes / 16,
         };
+        let is_apart = matches!(account, Account::Server(_)) && source.lane == Lane::Bulk;
         let mut budgets = vec![self.budgets.get((account, is_apart), || Budget::new(share))];
         if matches!(account, Account::User(_)) {
             budgets.push(self.groups.get(account.group(), || Budget::new(self.bytes / 2)));
             budgets.push(Arc::clone(&self.all_users));
+        } else if source.is_secondary && size > UNSHARED_BYTES {
+            budgets.push(Arc::clone(&self.all_secondaries));
         }
-        reservation.draw(&budgets, bytes).await;
+        budgets
     }
 }
 
@@ -132,8 +193,9 @@ impl Draft {
 #[cfg(test)]
 mod tests {
     use keel_machine::admission::KnownUser;
-    use keel_proof::PublicKey;
+    use keel_proof::{Blob, Hash, PublicKey, RingId, ServerId, encode};
     use keel_wire::FRAME_BYTES;
+    use keel_wire::reads::{ToMirror, ToReads};
     use tokio::io::{AsyncReadExt, duplex, repeat};
     use tokio::task::JoinSet;
 
@@ -146,6 +208,11 @@ mod tests {
         Account::User(KnownUser { key: PublicKey([key; 32]), sponsor: PublicKey([sponsor; 32]) })
     }
 
+    /// Every server here is a secondary.
+    fn source(account: Account) -> Source {
+        Source { lane: Lane::Bulk, is_secondary: matches!(account, Account::Server(_)) }
+    }
+
     /// Begins 48 frames of the largest size, and sends only so many bytes of each.
     async fn stall(arriving: &Arc<Arriving>, account: Account, sent: usize) {
         for _ in 0..48 {
@@ -153,14 +220,15 @@ mod tests {
             tokio::spawn(async move {
                 let (_open, silent) = duplex(1);
                 let mut stream = repeat(0).take(sent as u64).chain(silent);
-                arriving.read_body(&mut stream, FRAME_BYTES, Lane::Bulk, || account).await.map(drop)
+                arriving.read_body(&mut stream, FRAME_BYTES, source(account), || account).await.map(drop)
             });
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 
     async fn gets_through(arriving: &Arriving, account: impl Fn() -> Account) -> bool {
-        let read = async { arriving.read_body(&mut repeat(7), MIB, Lane::Bulk, account).await.unwrap().0 };
+        let read =
+            async { arriving.read_body(&mut repeat(7), MIB, source(account()), &account).await.unwrap().0 };
         timeout(Duration::from_secs(10), read).await.is_ok_and(|body| body == vec![7; MIB])
     }
 
@@ -200,6 +268,44 @@ mod tests {
         for key in 2..8 {
             stall(&arriving, user(key, 2), FRAME_BYTES - 1).await;
         }
+        assert!(gets_through(&arriving, || USER).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_is_counted_at_its_decoded_size() {
+        let arriving = Arriving::new(128 * MIB);
+        let nodes = vec![(Hash::default(), Blob::default()); 150_000];
+        let message = ToMirror::Nodes { root: Hash::default(), nodes };
+        let body = encode(&Message::Reads(ToReads::Mirror { ring: RingId(1), message }));
+        let take = async || {
+            let (_, mut reservation) =
+                arriving.read_body(&mut &body[..], body.len(), source(USER), || USER).await?;
+            let message = arriving.decode(&body, &mut reservation, source(USER), || USER).await?;
+            Ok::<_, LinkError>((message, reservation))
+        };
+        let mut held = Vec::new();
+        while let Ok(taken) = timeout(Duration::from_secs(10), take()).await {
+            held.push(taken.unwrap());
+        }
+        let memory: usize = held.iter().skip(1).map(|(message, _)| message.memory_bytes()).sum();
+        assert!(memory <= 32 * MIB, "besides the overdraft, {memory} bytes are held");
+        held.clear();
+        assert!(timeout(Duration::from_secs(10), take()).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_secondaries_share_a_budget_for_large_frames_and_hold_up_nobody_else() {
+        let arriving = Arc::new(Arriving::new(128 * MIB));
+        for liar in 1..=16 {
+            stall(&arriving, Account::Server(ServerId(liar)), FRAME_BYTES - 1).await;
+        }
+        let (honest, patience) = (Account::Server(ServerId(0)), Duration::from_secs(10));
+        let arrives = async |length, is_secondary| {
+            let source = Source { lane: Lane::Bulk, is_secondary };
+            timeout(patience, arriving.read_body(&mut repeat(7), length, source, || honest)).await.is_ok()
+        };
+        assert!(!arrives(MIB, true).await);
+        assert!(arrives(UNSHARED_BYTES, true).await && arrives(MIB, false).await);
         assert!(gets_through(&arriving, || USER).await);
     }
 

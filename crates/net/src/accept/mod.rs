@@ -29,7 +29,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use self::arriving::Arriving;
+use self::arriving::{Arriving, Source};
 pub(crate) use self::clients::Clients;
 use self::connection::{Lease, answer, welcoming};
 use self::handshakes::Handshakes;
@@ -257,10 +257,12 @@ impl<I: Inbox> Acceptor<I> {
             if matches!(from, Peer::Client(_)) { self.client_frame_bytes } else { FRAME_BYTES };
         let (inbox, arriving, meter) = (&*self.inbox, &self.arriving, &*self.meter);
         let padding = padding::Allowance::new(from, lane);
+        let is_primary = |id| self.directory.read().primaries().any(|primary| primary.id == id);
+        let is_secondary = matches!(from, Peer::Server(id) if !is_primary(id));
         let reader = Reader {
             stream: reader::buffered(stream, from, lane),
             from,
-            lane,
+            source: Source { lane, is_secondary },
             most_frame_bytes,
             padding,
             inbox,

@@ -8,16 +8,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use keel_machine::Peer;
-use keel_wire::{Lane, Message};
+use keel_wire::Lane;
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 use tokio::time::timeout;
 
-use super::arriving::{Arriving, FREE_BYTES, Reservation};
+use super::arriving::{Arriving, FREE_BYTES, Reservation, Source};
 use crate::outbox::Outbox;
 use crate::wan::Path;
 use crate::{Inbox, LinkError, Meter, frame, padding};
 
-/// How long a client's large frame may take to arrive.
+/// How long a large frame of a client or a secondary may take to arrive, since it holds memory that others share.
 const LARGE_FRAME: Duration = Duration::from_secs(60);
 
 /// Large enough for the votes of about a dozen rings.
@@ -27,7 +27,7 @@ pub(super) struct Reader<'a, S, I> {
     /// See [`buffered`].
     pub stream: BufReader<S>,
     pub from: Peer,
-    pub lane: Lane,
+    pub source: Source,
     pub most_frame_bytes: usize,
     pub padding: padding::Allowance,
     pub inbox: &'a I,
@@ -54,11 +54,12 @@ pub(super) fn buffered<S: AsyncRead>(stream: S, from: Peer, lane: Lane) -> BufRe
 
 impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
     pub async fn deliver_all(mut self, path: Option<&Path>) -> Result<Infallible, LinkError> {
-        let Self { from, inbox, .. } = self;
+        let Self { from, source, inbox, arriving, .. } = self;
         let outbox = matches!(from, Peer::Client(_)).then_some(self.outbox);
+        let deliver = |received| deliver((from, source), received, arriving, outbox, inbox);
         let Some(path) = path else {
             loop {
-                deliver(from, self.next().await?, outbox, inbox).await?;
+                deliver(self.next().await?).await?;
             }
         };
         let (departures, mut arrivals) = path.line();
@@ -78,7 +79,7 @@ impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
         };
         let arrive = async {
             while let Some(frame) = arrivals.next().await {
-                deliver(from, frame, outbox, inbox).await?;
+                deliver(frame).await?;
             }
             Ok::<_, LinkError>(())
         };
@@ -98,11 +99,9 @@ impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
         let Self { from, inbox, .. } = *self;
         self.outbox.room().await;
         let length = frame::read_length(&mut self.stream, self.most_frame_bytes).await?;
-        let read = self.arriving.read_body(&mut self.stream, length, self.lane, || inbox.account(from));
-        let (body, reservation) = match from {
-            Peer::Client(_) if length > FREE_BYTES => timeout(LARGE_FRAME, read).await??,
-            _ => read.await?,
-        };
+        let read = self.arriving.read_body(&mut self.stream, length, self.source, || inbox.account(from));
+        let is_timed = length > FREE_BYTES && (matches!(from, Peer::Client(_)) || self.source.is_secondary);
+        let (body, reservation) = if is_timed { timeout(LARGE_FRAME, read).await?? } else { read.await? };
         self.meter.count_received(&body);
         self.used.store(true, Relaxed);
         Ok(Received { body, following: self.take_buffered_frames(), reservation })
@@ -121,13 +120,15 @@ impl<S: AsyncRead + Unpin, I: Inbox> Reader<'_, S, I> {
 }
 
 async fn deliver(
-    from: Peer,
+    (from, source): (Peer, Source),
     received: Received,
+    arriving: &Arriving,
     replies: Option<&Outbox>,
     inbox: &impl Inbox,
 ) -> Result<(), LinkError> {
-    let Received { body, following, reservation: _reservation } = received;
-    let (message, bytes) = (frame::decode::<Message>(&body)?, body.len());
+    let Received { body, following, mut reservation } = received;
+    let message = arriving.decode(&body, &mut reservation, source, || inbox.account(from)).await?;
+    let bytes = body.len();
     drop(body);
     if let Some((outbox, (tag, content_bytes))) = replies.zip(message.chunk_asked_for()) {
         outbox.reserve(tag, content_bytes).await;
