@@ -138,7 +138,7 @@ impl Execution {
         }
         for mut new in child_rings.into_iter().chain([known]) {
             new.cuts.drain(..new.cuts.len().saturating_sub(ANNOUNCED_CUTS));
-            self.publish(id, request, &Record::Announcement(new))?;
+            self.publish(id, request, &Record::Announcement(Box::new(new)))?;
         }
         Ok(())
     }
@@ -170,7 +170,7 @@ impl Execution {
     /// committee.
     pub(crate) fn announcement_of(&self, ring: RingId) -> Step<Option<Announcement>> {
         if let Some(Record::Announcement(known)) = self.record(&announcement_key(ring))? {
-            return Ok(Some(known));
+            return Ok(Some(*known));
         }
         let founders = self.plan_of(ring)?.map(|plan| plan.committee(self.rules.committee.cluster));
         Ok(founders.map(|committee| Announcement { committee, cuts: Vec::new() }))

@@ -28,7 +28,7 @@ pub async fn decisions(user: &User, recency: Recency) -> Result<Vec<Decision>, k
             if let Listed::File { version, .. } = item
                 && let Some(Record::Decision(decision)) = Record::from_metadata(&version.metadata)
             {
-                decisions.push(decision);
+                decisions.push(*decision);
             }
         }
         from = page.next;

@@ -60,7 +60,7 @@ fn the_catalog_undoes_a_split_that_was_made_with_stolen_keys() {
 
     ring.hand_over();
     let (mut directory, committee) = ((*ring.directory).clone(), (**ring.epoch_chain.committee()).clone());
-    directory.amend(Record::Announcement(Announcement { committee, cuts: Vec::new() }));
+    directory.amend(Record::Announcement(Box::new(Announcement { committee, cuts: Vec::new() })));
     stage.core.cluster_view().amend(Arc::new(directory));
     assert_eq!(stage.core.cluster_view().ring_of(&ring.key("a")).unwrap(), id);
 }

@@ -60,7 +60,7 @@ impl Execution {
         let mut balancer: Balancer = self.state.note(Note::Balancer)?.unwrap_or_default();
         let situation = Situation { directory: &directory, catalog: &catalog, policy, now: self.time };
         for decision in balancer.step(situation, &observations) {
-            self.publish(id, request, &Record::Decision(decision))?;
+            self.publish(id, request, &Record::Decision(Box::new(decision)))?;
         }
         Ok(self.state.set_note(Note::Balancer, &balancer)?)
     }

@@ -231,7 +231,8 @@ impl Model {
     fn announce(&mut self, committee: Committee) {
         self.committees.insert(committee.ring, committee.clone());
         if committee.ring != RingId::CATALOG {
-            self.directory.amend(Record::Announcement(Announcement { committee, cuts: Vec::new() }));
+            self.directory
+                .amend(Record::Announcement(Box::new(Announcement { committee, cuts: Vec::new() })));
         }
     }
 

@@ -40,7 +40,7 @@ pub async fn sign_policy(plan: &'static Plan) -> Result<()> {
     let Some((limits, site)) = policy_and_site(plan) else { return Ok(()) };
     let sign = move || async move {
         let user = administrator(plan, site).await?;
-        let policy = Record::Policy(new_policy(user.client(), limits));
+        let policy = Record::Policy(Box::new(new_policy(user.client(), limits)));
         Ok(Operator::remote(user).publish(&vec![plan.setup.administrator()], vec![policy]).await?)
     };
     at_site(plan, site, sign).await.context("cannot publish the policy for balancing")

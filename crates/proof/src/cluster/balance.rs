@@ -174,7 +174,7 @@ impl Policy {
         let Command::Publish(records) = command else { return None };
         records
             .iter()
-            .find_map(|(_, record)| if let Record::Policy(policy) = record { Some(policy) } else { None })
+            .find_map(|(_, record)| if let Record::Policy(policy) = record { Some(&**policy) } else { None })
     }
 
     /// Whether the catalog's epoch changes since this policy fill half of a proven order. Once the administrators
@@ -268,8 +268,8 @@ impl Verifier {
         let found = certificate.lookup(&Query::Latest(decision_key(*ring)), &decision.proof)?.into_inner();
         let Found::Version(Some(version)) = found else { return Err(UNDECIDED) };
         match Record::from_metadata(&version.metadata) {
-            Some(Record::Decision(Decision { change, status: Status::Open, .. })) => {
-                (change.into_command() == *command).then_some(Verified(command)).ok_or(UNDECIDED)
+            Some(Record::Decision(decision)) if decision.status == Status::Open => {
+                (decision.change.into_command() == *command).then_some(Verified(command)).ok_or(UNDECIDED)
             }
             _ => Err(UNDECIDED),
         }

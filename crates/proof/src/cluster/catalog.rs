@@ -24,6 +24,7 @@ pub const MEMBERSHIPS: &str = "members/";
 /// The latest [`Decision`] about each ring is under this prefix.
 pub const DECISIONS: &str = "balance/decisions/";
 
+/// The large kinds are boxed. Otherwise a frame full of the smallest kind would take 27 times its size in memory.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     Administrators(Administrators),
@@ -34,7 +35,7 @@ pub enum Record {
     Project(Project),
     /// Replaces the record of a server that was removed. The server's id and its key are never used again.
     Departure(Server),
-    Announcement(Announcement),
+    Announcement(Box<Announcement>),
     /// The order that appointed this generation of administrators. The catalog keeps it so that proven orders can
     /// include it. It is kept encoded, since an order holds records, and decoding must not nest without bound.
     Rotation {
@@ -45,10 +46,10 @@ pub enum Record {
     Removal(Removal),
     Group(Group),
     Membership(Membership),
-    Policy(Policy),
+    Policy(Box<Policy>),
     /// The encoded order that published the policy. The catalog keeps it so that proven orders can include it.
     PolicyOrder(Blob),
-    Decision(Decision),
+    Decision(Box<Decision>),
 }
 
 /// The newest epoch of a ring that the catalog has been shown. A client that knows it accepts no earlier epoch.

@@ -107,9 +107,9 @@ impl Directory {
                 if known.is_some_and(|known| known.committee.epoch > new.committee.epoch) {
                     return;
                 }
-                self.announcements.insert(new.committee.ring, new);
+                self.announcements.insert(new.committee.ring, *new);
             }
-            Record::Policy(policy) => self.policy = Some(policy),
+            Record::Policy(policy) => self.policy = Some(*policy),
             Record::PolicyOrder(_) | Record::Decision(_) => return,
             Record::Rotation { generation, order } => {
                 self.rotations.extend(borsh::from_slice(&order).ok().map(|order| (generation, order)));

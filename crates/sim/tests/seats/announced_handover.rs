@@ -50,10 +50,10 @@ fn survey_after_a_recovery(liar_announces: bool) -> (Epoch, bool) {
         // Anyone may submit `Op::Announce` with a handover's certificate. This is the directory that the operator
         // then reads from the catalog, which in a real cluster has other members, and runs on.
         let mut directory = Directory::clone(&sim.directory);
-        directory.amend(Record::Announcement(Announcement {
+        directory.amend(Record::Announcement(Box::new(Announcement {
             committee: sim.committee(RING).clone(),
             cuts: Vec::new(),
-        }));
+        })));
         sim.directory = Arc::new(directory);
     }
 

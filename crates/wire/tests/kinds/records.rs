@@ -188,15 +188,15 @@ fn administration(pins: &mut Pins) {
         Record::User(User { key: USER, name: name(), revoked: true }),
         Record::Project(project.clone()),
         Record::Departure(server()),
-        Record::Announcement(Announcement { committee: committee(), cuts }),
+        Record::Announcement(Box::new(Announcement { committee: committee(), cuts })),
         Record::Rotation { generation: 1, order: blob() },
         Record::Invitation(invitation()),
         Record::Removal(Removal::begin(PROJECT, 1)),
         Record::Group(Group { name: name(), managers: [USER].into(), invitations: 3 }),
         Record::Membership(MEMBERSHIP),
-        Record::Policy(policy()),
+        Record::Policy(Box::new(policy())),
         Record::PolicyOrder(blob()),
-        Record::Decision(decision()),
+        Record::Decision(Box::new(decision())),
     ]);
     let to = vec![NextMember { server: SERVER, site: SITE, identity: USER }];
     pins.variants([

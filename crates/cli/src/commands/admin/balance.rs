@@ -103,7 +103,7 @@ async fn publish(admin_ctx: &AdminCtx, policy: Policy) -> Result<()> {
     let catalog = new_policy(admin_ctx.user_ctx.user.client(), policy.limits).catalog;
     Ok(admin_ctx
         .operator
-        .publish(&admin_ctx.keyring, vec![Record::Policy(Policy { catalog, ..policy })])
+        .publish(&admin_ctx.keyring, vec![Record::Policy(Box::new(Policy { catalog, ..policy }))])
         .await?)
 }
 

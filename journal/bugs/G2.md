@@ -1,0 +1,35 @@
+# G2: a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
+
+**State:** fixed
+
+## How it showed
+
+A stranger took a primary to 1,049 MiB, and one lying secondary took another to 2,023 MiB and a secondary of 256 MiB to 530 MiB. Each further lying secondary had budgets of its own.
+
+## Cause
+
+Every budget counted a message's size on the wire. A record of 13 bytes took 352 in memory, and messages waited decoded.
+
+## Fix
+
+- `Message::memory_bytes` estimates what a message takes in memory, from the number of its fields. The budgets for arriving frames and the mailboxes count that.
+- A frame whose budget has no room for its decoded size is dropped back to its bytes, and waits as those.
+- The large kinds of record are boxed, so a frame grows at most 13 times.
+- All secondaries share one budget for frames over 64 KiB, and their large frames have 60 s to arrive.
+
+Refusing every frame that grows too much was rejected: a writer could then make an honest leader's block undecodable, with many short labels.
+
+The same attack, with the record that is now the smallest, took the three servers to 485, 507 and 286 MiB in one run. The primaries have 1 GiB.
+
+What remains: each budget lets one frame at a time exceed it, by up to about 100 MiB, so a secondary that is set to 256 MiB can still pass that. The time that a server spends on decoding
+a frame that turns out to be malformed is charged to nobody. No fuzz target compares the estimate with the allocator's own count.
+
+## Cost
+
+Each message is walked twice more, without copying; not measured. A secondary's own budget is half of what it was. Three or four lying secondaries can together hold up the other secondaries' large frames
+to one server, for a minute at a time.
+
+## Tests
+
+`a_frame_is_counted_at_its_decoded_size` and `all_secondaries_share_a_budget_for_large_frames_and_hold_up_nobody_else` in `net/src/accept/arriving.rs`, `a_message_that_waits_is_counted_at_its_decoded_size` in
+`server/src/mailbox.rs`, and `the_items_that_grow_most_are_counted_in_full` in `wire/src/memory.rs`. The planted bugs are `frame-counted-on-the-wire`, `queued-message-counted-on-the-wire` and `secondaries-budgets-add-up`.
