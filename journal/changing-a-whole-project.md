@@ -4,7 +4,8 @@
 compare-and-set (`execution/src/settings.rs`, `client/src/handle/settings.rs`). A removal is a two-phase commit, which the catalog
 decides on certified proof (`execution/src/removal.rs`, `client/src/handle/removal.rs`). The administrators give a project an owner by
 an order that each ring checks for itself (`execution/src/takeover.rs`).
-**Status:** holds.
+**Status:** holds, except that no client copies settings or rights any more, and none need finish a removal. The rings' members do:
+see [Changes that outlive their command](changes-that-outlive-their-command.md).
 
 Nothing here was timed. These are rare operations, and the options were weighed by what each lets go wrong.
 

@@ -3,14 +3,14 @@
 use keel_client::{Certified, divide_quota};
 use keel_proof::catalog::Project;
 use keel_proof::limits::ORDER_LIFETIME;
-use keel_proof::{Command, KeyRange, Ledger, Op, SetCap};
+use keel_proof::{Command, Ledger, Op, SetCap};
 
 use crate::{Authority, Error, Operator, Remote};
 
 impl Operator<Remote> {
     /// Sets or lifts the cap in every ring of the project. The cap is divided among the rings according to
-    /// `ledgers`, which has one ledger for each ring. If this is interrupted, or a ring splits meanwhile, calling
-    /// it again finishes the job.
+    /// `ledgers`, which has one ledger for each ring. The first ring decides, and the others follow. If a ring
+    /// splits meanwhile, this fails, and must be called again.
     pub async fn set_cap(
         &self,
         authority: &dyn Authority,
@@ -21,11 +21,13 @@ impl Operator<Remote> {
         let held = Vec::from_iter(ledgers.iter().map(|ledger| ledger.bytes()));
         let ranges = ledgers.iter().map(|ledger| ledger.certificate.header.range.clone());
         let shares = ranges.zip(divide_quota(bytes.unwrap_or(0), &held)).collect();
-        let (rings, expires) = (KeyRange::of(project.id), keel_net::now() + ORDER_LIFETIME);
+        let (id, expires) = (project.id, keel_net::now() + ORDER_LIFETIME);
         for proven_order in
             self.proven_orders(authority, [Command::SetCap(SetCap { project, bytes, shares, expires })])?
         {
-            self.user().submit_across(&rings, Op::SetCap(Box::new(proven_order))).await?.saved()?;
+            let decided = self.user().decide(id, Op::SetCap(Box::new(proven_order))).await?;
+            decided.saved()?;
+            self.user().await_decision(id, &decided).await?;
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ mod liveness;
 mod moves;
 mod operator;
 mod plan;
+mod propagation;
 mod publish;
 mod recover;
 mod remote;

@@ -61,9 +61,9 @@ impl Invite {
             user.record(invitation_key(&bearer.key()), Recency::Fresh).await?
             && let Some(membership) =
                 invitation.inviter.map(|inviter| membership_key(&inviter.group, &user.key()))
-            && user.record(membership.clone(), Recency::NEVER_BACKWARD).await?.is_some()
+            && user.record(membership, Recency::NEVER_BACKWARD).await?.is_some()
         {
-            return user.spread(membership).await;
+            return user.spread_news().await;
         }
         Ok(Vec::new())
     }

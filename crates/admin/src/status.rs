@@ -9,6 +9,7 @@ use keel_proof::{RingId, Role, Server, ServerId, Time};
 use keel_wire::admin::{Activity, Doubt, Holdings};
 use serde::Serialize;
 
+use crate::propagation::{self, Lack};
 use crate::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Stoppage, Survey, Watched};
 use crate::{balance, words};
 
@@ -139,6 +140,17 @@ impl Status {
         Self { cluster: directory.founding.name.clone(), verdict, rings, servers, findings }
     }
 
+    /// Adds the rings that lack a change which another ring has decided.
+    pub async fn with_propagation(mut self, operator: &Operator<Remote>, watched: &Watched) -> Self {
+        for (ring, lack) in propagation::check(operator.user(), watched).await {
+            let severity = if lack == Lack::Unknown { Severity::Fine } else { Severity::Degraded };
+            add_finding(&mut self.findings, severity, true, Some(ring), lack.in_words().into());
+            self.verdict = self.verdict.max(severity);
+        }
+        self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
+        self
+    }
+
     /// Adds what automatic balancing is doing, and what it has decided lately. It adds nothing if there is no policy.
     pub async fn with_balancing(mut self, operator: &Operator<Remote>) -> Self {
         let directory = operator.directory();
@@ -173,6 +185,20 @@ impl Status {
     }
 }
 
+/// Adds a finding. The same text in several rings becomes one finding.
+fn add_finding(
+    findings: &mut Vec<Finding>,
+    severity: Severity,
+    verified: bool,
+    ring: Option<RingId>,
+    text: String,
+) {
+    let same = findings.iter().position(|finding| finding.text == text);
+    let at = same.unwrap_or(findings.len());
+    findings.extend(same.is_none().then(|| Finding { severity, verified, text, rings: Vec::new() }));
+    findings[at].rings.extend(ring.map(|ring| ring.to_string()));
+}
+
 /// Names the servers whose version differs from the most common one. During an upgrade, those are the first to be
 /// done or the last still to do.
 fn mixed_versions(servers: &[Machine]) -> Vec<String> {
@@ -198,12 +224,8 @@ fn harmless_version(claimed: &str) -> String {
 }
 
 impl Judge<'_> {
-    /// Adds a finding. The same text in several rings becomes one finding.
     fn find(&mut self, severity: Severity, verified: bool, ring: Option<RingId>, text: String) {
-        let same = self.findings.iter().position(|finding| finding.text == text);
-        let at = same.unwrap_or(self.findings.len());
-        self.findings.extend(same.is_none().then(|| Finding { severity, verified, text, rings: Vec::new() }));
-        self.findings[at].rings.extend(ring.map(|ring| ring.to_string()));
+        add_finding(&mut self.findings, severity, verified, ring, text);
     }
 
     fn server(&mut self, server: &Server) -> Machine {

@@ -8,8 +8,7 @@ use keel_proof::{Command, KeyRange, Op, PublicKey, SetOwner};
 use crate::{Authority, Error, Operator, Remote};
 
 impl Operator<Remote> {
-    /// Makes `owner` an owner in every ring of the project. If this is interrupted, calling it again finishes the
-    /// job.
+    /// Makes `owner` an owner in every ring of the project. The first ring decides, and the others follow.
     pub async fn set_owner(
         &self,
         authority: &dyn Authority,
@@ -22,7 +21,9 @@ impl Operator<Remote> {
         let command =
             Command::SetOwner(SetOwner { project, owner, expires: keel_net::now() + ORDER_LIFETIME });
         for proven_order in self.proven_orders(authority, [command])? {
-            user.submit_across(&rings, Op::SetOwner(Box::new(proven_order))).await?.saved()?;
+            let decided = user.decide(rings.start.project, Op::SetOwner(Box::new(proven_order))).await?;
+            decided.saved()?;
+            user.await_decision(rings.start.project, &decided).await?;
         }
         Ok(())
     }

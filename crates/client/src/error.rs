@@ -18,9 +18,11 @@ pub enum Error {
     /// A change to a whole project was interrupted. Each of its rings has either applied the change or works as
     /// before.
     #[error(
-        "the change may not have reached all of the project's rings; run the same command again to finish it: {0}"
+        "the change may not have reached all of the project's rings yet; run the same command again to be sure of it: {0}"
     )]
     Unfinished(Box<Error>),
+    #[error("ring {0} has not applied a change that another ring has decided; see `keel status`")]
+    RingLacksChange(keel_proof::RingId),
     /// The content did not reach a quorum, so the update was not submitted.
     #[error("not saved: too few of the ring's members took the content: {0}")]
     NotStored(FailureReport),
@@ -124,6 +126,7 @@ impl Error {
             Self::Unknown { .. }
             | Self::Expired
             | Self::Unfinished(_)
+            | Self::RingLacksChange(_)
             | Self::Refused(Refusal::Frozen)
             | Self::NotStored(_)
             | Self::Unavailable(_) => Class::Unavailable,

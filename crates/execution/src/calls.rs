@@ -67,7 +67,7 @@ impl Execution {
                 Effect::UploadAborted
             }
             Action::Configure(setting) => {
-                self.configure(request, &[*setting])?;
+                self.configure(request, &[*setting], None)?;
                 Effect::Configured
             }
             Action::Recall => return Err(Refusal::Outdated.into()),

@@ -3,13 +3,14 @@
 //! The order itself divides the cap among the project's rings. So whoever submits the order, who may be the
 //! project's owner, cannot give every ring the whole cap.
 
-use keel_proof::{Cap, Command, Ledger, ProvenOrder, Refusal, Request, SetCap};
+use keel_proof::{Cap, Command, Ledger, ProvenOrder, Refusal, Request, SetCap, Time};
 
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// If this is the last such order that the ring applied, this succeeds and changes nothing.
-    pub(crate) fn set_cap(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
+    /// If this is the last such order that the ring applied, this succeeds and changes nothing. `time` is when
+    /// the project's first ring applied it.
+    pub(crate) fn set_cap(&mut self, request: &Request, proven_order: &ProvenOrder, time: Time) -> Step {
         let Command::SetCap(SetCap { project, bytes, shares, expires }) =
             self.verify_proven_order(proven_order)?
         else {
@@ -21,13 +22,14 @@ impl Execution {
         if (ledger.cap.order_expires, ledger.cap.bytes) == (*expires, *bytes) {
             return Ok(());
         }
-        require(ledger.cap.order_expires < *expires && self.time <= *expires, Refusal::Outdated)?;
+        require(ledger.cap.order_expires < *expires && time <= *expires, Refusal::Outdated)?;
         // A ring that has split since the order was made has no share in it.
         let (_, share) =
             shares.iter().find(|(range, _)| *range == self.rules.committee.range).ok_or(Refusal::Outdated)?;
         let reserved = bytes.unwrap_or(0).saturating_sub(*share);
         let cap = Cap { bytes: *bytes, reserved, order_expires: *expires };
         self.ledgers.insert(project.id, Ledger { cap, ..ledger });
+        self.has_changed_project = true;
         Ok(())
     }
 }

@@ -18,6 +18,7 @@ use keel_proof::content::Content;
 use keel_proof::group::Membership;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
+use keel_proof::propagation::News;
 use keel_proof::state::{Changes, Note, State};
 use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
 use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Time, Version};
@@ -177,7 +178,21 @@ impl Execution {
     }
 
     pub(crate) fn publish(&mut self, id: RequestId, request: &Request, record: &Record) -> Step {
-        Ok(put(&mut self.state, record, request.author, id, self.time)?)
+        put(&mut self.state, record, request.author, id, self.time)?;
+        self.log_news(record)
+    }
+
+    /// Adds a record that has just been published to the catalog's log, if the other rings must apply it.
+    fn log_news(&mut self, record: &Record) -> Step {
+        let news = match record {
+            Record::User(user) if user.revoked => News::Revoked(user.key),
+            Record::Membership(membership) => {
+                News::Membership(*membership, number_of(self.state.latest(&record.key())?.as_ref()))
+            }
+            Record::Removal(removal) if removal.is_decision() => News::Removal(removal.clone()),
+            _ => return Ok(()),
+        };
+        Ok(self.state.add_news(self.rules.committee.epoch, &record.key().path, &news)?)
     }
 
     /// Deletes the record at the request's key.

@@ -42,6 +42,8 @@ pub(crate) struct Execution {
     pub(crate) requeued: BTreeSet<ProjectId>,
     /// The total size of the versions that this batch has dropped.
     pub(crate) released: u64,
+    /// Whether the entry that is being executed has changed its project's rights, settings or cap.
+    pub(crate) has_changed_project: bool,
     pub(crate) parent: Header,
     outcomes: Vec<(RequestKey, Outcome)>,
     /// How many of this batch's entries have changed a file.
@@ -140,6 +142,7 @@ impl Execution {
             ledgers: BTreeMap::new(),
             requeued: BTreeSet::new(),
             released: 0,
+            has_changed_project: false,
             parent: parent.clone(),
             outcomes: Vec::new(),
             updates: 0,
@@ -176,6 +179,9 @@ impl Execution {
             Err(Stop::Refused(refusal)) => Outcome::Refused(refusal),
             Err(Stop::Missing(node)) => return Err(node.into()),
         };
+        if std::mem::take(&mut self.has_changed_project) {
+            self.log_change(key.id, &entry.signed)?;
+        }
         self.state.set_outcome(&key, outcome)?;
         self.outcomes.push((key, outcome));
         self.updates += u64::from(is_file_update(&request.op) && outcome.is_applied());
@@ -216,11 +222,17 @@ impl Execution {
             Op::AppendToKeyring { position, entry, grants } => {
                 self.append_to_keyring(request, *position, entry, grants)?
             }
-            Op::CopyRights { revision, grants } => self.copy_rights(request, *revision, grants)?,
-            Op::Configure(changes) => self.configure(request, changes)?,
-            Op::CopySettings { revision, settings } => self.copy_settings(request, *revision, *settings)?,
-            Op::SetOwner(proven_order) => self.set_owner(request, proven_order)?,
-            Op::SetCap(proven_order) => self.set_cap(request, proven_order)?,
+            Op::Configure(changes) => self.configure(request, changes, None)?,
+            Op::ConfigureRings(changes, shares) => self.configure(request, changes, Some(shares))?,
+            Op::SetOwner(proven_order) => {
+                self.require_first_ring(request)?;
+                self.set_owner(request, proven_order, self.time)?
+            }
+            Op::SetCap(proven_order) => {
+                self.require_first_ring(request)?;
+                self.set_cap(request, proven_order, self.time)?
+            }
+            Op::Vouch { after, change } => self.vouch(request, *after, change)?,
             Op::Freeze(history) => self.freeze(request, *history)?,
             Op::Remove(proof) => self.remove(id, request, proof)?,
             Op::CancelRemoval(proof) => self.cancel_removal(id, request, proof)?,
@@ -230,6 +242,7 @@ impl Execution {
                 }
             }
             Op::Import(fact) => self.import(request, fact)?,
+            Op::ImportNews { after, answer } => self.import_news(*after, answer)?,
             Op::FollowCatalog(epoch_changes) => self.follow_catalog(epoch_changes)?,
             Op::Order(order) => self.publish_order(id, request, order)?,
             Op::Announce { ring, epoch_changes } => self.announce(id, request, *ring, epoch_changes)?,

@@ -1,6 +1,9 @@
 //! Imports: how the catalog's records reach another ring. An entry carries a *fact*, which is a record with the
 //! catalog's certificate and a Merkle proof.
 //!
+//! Revocations, memberships and decisions on removals are also in the catalog's log, of which a ring imports every
+//! page (see [`keel_proof::propagation`]). A fact only gets one of them there sooner.
+//!
 //! A ring tracks the catalog's epochs in its own state, from the founding document on. Execution never reads what
 //! this server has heard of the catalog, since that differs between servers.
 //!
@@ -8,21 +11,20 @@
 //! membership replaces an earlier one.
 
 use keel_proof::catalog::{Fact, Record};
+use keel_proof::propagation::{News, Watermark};
 use keel_proof::state::Note;
 use keel_proof::{
-    Committee, Epoch, EpochChange, Found, Key, ProjectId, Query, Refusal, Request, RingId, Version,
+    Answer, Committee, Epoch, EpochChange, Found, Key, ProjectId, Query, Refusal, Request, RingId,
 };
 
-use crate::execution::{Execution, Step, require};
+use crate::execution::{Execution, Step, Stop, require};
 
 impl Execution {
     pub(crate) fn import(&mut self, request: &Request, fact: &Fact) -> Step {
-        let epoch = fact.answer.certificate.header.epoch;
-        let catalog = self.catalog_after(&fact.answer.epoch_changes, epoch)?;
-        // Refuse a fact from an epoch that we know to have ended, since that epoch's keys may have been stolen
-        // since.
-        require(epoch >= catalog.epoch, Refusal::Outdated)?;
-        let version = self.proven_version(&catalog, fact).ok_or(Refusal::Invalid)?;
+        let query = Query::Latest(Key::new(ProjectId::CATALOG, &fact.path));
+        let (catalog, Found::Version(Some(version))) = self.catalogs_answer(&query, &fact.answer)? else {
+            return Err(Refusal::Invalid.into());
+        };
         match Record::from_metadata(&version.metadata) {
             Some(Record::Project(project)) if project.id == request.key.project => {
                 self.create_project(project.id, project.owner)?;
@@ -35,6 +37,31 @@ impl Execution {
                 self.state.learn_membership(membership, version.number)?
             }
             _ => return Err(Refusal::Invalid.into()),
+        }
+        Ok(self.state.set_note(Note::Catalog, &catalog)?)
+    }
+
+    /// Applies a page of the catalog's log. The page may begin before the watermark, but must leave no gap after it
+    /// (rule W2).
+    pub(crate) fn import_news(&mut self, after: u64, answer: &Answer) -> Step {
+        let reached = self.state.watermark(ProjectId::CATALOG)?.number;
+        require(after <= reached, Refusal::Outdated)?;
+        let (catalog, Found::News(page)) = self.catalogs_answer(&Query::News { after }, answer)? else {
+            return Err(Refusal::Invalid.into());
+        };
+        for (number, news) in page.into_iter().filter(|(number, _)| *number > reached) {
+            match news {
+                News::Revoked(user) => self.state.revoke(&user)?,
+                News::Membership(membership, version) => self.state.learn_membership(membership, version)?,
+                // A removal that the ring refuses must not hold up the rest of the log.
+                News::Removal(removal) if self.rules.committee.range.meets(removal.project) => {
+                    if let Err(Stop::Missing(node)) = self.follow_removal(&removal) {
+                        return Err(node.into());
+                    }
+                }
+                News::Removal(_) => {}
+            }
+            self.state.set_watermark(ProjectId::CATALOG, Watermark { number, refused: false })?;
         }
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
@@ -64,12 +91,15 @@ impl Execution {
         plan.expect("a directory has a catalog").committee(self.rules.committee.cluster)
     }
 
-    fn proven_version(&self, catalog: &Committee, Fact { path, answer }: &Fact) -> Option<Version> {
-        let certificate = self.rules.verifier.certificate(catalog, answer.certificate.clone()).ok()?;
-        let query = Query::Latest(Key::new(ProjectId::CATALOG, path));
-        let Found::Version(version) = certificate.lookup(&query, &answer.proof).ok()?.into_inner() else {
-            return None;
-        };
-        version
+    /// Verifies the catalog's answer to a query. Also returns the catalog's committee that certified it.
+    fn catalogs_answer(&self, query: &Query, answer: &Answer) -> Step<(Committee, Found)> {
+        let epoch = answer.certificate.header.epoch;
+        let catalog = self.catalog_after(&answer.epoch_changes, epoch)?;
+        // Refuse a fact from an epoch that we know to have ended, since that epoch's keys may have been stolen
+        // since.
+        require(epoch >= catalog.epoch, Refusal::Outdated)?;
+        let certificate = self.rules.verifier.certificate(&catalog, answer.certificate.clone());
+        let found = certificate.and_then(|certificate| certificate.lookup(query, &answer.proof));
+        Ok((catalog, found.map_err(|_| Refusal::Invalid)?.into_inner()))
     }
 }

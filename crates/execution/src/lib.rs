@@ -25,6 +25,7 @@ mod groups;
 mod import;
 mod join;
 mod moves;
+mod project_changes;
 mod proven_order;
 mod rekey;
 mod removal;

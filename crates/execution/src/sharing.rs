@@ -46,14 +46,15 @@ impl Execution {
         Ok(self.state.set_keyring_entry(project, position, entry)?)
     }
 
-    pub(crate) fn copy_rights(
-        &mut self,
-        request: &Request,
-        revision: u64,
-        grants: &[(PublicKey, Option<Right>)],
-    ) -> Step {
-        self.authorize_copy(request, revision)?;
-        self.change_rights(request.key.project, grants)
+    /// Refuses to grant a right to a revoked user, who could never use it. Only the first ring checks this, since
+    /// another may learn of the revocation before it applies the grant.
+    fn refuse_revoked(&self, project: ProjectId, grants: &[(PublicKey, Option<Right>)]) -> Step {
+        if self.rules.committee.range.continued_project() != Some(project) {
+            for (user, right) in grants {
+                require(right.is_none() || !self.state.is_revoked(user)?, Refusal::Invalid)?;
+            }
+        }
+        Ok(())
     }
 
     /// Sets these users' rights. If a user is named twice, the last grant counts.
@@ -62,12 +63,10 @@ impl Execution {
         project: ProjectId,
         grants: &[(PublicKey, Option<Right>)],
     ) -> Step {
-        for (user, right) in grants {
-            // Refuse to grant a right to a revoked user, who could never use it.
-            require(right.is_none() || !self.state.is_revoked(user)?, Refusal::Invalid)?;
-        }
+        self.refuse_revoked(project, grants)?;
         self.set_grants(project, &grants.iter().copied().collect())?;
-        Ok(self.advance_revision(project)?)
+        self.has_changed_project = true;
+        Ok(())
     }
 
     /// Creates a project with its first owner. An existing project is left as it is, so an old fact cannot bring

@@ -4,13 +4,14 @@
 //! a note of each order for as long as the project lasts. The note shows the project's users what happened, and
 //! prevents a replay.
 
-use keel_proof::{Command, ProvenOrder, Refusal, Request, Right, SetOwner, Takeover};
+use keel_proof::{Command, ProvenOrder, Refusal, Request, Right, SetOwner, Takeover, Time};
 
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// If the ring has applied this order before, this succeeds and changes nothing.
-    pub(crate) fn set_owner(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
+    /// If the ring has applied this order before, this succeeds and changes nothing. `time` is when the
+    /// project's first ring applied it.
+    pub(crate) fn set_owner(&mut self, request: &Request, proven_order: &ProvenOrder, time: Time) -> Step {
         let Command::SetOwner(SetOwner { project, owner, expires }) =
             self.verify_proven_order(proven_order)?
         else {
@@ -23,7 +24,7 @@ impl Execution {
         if takeovers.iter().any(|earlier| earlier.order == order) {
             return Ok(());
         }
-        require(self.time <= *expires, Refusal::Outdated)?;
+        require(time <= *expires, Refusal::Outdated)?;
         // An order whose run failed ends with the next takeover. The owners' own changes do not end it, or an owner
         // could defeat every order while it is being signed.
         require(
@@ -31,6 +32,6 @@ impl Execution {
             Refusal::Outdated,
         )?;
         self.change_rights(project.id, &[(*owner, Some(Right::Own))])?;
-        Ok(self.state.add_takeover(project.id, Takeover { order, owner: *owner, time: self.time })?)
+        Ok(self.state.add_takeover(project.id, Takeover { order, owner: *owner, time })?)
     }
 }

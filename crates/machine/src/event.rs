@@ -105,6 +105,8 @@ pub enum Notice {
     View { ring: RingId, epoch: Epoch, view: View, leader: ServerId },
     /// This member voted for the first time since it started.
     FirstVote(RingId, Epoch),
+    /// In this server's copy of the catalog, the log of what every ring must apply now ends at this number.
+    EndOfNews(u64),
     /// Something that seldom happens in a healthy ring.
     Rare(RingId, RareEvent),
     /// After [`Event::Stop`]: this server leads no ring, and nothing waits on it.

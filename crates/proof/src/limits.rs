@@ -18,6 +18,13 @@ pub const ENTRY_BYTES: usize = 64 * 1024;
 /// One entry of a private project's keyring. A change of key wraps the new key for every member in one entry.
 pub const KEYRING_ENTRY_BYTES: usize = 48 * 1024;
 
+/// A request that changes a split project's rights or settings. The project's other rings get it inside another
+/// request, and the first ring keeps it as one value of its map.
+pub const PROJECT_CHANGE_BYTES: usize = 62 * 1024;
+
+/// The entries in a page of the catalog's log. The page's proof must fit in a request.
+pub const PAGE_NEWS: usize = 64;
+
 /// The files that one request may move.
 pub const MOVED_FILES: usize = 256;
 

@@ -3,13 +3,15 @@
 use keel_machine::Snapshot;
 use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
-use keel_proof::{Directory, Hash};
+use keel_proof::{Directory, Hash, ProjectId};
 
 #[derive(Default)]
 pub struct Layout {
     /// The catalog's root when it was last read, and the layout records that it held.
     root: Hash,
     records: Vec<Record>,
+    /// The end of the catalog's log at that root.
+    pub end_of_news: u64,
 }
 
 impl Layout {
@@ -24,6 +26,7 @@ impl Layout {
             return Ok(None);
         }
         let records = catalog.state.layout()?;
+        self.end_of_news = catalog.state.watermarks(ProjectId::CATALOG)?.news;
         self.root = root;
         if records == self.records {
             return Ok(None);

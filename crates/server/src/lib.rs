@@ -16,6 +16,7 @@ mod memory;
 mod metrics;
 mod monitor;
 mod process;
+mod propagation;
 mod server;
 mod signer;
 mod workers;

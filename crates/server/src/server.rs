@@ -24,6 +24,7 @@ use crate::monitor::Monitor;
 use crate::process::{
     NETWORK_THREAD, raise_file_limit, refuse_huge_pages, report_panics, survive_file_size_limit,
 };
+use crate::propagation::Propagation;
 use crate::signer::Signer;
 use crate::workers::Workers;
 use crate::world::{Observe, World};
@@ -129,7 +130,11 @@ impl Server {
             monitor,
             stepped_down: Arc::default(),
             balancing: Balancing::new(context.identity.clone(), me.site, Arc::clone(&context.directory)),
+            propagation: Propagation::new(context.identity.clone(), me.site, Arc::clone(&context.directory)),
         });
+        if me.role == Role::Primary {
+            world.propagation.start()?;
+        }
         for (part, driver) in drivers(&world, &config, &context, &recovered, hooks.wrap.as_ref()) {
             match me.role {
                 Role::Primary => start_thread(part, driver)?,

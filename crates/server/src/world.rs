@@ -17,6 +17,7 @@ use crate::balancing::Balancing;
 use crate::clock::Clock;
 use crate::mailbox::{Mailboxes, Payer};
 use crate::monitor::MONITOR;
+use crate::propagation::Propagation;
 use crate::signer::Signer;
 use crate::workers::Workers;
 use crate::{Folder, Metrics};
@@ -39,6 +40,7 @@ pub(crate) struct World {
     pub monitor: mpsc::UnboundedSender<Message>,
     pub stepped_down: Arc<Notify>,
     pub balancing: Balancing,
+    pub propagation: Arc<Propagation>,
 }
 
 impl World {
@@ -61,6 +63,9 @@ impl World {
                     self.network.set_directory(Arc::clone(directory));
                     self.balancing.set_directory(Arc::clone(directory));
                 }
+                if to == Part::Chunks {
+                    self.propagation.observe(&event);
+                }
                 self.mailboxes.tell(to, Input::Event(event));
             }
             Action::Write(write) => self.store.write(part, write),
@@ -70,6 +75,7 @@ impl World {
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
             Action::Compute(job) => self.workers.run(part, job),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
+            Action::Notice(Notice::EndOfNews(number)) => self.propagation.set_end_of_news(number),
             Action::Notice(Notice::Recognised { .. }) => {}
             Action::Notice(notice) => {
                 if matches!(notice, Notice::FirstVote(RingId::CATALOG, _)) {

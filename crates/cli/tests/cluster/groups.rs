@@ -51,7 +51,7 @@ async fn dismissing_a_manager_shuts_out_whoever_the_manager_removed_in_the_catal
         .unwrap()
         .saved()
         .unwrap();
-    assert_eq!(run("keel group members lab; vera ls keel://demo"), "hello.txt\n");
+    assert_eq!(run("keel group members lab"), "");
 
     shell.run("admin group lab --dismiss vera --yes");
     assert!(run("if vera ls keel://demo 2>&1; then exit 1; fi").contains("may not read"));

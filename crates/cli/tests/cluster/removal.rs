@@ -9,6 +9,7 @@ use keel_proof::{Condition, Key, Metadata, Op, Outcome, ProjectId, Refusal, Vers
 
 use crate::harness::{Cluster, Process};
 use crate::projects::Shell;
+use crate::propagation::until;
 
 /// A project in two rings with no live files, which keeps version 1 of `a`.
 async fn split_project(shell: &Shell<'_>, owner: &User, name: &str) -> ProjectId {
@@ -124,6 +125,24 @@ async fn a_removal_that_stops_after_its_commit_is_finished_before_its_name_is_us
     // Or a client that remembers the old project would say that the new one's files are absent.
     let erased = owner.history(&Key::new(project, "a"), None, 9, Recency::Fresh).await;
     assert_eq!(erased.unwrap_err().class(), Class::NotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_stops_after_its_commit_is_finished_by_the_servers() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    let project = split_project(&shell, &owner, "reef").await;
+    commit_and_stop(&owner, project).await;
+    for path in ["a", "z"] {
+        let key = Key::new(project, path);
+        let is_erased = async || {
+            owner
+                .history(&key, None, 9, Recency::Fresh)
+                .await
+                .is_err_and(|error| matches!(error.class(), Class::NotFound | Class::Denied))
+        };
+        until("the ring has erased the project", is_erased).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use keel_client::{Pick, Recency};
 use keel_proof::{Key, Right, SecretKey, Setting, Settings, Versioning};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 use crate::projects::Shell;
 
 #[test]
@@ -58,7 +58,7 @@ async fn changes_that_contradict_each_other_leave_every_ring_the_same() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_change_that_was_cut_short_is_reported_and_finished_by_the_next() {
+async fn a_change_that_was_cut_short_is_finished_by_the_servers() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     shell.run("admin split --at demo/m --yes");
@@ -66,26 +66,27 @@ async fn a_change_that_was_cut_short_is_reported_and_finished_by_the_next() {
     let first = Key::new(owner.client().project("demo").await.unwrap().id, "");
     let decision = owner.prepare(first, keel_proof::Op::Configure(vec![Setting::KeepVersions(Some(1))]));
     owner.submit(&decision.unwrap()).await.unwrap().saved().unwrap();
-    assert!(shell.run("project show demo").contains("some rings still have older settings"));
-    assert_eq!(shell.json("project set demo", "in_step"), [true]);
+    eventually("the rings agree", || shell.json("project show demo", "in_step") == [true]);
     assert_eq!(shell.json("project show demo", "keep_versions"), [1]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_change_of_versioning_that_was_cut_short_is_finished_when_an_owner_reads_the_state() {
+async fn a_change_of_versioning_that_was_cut_short_holds_in_every_ring_once_any_member_has_read_it() {
     let cluster = Cluster::start();
     Shell::new(&cluster).run("admin split --at demo/m --yes");
     let owner = cluster.profile().connect().unwrap();
     let project = owner.client().project("demo").await.unwrap().id;
+    let member = owner.client().user(SecretKey::from_seed([7; 32]));
+    owner.share(project, vec![(member.key(), Some(Right::Write))]).await.unwrap().saved().unwrap();
     let enable = keel_proof::Op::Configure(vec![Setting::Versioning(Versioning::Enabled)]);
     owner.submit(&owner.prepare(Key::new(project, ""), enable).unwrap()).await.unwrap().saved().unwrap();
-    assert_eq!(owner.versioning(project, Recency::Fresh).await.unwrap(), Versioning::Enabled);
+    assert_eq!(member.versioning(project, Recency::Fresh).await.unwrap(), Versioning::Enabled);
     let last = owner.versioning_at(&Key::new(project, "z"), Recency::Fresh).await;
     assert_eq!(last.unwrap(), Versioning::Enabled);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_right_that_only_some_rings_have_is_listed_and_can_be_taken_away() {
+async fn every_page_of_members_is_listed_from_every_ring() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let owner = cluster.profile().connect().unwrap();
@@ -96,14 +97,8 @@ async fn a_right_that_only_some_rings_have_is_listed_and_can_be_taken_away() {
     owner.share(project, readers).await.unwrap().saved().unwrap();
     shell.run("admin split --at demo/m --yes");
 
-    let revision = owner.ledgers(project, Recency::Fresh).await.unwrap()[1].revision;
-    let stray = keel_proof::Op::CopyRights { revision, grants: vec![(key(0), Some(Right::Write))] };
-    owner.submit(&owner.prepare(Key::new(project, "m"), stray).unwrap()).await.unwrap().saved().unwrap();
-    let members = shell.run("project members demo");
-    let flagged = Vec::from_iter(members.lines().filter(|line| line.contains("in some rings only")));
-    assert_eq!((members.lines().count(), flagged.len()), (1202, 1));
-    assert!(flagged[0].starts_with(&format!("{}  write", key(0))), "{flagged:?}");
-
+    shell.run(&format!("share demo {} --right write", key(0)));
+    assert_eq!(shell.json("project members demo", "in_step"), [true; 1202]);
     shell.run(&format!("unshare demo {}", key(0)));
     assert_eq!(shell.json("project members demo", "in_step"), [true; 1201]);
 }

@@ -4,7 +4,7 @@
 
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::upload::{PartsPage, UploadId, UploadsPage};
-use keel_proof::{Found, Hash, Invalid, Key, Op, Outcome, ProjectId, Query, Right, Setting, Versioning};
+use keel_proof::{Found, Hash, Invalid, Key, Op, Outcome, ProjectId, Query, Setting, Versioning};
 
 use super::User;
 use crate::{Certified, Error, Recency, Staged};
@@ -51,18 +51,15 @@ impl User {
         Ok(self.ledger_at(key, recency).await?.settings.versioning)
     }
 
-    /// The versioning state of the whole project. If a change has reached only some rings, an owner completes it
-    /// first. Anyone else is told `Suspended`, since some new versions would not be listed.
+    /// The versioning state of the whole project. If a change has reached only some rings, this waits for the
+    /// others.
     pub async fn versioning(&self, project: ProjectId, recency: Recency) -> Result<Versioning, Error> {
         let (parts, right) = tokio::try_join!(self.ledgers(project, recency), self.right(project, recency))?;
         // An administrator can read the ledger of any project, even a removed one, so the right is checked too.
-        let right = right.ok_or(Error::Denied)?;
+        right.ok_or(Error::Denied)?;
         let decided = parts[0].settings.versioning;
         if parts.iter().any(|part| part.settings.versioning != decided) {
-            if right != Right::Own {
-                return Ok(Versioning::Suspended);
-            }
-            self.copy_settings(project).await.map_err(Error::unfinished)?;
+            self.await_rings(project).await?;
         }
         Ok(decided)
     }
@@ -76,7 +73,7 @@ impl User {
     ) -> Result<(), Error> {
         let call = Call { token, alias: None, action: Action::Configure(change) };
         if self.call(&Key::new(project, ""), call, None).await?.next_part(project).is_some() {
-            self.copy_settings(project).await.map_err(Error::unfinished)?;
+            self.await_rings(project).await.map_err(Error::unfinished)?;
         }
         Ok(())
     }

@@ -274,6 +274,10 @@ impl User {
             // on reading it.
             self.finish_earlier_removal(&name).await?;
         }
+        if !self.client.directory().founding.rings.iter().any(|plan| plan.ring == project.id.born_in()) {
+            // A ring that was added lately may not know yet who has been revoked, or has left a group.
+            self.import_all_news(&KeyRange::of(project.id)).await?;
+        }
         self.import(self.fact(key, found), &KeyRange::of(project.id)).await?;
         // A project's creator may have handed it over since.
         if self.right(project.id, Recency::NEVER_BACKWARD).await? != Some(Right::Own) {

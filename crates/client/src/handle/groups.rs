@@ -1,12 +1,12 @@
 //! Groups, and what their managers can do.
 //!
 //! The catalog decides who is in a group. Like a revocation, a change takes effect in another ring only once that
-//! ring has imported it. So the client that makes the change carries it to every ring.
+//! ring has imported it. Each ring's members see to that, but the client that makes the change does not wait for them.
 
 use futures_util::future::join_all;
-use keel_proof::catalog::{GROUPS, Invitation, MEMBERSHIPS, Record, group_key};
+use keel_proof::catalog::{GROUPS, Invitation, MEMBERSHIPS, Record, group_key, user_key};
 use keel_proof::group::{Group, Inviter, Membership};
-use keel_proof::{Key, Op, ProjectId, PublicKey, RingId, Time};
+use keel_proof::{Key, KeyRange, Op, ProjectId, PublicKey, RingId, Time};
 
 use super::User;
 use crate::{Error, Recency};
@@ -43,13 +43,12 @@ impl User {
         Ok(self.records_under(prefix, recency).await?.all().filter_map(membership).collect())
     }
 
-    /// As the group's manager, adds or removes a member. If some rings were missed, calling it again finishes the
-    /// job.
+    /// As the group's manager, adds or removes a member. A ring that was missed gets the change once it is back.
     pub async fn set_member(&self, membership: Membership) -> Result<MissedRings, Error> {
         self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), Op::SetMember(membership))?)
             .await?
             .saved()?;
-        self.spread(Record::Membership(membership).key()).await
+        self.spread_news().await
     }
 
     /// As the group's manager, lets the holder of `ticket` enrol one key as `name`, and join the group.
@@ -66,20 +65,36 @@ impl User {
         self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved().map(drop)
     }
 
-    /// Imports the catalog's record at this key, such as a membership or a revocation, into every other ring.
-    pub async fn spread(&self, record: Key) -> Result<MissedRings, Error> {
-        self.client.refresh_layout().await?;
-        self.spread_to(record, &Vec::from_iter(self.client.directory().rings.keys().copied())).await
+    /// Brings every ring up to date with the catalog's revocations, memberships and removals.
+    pub async fn spread_news(&self) -> Result<MissedRings, Error> {
+        self.in_every_ring(async |range| self.import_all_news(range).await).await
     }
 
-    /// Imports the catalog's record at this key into these founded rings, and into all their child rings.
-    pub async fn spread_to(&self, record: Key, rings: &[RingId]) -> Result<MissedRings, Error> {
-        let (fact, directory) = (self.prove(record, Recency::Fresh).await?, self.client.directory());
-        let rings = rings.iter().filter(|ring| **ring != RingId::CATALOG);
-        let imports = rings.filter_map(|ring| directory.rings.get(ring)).map(|founded| {
-            let fact = fact.clone();
-            async move { self.import(fact, &founded.range).await.err().map(|error| (founded.ring, error)) }
-        });
-        Ok(join_all(imports).await.into_iter().flatten().collect())
+    /// As [`Self::spread_news`], after the revocation of this user. A ring gets that first, however far behind it
+    /// is, and as a request of the administrators, which no flood holds up.
+    pub async fn spread_revocation(&self, user: &PublicKey) -> Result<MissedRings, Error> {
+        let fact = self.prove(user_key(user), Recency::Fresh).await?;
+        self.in_every_ring(async |range| {
+            self.import(fact.clone(), range).await?;
+            self.import_all_news(range).await
+        })
+        .await
+    }
+
+    /// Does something for the range of each founded ring but the catalog, all at once.
+    async fn in_every_ring(
+        &self,
+        act: impl AsyncFn(&KeyRange) -> Result<(), Error>,
+    ) -> Result<MissedRings, Error> {
+        self.client.refresh_layout().await?;
+        let directory = self.client.directory();
+        let rings =
+            Vec::from_iter(directory.rings.values().filter(|founded| founded.ring != RingId::CATALOG));
+        let results = join_all(rings.iter().map(|founded| act(&founded.range))).await;
+        Ok(rings
+            .iter()
+            .zip(results)
+            .filter_map(|(founded, result)| Some((founded.ring, result.err()?)))
+            .collect())
     }
 }

@@ -10,6 +10,7 @@ mod moves;
 mod past;
 mod people;
 mod private;
+mod propagation;
 mod reads;
 mod removal;
 mod save_proof;

@@ -1,18 +1,15 @@
 //! Changing a project's settings and rights.
 //!
-//! One request to the project's first ring decides a change. If the project has split, the first ring's result is
-//! then copied to each other ring, on condition that nothing else was copied there meanwhile. So concurrent changes
-//! leave every ring with what the first ring decided last.
+//! One request to the project's first ring decides a change. If the project has split, the members of its other
+//! rings then apply the first ring's log, and the client only waits for them.
 
 use std::collections::BTreeMap;
 
-use keel_proof::{Found, Key, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting, Settings};
+use keel_proof::propagation::QuotaShares;
+use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting};
 
 use super::User;
 use crate::{Certified, Error, Recency, Role};
-
-/// How often a copy is tried. It is tried again only if another change or a split came first.
-const COPY_ATTEMPTS: usize = 32;
 
 /// The outcome of a conditional change when another change came first.
 pub(super) const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
@@ -20,18 +17,43 @@ pub(super) const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
 pub(super) type Grant = (PublicKey, Option<Right>);
 
 impl User {
-    /// Changes these settings, and leaves the others as they are. With no changes, it only copies the first ring's
-    /// settings to the project's other rings, and divides the quota among them again.
+    /// Changes these settings, and leaves the others as they are. It also divides the quota among the project's
+    /// rings again, even if there are no changes.
     pub async fn configure(
         &self,
         project: ProjectId,
         changes: Vec<Setting>,
     ) -> Result<Certified<Outcome>, Error> {
-        let decided = self.decide(project, Op::Configure(changes)).await?;
+        // A new quota comes with its shares, so that no ring ever has the one without the other.
+        let quota = |change: &Setting| if let Setting::Quota(quota) = change { Some(*quota) } else { None };
+        let (op, divided_among) = match changes.iter().rev().find_map(quota).flatten() {
+            Some(quota) => match self.ledgers(project, Recency::Fresh).await? {
+                parts if parts.len() == 1 => (Op::Configure(changes), 1),
+                parts => (Op::ConfigureRings(changes, shares_of(project, quota, &parts)), parts.len()),
+            },
+            None => (Op::Configure(changes), 0),
+        };
+        let decided = self.decide(project, op).await?;
+        self.await_decision(project, &decided).await?;
         if decided.saved().is_ok() && decided.next_part(project).is_some() {
-            self.copy_settings(project).await.map_err(Error::unfinished)?;
+            self.divide_quota_again(project, divided_among).await.map_err(Error::unfinished)?;
         }
         Ok(decided)
+    }
+
+    /// Divides the project's quota, if it has one, unless that has just been done for as many rings as it has.
+    async fn divide_quota_again(&self, project: ProjectId, divided_among: usize) -> Result<(), Error> {
+        let parts = self.ledgers(project, Recency::Fresh).await?;
+        let Some(quota) = parts[0].settings.quota.filter(|_| parts.len() != divided_among) else {
+            return Ok(());
+        };
+        let op = Op::ConfigureRings(Vec::new(), shares_of(project, quota, &parts));
+        let divided = self.submit(&self.prepare(Key::new(project, ""), op)?).await?;
+        // Whoever has changed the quota meanwhile has divided it too.
+        if divided.value != OVERTAKEN {
+            divided.saved()?;
+        }
+        self.await_rings(project).await
     }
 
     /// Sets users' rights in a project that this user owns. `None` takes a right away.
@@ -43,30 +65,24 @@ impl User {
         if project.is_private() {
             return Box::pin(self.change_holders(project, &grants, Role::Owner)).await;
         }
-        let decided = self.decide(project, Op::Share { grants: grants.clone() }).await?;
-        self.copy_grants(project, &decided, &grants).await?;
+        let decided = self.decide(project, Op::Share { grants }).await?;
+        self.await_decision(project, &decided).await?;
         Ok(decided)
     }
 
-    /// If the first ring has made these changes of rights, copies them to the project's other rings.
-    pub(super) async fn copy_grants(
+    /// If the first ring has made a change, waits until the project's other rings have it.
+    pub async fn await_decision(
         &self,
         project: ProjectId,
         decided: &Certified<Outcome>,
-        grants: &[Grant],
     ) -> Result<(), Error> {
-        if decided.saved().is_err() {
-            return Ok(());
-        }
-        let mut next = decided.next_part(project);
-        while let Some(key) = next {
-            next = self.copy_rights(&key, grants).await.map_err(Error::unfinished)?.next_part(project);
+        if decided.value.is_applied() && decided.next_part(project).is_some() {
+            self.await_rings(project).await.map_err(Error::unfinished)?;
         }
         Ok(())
     }
 
-    /// Who has which right, in each of the project's rings. The rings differ only while a change is under way, or
-    /// after a change was interrupted.
+    /// Who has which right, in each of the project's rings. The rings differ only while a change is under way.
     pub async fn members(
         &self,
         project: ProjectId,
@@ -103,55 +119,17 @@ impl User {
     }
 
     /// Submits a change to the project's first ring.
-    pub(super) async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
+    pub async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
         self.submit(&self.prepare(Key::new(project, ""), op)?).await.map_err(Error::unfinished_if_unknown)
     }
+}
 
-    /// Copies the first ring's settings to every ring of the project, with a share of the quota for each.
-    ///
-    /// The first ring gets a copy too. That gives it its share, and confirms that its settings were still current
-    /// after the other rings' revisions had been read.
-    pub(super) async fn copy_settings(&self, project: ProjectId) -> Result<(), Error> {
-        'attempts: for _ in 0..COPY_ATTEMPTS {
-            let parts = self.ledgers(project, Recency::Fresh).await?;
-            let (decided, held) = (parts[0].settings, Vec::from_iter(parts.iter().map(|part| part.bytes())));
-            let quota = decided.quota.unwrap_or(0);
-            for (part, allowance) in parts.iter().zip(divide_quota(quota, &held)) {
-                let key = part.certificate.header.range.start.clone().max(Key::new(project, ""));
-                let settings = Settings { reserved: quota - allowance, ..decided };
-                let op = Op::CopySettings { revision: part.revision, settings };
-                let copied = self.submit(&self.prepare(key, op)?).await?;
-                let has_split = copied.next_part(project) != part.next_part(project);
-                if copied.value == OVERTAKEN || has_split {
-                    continue 'attempts;
-                }
-                copied.saved()?;
-            }
-            return Ok(());
-        }
-        Err(Error::Refused(Refusal::Outdated))
-    }
-
-    /// Gives the ring that holds `key` the grants that these users now have in the first ring. A right that a user
-    /// has through a group is not copied, since it would outlast the membership.
-    async fn copy_rights(&self, key: &Key, asked: &[Grant]) -> Result<Certified<Outcome>, Error> {
-        // An owner who has just left the project may no longer read the first ring.
-        let has_left = asked.contains(&(self.key(), None));
-        for _ in 0..COPY_ATTEMPTS {
-            let revision = self.ledger_at(key, Recency::Fresh).await?.revision;
-            let grants = match self.members_at(&Key::new(key.project, ""), Recency::Fresh).await {
-                Ok(first) => asked.iter().map(|(user, _)| (*user, first.get(user).copied())).collect(),
-                Err(Error::Denied) if has_left => asked.to_vec(),
-                Err(error) => return Err(error),
-            };
-            let copied =
-                self.submit(&self.prepare(key.clone(), Op::CopyRights { revision, grants })?).await?;
-            if copied.value != OVERTAKEN {
-                return copied.saved().map(|_| copied);
-            }
-        }
-        Err(Error::Refused(Refusal::Outdated))
-    }
+/// Divides a quota among the rings whose ledgers these are.
+fn shares_of(project: ProjectId, quota: u64, parts: &[Certified<Ledger>]) -> QuotaShares {
+    let held = Vec::from_iter(parts.iter().map(|part| part.bytes()));
+    let starts = parts.iter().map(|part| part.certificate.header.range.start.clone());
+    let paths = starts.map(|start| start.max(Key::new(project, "")).path);
+    QuotaShares { quota, shares: paths.zip(divide_quota(quota, &held)).collect() }
 }
 
 /// Divides a quota among rings that hold these numbers of bytes. Each ring gets what it holds, and an equal share

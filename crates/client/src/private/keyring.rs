@@ -171,6 +171,18 @@ impl Keyring {
         true
     }
 
+    /// As [`Self::apply`], but returns the holders that the entry has removed.
+    pub fn apply_and_list_removed(
+        &mut self,
+        verifier: &Verifier,
+        position: u64,
+        bytes: &[u8],
+    ) -> Vec<PublicKey> {
+        let before = Vec::from_iter(self.holders.keys().copied());
+        self.apply(verifier, position, bytes);
+        before.into_iter().filter(|user| !self.holders.contains_key(user)).collect()
+    }
+
     /// Whether the entry follows our last entry, and its author is the founder or a current owner.
     fn is_by_an_owner(&self, entry: &Entry) -> bool {
         match (&entry.parent, self.entries.last()) {

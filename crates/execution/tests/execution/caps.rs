@@ -54,8 +54,8 @@ fn the_halves_of_a_project_have_no_more_than_its_cap_between_them() {
     let [obeyed, held_back] = [(); 2].map(|()| lower.cap_order(Some(10), &ADMINISTRATORS));
     assert_eq!([lower.run(GUEST, file(""), obeyed), lower.split(Some("m"))], [DONE; 2]);
     let mut upper = lower.child_ring();
-    for (half, path) in [(&mut lower, "a"), (&mut upper, "z")] {
-        assert_eq!(half.run(OWNER, file(path), held_back.clone()), OUTDATED);
+    for (half, path, refusal) in [(&mut lower, "a", OUTDATED), (&mut upper, "z", INVALID)] {
+        assert_eq!(half.run(OWNER, file(path), held_back.clone()), refusal);
         assert_eq!([half.save_bytes(path, 6), half.save_bytes(path, 5)], [FULL, saved(1)]);
     }
 }

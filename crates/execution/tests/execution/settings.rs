@@ -24,18 +24,3 @@ fn only_a_projects_first_ring_decides_on_its_settings_and_rights() {
         assert_eq!(lower.run(OWNER, file(""), op), DONE);
     }
 }
-
-#[test]
-fn a_delayed_copy_of_settings_or_rights_never_replaces_a_newer_one() {
-    let copies: [fn(u64) -> Op; 2] = [
-        |revision| Op::CopySettings { revision, settings: Settings::default() },
-        |revision| Op::CopyRights { revision, grants: vec![(public(GUEST), Some(Right::Write))] },
-    ];
-    let mut ring = Ring::with_project();
-    for copy in copies {
-        let revision = ring.counted().revision;
-        assert_eq!(ring.run(GUEST, file(""), copy(revision)), DENIED);
-        assert_eq!(ring.run(OWNER, file(""), copy(revision)), DONE);
-        assert_eq!(ring.run(OWNER, file(""), copy(revision)), OUTDATED);
-    }
-}

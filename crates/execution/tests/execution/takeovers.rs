@@ -9,7 +9,7 @@ use crate::ring::*;
 
 impl Ring {
     /// An order, good for a minute, that makes the guest an owner.
-    fn takeover_of(&self, project: Project, signers: &[u32]) -> Op {
+    pub fn takeover_of(&self, project: Project, signers: &[u32]) -> Op {
         let command =
             SetOwner { project, owner: public(GUEST), expires: self.time + Duration::from_secs(60) };
         let order = Order::new(self.rules.committee.cluster, Command::SetOwner(command));
@@ -18,7 +18,7 @@ impl Ring {
         Op::SetOwner(Box::new(ProvenOrder::new(founding_summary, Vec::new(), order)))
     }
 
-    fn guests_right(&self) -> Option<Right> {
+    pub fn guests_right(&self) -> Option<Right> {
         self.tip.state.right(project().id, &public(GUEST)).unwrap()
     }
 

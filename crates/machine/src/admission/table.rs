@@ -151,7 +151,14 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
 fn to_reads(message: &ToReads) -> Row {
     match message {
         ToReads::Read(read)
-            if matches!(read.query, Query::List { .. } | Query::History { .. } | Query::Keyring { .. }) =>
+            if matches!(
+                read.query,
+                Query::List { .. }
+                    | Query::History { .. }
+                    | Query::Keyring { .. }
+                    | Query::News { .. }
+                    | Query::NextChange { .. }
+            ) =>
         {
             from(Client, SMALL).causes(A_PAGE)
         }

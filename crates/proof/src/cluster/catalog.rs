@@ -103,13 +103,21 @@ impl Fact {
     /// The operations that import this record into a ring, in order. One is enough, unless the catalog has had more
     /// epochs than fit in a request.
     pub fn into_imports(mut self) -> Vec<Op> {
-        let epoch = self.answer.certificate.header.epoch;
-        self.answer.epoch_changes.truncate(usize::try_from(epoch.0).unwrap_or(usize::MAX));
-        let mut runs = in_runs(std::mem::take(&mut self.answer.epoch_changes));
-        self.answer.epoch_changes = runs.pop().unwrap_or_default();
-        let mut ops: Vec<_> = runs.into_iter().map(Op::FollowCatalog).collect();
+        let mut ops = self.answer.take_early_epoch_changes();
         ops.push(Op::Import(Box::new(self)));
         ops
+    }
+}
+
+impl Answer {
+    /// For an answer of the catalog with its epoch changes since its founding: leaves only as many as fit in a
+    /// request, and returns the operations that show a ring the earlier ones.
+    pub fn take_early_epoch_changes(&mut self) -> Vec<Op> {
+        let epoch = self.certificate.header.epoch;
+        self.epoch_changes.truncate(usize::try_from(epoch.0).unwrap_or(usize::MAX));
+        let mut runs = in_runs(std::mem::take(&mut self.epoch_changes));
+        self.epoch_changes = runs.pop().unwrap_or_default();
+        runs.into_iter().map(Op::FollowCatalog).collect()
     }
 }
 

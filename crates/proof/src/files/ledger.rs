@@ -51,8 +51,6 @@ pub struct Cap {
 pub struct Ledger {
     pub settings: Settings,
     pub cap: Cap,
-    /// How often the project's settings or rights have changed in this ring.
-    pub revision: u64,
     /// The catalog's latest attempt to remove the project, as far as this ring has been shown.
     pub removal_attempt: u64,
     /// Whether the ring refuses every change to the project until the catalog has decided that attempt.

@@ -3,6 +3,7 @@
 pub mod call;
 pub(crate) mod ledger;
 pub(crate) mod moves;
+pub mod propagation;
 pub(crate) mod query;
 pub mod removal;
 pub(crate) mod request;

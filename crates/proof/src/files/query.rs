@@ -9,11 +9,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::map::Node;
+use crate::propagation::{News, ProjectChange, Watermarks};
 use crate::upload::{PartsPage, UploadId, UploadsPage};
-use crate::{Administrators, Ledger, Takeover, Verified, Version, VersionNumber, state};
 use crate::{
     Blob, Certificate, EpochChange, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right,
 };
+use crate::{Directory, Ledger, Takeover, Verified, Version, VersionNumber, state};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -66,6 +67,17 @@ pub enum Query {
         project: ProjectId,
         from: u64,
     },
+    /// How far the ring has got in the catalog's log, and in that of the key's project. The path only picks the ring.
+    Watermarks(Key),
+    /// A page of the catalog's log.
+    News {
+        after: u64,
+    },
+    /// One entry of a split project's log. Only the project's first ring may answer.
+    NextChange {
+        project: ProjectId,
+        after: u64,
+    },
 }
 
 /// The result of a [`Query`].
@@ -97,6 +109,10 @@ pub enum Found {
         entries: Vec<Blob>,
         has_more: bool,
     },
+    Watermarks(Watermarks),
+    /// Each entry with its number.
+    News(Vec<(u64, News)>),
+    NextChange(Option<ProjectChange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -136,16 +152,21 @@ impl Query {
             | Self::Ledger(key)
             | Self::Takeovers(key)
             | Self::Members { key, .. }
+            | Self::Watermarks(key)
             | Self::Parts { key, .. } => Some(key.clone()),
             Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
                 Some(Key::new(prefix.project, from.max(&prefix.path)))
             }
-            Self::Right(project, _) | Self::Keyring { project, .. } => Some(Key::new(*project, "")),
+            Self::Right(project, _) | Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
+                Some(Key::new(*project, ""))
+            }
+            Self::News { .. } => Some(Key::new(ProjectId::CATALOG, "")),
             Self::Outcome(_) => None,
         }
     }
 
-    /// The project that the query is about. `None` for an outcome.
+    /// The project that the query is about. `None` for an outcome or for watermarks, which show none of its
+    /// files or users.
     pub fn project(&self) -> Option<ProjectId> {
         match self {
             Self::Latest(key)
@@ -155,18 +176,22 @@ impl Query {
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
             Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
-            Self::Right(project, _) | Self::Keyring { project, .. } => Some(*project),
-            Self::Outcome(_) => None,
+            Self::Right(project, _) | Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
+                Some(*project)
+            }
+            Self::News { .. } => Some(ProjectId::CATALOG),
+            Self::Outcome(_) | Self::Watermarks(_) => None,
         }
     }
 
     /// The project in which `user` needs the right to read, or `None` if the query needs no right. Anyone may ask for
     /// their own right, and for the outcome of a request whose id they know. An administrator may ask how much a
-    /// project holds.
-    pub fn guarded_project(&self, user: &PublicKey, administrators: &Administrators) -> Option<ProjectId> {
+    /// project holds, and a primary for the changes that it must bring into its own rings.
+    pub fn guarded_project(&self, user: &PublicKey, directory: &Directory) -> Option<ProjectId> {
         match self {
             Self::Right(_, whose) if whose == user => None,
-            Self::Ledger(_) if administrators.keys.contains(user) => None,
+            Self::Ledger(_) if directory.administrators.keys.contains(user) => None,
+            Self::NextChange { .. } if directory.primaries().any(|server| server.identity == *user) => None,
             _ => self.project(),
         }
     }
@@ -186,13 +211,17 @@ impl Query {
             | Self::Ledger(key)
             | Self::Takeovers(key)
             | Self::Members { key, .. }
+            | Self::Watermarks(key)
             | Self::Parts { key, .. } => range.contains(key),
             Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Outcome(_) => true,
             Self::Right(project, _) => range.meets(*project),
-            Self::Keyring { project, .. } => range.contains(&Key::new(*project, "")),
+            Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
+                range.contains(&Key::new(*project, ""))
+            }
+            Self::News { .. } => range.contains(&Key::new(ProjectId::CATALOG, "")),
         }
     }
 }

@@ -47,6 +47,11 @@ impl Removal {
         Self { project, attempt, progress: Progress::FrozenBelow(String::new()) }
     }
 
+    /// Whether it commits an attempt or cancels one, and does not just count a frozen ring.
+    pub fn is_decision(&self) -> bool {
+        !matches!(&self.progress, Progress::FrozenBelow(path) if !path.is_empty())
+    }
+
     pub fn is_committed(&self) -> bool {
         self.progress == Progress::Committed
     }

@@ -14,13 +14,14 @@ use crate::catalog::{Fact, Invitation};
 use crate::content::Content;
 use crate::group::Membership;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
+use crate::propagation::{ProjectChange, QuotaShares};
 use crate::removal::{FreezeProof, History};
+use crate::{
+    Answer, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier, VersionNumber,
+};
 use crate::{
     Blob, ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt,
     RequestId, SecretKey,
-};
-use crate::{
-    EpochChange, ProvenOrder, RingId, Setting, Settings, Signature, Time, Verified, Verifier, VersionNumber,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,22 +91,20 @@ pub enum Op {
     /// Shows a ring every change of administrators. That ends the epoch in which the retired administrators had
     /// authority. Anyone may submit it.
     Appoint(Vec<Order>),
-    /// An owner copies the first ring's settings to a ring of a split project, if its ledger still has this revision.
-    CopySettings {
-        revision: u64,
-        settings: Settings,
-    },
-    /// As [`Op::CopySettings`], for some users' rights.
-    CopyRights {
-        revision: u64,
-        grants: Vec<(PublicKey, Option<Right>)>,
+    /// Like [`Op::Configure`], and also divides the quota among the rings of a split project.
+    ConfigureRings(Vec<Setting>, QuotaShares),
+    /// A member says, under its identity key, that this change follows the entry `after` in the log of the
+    /// project's first ring.
+    Vouch {
+        after: u64,
+        change: ProjectChange,
     },
     /// An owner shows the catalog the next ring that has frozen the project whose record is at the request's key.
     /// The last ring commits the removal, and frees the name.
     Remove(Box<FreezeProof>),
     /// A writer has the catalog cancel the attempt for which a ring has frozen the project.
     CancelRemoval(Box<FreezeProof>),
-    /// Carries the administrators' order to give the project an owner. Anyone may submit it.
+    /// Carries the administrators' order to give the project an owner, to its first ring. Anyone may submit it.
     SetOwner(Box<ProvenOrder>),
     /// Moves all of these files, or none.
     Move(Vec<Move>),
@@ -120,11 +119,16 @@ pub enum Op {
     Invite(Box<Invitation>),
     /// A group's manager adds a user to the group, or removes a member.
     SetMember(Membership),
-    /// Carries the administrators' order that sets the project's cap. Anyone may submit it.
+    /// Carries the administrators' order that sets the project's cap, to its first ring. Anyone may submit it.
     SetCap(Box<ProvenOrder>),
     /// A member of the catalog reports, under its identity key, the state in which it found the rings and the
     /// primaries.
     Observe(Box<Observation>),
+    /// Brings into the ring the page of the catalog's log that follows the entry `after`. Anyone may submit it.
+    ImportNews {
+        after: u64,
+        answer: Box<Answer>,
+    },
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.

@@ -93,6 +93,7 @@ impl Changes {
                 self.map.remove_section(&section)?;
                 self.map.remove(RING, &encode(&Note::Owners(project)))?;
                 self.map.remove(RING, &encode(&Note::Founder(project)))?;
+                self.remove_watermark(project)?;
             } else {
                 keys.iter().try_for_each(|key| self.shed_entry(range, &section, key))?;
             }

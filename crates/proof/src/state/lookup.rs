@@ -1,7 +1,7 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
 use super::schema::{self, OUTCOMES, Part, section};
-use super::{keyring, long_values, rights, uploads};
+use super::{keyring, long_values, propagation, rights, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
@@ -23,6 +23,9 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Right(project, user) => rights::right(map, *project, user).map(Found::Right),
         Query::Members { key, from } => members(map, key.project, from),
         Query::Keyring { project, from } => keyring::page(map, *project, *from),
+        Query::Watermarks(key) => propagation::watermarks(map, key.project).map(Found::Watermarks),
+        Query::News { after } => propagation::news(map, *after),
+        Query::NextChange { project, after } => propagation::next_change(map, *project, *after),
         Query::Takeovers(key) => Ok(Found::Takeovers(
             long_values::get(map, &section(key.project, Part::Ledger), schema::TAKEOVERS)?
                 .unwrap_or_default(),

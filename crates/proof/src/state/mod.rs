@@ -7,6 +7,7 @@ mod halves;
 mod keyring;
 mod long_values;
 mod lookup;
+mod propagation;
 mod rights;
 mod schema;
 mod spot_checks;

@@ -15,8 +15,14 @@
 //! | a project's uploads | path, upload id | `Upload` |
 //! | a project's upload parts | path, upload id, part number | a `Version` with the part's number |
 //! | a project's keyring | position | an entry, as opaque bytes |
+//! | a project's ledger | `vouchers` | for each member, the digest of the change that it vouches for |
+//! | a project's changes | number | `ProjectChange` |
+//! | a project's applied changes | request id | nothing |
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
+//! | watermarks | project | `Watermark` |
+//! | news | number | the number, and `News` |
+//! | news by record | the record's path | the number of its entry |
 //!
 //! Notes, memberships and takeovers can grow without a limit, so they are stored as `long_values`.
 //!
@@ -33,9 +39,13 @@ const PROJECT: u8 = 3;
 pub(super) const SWEEPS: &[u8] = &[4];
 pub(super) const CALLS: &[u8] = &[5];
 pub(super) const MEMBERSHIPS: &[u8] = &[6];
+pub(super) const WATERMARKS: &[u8] = &[7];
+pub(super) const NEWS: &[u8] = &[8];
+pub(super) const NEWS_BY_RECORD: &[u8] = &[9];
 
-/// A key in a project's ledger section.
+/// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
+pub(super) const VOUCHERS: &[u8] = b"vouchers";
 
 /// A key above every key in a project's sections: a user's key is shorter, and no path has the byte 255.
 pub(super) const PAST_ALL: &[u8] = &[u8::MAX; 33];
@@ -50,6 +60,8 @@ pub(super) enum Part {
     UploadParts = 5,
     Keyring = 6,
     HistoryLengths = 7,
+    Changes = 8,
+    AppliedChanges = 9,
 }
 
 impl Part {

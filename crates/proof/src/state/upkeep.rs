@@ -92,8 +92,8 @@ impl Changes {
         Ok(versions)
     }
 
-    /// Removes a project's rights, versions, uploads and keyring. That takes one removal for each section, however
-    /// large.
+    /// Removes a project's rights, versions, uploads, keyring and log of changes. That takes one removal for each
+    /// section, however large.
     pub fn clear_project(&mut self, project: ProjectId) -> Result<(), MissingNode> {
         let parts = [
             Part::Rights,
@@ -103,7 +103,10 @@ impl Changes {
             Part::Uploads,
             Part::UploadParts,
             Part::Keyring,
+            Part::Changes,
+            Part::AppliedChanges,
         ];
+        self.remove_watermark(project)?;
         parts
             .into_iter()
             .try_for_each(|part| self.map.remove_before(&section(project, part), schema::PAST_ALL))

@@ -209,7 +209,7 @@ impl Reads {
         let mut to = Recipient { link, tag, account: Account::Strangers, patience };
         let directory = &ctx.topology.context.directory;
         let is_administrator = directory.administrators.keys.contains(&read.delegation.user);
-        let project = query.guarded_project(&read.delegation.user, &directory.administrators);
+        let project = query.guarded_project(&read.delegation.user, directory);
         if let Some(project) = project
             && let Some(answer) = denial(snapshot, epoch, project, &read.delegation.user)?
         {
@@ -224,6 +224,10 @@ impl Reads {
         };
         self.recent.note(ctx.now.instant, snapshot);
         let user = match query.project() {
+            // Only a primary reads a project's log without a right. A flood of strangers must not hold that up.
+            Some(_) if project.is_none() && matches!(query, Query::NextChange { .. }) => {
+                Some(KnownUser::alone(read.delegation.user))
+            }
             _ if is_administrator => Some(KnownUser::alone(read.delegation.user)),
             Some(project) if is_known(snapshot, read, &found)? => {
                 Some(KnownUser::in_project(&snapshot.state, project, read.delegation.user)?)

@@ -235,6 +235,7 @@ impl Sim {
             }
             Notice::Recognised { .. } => {}
             Notice::SteppedDown => self.kill(server),
+            Notice::EndOfNews(_) => {}
             Notice::FirstVote(ring, _) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: votes"))
             }

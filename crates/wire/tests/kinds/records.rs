@@ -4,6 +4,7 @@ use keel_proof::balance::*;
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::catalog::{Announcement, Invitation, Project, Record, User};
 use keel_proof::group::{Group, Inviter, Membership};
+use keel_proof::propagation::{News, ProjectChange, QuotaShares, Watermark};
 use keel_proof::removal::*;
 use keel_proof::upload::{Upload, UploadId};
 use keel_proof::*;
@@ -43,8 +44,11 @@ fn requests(pins: &mut Pins) {
         Op::Split(proven_order()),
         Op::NextKeys(vec![OFFER]),
         Op::Appoint(vec![order()]),
-        Op::CopySettings { revision: 1, settings: SETTINGS },
-        Op::CopyRights { revision: 1, grants: vec![(USER, Some(Right::Own))] },
+        Op::ConfigureRings(
+            vec![Setting::Quota(Some(2))],
+            QuotaShares { quota: 2, shares: vec![("m".into(), 1)] },
+        ),
+        Op::Vouch { after: 1, change: ProjectChange { number: 2, time: TIME, request: blob() } },
         Op::Remove(freeze_proof()),
         Op::CancelRemoval(freeze_proof()),
         Op::SetOwner(proven_order()),
@@ -60,7 +64,14 @@ fn requests(pins: &mut Pins) {
         Op::SetMember(MEMBERSHIP),
         Op::SetCap(proven_order()),
         Op::Observe(Box::new(observation())),
+        Op::ImportNews { after: 1, answer: Box::new(answer()) },
     ]);
+    pins.variants([
+        News::Revoked(USER),
+        News::Membership(MEMBERSHIP, NUMBER),
+        News::Removal(Removal::begin(PROJECT, 1)),
+    ]);
+    pins.structure(Watermark { number: 1, refused: true });
     pins.variants([History::MustBeEmpty, History::Erase]);
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
     pins.variants([
@@ -89,6 +100,9 @@ fn requests(pins: &mut Pins) {
         Query::Uploads { prefix: key(), from: ("from".into(), UPLOAD) },
         Query::Members { key: key(), from: USER },
         Query::Keyring { project: PROJECT, from: 1 },
+        Query::Watermarks(key()),
+        Query::News { after: 1 },
+        Query::NextChange { project: PROJECT, after: 1 },
     ]);
 }
 
@@ -150,7 +164,6 @@ fn state(pins: &mut Pins) {
     pins.structure(Ledger {
         settings: SETTINGS,
         cap: Cap { bytes: Some(11), reserved: 12, order_expires: TIME },
-        revision: 8,
         removal_attempt: 9,
         frozen: true,
         files: 4,

@@ -1,23 +1,18 @@
 //! `keel admin group`
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_admin::Amendment;
-use keel_client::{Error, Recency};
+use keel_client::Error;
 use keel_proof::catalog::Record;
 use keel_proof::group::Group;
-use keel_proof::{PublicKey, RingId};
 
 use super::admin_ctx::AdminCtx;
 use super::words;
 use crate::commands::user::group::{group_name, require_all_rings};
 
-const SPREAD_AT_ONCE: usize = 16;
-
 /// Create or change a group, such as a lab. Its managers add and remove members, and invite new users.
 #[derive(clap::Args)]
 #[command(after_help = "A manager can join the group, and so use every project that is shared with it.
-This command also tells every ring who is in the group, in case a manager's change has missed a ring.
 
 Examples:
   keel admin group ocean-lab --manager vera --invitations 50
@@ -59,25 +54,7 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
         let amendment = Amendment { old: before.map(Record::Group), new: record };
         admin_ctx.operator.amend(&admin_ctx.keyring, vec![amendment]).await?;
     }
-    // A manager's removal of a member may have reached only the catalog. That member would be listed nowhere, and
-    // would keep every right.
-    let rings = Vec::from_iter(admin_ctx.user_ctx.user.client().directory().rings.keys().copied());
-    spread_memberships(admin_ctx, Some(group.key()), &rings).await?;
+    require_all_rings(admin_ctx.user_ctx.user.spread_news().await?)?;
     say!("Done. Owners can share with @{}, and its managers use `keel group`.", args.name);
     admin_ctx.user_ctx.remember()
-}
-
-/// Imports the memberships of one group, or of all groups, into these founded rings. Memberships that have ended
-/// are imported too. Otherwise a former member could show a ring an old proof.
-pub async fn spread_memberships(
-    admin_ctx: &AdminCtx,
-    group: Option<PublicKey>,
-    rings: &[RingId],
-) -> Result<()> {
-    let user = &admin_ctx.user_ctx.user;
-    let memberships = stream::iter(user.memberships(group, Recency::Fresh).await?);
-    let spread = async |membership| {
-        require_all_rings(user.spread_to(Record::Membership(membership).key(), rings).await?)
-    };
-    memberships.map(spread).buffer_unordered(SPREAD_AT_ONCE).try_collect().await
 }

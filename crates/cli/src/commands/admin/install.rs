@@ -13,7 +13,7 @@ use keel_server::Folder;
 
 use super::admin_ctx::AdminCtx;
 use super::cluster_spec::{ClusterSpec, Keys, Numbered};
-use super::{groups, users, words};
+use super::words;
 use crate::commands::files;
 
 const UNIT: &str = include_str!("keel.service");
@@ -129,15 +129,12 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
     }
     // This includes rings that an earlier run founded, since they may have had no quorum then.
     let is_added = |ring: &RingId| !old.founding.rings.iter().any(|plan| plan.ring == *ring);
-    let added = Vec::from_iter(new.rings.keys().copied().filter(is_added));
-    if !added.is_empty() {
-        let spread = async {
-            users::spread_all_revocations(admin_ctx, &added).await?;
-            groups::spread_memberships(admin_ctx, None, &added).await
-        };
-        spread.await.context(
-            "a new ring has not learnt who is revoked and who is in which group; start its servers, and run this \
-             command again",
+    let user = &admin_ctx.user_ctx.user;
+    let added = new.rings.values().filter(|founded| is_added(&founded.ring));
+    for founded in added {
+        user.import_all_news(&founded.range).await.context(
+            "a new ring has not learnt who is revoked and who is in which group; start its servers, and it will, as \
+             `keel status` shows",
         )?;
     }
     say!("The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share.");

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keel_admin::Amendment;
 use keel_client::Recency;
-use keel_proof::catalog::{Record, User, user_key};
-use keel_proof::{Document, PublicKey, RingId};
+use keel_proof::catalog::{Record, User};
+use keel_proof::{Document, PublicKey};
 use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
@@ -134,22 +134,10 @@ pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
     admin_ctx.user_ctx.remember()
 }
 
-/// Imports every revocation into rings that were founded after it.
-pub async fn spread_all_revocations(admin_ctx: &AdminCtx, rings: &[RingId]) -> Result<()> {
-    for user in everyone(admin_ctx).await?.iter().filter(|user| user.revoked) {
-        if let Some((ring, error)) =
-            admin_ctx.user_ctx.user.spread_to(user_key(&user.key), rings).await?.pop()
-        {
-            return Err(error).context(words::ring(admin_ctx.directory(), ring));
-        }
-    }
-    Ok(())
-}
-
 async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {
     let mut open = Vec::new();
     for User { key, .. } in users {
-        for (ring, error) in admin_ctx.user_ctx.user.spread(user_key(key)).await? {
+        for (ring, error) in admin_ctx.user_ctx.user.spread_revocation(key).await? {
             eprintln!("keel: {}: {error}", words::ring(admin_ctx.directory(), ring));
             open.push(format!("`keel admin revoke {key}`"));
         }
@@ -157,7 +145,7 @@ async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {
     open.dedup();
     ensure!(
         open.is_empty(),
-        "a revoked user can still use those rings; when they are back, run {}",
+        "a revoked user can still use those rings. They apply the revocation by themselves when they are back; to be sure of it, see `keel status` or run {}",
         open.join(", ")
     );
     Ok(())

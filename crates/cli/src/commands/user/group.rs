@@ -144,7 +144,7 @@ pub fn require_all_rings(missed: MissedRings) -> Result<()> {
     let rings = Vec::from_iter(missed.iter().map(|(ring, _)| ring.to_string())).join(", ");
     let Some((_, error)) = missed.into_iter().next() else { return Ok(()) };
     Err(error).context(format!(
-        "the catalog has the change of membership, but these rings do not: {rings}; run the same command again"
+        "the catalog has the change of membership, but these rings do not: {rings}. They get it by themselves when they are back; to be sure of it, run the same command again"
     ))
 }
 

@@ -144,7 +144,8 @@ pub async fn check_target(
              {key}\nAsk {typed} whether `keel whoami` shows the same, and then give that key in place of the name"
         ));
     }
-    if !user_ctx.user.key_holders(project.id).await?.holders.contains_key(&key) {
+    // A former member will do, so that an `unshare` can be run again.
+    if !user_ctx.user.has_ever_held_key(project.id, &key).await? {
         return usage(format!(
             "the key that the servers give for {typed} is no member's; see `keel project show {}`",
             project.name

@@ -142,7 +142,9 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let in_step =
         parts.iter().all(|part| Settings { reserved: settings.reserved, ..part.settings } == settings);
     if !in_step {
-        let advice = format!("some rings still have older settings; `keel project set {name}` updates them");
+        let advice = format!(
+            "some rings still have older settings; if that lasts, see `keel status`, or `keel project set {name}` them again"
+        );
         rows.push(("warning", advice));
     }
     let frozen = parts.iter().any(|part| part.frozen);

@@ -131,7 +131,7 @@ pub async fn members(user_ctx: &UserCtx, name: &str) -> Result<()> {
         let Access { who, right, in_step, .. } = access;
         let (key, right) = (who.key.to_string(), right.map(|right| format!("{right:?}").to_lowercase()));
         let remark = if !in_step {
-            "  (in some rings only; run `keel share` or `keel unshare` for this user again)"
+            "  (in some rings only; if that lasts, run `keel share` or `keel unshare` for this user again)"
         } else if project.is_private() {
             private::remark(access)
         } else {

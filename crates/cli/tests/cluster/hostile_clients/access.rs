@@ -33,6 +33,7 @@ async fn learns_nothing(attacker: &Attacker, user: &SecretKey, floor: Height) {
         Query::Takeovers(key.clone()),
         Query::Parts { key: key.clone(), upload: Default::default(), from: 1, limit: 9 },
         Query::Uploads { prefix: attacker.key(""), from: Default::default() },
+        Query::NextChange { project: key.project, after: 0 },
         Query::Ledger(key),
     ];
     for server in attacker.directory.servers.values() {

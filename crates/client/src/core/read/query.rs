@@ -190,8 +190,7 @@ impl Question for Read {
                     self.query.project().ok_or(Invalid::Malformed("an outcome cannot be denied"))?;
                 // A server that denies an administrator may not have heard of the appointment yet, so ask another
                 // server.
-                let administrators = &ctx.cluster_view.directory().administrators;
-                if self.query.guarded_project(&self.session.user(), administrators).is_none() {
+                if self.query.guarded_project(&self.session.user(), ctx.cluster_view.directory()).is_none() {
                     return Err(ServerError::Declined(Declined::Behind(None)));
                 }
                 let right = Query::Right(project, self.session.user());

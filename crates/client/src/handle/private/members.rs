@@ -34,6 +34,14 @@ impl User {
         Ok(KeyHolders { holders: keyring.holders().clone(), fingerprint })
     }
 
+    /// Whether this user holds the project's key, or has held an earlier one.
+    pub async fn has_ever_held_key(&self, project: ProjectId, user: &PublicKey) -> Result<bool, Error> {
+        let (empty, mut has_held) = (Keyring::empty(self.client.directory().cluster, project), false);
+        let watch = |keyring: &Keyring| has_held |= keyring.holders().contains_key(user);
+        self.replay_keyring(empty, Recency::Fresh, watch).await?;
+        Ok(has_held)
+    }
+
     /// Pins the name to the fingerprint's project, and checks that the keyring has the fingerprint's entry. Only then
     /// may this user save in the project, unless they founded it. The pin stays even if the check fails.
     pub async fn accept_project(&self, name: &str, fingerprint: &Fingerprint) -> Result<(), Error> {
@@ -110,11 +118,11 @@ impl User {
 
             let grants =
                 Vec::from_iter(changes.keys().map(|user| (*user, asked.get(user).copied().flatten())));
-            let decided = self.append(log, entry, grants.clone()).await?;
+            let decided = self.append(log, entry, grants).await?;
             if decided.value == OVERTAKEN {
                 continue;
             }
-            self.copy_grants(project, &decided, &grants).await?;
+            self.await_decision(project, &decided).await?;
             if decided.saved().is_ok() && changes.values().any(Option::is_none) {
                 outlast_leases(decided.certificate.header.time).await;
             }
@@ -123,13 +131,17 @@ impl User {
         Err(Error::Refused(Refusal::Outdated))
     }
 
-    /// Appends again the entries that this user has seen and the ring has lost. The changes of rights that went
-    /// with them are not restored.
+    /// Appends again the entries that this user has seen and the ring has lost. Whoever an entry removes loses
+    /// their right with it, since the keyring no longer names them afterwards. Other changes of rights are not
+    /// restored.
     async fn restore_keyring(&self, project: ProjectId) -> Result<Log, Error> {
         self.require_accepted(project)?;
         let (known, shown) = (self.known_keyring(project), self.read_whole_keyring(project).await?);
+        let mut restored = (*shown).clone();
         for (position, entry) in known.entries_missing_from(&shown).into_iter().flatten() {
-            let op = Op::AppendToKeyring { position: *position, entry: entry.clone(), grants: Vec::new() };
+            let grants = restored.apply_and_list_removed(&self.verifier(), *position, entry).into_iter();
+            let grants = grants.filter(|user| *user != self.key()).map(|user| (user, None)).collect();
+            let op = Op::AppendToKeyring { position: *position, entry: entry.clone(), grants };
             let outcome = self.decide(project, op).await?;
             // Another owner has appended an entry, which may be a fork. Our entries must not follow it.
             if outcome.value == OVERTAKEN {

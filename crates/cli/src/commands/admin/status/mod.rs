@@ -52,6 +52,6 @@ async fn look(args: &Args, options: &Options) -> Result<(AdminCtx, Status)> {
     let first = operator.survey().await;
     let watched = operator.watch(&first, &Vec::from_iter(first.rings.keys().copied()), &[]).await;
     let status = Status::of(operator, &watched, &operator.holdings(&servers).await, args.full);
-    let status = status.with_balancing(operator).await;
+    let status = status.with_propagation(operator, &watched).await.with_balancing(operator).await;
     Ok((admin_ctx, status))
 }

@@ -1,0 +1,94 @@
+//! Finding the rings that lack a change which another ring has decided (see [`keel_proof::propagation`]).
+
+use std::iter::repeat;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keel_client::{Recency, User};
+use keel_proof::propagation::Watermarks;
+use keel_proof::{Committee, Key, ProjectId, RingId};
+
+use crate::{RingSurvey, Watched};
+
+/// How long a ring that is saving gets to apply a change. Its members need a second or two.
+const GRACE: Duration = Duration::from_secs(5);
+
+/// How long to wait for a member of a ring that has stopped.
+const STOPPED_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lack {
+    News,
+    ProjectChange,
+    Refused,
+    /// The ring's watermarks, or the end of a log, could not be read.
+    Unknown,
+}
+
+impl Lack {
+    pub fn in_words(self) -> &'static str {
+        match self {
+            Self::News => "it has yet to apply a revocation, a change of a group or a removal",
+            Self::ProjectChange => "it has yet to apply a change of a split project's rights or settings",
+            Self::Refused => {
+                "it refused the last change of a split project's rights, settings or cap; make that change again"
+            }
+            Self::Unknown => "could not check whether it has every change that other rings have decided",
+        }
+    }
+}
+
+/// Compares each ring's watermarks with the ends of the logs that it follows.
+pub(crate) async fn check(user: &User, watched: &Watched) -> Vec<(RingId, Lack)> {
+    let checker = Checker { user, watched };
+    let news = checker.end_of_log(ProjectId::CATALOG).await;
+    let rings = Vec::from_iter(checker.committees().filter(|committee| committee.ring != RingId::CATALOG));
+    let lacks = join_all(rings.iter().map(|committee| checker.lack(committee, news))).await;
+    rings.iter().zip(lacks).flat_map(|(committee, lacks)| repeat(committee.ring).zip(lacks)).collect()
+}
+
+struct Checker<'a> {
+    user: &'a User,
+    watched: &'a Watched,
+}
+
+impl Checker<'_> {
+    fn committees(&self) -> impl Iterator<Item = &Committee> {
+        self.watched.survey.rings.values().map(|ring| -> &Committee { RingSurvey::committee(ring) })
+    }
+
+    async fn lack(&self, committee: &Committee, news: Option<u64>) -> Vec<Lack> {
+        let changes = match committee.range.continued_project() {
+            Some(project) => self.end_of_log(project).await,
+            None if news == Some(0) => return Vec::new(),
+            None => Some(0),
+        };
+        let has_all = |it: &Watermarks| Some(it.news) >= news && Some(it.project.number) >= changes;
+        let Some(reached) = self.watermarks(&committee.range.start, has_all).await else {
+            return vec![Lack::Unknown];
+        };
+        let lacks = [
+            (Lack::News, Some(reached.news) < news),
+            (Lack::ProjectChange, Some(reached.project.number) < changes),
+            (Lack::Refused, reached.project.refused),
+            (Lack::Unknown, news.and(changes).is_none()),
+        ];
+        lacks.into_iter().filter_map(|(lack, holds)| holds.then_some(lack)).collect()
+    }
+
+    async fn end_of_log(&self, project: ProjectId) -> Option<u64> {
+        Some(self.watermarks(&Key::new(project, ""), |_| true).await?.project.number)
+    }
+
+    /// The watermarks of the ring that holds this key, once they are as wanted or its time is up. A ring that has
+    /// stopped gives no fresh read, and will not change.
+    async fn watermarks(&self, key: &Key, is_wanted: impl Fn(&Watermarks) -> bool) -> Option<Watermarks> {
+        let ring = self.committees().find(|committee| committee.range.contains(key))?.ring;
+        let read = if self.watched.stopped.contains_key(&ring) {
+            self.user.with_patience(STOPPED_PATIENCE).watermarks(key, Recency::NEVER_BACKWARD).await
+        } else {
+            self.user.with_patience(GRACE).await_watermarks(key, GRACE, is_wanted).await
+        };
+        read.ok().map(|watermarks| watermarks.value)
+    }
+}

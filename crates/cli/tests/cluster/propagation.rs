@@ -1,0 +1,304 @@
+//! A change to several rings reaches them all, wherever its command is killed.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use keel_admin::{Operator, Remote};
+use keel_client::{Certified, Class, Error, Pick, Profile, Recency, User};
+use keel_proof::catalog::{self, Project, Record};
+use keel_proof::group::{Group, Membership};
+use keel_proof::removal::History;
+use keel_proof::{Hash, Key, Ledger, Outcome, Right, SecretKey, Setting, Settings, Versioning};
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, PATIENCE, succeeds};
+use crate::projects::Shell;
+use crate::site_by_site::Installation;
+
+/// Two members of the project's second ring, which have no seat in the catalog or in the first ring.
+const ONLY_IN_THE_SECOND_RING: [&str; 2] = ["b-2", "c-2"];
+
+#[derive(Clone, Copy, Debug)]
+enum Command {
+    Share,
+    Unshare,
+    SetRetention,
+    SetQuota,
+    SetVersioning,
+    SetOwner,
+    SetCap,
+    SetMember,
+    Revoke,
+}
+
+use Command::*;
+
+const COMMANDS: [Command; 9] =
+    [Share, Unshare, SetRetention, SetQuota, SetVersioning, SetOwner, SetCap, SetMember, Revoke];
+
+/// More than any command has.
+const STEPS: u64 = 200;
+
+/// A project in two rings, which is shared with a group and with many users.
+struct Scene {
+    cluster: Installation,
+    /// The project's owner, who also manages the group.
+    owner: User,
+    administrators: Vec<SecretKey>,
+    project: Project,
+    ledgers: Vec<Certified<Ledger>>,
+}
+
+/// Runs a command until this many of its reads, requests and pauses have ended, and drops it there.
+async fn killed_after<T>(steps: u64, command: impl Future<Output = T>) -> Option<T> {
+    let (mut command, mut left) = (pin!(command), 0..steps);
+    poll_fn(|context| match left.next() {
+        Some(_) => command.as_mut().poll(context).map(Some),
+        None => Poll::Ready(None),
+    })
+    .await
+}
+
+pub async fn until(what: &str, holds: impl AsyncFn() -> bool) {
+    let start = Instant::now();
+    while !holds().await {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// The user whom this command concerns when it is killed at this step.
+fn subject(command: Command, step: u64) -> SecretKey {
+    SecretKey::from_seed(Hash::of("subject", &(command as u8, step)).0)
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let mut cluster = Installation::running();
+        succeeds(&mut cluster.order(&["invite", "una"]));
+        succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+        succeeds(&mut cluster.order(&["invite", "ada"]));
+        succeeds(&mut cluster.keel("ada", &["login", "ada.invite"]));
+        succeeds(&mut cluster.order(&["group", "lab", "--manager", "una"]));
+        succeeds(&mut cluster.keel("una", &["project", "create", "reef"]));
+        succeeds(&mut cluster.keel("una", &["share", "reef", "@lab"]));
+        let profile = |cluster: &Installation, person| Profile::open(cluster.path(person)).unwrap();
+        let owner = profile(&cluster, "una").connect().unwrap();
+        let project = owner.client().project("reef").await.unwrap();
+        let readers = (1..STEPS).flat_map(|step| [Unshare, Revoke].map(|command| subject(command, step)));
+        let readers = readers.map(|reader| (reader.public(), Some(Right::Read))).collect();
+        owner.share(project.id, readers).await.unwrap().saved().unwrap();
+        succeeds(&mut cluster.order(&["split", "--at", "reef/m"]));
+
+        ONLY_IN_THE_SECOND_RING.iter().for_each(|name| cluster.prepare(name, &[]));
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+        ONLY_IN_THE_SECOND_RING.iter().for_each(|name| cluster.install(name));
+        cluster.await_all_well();
+        owner.client().refresh_layout().await.unwrap();
+        let administrators = ["ann", "bo"].map(|person| profile(&cluster, person).key().clone()).into();
+        let ledgers = owner.ledgers(project.id, Recency::Fresh).await.unwrap();
+        let (operator, directory) = (Operator::remote(owner.clone()), owner.client().directory());
+        let leavers = directory.servers.values().filter(|server| ["b-1", "c-1"].contains(&&*server.name));
+        let leavers = Vec::from_iter(leavers.map(|server| server.id));
+        let mut moves = operator.plan_replacement(&operator.survey().await, &leavers).unwrap();
+        moves.retain(|planned| planned.member_change.ring == ledgers[1].certificate.header.ring);
+        operator.carry_out(&administrators, &moves, |_| ()).await.unwrap();
+        Self { cluster, owner, administrators, project, ledgers }
+    }
+
+    fn member_of_the_group(&self) -> User {
+        self.owner.client().user(Profile::open(self.cluster.path("ada")).unwrap().key().clone())
+    }
+
+    /// Makes the calls that the command makes. Returns whether it says that it is done.
+    async fn run(&self, operator: &Operator<Remote>, command: Command, step: u64) -> bool {
+        let (owner, id, key) = (operator.user(), self.project.id, subject(command, step).public());
+        let (project, signers) = (self.project.clone(), &self.administrators);
+        let is_saved = |outcome: Result<Certified<Outcome>, Error>| outcome.and_then(|it| it.saved()).is_ok();
+        match command {
+            Share => is_saved(owner.share(id, vec![(key, Some(Right::Write))]).await),
+            Unshare => is_saved(owner.share(id, vec![(key, None)]).await),
+            SetRetention => is_saved(owner.configure(id, vec![Setting::KeepVersions(Some(step))]).await),
+            SetQuota => is_saved(owner.configure(id, vec![Setting::Quota(Some(step * 1000))]).await),
+            SetVersioning => {
+                let versioning = [Versioning::Enabled, Versioning::Suspended][step as usize % 2];
+                owner.configure_once(id, Setting::Versioning(versioning), None).await.is_ok()
+            }
+            SetOwner => operator.set_owner(signers, project, key).await.is_ok(),
+            SetCap => operator.set_cap(signers, project, &self.ledgers, Some(step * 2000)).await.is_ok(),
+            SetMember => {
+                let (group, user) = (Group::key_of("lab"), self.member_of_the_group().key());
+                let missed = owner.set_member(Membership { group, user, is_member: step % 2 == 1 }).await;
+                missed.is_ok_and(|missed| missed.is_empty())
+            }
+            Revoke => {
+                let record = Record::User(catalog::User { key, name: String::new(), revoked: true });
+                operator.publish(signers, vec![record]).await.is_ok()
+                    && owner.spread_revocation(&key).await.is_ok_and(|missed| missed.is_empty())
+            }
+        }
+    }
+
+    /// Whether both rings have the same rights and limits, and shut out just those whom the catalog does.
+    async fn rings_agree(&self) -> Result<bool, Error> {
+        let (owner, id) = (&self.owner, self.project.id);
+        let (members, ledgers) =
+            (owner.members(id, Recency::Fresh).await?, owner.ledgers(id, Recency::Fresh).await?);
+        let limits = |ledger: &Ledger| (Settings { reserved: 0, ..ledger.settings }, ledger.cap.bytes);
+        let reserved = ledgers[0].settings.reserved + ledgers[1].settings.reserved;
+        let mut agree = members[0] == members[1]
+            && limits(&ledgers[0]) == limits(&ledgers[1])
+            && reserved == ledgers[0].settings.quota.unwrap_or(0);
+
+        let is_in_the_group = owner.memberships(None, Recency::Fresh).await?.iter().any(|it| it.is_member);
+        let users = owner.client().users(Recency::Fresh).await?;
+        let revoked = (1..STEPS).map(|step| subject(Revoke, step));
+        let revoked = revoked.filter(|key| users.iter().any(|user| user.key == key.public()));
+        let readers = revoked.map(|key| (owner.client().user(key), false));
+        for (reader, may_read) in readers.chain([(self.member_of_the_group(), is_in_the_group)]) {
+            for path in ["a", "z"] {
+                agree &= match reader.stat(&Key::new(id, path), Pick::Latest, Recency::Fresh).await {
+                    Err(Error::Denied) => !may_read,
+                    read => read.map(|_| may_read)?,
+                };
+            }
+        }
+        Ok(agree)
+    }
+
+    async fn await_agreement(&self, when: &str) {
+        until(&format!("the rings agree, {when}"), async || self.rings_agree().await.unwrap_or(false)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rings_come_to_agree_wherever_a_command_is_killed() {
+    let scene = Scene::new().await;
+    let (operator, mut commands) = (Operator::remote(scene.owner.clone()), COMMANDS.to_vec());
+    for step in 1..STEPS {
+        for command in std::mem::take(&mut commands) {
+            if killed_after(step, scene.run(&operator, command, step)).await != Some(true) {
+                commands.push(command);
+            }
+        }
+        scene.await_agreement(&format!("after step {step}")).await;
+        if commands.is_empty() {
+            return scene.cluster.await_all_well();
+        }
+    }
+    panic!("these never ran to their end: {commands:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ring_that_was_down_gets_every_change_and_until_then_nobody_says_that_it_has() {
+    let mut scene = Scene::new().await;
+    ONLY_IN_THE_SECOND_RING.iter().for_each(|name| _ = scene.cluster.stop(name, Signal::KILL));
+    let operator = Operator::remote(scene.owner.with_patience(Duration::from_secs(2)));
+    // `set_owner` first imports the project into each ring, so it decides nothing here. Nor does a new quota.
+    for command in COMMANDS {
+        for step in 1..STEPS {
+            if let Some(is_done) = killed_after(step, scene.run(&operator, command, step)).await {
+                assert!(!is_done, "{command:?} says that it is done");
+                break;
+            }
+        }
+    }
+    let status = scene.cluster.keel("ann", &["status", "--json"]).output().unwrap().stdout;
+    let status = String::from_utf8(status).unwrap();
+    assert!(
+        status.contains("yet to apply a revocation") && status.contains("yet to apply a change"),
+        "{status}"
+    );
+    let members = scene.owner.members(scene.project.id, Recency::NEVER_BACKWARD).await.unwrap();
+    assert_ne!(members[0], members[1]);
+    let listed =
+        succeeds(&mut scene.cluster.keel("una", &["project", "members", "reef", "--max-stale", "1h"]));
+    let shown = succeeds(&mut scene.cluster.keel("una", &["project", "show", "reef", "--max-stale", "1h"]));
+    assert!(listed.contains("in some rings only") && shown.contains("older settings"), "{listed}{shown}");
+
+    // The requests that the other two members still hold must not do the job.
+    for name in ["a-1", "d-1"] {
+        scene.cluster.stop(name, Signal::KILL);
+        scene.cluster.start(name);
+    }
+    ONLY_IN_THE_SECOND_RING.iter().for_each(|name| scene.cluster.start(name));
+    scene.await_agreement("once the second is back").await;
+    scene.cluster.await_all_well();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_project_is_whole_or_erased_in_every_ring_wherever_its_removal_is_killed() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    let mut project = None;
+    for step in 1..STEPS {
+        if project.is_none() {
+            shell.script("keel project create reef; keel admin split --at reef/m --yes");
+            project = owner.client().look_up_project("reef", Recency::Fresh).await.unwrap();
+        }
+        let keys = ["a", "z"].map(|path| Key::new(project.as_ref().unwrap().id, path));
+        let removed = killed_after(step, owner.remove_project("reef", History::Erase)).await;
+        let is_erased = async |key| {
+            let history = owner.history(key, None, 9, Recency::Fresh).await;
+            history.is_err_and(|error| matches!(error.class(), Class::NotFound | Class::Denied))
+        };
+        if owner.client().look_up_project("reef", Recency::Fresh).await.unwrap().is_none() {
+            until("both rings have erased it", async || {
+                is_erased(&keys[0]).await && is_erased(&keys[1]).await
+            })
+            .await;
+            project = None;
+        }
+        if matches!(removed, Some(Ok(()))) {
+            return;
+        }
+    }
+    panic!("the removal never ran to its end");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unshare_that_is_killed_takes_the_owners_recovery_key_out_of_every_ring_and_can_be_run_again() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        r#"eve() { KEEL_HOME=$PWD/eve keel "$@"; }
+        keel admin invite eve --yes; eve login eve.invite
+        keel project create trial --private; keel admin split --at trial/m --yes
+        eve $(keel share trial $(eve whoami --json | sed 's/.*"key":"\([0-9a-f]*\)".*/\1/') --right owner | grep -o 'project accept .*')
+        eve project recovery-key trial eve.recovery"#,
+    );
+    let owner = cluster.profile().connect().unwrap();
+    let (project, eve) =
+        (owner.client().project("trial").await.unwrap().id, owner.key_named("eve").await.unwrap());
+    let rights = async || {
+        Vec::from_iter(owner.members(project, Recency::Fresh).await.unwrap().iter().map(|ring| ring.len()))
+    };
+    assert_eq!(rights().await, [3, 3]);
+    for step in 1..STEPS {
+        killed_after(step, owner.share(project, vec![(eve, None)])).await;
+        if rights().await[0] == 1 {
+            break;
+        }
+    }
+    until("the second ring has removed both keys", async || rights().await == [1, 1]).await;
+    shell.run("unshare trial eve");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_made_again() {
+    let cluster = Cluster::start();
+    let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    shell.run("admin split --at demo/m --yes");
+    let project = owner.client().project("demo").await.unwrap();
+    let ledgers = owner.ledgers(project.id, Recency::Fresh).await.unwrap();
+    // The order names no share for either half of the second ring.
+    shell.run("admin split --at demo/t --yes");
+    let signers = vec![shell.profile.key().clone()];
+    assert!(Operator::remote(owner).set_cap(&signers, project, &ledgers, Some(1000)).await.is_err());
+    let status = || String::from_utf8(shell.command("status").output().unwrap().stdout).unwrap();
+    assert!(status().contains("refused the last change"));
+    shell.run("admin set-quota demo 1kB --yes");
+    assert!(!status().contains("refused the last change"));
+}

@@ -1,0 +1,123 @@
+//! Bringing one ring's decisions to the other rings, and waiting until they have them. See
+//! [`keel_proof::propagation`].
+//!
+//! The rings' members do all of this by themselves. A command only speeds it up, and learns when it may say that
+//! its change is done.
+
+use std::time::Duration;
+
+use keel_proof::propagation::Watermarks;
+use keel_proof::{Answer, Found, Key, KeyRange, Op, ProjectId, Query, Refusal};
+use tokio::time::{Instant, sleep};
+
+use super::User;
+use super::updates::UPDATE_PATIENCE;
+use crate::{Certified, Error, Recency};
+
+/// The pause between two looks at a ring that has yet to apply a change.
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// A server that shows an old copy of a log can hide its newest entries for this long.
+const LATELY: Recency = Recency::Within(Duration::from_secs(5));
+
+impl User {
+    /// How far the ring that holds this key has got in the catalog's log, and in that of the key's project.
+    pub async fn watermarks(&self, key: &Key, recency: Recency) -> Result<Certified<Watermarks>, Error> {
+        let (reading, provenance) = self.ask(key, Query::Watermarks(key.clone()), None, recency).await?;
+        let Found::Watermarks(watermarks) = reading.found else { unreachable!("watermarks were looked up") };
+        Ok(provenance.with(watermarks))
+    }
+
+    /// Reads a ring's watermarks until they are as wanted, or the time is up. Returns the last that it read.
+    pub async fn await_watermarks(
+        &self,
+        key: &Key,
+        patience: Duration,
+        is_wanted: impl Fn(&Watermarks) -> bool,
+    ) -> Result<Certified<Watermarks>, Error> {
+        let until = Instant::now() + patience;
+        loop {
+            let reached = self.watermarks(key, Recency::Fresh).await?;
+            if is_wanted(&reached) || until <= Instant::now() {
+                return Ok(reached);
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Waits until each of the project's rings has applied every change that this user has seen in the first.
+    pub async fn await_rings(&self, project: ProjectId) -> Result<(), Error> {
+        let first = self.watermarks(&Key::new(project, ""), Recency::NEVER_BACKWARD).await?;
+        let has_all = |reached: &Watermarks| reached.project.number >= first.project.number;
+        let mut next = first.next_part(project);
+        while let Some(key) = next {
+            let reached =
+                self.await_watermarks(&key, self.patience.unwrap_or(UPDATE_PATIENCE), has_all).await?;
+            if !has_all(&reached) || reached.project.refused {
+                return Err(Error::RingLacksChange(reached.certificate.header.ring));
+            }
+            next = reached.next_part(project);
+        }
+        Ok(())
+    }
+
+    /// Brings all that the catalog has decided so far into every ring that holds part of this range.
+    pub async fn import_all_news(&self, range: &KeyRange) -> Result<(), Error> {
+        let end = self.watermarks(&Key::new(ProjectId::CATALOG, ""), Recency::Fresh).await?.news;
+        if end == 0 {
+            return Ok(());
+        }
+        let mut key = range.start.clone();
+        while range.contains(&key) {
+            let (reached, provenance) = self.watermarks(&key, Recency::Fresh).await?.split();
+            let mut reached = provenance.with(reached.news);
+            while reached.value < end {
+                let ring = reached.certificate.header.ring;
+                reached = self.import_news(&key, reached.value).await?.ok_or(Error::RingLacksChange(ring))?;
+            }
+            key = reached.certificate.header.range.end.clone();
+        }
+        Ok(())
+    }
+
+    /// Imports the page of the catalog's log that follows the entry `after` into the ring that holds this key.
+    /// Returns the number of the page's last entry, or `None` if the page is empty.
+    pub async fn import_news(&self, key: &Key, after: u64) -> Result<Option<Certified<u64>>, Error> {
+        let (found, page) = self.read_log(ProjectId::CATALOG, Query::News { after }).await?;
+        let Found::News(entries) = found else { unreachable!("news was looked up") };
+        let Some((last, _)) = entries.last() else { return Ok(None) };
+        let (certificate, proof) = page.certificate_and_proof();
+        let mut answer = Answer { epoch_changes: self.client.catalog_epoch_changes(), certificate, proof };
+        for op in answer.take_early_epoch_changes() {
+            self.submit_once(&self.prepare(key.clone(), op)?).await?.saved()?;
+        }
+        let op = Op::ImportNews { after, answer: Box::new(answer) };
+        let outcome = self.submit_once(&self.prepare(key.clone(), op)?).await?;
+        outcome.saved()?;
+        Ok(Some(outcome.split().1.with(*last)))
+    }
+
+    /// As a member of the ring that holds this key, vouches for the change that follows the entry `after` in the
+    /// log of the key's project. Returns whether there is such a change.
+    pub async fn vouch_for_next_change(&self, key: &Key, after: u64) -> Result<bool, Error> {
+        let (found, _) =
+            self.read_log(key.project, Query::NextChange { project: key.project, after }).await?;
+        let Found::NextChange(Some(change)) = found else { return Ok(false) };
+        match self.submit_once(&self.prepare(key.clone(), Op::Vouch { after, change })?).await?.saved() {
+            // Enough other members were quicker.
+            Ok(_) | Err(Error::Refused(Refusal::Outdated)) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reads from a project's log. If its ring has stopped, a copy of any age will do, since what the ring decided
+    /// before that must still reach the others.
+    async fn read_log(&self, log: ProjectId, query: Query) -> Result<(Found, Certified<()>), Error> {
+        let key = Key::new(log, "");
+        let (reading, provenance) = match self.ask(&key, query.clone(), None, LATELY).await {
+            Err(_) => self.ask(&key, query, None, Recency::NEVER_BACKWARD).await?,
+            Ok(answer) => answer,
+        };
+        Ok((reading.found, provenance))
+    }
+}

@@ -1,0 +1,110 @@
+//! How all the rings of a split project come to have the same rights, settings and cap.
+//!
+//! The project's first ring, whose range holds the empty path, decides each change, and logs the signed request
+//! (see [`keel_proof::propagation`]). Each other ring applies the log in order, and needs two things for an entry (rule W4):
+//!
+//! - f+1 of its own members must vouch that it is the next. One of them is honest, and has verified that as any
+//!   client verifies a read. So neither f liars nor an owner can put the rings out of step.
+//! - The request must pass the ring's own checks: an owner or the administrators signed it, and it has not applied
+//!   before. So whoever has stolen the first ring cannot make a change up, or bring an old one back.
+
+use keel_proof::call::{Action, Call};
+use keel_proof::limits::PROJECT_CHANGE_BYTES;
+use keel_proof::map::MissingNode;
+use keel_proof::propagation::{ProjectChange, Watermark};
+use keel_proof::{Hash, Key, Op, ProjectId, Refusal, Request, RequestId, Right, SignedRequest, encode};
+
+use crate::execution::{Execution, Step, Stop, require};
+
+/// The first ring's side.
+impl Execution {
+    /// Checks that the author is an owner, and that this is the project's first ring.
+    pub(crate) fn authorize_decision(&self, request: &Request) -> Step {
+        self.authorize(request, Right::Own)?;
+        self.require_first_ring(request)
+    }
+
+    /// Checks that this is the project's first ring, and that the request could be passed on to any others.
+    pub(crate) fn require_first_ring(&self, request: &Request) -> Step {
+        require(self.rules.committee.range.contains(&Key::new(request.key.project, "")), Refusal::Invalid)?;
+        let fits = borsh::object_length(request).is_ok_and(|bytes| bytes <= PROJECT_CHANGE_BYTES);
+        require(fits || !self.goes_on_elsewhere(request.key.project), Refusal::Invalid)
+    }
+
+    /// Records a request that has just changed its project's rights, settings or cap. A project that has not split
+    /// needs no log, since both halves of a split begin with the whole state.
+    pub(crate) fn log_change(&mut self, id: RequestId, signed: &SignedRequest) -> Result<(), MissingNode> {
+        let project = signed.request.key.project;
+        if self.goes_on_elsewhere(project) {
+            let end = self.state.watermark(project)?.next(self.rules.committee.epoch);
+            let change =
+                ProjectChange { number: end.number, time: self.time, request: encode(signed).into() };
+            self.state.add_project_change(project, &change)?;
+            self.state.set_watermark(project, end)?;
+        }
+        self.state.note_applied(project, id)
+    }
+
+    fn goes_on_elsewhere(&self, project: ProjectId) -> bool {
+        self.rules.committee.range.end.project == project
+    }
+}
+
+/// The other rings' side.
+impl Execution {
+    /// Counts a member's word that `change` follows the entry `after` in the first ring's log. A member has one
+    /// word at a time.
+    pub(crate) fn vouch(&mut self, request: &Request, after: u64, change: &ProjectChange) -> Step {
+        let (committee, project) = (self.rules.committee.clone(), request.key.project);
+        let member = committee.members.iter().find(|member| member.identity == request.author);
+        let server = member.ok_or(Refusal::Denied)?.server;
+        require(committee.range.continued_project() == Some(project), Refusal::Invalid)?;
+        require(self.owners(project)? > 0, Refusal::NoProject)?;
+        require(self.state.watermark(project)?.number == after && after < change.number, Refusal::Outdated)?;
+
+        let (digest, mut vouchers) =
+            (Hash::of("keel/project-change/1", change), self.state.vouchers(project)?);
+        vouchers.retain(|server, _| committee.member(*server).is_ok());
+        vouchers.insert(server, digest);
+        if vouchers.values().filter(|vouched| **vouched == digest).count() > committee.faults() {
+            // A change that is refused is passed over. Otherwise it would hold up every later one.
+            let refused = match self.apply_change(project, change) {
+                Ok(()) => false,
+                Err(Stop::Refused(_)) => true,
+                Err(missing) => return Err(missing),
+            };
+            self.has_changed_project = false;
+            self.state.set_watermark(project, Watermark { number: change.number, refused })?;
+            vouchers.clear();
+        }
+        Ok(self.state.set_vouchers(project, &vouchers)?)
+    }
+
+    /// Applies a change of the first ring. Revocations and freezes do not count here: they reach each ring in their
+    /// own time, and the first ring has judged them.
+    fn apply_change(&mut self, project: ProjectId, change: &ProjectChange) -> Step {
+        let signed: SignedRequest = borsh::from_slice(&change.request).map_err(|_| Refusal::Invalid)?;
+        let verified = self.rules.verifier.request(self.rules.committee.cluster, &signed);
+        let (id, request) = (verified.map_err(|_| Refusal::Denied)?.id, &signed.request);
+        require(request.key.project == project && !self.state.has_applied(project, id)?, Refusal::Outdated)?;
+        let is_owner = self.state.grant(project, &request.author)? == Some(Right::Own);
+        match &request.op {
+            Op::SetOwner(proven_order) => self.set_owner(request, proven_order, change.time)?,
+            Op::SetCap(proven_order) => self.set_cap(request, proven_order, change.time)?,
+            _ if !is_owner => return Err(Refusal::Denied.into()),
+            Op::Share { grants } | Op::AppendToKeyring { grants, .. } => {
+                self.change_rights(project, grants)?
+            }
+            Op::Configure(changes) => self.change_settings(project, changes, None)?,
+            Op::ConfigureRings(changes, shares) => self.change_settings(project, changes, Some(shares))?,
+            Op::Call(call) => match **call {
+                Call { action: Action::Configure(setting), .. } => {
+                    self.change_settings(project, &[setting], None)?
+                }
+                _ => return Err(Refusal::Invalid.into()),
+            },
+            _ => return Err(Refusal::Invalid.into()),
+        }
+        Ok(self.state.note_applied(project, id)?)
+    }
+}

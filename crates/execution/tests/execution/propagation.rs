@@ -1,0 +1,233 @@
+//! How a ring applies the catalog's log, and the log of a split project's first ring.
+
+use keel_proof::catalog::Record;
+use keel_proof::group::{Group, Membership};
+use keel_proof::limits::PAGE_NEWS;
+use keel_proof::propagation::{ProjectChange, QuotaShares, Watermark};
+use keel_proof::*;
+
+use crate::ring::*;
+
+impl Ring {
+    fn found(&self, query: Query) -> Found {
+        self.tip.state.prove(&self.tip.header.range, &query).unwrap().0
+    }
+
+    fn watermark(&self) -> Watermark {
+        self.tip.state.watermarks(project().id).unwrap().project
+    }
+
+    fn news_watermark(&self) -> u64 {
+        self.tip.state.watermarks(project().id).unwrap().news
+    }
+
+    fn change_after(&self, after: u64) -> Option<ProjectChange> {
+        let Found::NextChange(change) = self.found(Query::NextChange { project: project().id, after }) else {
+            panic!()
+        };
+        change
+    }
+
+    fn vouch(&mut self, author: u32, after: u64, change: &ProjectChange) -> Outcome {
+        self.run(author, file("m"), Op::Vouch { after, change: change.clone() })
+    }
+
+    /// Two members vouch for this change as the next.
+    fn take(&mut self, change: &ProjectChange) {
+        let after = self.watermark().number;
+        assert_eq!([0, 1].map(|member| self.vouch(IDENTITY + member, after, change)), [DONE; 2]);
+    }
+
+    fn follow_log_of(&mut self, first: &Self) {
+        while let Some(change) = first.change_after(self.watermark().number) {
+            self.take(&change);
+        }
+    }
+
+    /// The request that imports this catalog's page after this entry.
+    pub fn news_after(&self, after: u64) -> Op {
+        let (certificate, proof) = self.evidence(&Query::News { after });
+        Op::ImportNews {
+            after,
+            answer: Answer { epoch_changes: self.epoch_changes.clone(), certificate, proof }.into(),
+        }
+    }
+
+    fn share_with_guest(&mut self, right: Option<Right>) {
+        assert_eq!(self.run(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), right)] }), DONE);
+    }
+}
+
+fn halves() -> [Ring; 2] {
+    let mut first = Ring::with_project();
+    assert_eq!(first.split(Some("m")), DONE);
+    let second = first.child_ring();
+    [first, second]
+}
+
+fn guest_in_lab(is_member: bool) -> Record {
+    Record::Membership(Membership { group: Group::key_of("lab"), user: public(GUEST), is_member })
+}
+
+/// A catalog with a group, and a ring whose project is shared with that group.
+fn lab() -> [Ring; 2] {
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
+    let group = Record::Group(Group { name: "lab".into(), managers: [].into(), invitations: 0 });
+    assert_eq!(catalog.publish(&[(0, group)]), DONE);
+    let grants = vec![(Group::key_of("lab"), Some(Right::Read))];
+    assert_eq!(ring.run(OWNER, file(""), Op::Share { grants }), DONE);
+    [catalog, ring]
+}
+
+#[test]
+fn a_later_ring_applies_each_kind_of_change_in_the_first_rings_order() {
+    let [mut first, mut second] = halves();
+    let takeover = first.takeover_of(project(), &ADMINISTRATORS);
+    assert_eq!(second.run(GUEST, file("m"), takeover.clone()), INVALID);
+    assert_eq!(first.run(GUEST, file(""), takeover), DONE);
+    let shares = QuotaShares { quota: 10, shares: vec![("".into(), 3), ("m".into(), 7)] };
+    let changes = [
+        Op::AppendToKeyring { position: 0, entry: Blob::default(), grants: vec![(public(OWNER), None)] },
+        Op::Configure(vec![Setting::KeepVersions(Some(2))]),
+        Op::ConfigureRings(vec![Setting::Quota(Some(10))], shares),
+    ];
+    assert_eq!(changes.map(|op| first.run(GUEST, file(""), op)), [DONE; 3]);
+
+    // By now the order has expired, and it still applies.
+    second.wait(std::time::Duration::from_secs(3600));
+    second.follow_log_of(&first);
+    assert_eq!(second.watermark(), first.watermark());
+    for (ring, path, allowance) in [(&first, "", 3), (&second, "m", 7)] {
+        let members = ring.found(Query::Members { key: file(path), from: PublicKey([0; 32]) });
+        assert_eq!(members, Found::Members { members: vec![(public(GUEST), Right::Own)], next: None });
+        let Found::Ledger(ledger) = ring.found(Query::Ledger(file(path))) else { panic!() };
+        assert_eq!((ledger.settings.keep_versions, ledger.allowance()), (Some(2), Some(allowance)));
+    }
+}
+
+#[test]
+fn a_change_needs_the_word_of_more_than_f_members() {
+    let [mut first, mut second] = halves();
+    [Some(Right::Write), Some(Right::Read)].into_iter().for_each(|right| first.share_with_guest(right));
+    let next = first.change_after(0).unwrap();
+    let later = first.change_after(next.number).unwrap();
+    assert_eq!(second.vouch(OWNER, 0, &later), DENIED);
+    // The liar leaves a change out, and says so twice.
+    let outcomes =
+        [(3, &later), (3, &later), (0, &next)].map(|(n, change)| second.vouch(IDENTITY + n, 0, change));
+    assert_eq!((outcomes, second.guests_right()), ([DONE; 3], None));
+    assert_eq!((second.vouch(IDENTITY + 1, 0, &next), second.guests_right()), (DONE, Some(Right::Write)));
+}
+
+#[test]
+fn a_delayed_copy_of_settings_or_rights_never_replaces_a_newer_one() {
+    let [mut first, mut second] = halves();
+    [Some(Right::Write), None].into_iter().for_each(|right| first.share_with_guest(right));
+    second.follow_log_of(&first);
+    let old = first.change_after(0).unwrap();
+    assert_eq!([2, 3].map(|member| second.vouch(IDENTITY + member, 0, &old)), [OUTDATED; 2]);
+    assert_eq!((second.guests_right(), second.watermark()), (None, first.watermark()));
+}
+
+/// Honest members vouch for whatever a stolen first ring certifies.
+#[test]
+fn a_stolen_first_ring_can_neither_make_up_a_change_nor_repeat_one() {
+    let mut first = Ring::with_project();
+    let share = || Op::Share { grants: vec![(public(GUEST), Some(Right::Own))] };
+    let before_the_split = first.entry(OWNER, file(""), share());
+    assert_eq!([first.submit(before_the_split.clone()), first.split(Some("m"))], [DONE; 2]);
+    let (mut second, after_it) = (first.child_ring(), first.entry(OWNER, file(""), share()));
+    assert_eq!(first.submit(after_it.clone()), DONE);
+    first.share_with_guest(None);
+    second.follow_log_of(&first);
+
+    let by_the_thief = first.entry(GUEST, file(""), share()).signed;
+    let forged = SignedRequest { request: first.request(OWNER, file(""), share()), ..by_the_thief.clone() };
+    let elsewhere = first.entry(OWNER, Key::new(ProjectId(project().id.0 + 2), ""), share()).signed;
+    for signed in [before_the_split.signed, after_it.signed, by_the_thief, forged, elsewhere] {
+        let number = second.watermark().number + 1;
+        second.take(&ProjectChange { number, time: first.time, request: encode(&signed).into() });
+        assert_eq!((second.guests_right(), second.watermark()), (None, Watermark { number, refused: true }));
+    }
+}
+
+#[test]
+fn a_revocation_that_arrives_first_does_not_stop_a_change_that_was_decided_before_it() {
+    let ([mut first, mut second], mut catalog) = (halves(), Ring::catalog());
+    let grants = vec![(public(GUEST), Some(Right::Read)), (public(32), Some(Right::Own))];
+    assert_eq!(first.run(OWNER, file(""), Op::Share { grants }), DONE);
+    assert_eq!(catalog.publish(&[(1, user(OWNER, true)), (1, user(GUEST, true))]), DONE);
+    assert_eq!(second.run(GUEST, file("m"), catalog.news_after(0)), DONE);
+    second.follow_log_of(&first);
+    let rights = [OWNER, GUEST, 32].map(|user| second.tip.state.right(project().id, &public(user)).unwrap());
+    assert_eq!(rights, [None, None, Some(Right::Own)]);
+}
+
+#[test]
+fn a_change_after_a_recovery_reaches_a_ring_that_has_applied_changes_which_were_lost() {
+    let ([mut first, mut second], [mut recovered, _]) = (halves(), halves());
+    [Some(Right::Read), Some(Right::Write)].into_iter().for_each(|right| first.share_with_guest(right));
+    second.follow_log_of(&first);
+    assert_eq!(recovered.rekey(50), DONE);
+    recovered.wait(std::time::Duration::from_secs(1));
+    recovered.share_with_guest(None);
+    second.follow_log_of(&recovered);
+    assert_eq!(second.guests_right(), None);
+}
+
+#[test]
+fn the_largest_change_of_a_split_project_can_be_passed_on() {
+    let [mut first, mut second] = halves();
+    let share =
+        |count| Op::Share { grants: (0..count).map(|n| (public(100 + n), Some(Right::Read))).collect() };
+    assert_eq!([1900, 1863].map(|count| first.run(OWNER, file(""), share(count))), [INVALID, DONE]);
+    let change = first.change_after(0).unwrap();
+    for member in 0..2 {
+        let op = Op::Vouch { after: 0, change: change.clone() };
+        assert_eq!(second.run(IDENTITY + member, file(&"m".repeat(1024)), op), DONE);
+    }
+    assert_eq!(second.watermark(), first.watermark());
+}
+
+#[test]
+fn replaying_an_order_adds_nothing_to_the_log() {
+    let [mut first, _] = halves();
+    let order = first.takeover_of(project(), &ADMINISTRATORS);
+    let ends = [(); 2].map(|()| (first.run(GUEST, file(""), order.clone()), first.watermark()).1);
+    assert_eq!(ends[0], ends[1]);
+}
+
+#[test]
+fn an_old_page_of_news_undoes_nothing_and_no_page_may_be_skipped() {
+    let [mut catalog, mut ring] = lab();
+    assert_eq!(catalog.publish(&[(0, guest_in_lab(true))]), DONE);
+    let old = catalog.news_after(0);
+    assert_eq!(catalog.publish(&[(1, guest_in_lab(false)), (0, user(32, true))]), DONE);
+    assert_eq!(ring.run(GUEST, file(""), catalog.news_after(2)), OUTDATED);
+    assert_eq!((ring.run(GUEST, file(""), old.clone()), ring.guests_right()), (DONE, Some(Right::Read)));
+    assert_eq!([catalog.news_after(1), old].map(|page| ring.run(GUEST, file(""), page)), [DONE; 2]);
+    assert_eq!((ring.guests_right(), ring.news_watermark()), (None, catalog.news_watermark()));
+}
+
+#[test]
+fn a_record_that_changes_again_and_again_takes_one_entry_of_the_news() {
+    let [mut catalog, mut ring] = lab();
+    for version in 0..=2 * PAGE_NEWS as u64 {
+        assert_eq!(catalog.publish(&[(version, guest_in_lab(version % 2 == 0))]), DONE);
+    }
+    assert_eq!(catalog.publish(&[(1, user(GUEST, true))]), DONE);
+    assert_eq!(ring.run(GUEST, file(""), catalog.news_after(0)), DONE);
+    assert_eq!((ring.guests_right(), ring.news_watermark()), (None, catalog.news_watermark()));
+}
+
+#[test]
+fn a_long_log_of_news_is_imported_in_pages_that_fit_in_a_request() {
+    let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
+    for users in Vec::from_iter((100..1100).map(|number| (0, user(number, true)))).chunks(50) {
+        assert_eq!(catalog.publish(users), DONE);
+    }
+    for _ in 0..1000_usize.div_ceil(PAGE_NEWS) {
+        assert_eq!(ring.run(GUEST, file(""), catalog.news_after(ring.news_watermark())), DONE);
+    }
+    assert!((100..1100).all(|number| ring.tip.state.change().is_revoked(&public(number)).unwrap()));
+}

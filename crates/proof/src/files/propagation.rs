@@ -1,0 +1,73 @@
+//! How a change that one ring has decided reaches the other rings that it concerns.
+//!
+//! The deciding ring writes the change into a numbered log in its state, in the step that decides it. Each other
+//! ring keeps a *watermark*: the number of the last entry that it has applied. Its members compare the two, and
+//! submit what is missing. So no change depends on the command that asked for it (rules W1 to W6).
+//!
+//! The catalog's log holds [`News`], for every ring. The log of a split project's first ring holds
+//! [`ProjectChange`]s, for the project's other rings.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::group::Membership;
+use crate::removal::Removal;
+use crate::{Blob, Epoch, KeyRange, ProjectId, PublicKey, Time, VersionNumber};
+
+/// An entry of the catalog's log. A later entry on the same record takes its place.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum News {
+    Revoked(PublicKey),
+    /// With the version of the catalog's record.
+    Membership(Membership, VersionNumber),
+    /// A removal was committed or cancelled.
+    Removal(Removal),
+}
+
+/// A change of a split project's rights, settings or cap, as its first ring applied it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProjectChange {
+    pub number: u64,
+    pub time: Time,
+    /// The [`crate::SignedRequest`] that asked for it. It is kept encoded, since a request may hold a change, and
+    /// decoding must not nest without bound.
+    pub request: Blob,
+}
+
+/// How far a ring has got in one log. In the ring that writes the log, it is the log's end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Watermark {
+    pub number: u64,
+    /// Whether the ring had to pass over that entry, because its own checks refused the request in it.
+    pub refused: bool,
+}
+
+/// A ring's watermarks in the catalog's log, and in the log of one project.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Watermarks {
+    pub news: u64,
+    pub project: Watermark,
+}
+
+/// How much of a project's quota each of its rings may use.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QuotaShares {
+    /// The quota that was divided.
+    pub quota: u64,
+    /// Each ring's share, by the project's first path in that ring.
+    pub shares: Vec<(String, u64)>,
+}
+
+impl Watermark {
+    /// The number of the log's next entry. Its upper half is the epoch, so that an entry which a recovery has lost,
+    /// and which another ring may have applied, never shares its number with a later one.
+    pub fn next(self, epoch: Epoch) -> Self {
+        Self { number: self.number.saturating_add(1).max(epoch.0 << 32), refused: false }
+    }
+}
+
+impl KeyRange {
+    /// The project whose first ring is another, though part of it is in this range. Only the range's first can be.
+    pub fn continued_project(&self) -> Option<ProjectId> {
+        (!self.start.path.is_empty()).then_some(self.start.project)
+    }
+}

@@ -1,0 +1,171 @@
+//! The job by which a primary brings other rings' decisions into its own rings (rule W5).
+//!
+//! The job remembers nothing: what is left to do is the difference between a log and a watermark. It reads and
+//! submits as any client does, on a thread of its own. For each ring and each log it has at most one request under
+//! way, and while no project has split and the catalog has no news, it sends nothing.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use keel_client::{Client, User};
+use keel_machine::{Event, Snapshot};
+use keel_proof::propagation::Watermarks;
+use keel_proof::state::Note;
+use keel_proof::{Directory, Key, RingId, SecretKey, SiteId, Verifier};
+use parking_lot::Mutex;
+use tokio::runtime;
+use tokio::time::{Instant, sleep};
+
+use crate::Error;
+
+/// How often a member compares each of its rings with the logs.
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// How often a member that has vouched for a change looks whether its ring has applied it.
+const GLANCE: Duration = Duration::from_millis(20);
+
+pub(crate) struct Propagation {
+    identity: SecretKey,
+    site: SiteId,
+    directory: Mutex<Arc<Directory>>,
+    /// The newest certified state of each of this server's rings.
+    snapshots: Mutex<BTreeMap<RingId, Snapshot>>,
+    /// The end of the catalog's log, in this server's copy of the catalog.
+    news: AtomicU64,
+    /// Made when it is first needed.
+    client: Mutex<Option<Client>>,
+}
+
+/// What a member knows of its ring.
+struct Seat {
+    /// The member's place in the committee.
+    place: usize,
+    first_key: Key,
+    watermarks: Watermarks,
+    /// Whether the ring has part of a project whose first ring is another.
+    continues_a_project: bool,
+}
+
+impl Propagation {
+    pub fn new(identity: SecretKey, site: SiteId, directory: Arc<Directory>) -> Arc<Self> {
+        let (snapshots, news, client) = Default::default();
+        Arc::new(Self { identity, site, directory: directory.into(), snapshots, news, client })
+    }
+
+    pub fn start(self: &Arc<Self>) -> Result<(), Error> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build().map_err(Error::Thread)?;
+        let (job, thread) = (Arc::clone(self).run(), thread::Builder::new().name("propagate".into()));
+        thread.spawn(move || runtime.block_on(job)).map(drop).map_err(Error::Thread)
+    }
+
+    /// Learns from an event that another part tells the chunks part.
+    pub fn observe(&self, event: &Event) {
+        match event {
+            Event::Certified { snapshot, .. } if snapshot.ring() != RingId::CATALOG => {
+                let earlier = self.snapshots.lock().insert(snapshot.ring(), snapshot.clone());
+                drop(earlier);
+            }
+            Event::Left(epoch_chain) => drop(self.snapshots.lock().remove(&epoch_chain.ring())),
+            Event::Directory(directory) => *self.directory.lock() = Arc::clone(directory),
+            _ => {}
+        }
+    }
+
+    pub fn set_end_of_news(&self, number: u64) {
+        self.news.store(number, Ordering::Relaxed);
+    }
+
+    /// Keeps two tasks for each ring, so that a log that cannot be read holds up no other.
+    async fn run(self: Arc<Self>) {
+        let mut tasks = BTreeMap::new();
+        loop {
+            let rings = Vec::from_iter(self.snapshots.lock().keys().copied());
+            tasks.retain(|ring, _| rings.contains(ring));
+            for ring in rings {
+                if let Entry::Vacant(entry) = tasks.entry(ring) {
+                    // Dropping the set ends its tasks.
+                    let set = entry.insert(tokio::task::JoinSet::new());
+                    set.spawn(Arc::clone(&self).follow_catalog(ring));
+                    set.spawn(Arc::clone(&self).follow_first_ring(ring));
+                }
+            }
+            sleep(PERIOD).await;
+        }
+    }
+
+    /// One import is enough, so the members take turns: each waits one period more than the member before it, and
+    /// acts only if the watermark has not moved meanwhile.
+    async fn follow_catalog(self: Arc<Self>, ring: RingId) {
+        let mut stuck = (0, 0);
+        loop {
+            sleep(PERIOD).await;
+            let end = self.news.load(Ordering::Relaxed);
+            let Some(seat) = self.seat(ring).filter(|seat| seat.watermarks.news < end) else { continue };
+            let mut after = seat.watermarks.news;
+            stuck = (after, if stuck.0 == after { stuck.1 + 1 } else { 1 });
+            while stuck.1 > seat.place && after < end {
+                match self.note(ring, self.user().import_news(&seat.first_key, after).await).flatten() {
+                    Some(last) => after = last.value,
+                    None => break,
+                }
+            }
+        }
+    }
+
+    async fn follow_first_ring(self: Arc<Self>, ring: RingId) {
+        loop {
+            let until = Instant::now() + PERIOD;
+            if let Some(seat) = self.seat(ring).filter(|seat| seat.continues_a_project) {
+                let after = seat.watermarks.project.number;
+                let vouched = self.user().vouch_for_next_change(&seat.first_key, after).await;
+                // More changes may be waiting, so go on as soon as the ring has applied this one.
+                if self.note(ring, vouched) == Some(true) && self.moves_past(ring, after).await {
+                    continue;
+                }
+            }
+            tokio::time::sleep_until(until).await;
+        }
+    }
+
+    /// Whether the ring's watermark in its project's log moves past this number within a period.
+    async fn moves_past(&self, ring: RingId, number: u64) -> bool {
+        let moved = async {
+            while self.seat(ring).is_none_or(|seat| seat.watermarks.project.number <= number) {
+                sleep(GLANCE).await;
+            }
+        };
+        tokio::time::timeout(PERIOD, moved).await.is_ok()
+    }
+
+    /// `None` if this server is no member, or its disk has lost part of the state.
+    fn seat(&self, ring: RingId) -> Option<Seat> {
+        let Snapshot { epoch_chain, state, .. } = self.snapshots.lock().get(&ring)?.clone();
+        let (committee, me) = (epoch_chain.committee(), self.identity.public());
+        let owners = |project| state.note::<u64>(Note::Owners(project)).ok().flatten();
+        Some(Seat {
+            place: committee.members.iter().position(|member| member.identity == me)?,
+            first_key: committee.range.start.clone(),
+            watermarks: state.watermarks(committee.range.start.project).ok()?,
+            continues_a_project: committee.range.continued_project().and_then(owners) > Some(0),
+        })
+    }
+
+    /// A user with no floors, since a floor that a recovery has cut off would fail every read.
+    fn user(&self) -> User {
+        let new = || Client::new(Arc::clone(&self.directory.lock()), self.site, Verifier::default());
+        self.client.lock().get_or_insert_with(new).user(self.identity.clone())
+    }
+
+    /// Logs a failure. The client is then made anew, in case the servers that it knew have all gone.
+    fn note<T>(&self, ring: RingId, result: Result<T, keel_client::Error>) -> Option<T> {
+        let forget = |error: &_| {
+            tracing::debug!("ring {ring} may lack another ring's decision, and will be tried again: {error}");
+            self.client.lock().take();
+        };
+        result.inspect_err(forget).ok()
+    }
+}
