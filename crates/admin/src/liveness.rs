@@ -4,6 +4,9 @@
 //! the others cannot replace it, and it can certify empty blocks for ever. Such a ring must also give an outcome to
 //! a test request, or to some other request meanwhile. The second case is allowed because the test request has only
 //! an unknown client's share, and an overloaded ring must not be taken for stopped.
+//!
+//! A leader can pass all that by ordering only the test request, or junk of its own. So a ring has also stopped if
+//! f+1 members, and so an honest member, say that their leader holds back the requests that they guarantee.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,6 +39,10 @@ pub enum Stoppage {
     NoNewHeader,
     /// The ring certifies headers, but gave no outcome to a test request or to any other request.
     NoOutcome,
+    /// The leader holds back some requests, and its members cannot replace it.
+    Censored,
+    /// The leader is among the servers that the operator has named as lost, and runs on.
+    LostLeader,
 }
 
 impl<T: Transport> Operator<T> {
@@ -60,6 +67,11 @@ impl<T: Transport> Operator<T> {
             let now = watched.survey.rings.get(&ring);
             if !now.is_some_and(|now| now.has_decided_requests_since(&first.rings[&ring])) {
                 watched.stopped.entry(ring).or_insert(Stoppage::NoOutcome);
+            }
+        }
+        for (id, ring) in rings.iter().filter_map(|id| watched.survey.rings.get_key_value(id)) {
+            if let Some(stoppage) = ring.fault_of_leader(lost) {
+                watched.stopped.entry(*id).or_insert(stoppage);
             }
         }
         watched
@@ -97,6 +109,17 @@ impl<T: Transport> Operator<T> {
 }
 
 impl RingSurvey {
+    fn fault_of_leader(&self, lost: &[ServerId]) -> Option<Stoppage> {
+        let committee = self.committee();
+        let seats = committee.servers().filter_map(|server| self.seats.get(&server));
+        if seats.filter(|seat| seat.is_censored).count() > committee.faults() {
+            return Some(Stoppage::Censored);
+        }
+        // The leader may hide from the survey, so go by the certificate.
+        let newest = self.certificate().filter(|_| self.has_certified())?;
+        lost.contains(&committee.leader(newest.view).server).then_some(Stoppage::LostLeader)
+    }
+
     fn newest_certified(&self) -> Option<(Epoch, Position)> {
         let certificates = self.seats.values().filter_map(|seat| seat.certificate.as_ref());
         certificates.map(|certificate| (certificate.header.epoch, certificate.position())).max()

@@ -55,7 +55,8 @@ pub struct Ring {
     pub faults: usize,
     pub epoch: u64,
     pub members: Vec<String>,
-    /// Whether the ring certified a new header while we watched, and gave an outcome to any test request.
+    /// Whether the ring certified a new header while we watched, gave an outcome to any test request, and holds back
+    /// no request that its members know of.
     pub saving: bool,
     /// The height, age and leader of the newest certificate that any member showed.
     pub height: Option<u64>,
@@ -278,6 +279,10 @@ impl Judge<'_> {
                 Stoppage::NoOutcome => format!(
                     "no request got an outcome in {STOPPED_AFTER:?}, not even a test: its leader lies, or cannot be reached"
                 ),
+                Stoppage::Censored => {
+                    "its leader holds back requests, and its members cannot replace it".into()
+                }
+                Stoppage::LostLeader => "its leader was named as lost".into(),
             };
             let text = format!("{text}; see docs/runbook.md");
             self.find(Severity::Stopped, true, Some(committee.ring), text);

@@ -53,6 +53,7 @@ pub struct Seat {
     pub activity: Activity,
     pub inventory: Option<Inventory>,
     pub updates: u64,
+    pub is_censored: bool,
     pub unheard: Vec<ServerId>,
     pub full_link_mbit_s: Option<u32>,
 }
@@ -322,6 +323,7 @@ impl Seat {
             activity: report.activity,
             inventory: report.inventory,
             updates: report.updates,
+            is_censored: report.is_censored,
             unheard: report.unheard.clone(),
             full_link_mbit_s: report.full_link_mbit_s,
         }

@@ -41,6 +41,9 @@ pub enum Attack {
     FillOwnLink,
     /// Ignores a tenth of the users.
     Censor,
+    /// Serves only what one honest member guarantees, keeps that member's share full of junk, and orders junk enough
+    /// to look busy.
+    CrowdOut,
     /// Keeps its proposals from f members of each ring that it leads.
     Starve,
     /// Stops proposing in the rings that it leads, and sends f members of each ring blocks that are costly to

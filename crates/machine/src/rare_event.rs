@@ -33,6 +33,8 @@ pub enum RareEvent {
     ComplainedLeaderCheated,
     /// Complained of a leader that says it is busy and does little work.
     ComplainedLowThroughput,
+    /// Complained of a leader of which f+1 other members have long complained.
+    ComplainedWithOthers,
     /// Resigned as leader.
     Resigned,
     /// Deposed a leader.

@@ -1,16 +1,26 @@
-//! A leader that serves everything but the administrators' requests.
+//! Leaders that serve some requests, and hold back the rest.
 
 use std::time::Duration;
 
+use keel_admin::Stoppage;
+use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::catalog::{Fact, Record, User};
 use keel_proof::{Answer, Command, Condition, Op, Order, Outcome, Refusal, RingId, VersionNumber};
-use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
+use keel_proof::{Entry, Epoch, PublicKey, Request, SecretKey, ServerId, SiteId};
+use keel_sim::{Ask, Detail, Job, Node, START_TIME, Shape, Sim, Told, key};
 use keel_wire::Message;
-use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::consensus::{ToConsensus, ToMember, Update};
 
 const RING: RingId = RingId(1);
+const LIAR: ServerId = ServerId(1);
+/// It takes 2f+1 complaints to replace a leader, so the liar has to keep only this one honest member content.
+const APPEASED: ServerId = ServerId(2);
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
 
 /// Revokes a user, under a leader that may censor the revocation. Returns the revocation's outcome, the outcome of
 /// a later save by that user, and the number of reports of a deposed leader.
@@ -63,4 +73,178 @@ fn a_leader_that_sits_on_a_revocation_is_deposed() {
         "after 20 s of tries: revocation {revocation:?}, leaders deposed {deposed}, \
          a save by the revoked user {by_the_revoked:?}"
     );
+}
+
+/// The leader runs the honest code. It ignores every request but those that the appeased member guarantees, and keeps
+/// that member's share full of junk.
+struct Censor {
+    sim: Sim,
+    author: SecretKey,
+}
+
+impl Censor {
+    fn new(author: SecretKey) -> Self {
+        let mut sim = Sim::new(1, Shape { spares: vec![SiteId(1)], ..Shape::tolerating(1) }, Detail::Nothing);
+        assert_eq!(sim.leader(RING), LIAR);
+
+        sim.lose(move |from, to, message| {
+            to == Node::Server(LIAR)
+                && match message {
+                    Message::Consensus(ToConsensus::Submit { reply_to, .. }) => reply_to.ring == RING,
+                    Message::Consensus(ToConsensus::Member { ring: RING, message, .. }) => match message {
+                        ToMember::Forward { guaranteed, .. } => {
+                            !(*guaranteed && from == Node::Server(APPEASED))
+                        }
+                        other => matches!(other, ToMember::Have(_)),
+                    },
+                    _ => false,
+                }
+        });
+        let mut censor = Self { sim, author };
+        censor.run_for(secs(3));
+        censor
+    }
+
+    /// A change of rights, which is refused, and weighs 2 MB.
+    fn junk(&self) -> Message {
+        let (author, sim) = (&self.author, &self.sim);
+        let grants = vec![(PublicKey([1; 32]), None); 1900];
+        let (cluster, expires) = (sim.directory.cluster, START_TIME + sim.now() + secs(60));
+        let request = Request {
+            cluster,
+            author: author.public(),
+            expires,
+            nonce: 0,
+            key: sim.file(""),
+            op: Op::Share { grants },
+        };
+        let entry = Entry { signed: request.sign(author), receipts: Vec::new() };
+        let message =
+            ToMember::Forward { update: Update { entry, content: Default::default() }, guaranteed: false };
+        Message::Consensus(ToConsensus::Member { ring: RING, epoch: Epoch(0), message })
+    }
+
+    /// Offers the member new junk every 10 ms, so that it takes some as soon as its share is free.
+    fn run_for(&mut self, time: Duration) {
+        let end = self.sim.now() + time;
+        while self.sim.now() < end {
+            self.sim.forge(LIAR, Node::Server(APPEASED), self.junk());
+            self.sim.run_for(Duration::from_millis(10));
+        }
+    }
+
+    fn finish<T>(&mut self, job: &Job<T>, limit: u64) -> Option<T> {
+        (0..limit).find_map(|_| {
+            self.run_for(secs(1));
+            self.sim.finish(job, Duration::ZERO)
+        })
+    }
+
+    /// Begins saves this far apart. Returns how many took under 5 s, and how many were ever saved.
+    fn save(&mut self, saves: usize, spacing: Duration) -> (usize, usize) {
+        let mut calls = Vec::new();
+        for nth in 0..saves {
+            let save = Ask::Save(self.sim.file(&format!("file{nth}")), vec![1].into(), Condition::Always);
+            calls.push(self.sim.ask(nth % 4, save));
+            self.run_for(spacing);
+        }
+        for _ in 0..30 {
+            if calls.iter().any(|id| self.sim.history.call(*id).ended.is_none()) {
+                self.run_for(secs(1));
+            }
+        }
+        let saved = calls.iter().map(|id| self.sim.history.call(*id)).filter(|call| call.outcome().is_some());
+        let waits = Vec::from_iter(saved.map(|call| call.ended.as_ref().unwrap().0.at - call.began.at));
+        (waits.iter().filter(|wait| **wait < secs(5)).count(), waits.len())
+    }
+}
+
+fn stranger() -> SecretKey {
+    key("junk", 0)
+}
+
+/// A user who may write, so that the junk counts as hard work.
+fn writer() -> SecretKey {
+    key("user", 4)
+}
+
+#[test]
+fn a_censor_that_keeps_one_members_share_full_is_replaced() {
+    for author in [stranger(), writer()] {
+        let mut censor = Censor::new(author);
+        let (prompt, saved) = censor.save(1000, secs(1) / 80);
+        assert!(
+            prompt >= 917 && saved == 1000,
+            "of 1000 saves, {prompt} took under 5 s and {saved} were saved"
+        );
+        assert!(censor.sim.rare.contains_key(&RareEvent::DeposedLeader));
+    }
+}
+
+#[test]
+fn the_operator_can_replace_a_censor() {
+    let mut censor = Censor::new(writer());
+    let job = censor.sim.operate(async |operator| {
+        let moves = operator.plan_replacement(&operator.survey().await, &[LIAR])?;
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    assert!(matches!(censor.finish(&job, 30), Some(Ok(_))));
+}
+
+#[test]
+fn a_leader_that_crowds_out_the_users_with_its_own_junk_is_replaced() {
+    for faults in [1, 2] {
+        let mut sim = Sim::new(1, Shape::tolerating(faults), Detail::Nothing);
+        sim.run_for(secs(3));
+        sim.attack(&Vec::from_iter((LIAR.0..).take(faults).map(ServerId)), Attack::CrowdOut);
+        let calls = Vec::from_iter((0..1000).map(|nth| {
+            sim.run_for(secs(1) / 80);
+            sim.ask(nth % 4, Ask::Save(sim.file("file"), vec![1; 4096].into(), Condition::Always))
+        }));
+        assert!(calls.into_iter().all(|call| sim.wait(call).outcome().is_some()));
+        assert_ne!(sim.leader(RING), LIAR);
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+#[test]
+fn a_ring_is_recovered_if_its_leader_is_named_as_lost_however_well_it_serves() {
+    let mut sim = Sim::new(1, Shape { spares: vec![SiteId(1)], ..Shape::tolerating(1) }, Detail::Nothing);
+    recover(&mut sim, LIAR);
+    assert!(sim.call(0, Ask::Save(sim.file("file"), vec![1].into(), Condition::Always)).outcome().is_some());
+    assert_ne!(sim.leader(RING), LIAR);
+}
+
+#[track_caller]
+fn recover(sim: &mut Sim, lost: ServerId) {
+    let job = sim.operate(async move |operator| {
+        let plan = operator.plan_recovery(&operator.survey().await, &[lost]).await.remove(&RING);
+        operator
+            .recover(&vec![key("administrator", 0)], &[plan.expect("there is nothing to recover")?], |_| {})
+            .await
+    });
+    assert!(sim.finish(&job, secs(120)).unwrap().unwrap().iter().all(Result::is_ok));
+}
+
+/// With a site lost, the others cannot replace the leader at all. It orders the operator's test request, and nothing else.
+#[test]
+fn a_ring_is_recovered_if_its_leader_orders_only_the_test_request() {
+    let mut sim = Sim::new(1, Shape { spares: vec![SiteId(3)], ..Shape::tolerating(1) }, Detail::Nothing);
+    sim.cut_power(ServerId(3));
+    sim.lose(|_, to, message| {
+        let (Message::Consensus(ToConsensus::Submit { update, .. })
+        | Message::Consensus(ToConsensus::Member { message: ToMember::Forward { update, .. }, .. })) =
+            message
+        else {
+            return false;
+        };
+        to == Node::Server(LIAR) && !matches!(update.entry.signed.request.op, Op::Appoint(_))
+    });
+    assert_eq!(sim.call(0, Ask::Save(sim.file("file"), vec![1].into(), Condition::Always)).outcome(), None);
+
+    let job =
+        sim.operate(async |operator| operator.watch(&operator.survey().await, &[RING], &[]).await.stopped);
+    assert_eq!(sim.finish(&job, secs(60)).unwrap(), [(RING, Stoppage::Censored)].into());
+    recover(&mut sim, ServerId(3));
+    assert!(sim.call(0, Ask::Save(sim.file("file"), vec![1].into(), Condition::Always)).outcome().is_some());
 }

@@ -66,6 +66,8 @@ pub struct SeatReport {
     pub inventory: Option<Inventory>,
     /// How many requests the server has seen certified since it started.
     pub updates: u64,
+    /// Whether the present leader has lately held back a guaranteed request for seconds, and has not certified it since.
+    pub is_censored: bool,
     /// The other members from which the server has had no heartbeat lately.
     pub unheard: Vec<ServerId>,
     /// If it leads the ring and its link has lately been full: the Mbit/s that the link had for its proposals.

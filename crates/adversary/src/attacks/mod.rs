@@ -3,6 +3,7 @@
 mod bounded_map;
 mod congestion;
 mod costly_blocks;
+mod crowd_out;
 mod delay_queue;
 mod equivocate;
 mod false_load;
@@ -22,6 +23,7 @@ pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
     match attack {
         Attack::Silent => Box::new(withhold::Silent),
         Attack::Censor => Box::<withhold::Censor>::default(),
+        Attack::CrowdOut => Box::<crowd_out::CrowdOut>::default(),
         Attack::Starve => Box::new(withhold::Starve),
         Attack::FalseBusy => Box::new(withhold::FalseBusy),
         Attack::FalseLoad => Box::<false_load::FalseLoad>::default(),

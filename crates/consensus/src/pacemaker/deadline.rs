@@ -72,6 +72,11 @@ const RELAYS_PER_SECOND: u64 = 5;
 /// How often a member reminds the leader of its waiting requests, while one is overdue and the leader is not busy.
 const REMINDERS_PER_SECOND: u64 = 2;
 
+/// A guaranteed request that is this far past its deadline shows that the leader does not serve, and that the members
+/// have failed to replace it. We tell the operator so, for less time than the request's outcome would be kept.
+const CENSORED_AFTER: Duration = Duration::from_secs(3);
+const CENSORED_FOR: Duration = Duration::from_secs(240);
+
 /// The waiting requests, with what is needed to tell whether each is still valid.
 pub(crate) struct Requests<'a> {
     pub pool: &'a Pool,
@@ -104,6 +109,8 @@ pub(super) struct Clocks {
     /// Whether the leader failed to propose in time the last request that we, or a member that relayed it,
     /// witnessed.
     neglected_last: bool,
+    /// The last request that this leader has held back for [`CENSORED_AFTER`], and when we last saw it wait.
+    censored: Option<(RequestKey, Instant)>,
     hiccup_grace: Grace,
     backlog_grace: Grace,
     /// How many leaders in a row have failed.
@@ -129,6 +136,7 @@ impl Clocks {
             overdue_relays: RateLimit::default(),
             reminders: RateLimit::default(),
             neglected_last: false,
+            censored: None,
             hiccup_grace: Grace::new(now, HICCUP_GRACE.0, HICCUP_GRACE.1),
             backlog_grace: Grace::new(now, BACKLOG_GRACE.0, BACKLOG_GRACE.1),
             failed_leaders: 0,
@@ -181,6 +189,7 @@ impl Clocks {
 
     /// Stops timing all requests. They are about to be forwarded again, to the leader of a new view or epoch.
     pub fn forget_requests(&mut self) {
+        self.censored = None;
         self.guaranteed.clear();
         self.best_effort.clear();
     }
@@ -224,6 +233,11 @@ impl Pacemaker {
     /// always a little late is caught only by timers that start when it gets the request.
     pub fn leader_is_neglectful(&self) -> bool {
         self.clocks.neglected_last
+    }
+
+    /// A guaranteed request that the present leader has lately held back for long. It may have been certified since.
+    pub fn censored(&self, now: Instant) -> Option<RequestKey> {
+        self.clocks.censored.filter(|(_, seen)| now.since(*seen) < CENSORED_FOR).map(|(request, _)| request)
     }
 
     /// Whether a request that the leader neglected may be relayed to all members now. If so, the relay is counted.
@@ -305,7 +319,8 @@ impl Pacemaker {
         }
         let missed_duty = self.missed_duty(ctx, requests);
         let is_throttling = self.is_throttling(ctx, requests);
-        missed_duty.or(is_throttling.then_some(RareEvent::ComplainedLowThroughput))
+        let is_seconded = self.should_second(ctx.now).then_some(RareEvent::ComplainedWithOthers);
+        missed_duty.or(is_throttling.then_some(RareEvent::ComplainedLowThroughput)).or(is_seconded)
     }
 
     /// Rule L4: the deadline of a duty that began at `began`, and takes `cost` on the configured network.
@@ -413,6 +428,9 @@ impl Pacemaker {
                     return Some(deadline);
                 }
                 if pending.is_owed(&requests.rules, requests.time) {
+                    if class == Class::Guaranteed && ctx.now.since(deadline) >= CENSORED_AFTER {
+                        self.clocks.censored = Some((request, ctx.now));
+                    }
                     if take_relay(&mut self.clocks.overdue_relays, ctx.now) {
                         ctx.effects.push(Effect::Relay(request));
                     }

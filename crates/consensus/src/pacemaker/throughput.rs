@@ -2,12 +2,14 @@
 //! busy from a leader that only says so (rule L5).
 //!
 //! A leader is *working hard* if it certifies [`AMPLE_WEIGHT`] a second. On a link too narrow for that, it is
-//! enough that its blocks come to nine tenths of its pacer's [least rate](LEAST_RATE).
+//! enough that its blocks come to nine tenths of its pacer's [least rate](LEAST_RATE). Only the requests of
+//! users who may write count, since a leader can make up any others.
 
 use std::collections::BTreeMap;
 
+use keel_execution::Executed;
 use keel_machine::Instant;
-use keel_proof::{Block, Entry, ServerId};
+use keel_proof::{Block, Entry, Op, Outcome, Request, ServerId};
 
 use crate::pool::pacer::LEAST_RATE;
 use crate::rate::Rate;
@@ -28,11 +30,21 @@ struct Work {
 
 impl Throughput {
     /// Counts a final block of this leader. `followers` is the number of other members that the leader sent it to.
-    pub fn count(&mut self, now: Instant, leader: ServerId, block: &Block, followers: usize) {
+    pub fn count(
+        &mut self,
+        now: Instant,
+        leader: ServerId,
+        block: &Block,
+        executed: &Executed,
+        followers: usize,
+    ) {
         let work = self.leaders.entry(leader).or_default();
-        for entry in &block.batch.entries {
+        for (entry, (_, outcome)) in block.batch.entries.iter().zip(&executed.outcomes) {
+            if !is_by_a_writer(&entry.signed.request, outcome, executed) {
+                continue;
+            }
             work.weight.add(now, keel_execution::weight(entry));
-            work.bytes.add(now, bytes_sent(entry) * followers);
+            work.bytes.add(now, bytes_sent(entry, outcome) * followers);
         }
     }
 
@@ -43,7 +55,16 @@ impl Throughput {
     }
 }
 
-fn bytes_sent(entry: &Entry) -> usize {
-    let content = entry.signed.request.inline_content().map_or(0, |content| content.size as usize);
+fn is_by_a_writer(Request { author, key, op, .. }: &Request, outcome: &Outcome, executed: &Executed) -> bool {
+    // Only a writer gets these past a refusal, which spares nearly all requests the lookup.
+    let is_file_update = matches!(op, Op::Save { .. } | Op::Delete { .. } | Op::Call(_) | Op::Move(_));
+    is_file_update && !matches!(outcome, Outcome::Refused(_))
+        || executed.state.is_writer(key.project, author) == Ok(true)
+}
+
+/// A block carries only the content that it saves.
+fn bytes_sent(entry: &Entry, outcome: &Outcome) -> usize {
+    let sent = entry.signed.request.inline_content().filter(|_| outcome.is_applied());
+    let content = sent.map_or(0, |content| content.size as usize);
     content + borsh::object_length(entry).unwrap_or_default()
 }

@@ -33,8 +33,15 @@ const VIEW_CHANGE_SPACING: Duration = Duration::from_millis(300);
 /// are about to enter.
 const STRAY_AFTER: Duration = Duration::from_secs(2);
 
+/// A member joins in once f+1 others have complained of one leader for this long in all. That total fades this many
+/// times more slowly than it grows, so a leader gains little by contenting them now and then.
+const SECOND_AFTER: Duration = Duration::from_secs(4);
+const DISCONTENT_FADES: u32 = 20;
+
 #[derive(Default)]
 pub(super) struct ViewSync {
+    /// For how long f+1 others have complained in this view, and when that was last counted.
+    discontent: (Duration, Instant),
     /// The view that each member last asked for, and when.
     complaints: BTreeMap<ServerId, (View, Instant)>,
     /// The highest view that each member says it has entered.
@@ -56,6 +63,7 @@ impl ViewSync {
     }
 
     pub fn on_entered_view(&mut self, now: Instant, me: ServerId, view: View) {
+        self.discontent = (Duration::ZERO, now);
         self.entered.insert(me, view);
         self.next_view_change = now + VIEW_CHANGE_SPACING;
     }
@@ -121,6 +129,17 @@ impl Pacemaker {
 
     pub(super) fn is_complaining(&self, now: Instant) -> bool {
         self.view_sync.complaint(now, self.me) > self.view
+    }
+
+    /// Rule L9: whether to join in the others' complaints, though the leader serves us well. Otherwise a leader could keep
+    /// its place by serving just one honest member.
+    pub(super) fn should_second(&mut self, now: Instant) -> bool {
+        let complaining = self.others().filter(|member| self.view_sync.complaint(now, *member) > self.view);
+        let is_honest = complaining.count() > self.committee.faults();
+        let ViewSync { discontent: (total, as_of), .. } = &mut self.view_sync;
+        let passed = now.since(std::mem::replace(as_of, now)).min(COMPLAINT_LIFE);
+        *total = if is_honest { *total + passed } else { total.saturating_sub(passed / DISCONTENT_FADES) };
+        is_honest && *total >= SECOND_AFTER && self.leader() != self.me
     }
 
     pub(super) fn repeat_view_change(&mut self, ctx: &mut Ctx) {

@@ -10,6 +10,7 @@ pub(crate) mod waiters;
 pub(crate) mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, Rules, weight};
 use keel_machine::admission::KnownUser;
@@ -41,6 +42,19 @@ const GUARANTEED_EACH: usize = 2;
 /// The most weight of [`Account::Strangers`] in the pool, apart from guaranteed requests.
 const STRANGERS_WEIGHT: usize = 128 * ENTRY_WEIGHT;
 
+/// The heaviest request of [`Account::Strangers`] that can be guaranteed. Such requests do not count as work (rule L5),
+/// so they must not be able to fill an honest leader's window.
+const STRANGERS_GUARANTEED: usize = 3 * ENTRY_WEIGHT;
+
+/// The most weight in the pool for which a member's own requests have an account of their own, for the same reason.
+const MEMBERS_WEIGHT: usize = 16 * ENTRY_WEIGHT;
+
+/// After this wait, a best-effort request may be promoted to a guaranteed one (rule L8).
+const PROMOTE_AFTER: Duration = Duration::from_secs(2);
+
+/// The least time between two searches for a request to promote.
+const PROMOTION_SPACING: Duration = Duration::from_millis(100);
+
 /// Whose share of the ring a request uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Account {
@@ -68,6 +82,8 @@ pub(crate) struct Pending {
     pub weight: usize,
     /// The size of the request and its content when encoded.
     pub wire_bytes: usize,
+    /// When we first told the present leader of this request. No excuse resets it.
+    waits_since: Option<Instant>,
     /// When we began to time the present leader on this request.
     pub forwarded: Option<Instant>,
     /// Whether we have sent the request's content to the present leader.
@@ -86,6 +102,13 @@ pub(crate) struct Pool {
     weights: BTreeMap<Account, usize>,
     /// The weight that each member has guaranteed.
     guaranteed_by: BTreeMap<ServerId, usize>,
+    /// How many requests each member has guaranteed.
+    guarantees_by: BTreeMap<ServerId, usize>,
+    /// The request that we last promoted, and when we may look for the next.
+    promoted: Option<RequestKey>,
+    next_promotion: Instant,
+    /// When each account and each group last had a request promoted, for as long as the group has any in the pool.
+    last_promoted: BTreeMap<Account, Instant>,
     /// How many guaranteed requests each account has.
     guaranteed_to: BTreeMap<Account, usize>,
     /// The requests that wait to be proposed, if we lead.
@@ -100,6 +123,11 @@ pub(crate) struct Pool {
 }
 
 impl Account {
+    /// Whether a request of this account and weight can be guaranteed at all.
+    pub fn can_be_guaranteed(self, weight: usize) -> bool {
+        self != Self::Strangers || weight <= STRANGERS_GUARANTEED
+    }
+
     fn group(self) -> Self {
         match self {
             Self::User(user) => Self::User(KnownUser::alone(user.sponsor)),
@@ -135,12 +163,13 @@ impl Pool {
 
     /// Whether the pool can take a request. A full queue still has room for a user who holds little of it, and
     /// beyond that for a group that holds little. An eighth of the pool is reserved for guaranteed requests.
-    pub fn has_room(&self, account: &Account, class: Class) -> bool {
-        if class == Class::Guaranteed {
+    pub fn has_room(&self, account: &Account, weight: usize, class: Class) -> bool {
+        if class == Class::Guaranteed && account.can_be_guaranteed(weight) {
             return self.bytes < POOL_BYTES;
         }
         if *account == Account::Strangers {
-            return self.weight_of_group(account) < STRANGERS_WEIGHT && self.bytes < POOL_BYTES / 2;
+            let used = self.weight_of_group(account);
+            return (used == 0 || used + weight <= STRANGERS_WEIGHT) && self.bytes < POOL_BYTES / 2;
         }
         let (queued, group_share) = (self.queue.len(), QUEUE / (2 * self.queue.groups().max(1)));
         let group = self.queue.group(&account.group());
@@ -148,6 +177,11 @@ impl Pool {
         let is_light_group = group.is_none_or(|group| group.len() <= group_share);
         (queued < QUEUE || is_light_user && queued < 2 * QUEUE) && self.bytes < POOL_BYTES * 3 / 4
             || is_light_group && queued < 3 * QUEUE && self.bytes < POOL_BYTES * 7 / 8
+    }
+
+    /// Whether the account of a member's identity key has room for a request of this weight.
+    pub fn has_room_for_member(&self, account: &Account, weight: usize) -> bool {
+        self.weight_of_group(account) + weight <= MEMBERS_WEIGHT
     }
 
     /// The account of an author of whom we know only the key. The sponsor is known only if the author has something
@@ -169,6 +203,7 @@ impl Pool {
             update,
             account,
             weight,
+            waits_since: None,
             forwarded: None,
             is_sent: false,
             guarantor: None,
@@ -185,6 +220,7 @@ impl Pool {
         subtract(&mut self.weights, pending.account.group(), pending.weight);
         if let Some(guarantor) = pending.guarantor {
             subtract(&mut self.guaranteed_by, guarantor, pending.weight);
+            subtract(&mut self.guarantees_by, guarantor, 1);
             subtract(&mut self.guaranteed_to, pending.account, 1);
         }
     }
@@ -200,12 +236,15 @@ impl Pool {
     /// Forgets the queues, the guarantees and what was forwarded, because there is a new leader.
     pub fn reset(&mut self) {
         for pending in self.requests.values_mut() {
+            pending.waits_since = None;
             pending.forwarded = None;
             pending.is_sent = false;
             pending.guarantor = None;
             pending.is_queued = false;
         }
         self.guaranteed_by.clear();
+        self.guarantees_by.clear();
+        self.promoted = None;
         self.guaranteed_to.clear();
         self.queue = GroupFairQueue::default();
         self.urgent.clear();
@@ -214,7 +253,34 @@ impl Pool {
     }
 
     pub fn mark_forwarded(&mut self, now: Instant, request: &RequestKey) {
-        self.requests.entry(*request).and_modify(|pending| pending.forwarded = Some(now));
+        if let Some(pending) = self.requests.get_mut(request) {
+            pending.forwarded = Some(now);
+            pending.waits_since.get_or_insert(now);
+        }
+    }
+
+    /// Rule L8: picks a best-effort request that has waited too long, unless the last one is still waiting. Groups take
+    /// turns, and so do the accounts in a group, so a leader's accomplices cannot keep the turn to themselves.
+    pub fn promote(&mut self, now: Instant) -> Option<RequestKey> {
+        if now < self.next_promotion || self.promoted.is_some_and(|last| self.requests.contains_key(&last)) {
+            return None;
+        }
+        self.next_promotion = now + PROMOTION_SPACING;
+        self.last_promoted.retain(|account, _| self.weights.contains_key(&account.group()));
+        let is_due = |pending: &Pending| {
+            pending.waits_since.is_some_and(|since| now.since(since) >= PROMOTE_AFTER)
+                && !pending.is_guaranteed()
+                && pending.account.can_be_guaranteed(pending.weight)
+        };
+        let last = |account| self.last_promoted.get(&account).copied();
+        let due = self.requests.iter_mut().filter(|(_, pending)| is_due(pending));
+        let (request, pending) =
+            due.min_by_key(|(_, it)| (last(it.account.group()), last(it.account), it.waits_since))?;
+        // The leader may have turned away an earlier copy.
+        pending.is_sent = false;
+        self.last_promoted.extend([(pending.account.group(), now), (pending.account, now)]);
+        self.promoted = Some(*request);
+        self.promoted
     }
 
     /// Lets a best-effort request be forwarded again. The leader may have turned it away, so its content may be
@@ -240,18 +306,25 @@ impl Pool {
         self.guaranteed_by.get(&member).copied().unwrap_or(0)
     }
 
+    pub fn guarantees_by(&self, member: ServerId) -> usize {
+        self.guarantees_by.get(&member).copied().unwrap_or(0)
+    }
+
     pub fn may_guarantee_to(&self, account: &Account) -> bool {
         self.guaranteed_to.get(account).is_none_or(|count| *count < GUARANTEED_EACH)
     }
 
     /// Counts the request against this member's share until it is certified, and puts it first if it is queued.
     pub fn guarantee(&mut self, request: RequestKey, member: ServerId) {
-        let Some(pending) = self.requests.get_mut(&request).filter(|pending| pending.guarantor.is_none())
-        else {
+        let is_open = |pending: &&mut Pending| {
+            pending.guarantor.is_none() && pending.account.can_be_guaranteed(pending.weight)
+        };
+        let Some(pending) = self.requests.get_mut(&request).filter(is_open) else {
             return;
         };
         pending.guarantor = Some(member);
         *self.guaranteed_by.entry(member).or_default() += pending.weight;
+        *self.guarantees_by.entry(member).or_default() += 1;
         *self.guaranteed_to.entry(pending.account).or_default() += 1;
         if pending.is_queued {
             self.urgent.push_back(request);
@@ -351,7 +424,7 @@ mod tests {
     fn submit(pool: &mut Pool, update: &mut Update, account: Account) -> Option<RequestKey> {
         update.entry.signed.request.nonce += 1;
         let request = update.entry.signed.request.request_key();
-        pool.has_room(&account, Class::BestEffort).then(|| {
+        pool.has_room(&account, weight(&update.entry), Class::BestEffort).then(|| {
             pool.insert(request, update.clone(), account);
             pool.enqueue(request);
             request
@@ -382,6 +455,24 @@ mod tests {
             std::iter::from_fn(|| submit(&mut pool, &mut update, Account::Strangers)).count()
         });
         assert!(cheap > 100 && costly < 10, "{cheap} and {costly}");
+    }
+
+    #[test]
+    fn a_flood_of_older_requests_does_not_keep_another_users_from_being_promoted() {
+        let (mut pool, mut delete) = (Pool::default(), update(Op::Delete { condition: Condition::Always }));
+        let mut now = Instant::default();
+        let requests =
+            Vec::from_iter((1..100).map(|guest| user(guest, 1)).chain([user(0, 2)]).map(|account| {
+                let request = submit(&mut pool, &mut delete, account).unwrap();
+                now = now + Duration::from_millis(1);
+                pool.mark_forwarded(now, &request);
+                request
+            }));
+        assert_eq!(pool.promote(now), None);
+        assert_eq!(pool.promote(now + PROMOTE_AFTER), Some(requests[0]));
+        assert_eq!(pool.promote(now + PROMOTE_AFTER * 2), None);
+        pool.remove(&requests[0]);
+        assert_eq!(pool.promote(now + PROMOTE_AFTER * 2), Some(requests[99]));
     }
 
     #[test]

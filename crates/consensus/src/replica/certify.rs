@@ -115,7 +115,13 @@ impl Replica {
             ctx.batch_interval.count(ctx.now.instant, self.ring(), held.executed.outcomes.len());
             if let Some(committee) = self.epoch_chain.committee_at(held.block.header.epoch) {
                 let leader = committee.leader(held.block.batch.view).server;
-                ctx.throughput.count(ctx.now.instant, leader, &held.block, committee.members.len() - 1);
+                ctx.throughput.count(
+                    ctx.now.instant,
+                    leader,
+                    &held.block,
+                    &held.executed,
+                    committee.members.len() - 1,
+                );
             }
         }
         self.settle(ctx, finals.iter().flat_map(|held| &held.executed.outcomes).map(|(request, _)| *request));

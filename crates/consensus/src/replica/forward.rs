@@ -101,6 +101,19 @@ impl Replica {
         true
     }
 
+    /// Rule L8: guarantees one request beyond our share, which has waited too long. Otherwise a leader that keeps our
+    /// share full, and works hard for an accomplice, could hold it back for ever.
+    pub(super) fn promote_starved(&mut self, ctx: &mut Ctx) {
+        if self.pbft.leader() != self.me
+            && let Some(request) = self.pool.promote(ctx.instant())
+        {
+            self.pool.guarantee(request, self.me);
+            self.send_to_leader(ctx, request);
+            self.pool.mark_forwarded(ctx.instant(), &request);
+            self.pacemaker.on_forwarded(ctx.instant(), request, Class::Guaranteed);
+        }
+    }
+
     /// Whether we can guarantee a request (rule L2). It must fit in our share whole, unless it is alone there.
     /// Otherwise the members together could guarantee more large saves than a narrow link carries in time.
     ///
@@ -111,7 +124,10 @@ impl Replica {
             let used = self.pool.weight_guaranteed_by(self.me);
             used == 0 || used + weight <= self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx))
         };
-        if self.pool.may_guarantee_to(account) && (*account == Account::Administrators || fits_in_share()) {
+        if account.can_be_guaranteed(weight)
+            && self.pool.may_guarantee_to(account)
+            && (*account == Account::Administrators || fits_in_share())
+        {
             Class::Guaranteed
         } else {
             Class::BestEffort

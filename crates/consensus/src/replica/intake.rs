@@ -8,7 +8,7 @@ use keel_machine::Link;
 use keel_machine::admission::KnownUser;
 use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, Right, ServerId};
+use keel_proof::{Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, ServerId};
 use keel_wire::consensus::{Intent, ReplyTo, Update};
 use keel_wire::reply::{Declined, Reply};
 
@@ -16,6 +16,10 @@ use super::Replica;
 use crate::ctx::Ctx;
 use crate::pool::waiters::Waiter;
 use crate::pool::{Account, Class};
+
+/// How many requests a member may guarantee whatever they weigh: one that is alone in its share, two of the
+/// administrators', and one that it has promoted.
+const GUARANTEES_OF_ANY_WEIGHT: usize = 4;
 
 /// Where a request came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -118,8 +122,9 @@ impl Replica {
     fn honours_guarantee_of(&self, ctx: &Ctx, member: ServerId) -> bool {
         self.pbft.leader() == self.me
             && self.pbft.committee().member(member).is_ok()
-            && self.pool.weight_guaranteed_by(member)
-                < 2 * self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx))
+            && (self.pool.guarantees_by(member) < GUARANTEES_OF_ANY_WEIGHT
+                || self.pool.weight_guaranteed_by(member)
+                    < 2 * self.pacemaker.guaranteed_share(&self.pacemaker_ctx(ctx)))
     }
 
     /// Answers a client now if the request has an outcome, and otherwise remembers that the client waits. Returns
@@ -185,7 +190,7 @@ impl Replica {
             Source::Client(_) => Class::BestEffort,
             Source::Member(class) => class,
         };
-        self.pool.has_room(account, class)
+        self.pool.has_room(account, weight, class)
     }
 
     /// Checks that the request is valid, and that its inline content matches the request's hash.
@@ -215,20 +220,23 @@ impl Replica {
         if needs_administrators && has_effect() {
             return Account::Administrators;
         }
-        if last.state.right(key.project, author).is_ok_and(|right| right >= Some(Right::Write))
+        if last.state.is_writer(key.project, author) == Ok(true)
             && let Ok(writer) = KnownUser::in_project(&last.state, key.project, *author)
         {
             return Account::User(writer);
         }
+        let own = Account::User(KnownUser::alone(*author));
         let has_a_share = self.pbft.committee().members.iter().any(|member| member.identity == *author)
+            && self.pool.has_room_for_member(&own, weight(entry))
             || !needs_administrators && has_effect();
-        if has_a_share { Account::User(KnownUser::alone(*author)) } else { Account::Strangers }
+        if has_a_share { own } else { Account::Strangers }
     }
 
     pub(super) fn tick_intake(&mut self, ctx: &mut Ctx) {
         let expired = ctx.now.time - CLOCK_TOLERANCE;
         self.pool.drop_expired(expired);
         self.waiters.drop_expired(expired);
+        self.promote_starved(ctx);
     }
 }
 
@@ -241,6 +249,8 @@ fn needs_administrators(op: &Op) -> bool {
         | Op::SetOwner(_)
         | Op::SetCap(_)
         | Op::FollowCatalog(_)
+        | Op::Join { .. }
+        | Op::Split(_)
         | Op::Enrol(_) => true,
         Op::Import(fact) => fact.path.starts_with(USERS),
         _ => false,

@@ -107,7 +107,7 @@ fn a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests()
 /// more work.
 #[test]
 fn a_flood_of_costly_requests_gets_one_share_of_the_work_and_not_of_the_requests() {
-    let mut stage = Stage::new(0);
+    let mut stage = Stage::leading_users();
     let grants = Vec::from_iter((0..1900).map(|_| (key("user", 0).public(), None)));
     for _ in 0..20 {
         let costly = stage.peers.entry(1, stage.now.time, Op::Share { grants: grants.clone() });

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use keel_execution::{Executed, Rules};
 use keel_machine::Snapshot;
+use keel_proof::catalog::{Record, User};
 use keel_proof::map::MemoryNodes;
 use keel_proof::{Administrators, Block, Claim, Directory, Entry, Epoch, Founding, Hash, Header, Member, Op};
 use keel_proof::{
     BatchSignature, Phase, QuorumCert, Request, RingId, RingPlan, Role, SecretKey, Server, ServerId, Site,
 };
-use keel_proof::{Certificate, EpochChain};
+use keel_proof::{Certificate, EpochChain, VersionNumber};
 use keel_proof::{
     Command, MemberChange, NextMember, OfferedKey, Order, ProvenOrder, SiteId, Time, Verifier, View,
 };
@@ -109,6 +110,15 @@ impl Peers {
             op,
         };
         Entry { signed: request.sign(&author), receipts: Vec::new() }
+    }
+
+    /// The order that enrols the members' identity keys as users, whose requests then count as work.
+    pub fn enrolment(&self) -> Op {
+        let user =
+            |id: u32| User { key: key("identity", id).public(), name: format!("user{id}"), revoked: false };
+        let records = (0..MEMBERS).map(|id| (VersionNumber(0), Record::User(user(id)))).collect();
+        let order = Order::new(self.rules.committee.cluster, Command::Publish(records));
+        Op::Order(Box::new(order.signed_by(&key("administrator", 0))))
     }
 
     /// A valid block of these operations.

@@ -102,6 +102,24 @@ impl Stage {
         stage
     }
 
+    /// The leader of a new ring, which has certified [`Peers::enrolment`].
+    pub fn leading_users() -> Self {
+        let mut stage = Self::new(0);
+        let enrolment = stage.peers.entry(0, stage.now.time, stage.peers.enrolment());
+        stage.submit(enrolment);
+        stage.run_for(STEP);
+        let tip = stage.said().rev().find_map(|message| match message {
+            ToMember::Propose { full_block, .. } => Some(full_block.block.header.clone()),
+            _ => None,
+        });
+        let tip = tip.expect("a leader proposes");
+        stage.others().into_iter().for_each(|voter| {
+            stage.hear(voter, ToMember::Vote(stage.peers.vote(voter, Phase::Commit, 0, &tip)))
+        });
+        stage.actions.retain(|action| matches!(action, Action::Tell(..)));
+        stage
+    }
+
     /// Server `me` of a new ring, before it has heard from anyone.
     pub fn starting(me: u32) -> Self {
         let (peers, log) =

@@ -12,18 +12,19 @@ use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{
     Blob, Certificate, Claim, Command, Condition, Entry, Epoch, Hash, Header, Height, Metadata,
 };
-use keel_proof::{Key, Op, Order, Receipt, ServerId, SiteId, VersionNumber, View};
+use keel_proof::{Key, OfferedKey, Op, Order, Receipt, ServerId, SiteId, VersionNumber, View};
 use keel_wire::Message;
 use keel_wire::consensus::{Echo, Intent, Progress, SyncInfo, ToConsensus, ToMember, Update};
 use keel_wire::reply::{Declined, Reply};
 
-use crate::peers::{RING, futile, key};
+use crate::peers::{RING, SPARE, futile, key};
 use crate::stage::{MOMENT, Stage};
 
 /// A member whose grace period after its start is over.
 fn settled() -> (Stage, Header) {
     let mut stage = Stage::new(3);
-    let mut tip = stage.peers.genesis.clone();
+    let mut tip = stage.block_of(&stage.peers.genesis.clone(), 0, vec![stage.peers.enrolment()]);
+    certify(&mut stage, &tip);
     lead(&mut stage, &mut tip, Duration::from_secs(3));
     (stage, tip)
 }
@@ -204,6 +205,40 @@ fn a_leader_cannot_censor_an_order_by_using_up_the_guaranteed_share() {
         flood(&mut stage, &mut tip);
     }
     assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+/// How long the same leader can censor this request before the member complains.
+fn time_behind_a_full_share(request: impl FnOnce(&mut Stage) -> Entry) -> Duration {
+    let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
+    let (mut censored, began) = (Some(request(&mut stage)), stage.now.instant);
+    while stage.complaint().is_none() && stage.now.instant.since(began) < Duration::from_secs(5) {
+        let grants = vec![(key("user", 0).public(), None); 1000];
+        let heavy = stage.peers.entry(0, stage.now.time, Op::Share { grants });
+        stage.submit(heavy.clone());
+        censored.take().into_iter().for_each(|censored| stage.submit(censored));
+        stage.run_for(MOMENT / 3);
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, vec![heavy]);
+        certify(&mut stage, &tip);
+        flood(&mut stage, &mut tip);
+    }
+    stage.now.instant.since(began)
+}
+
+#[test]
+fn no_hard_work_lets_a_leader_hold_a_request_back_for_long() {
+    let time = time_behind_a_full_share(request);
+    assert!((Duration::from_secs(2)..Duration::from_secs(3)).contains(&time), "{time:?}");
+}
+
+#[test]
+fn a_joiners_request_needs_no_room_in_the_share() {
+    let time = time_behind_a_full_share(|stage| {
+        let voting = OfferedKey::new(&key("voting", SPARE), key("identity", SPARE).public());
+        let join = Op::Join { proven_order: stage.peers.member_change().into(), epoch: Epoch(0), voting };
+        stage.peers.entry(SPARE, stage.now.time, join)
+    });
+    assert!(time < Duration::from_secs(1), "{time:?}");
 }
 
 #[test]
@@ -399,6 +434,53 @@ fn a_leader_may_say_that_it_is_busy_only_while_it_works_hard() {
 }
 
 #[test]
+fn requests_that_anyone_can_make_up_are_no_hard_work() {
+    let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
+    for _ in 0..30 {
+        stage.run_for(MOMENT / 3);
+        let junk = (0..100).map(|_| stage.peers.entry(99, stage.now.time, futile())).collect();
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, junk);
+        certify(&mut stage, &tip);
+    }
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn a_member_that_is_served_well_joins_f_plus_1_that_go_on_complaining() {
+    for (others, joins) in [(&[1][..], false), (&[1, 2], true)] {
+        let (mut stage, mut tip) = settled();
+        for round in 0..10 {
+            assert!(round > 4 || stage.complaint().is_none());
+            stage.complain(others, 1);
+            if stage.complaint().is_none() {
+                lead(&mut stage, &mut tip, MOMENT);
+            }
+        }
+        assert_eq!(stage.complaint().is_some(), joins);
+    }
+}
+
+/// Such requests are no hard work, so they would get an honest leader deposed if they could fill its window.
+#[test]
+fn neither_a_member_nor_a_stranger_can_make_a_leader_busy_with_junk() {
+    let mut stage = Stage::new(0);
+    let grants = vec![(key("user", 0).public(), None); 1000];
+    for author in [1, 99].repeat(10) {
+        let junk = stage.peers.entry(author, stage.now.time, Op::Share { grants: grants.clone() });
+        proposes_if_forwarded(&mut stage, &junk, true);
+    }
+    assert!(!stage.actions.iter().any(|action| {
+     matches!(action, Action::Send(_, Message::Consensus(ToConsensus::Heartbeat(rings, _))) if rings[0].busy)
+  }));
+    let proposed = stage.said().filter_map(|said| match said {
+        ToMember::Propose { full_block, .. } => Some(full_block.block.batch.entries.len()),
+        _ => None,
+    });
+    assert_eq!(proposed.sum::<usize>(), 1);
+}
+
+#[test]
 fn saying_busy_earns_a_leader_more_slack_only_while_it_works_hard() {
     let time_to_complain = |says_busy, entries_a_block| {
         let (mut stage, mut tip) = settled();
@@ -454,7 +536,7 @@ fn no_measurement_stretches_the_bound_by_more_than_a_second() {
 
 /// The member leads, and nobody votes.
 fn leading_with_a_full_window() -> Stage {
-    let mut stage = Stage::new(0);
+    let mut stage = Stage::leading_users();
     for _ in 0..500 {
         let entry = request(&mut stage);
         stage.submit(entry);

@@ -17,7 +17,7 @@ mod uploads;
 
 use std::sync::Arc;
 
-use crate::catalog::{LAYOUT, Record};
+use crate::catalog::{LAYOUT, Record, user_key};
 use crate::map::{Link, Map, MissingNode, Node, NodeId, NodeSource, Reader, Replay, Trail};
 use crate::{Found, Hash, Header, Invalid, Key, KeyRange, Outcome, ProjectId, Proof, PublicKey, Query};
 use crate::{Listed, RequestKey, Right, RingId, Version};
@@ -107,6 +107,16 @@ impl State {
     /// The enrolled user who founded the project. `None` for the catalog, and for no such project.
     pub fn founder(&self, project: ProjectId) -> Result<Option<PublicKey>, MissingNode> {
         self.0.reader().get(schema::RING, &crate::encode(&Note::Founder(project)))
+    }
+
+    /// Whether the user may write to the project. In the catalog, an enrolled user may, to found projects.
+    pub fn is_writer(&self, project: ProjectId, user: &PublicKey) -> Result<bool, MissingNode> {
+        if project != ProjectId::CATALOG {
+            return Ok(self.right(project, user)? >= Some(Right::Write));
+        }
+        let record =
+            self.latest(&user_key(user))?.and_then(|version| Record::from_metadata(&version.metadata));
+        Ok(matches!(record, Some(Record::User(user)) if !user.revoked))
     }
 
     /// The user's right in the project. `None` if the user has no right or is revoked, or if there is no such

@@ -367,6 +367,7 @@ impl FaultInjector {
             Attack::SlowLeader { delay: None },
             Attack::SlowLeader { delay: Some(delay) },
             Attack::Censor,
+            Attack::CrowdOut,
             Attack::Starve,
             Attack::FalseBusy,
             Attack::ImitateCongestion,

@@ -243,6 +243,7 @@ pub fn report() -> Report {
         activity: Activity::Copying,
         inventory: Some(Inventory { epoch: EPOCH, bytes: 1, lacking: 2 }),
         updates: 3,
+        is_censored: true,
         unheard: vec![SERVER],
         full_link_mbit_s: Some(100),
     };

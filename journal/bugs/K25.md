@@ -1,0 +1,27 @@
+# K25: a leader passed for hard-working with refused saves, and could then hold any request back for ever
+
+**State:** narrowed
+
+## How it showed
+
+The guide to leaders admitted it, and [B9](B9.md) showed it.
+
+## Cause
+
+Any certified request counted as work, with content that was never sent, and hard work excused every request that was not guaranteed.
+
+## Fix
+
+Only writers' requests count, and only the bytes that were sent. A request that has waited for 2 s is promoted whatever the leader's load (rule L8).
+
+A leader whose accomplice may write can still look like one that is overloaded. If the accomplice keeps the shares full at all but f honest members, each of those gets only a few other saves a second through.
+`keel admin replace` then removes the leader, since a joiner's request is guaranteed.
+
+## Cost
+
+See [B9](B9.md).
+
+## Tests
+
+`requests_that_anyone_can_make_up_are_no_hard_work` and `no_hard_work_lets_a_leader_hold_a_request_back_for_long` in `consensus/tests/member/watch.rs`,
+with the planted bugs `liveness-junk-is-hard-work` and `liveness-nothing-is-promoted`.
