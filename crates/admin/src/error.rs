@@ -46,6 +46,10 @@ pub enum Error {
     TooFewSites(RingId),
     #[error("ring {0}: another job has changed its members meanwhile; run this command again")]
     Overtaken(RingId),
+    #[error(
+        "ring {0} obeys other administrators than the order's; run `keel admin announce`, and then this again"
+    )]
+    OtherAdministrators(RingId),
     #[error("ring {ring}: {server} has its seat, but no member gives it the content of {versions} versions")]
     Lacking { ring: RingId, server: String, versions: u64 },
     #[error("ring {ring} cannot be split: {why}")]

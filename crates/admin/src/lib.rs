@@ -13,6 +13,7 @@ pub mod balance;
 mod cap;
 mod error;
 mod evidence_file;
+mod grounds;
 mod liveness;
 mod moves;
 mod operator;
@@ -28,6 +29,7 @@ mod transport;
 
 pub use error::Error;
 pub use evidence_file::EvidenceFile;
+pub use grounds::{Grounds, Objection};
 pub use liveness::{STOPPED_AFTER, Stoppage, Watched};
 pub use moves::{Progress, Stage};
 pub use operator::{Authority, Operator};

@@ -246,6 +246,9 @@ impl<T: Transport> Operator<T> {
         if !applies && ring.has_quorum() {
             return Err(Error::Overtaken(goal.ring));
         }
+        if ring.has_quorum() && ring.committee().appointment != proven_order.order.appointment {
+            return Err(Error::OtherAdministrators(goal.ring));
+        }
         // Tell every joiner that answers, and not only the idle ones. A former member that missed its own removal
         // does not look idle, and needs the epoch changes too.
         let awake = progress.iter().filter(|joiner| joiner.stage != Stage::Silent);

@@ -66,12 +66,13 @@ impl<T: Transport> Operator<T> {
         Ok(planner.into_moves(self.transport.now()))
     }
 
-    /// Plans to restore the size of rings that a recovery shrank, to bring each ring as near its home as possible,
+    /// Plans to replace removed members, to restore the size of rings that a recovery shrank, to bring each ring as near its home as possible,
     /// and to even out each site. The servers in `barred` get no new seat.
     pub fn plan_rebalance(&self, survey: &Survey, barred: &[ServerId]) -> Vec<Move> {
         let mut planner = Planner::new(&self.directory, survey, barred);
         planner.rings.retain(|ring, _| survey.rings[ring].has_quorum());
         for ring in Vec::from_iter(planner.rings.keys().copied()) {
+            planner.replace_unlisted(ring);
             planner.grow(ring, self.directory.rings[&ring.founded()].members.len());
             while planner.come_nearer(ring).is_some() {}
         }
@@ -100,6 +101,18 @@ impl<'a> Planner<'a> {
 
     pub fn unseat(&mut self, ring: RingId, server: ServerId) {
         self.rings.entry(ring).or_default().retain(|next_member| next_member.server != server);
+    }
+
+    /// Replaces each member that is not in the cluster, if another server can take its seat.
+    fn replace_unlisted(&mut self, ring: RingId) {
+        let members = self.rings[&ring].clone();
+        for lost in members.into_iter().filter(|member| !self.directory.servers.contains_key(&member.server))
+        {
+            self.unseat(ring, lost.server);
+            if self.fill(ring, Some(lost.site)).is_none() {
+                self.rings.entry(ring).or_default().push(lost);
+            }
+        }
     }
 
     /// Adds members until there are `size`, or no server is left. It then cuts the ring down to the nearest size of

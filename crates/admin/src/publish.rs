@@ -8,6 +8,7 @@ use keel_proof::group::Group;
 use keel_proof::{Command, DirectoryFile, Document, Order, Outcome, Refusal, RingId, SecretKey};
 use keel_proof::{EpochChange, SiteId, Time};
 
+use crate::grounds::CLOCK_SLACK;
 use crate::{Authority, Error, Operator, Remote};
 
 /// This many records of the largest size fit in one request.
@@ -124,7 +125,8 @@ impl Operator<Remote> {
         let (written, records): (Vec<_>, Vec<_>) =
             try_join_all(amendments.into_iter().map(replacing)).await?.into_iter().unzip();
         // The catalog refuses an order that is older than what it replaces, and this machine's clock may be behind.
-        let planned = written.into_iter().fold(keel_net::now(), Time::max);
+        let now = keel_net::now();
+        let planned = written.into_iter().filter(|time| *time <= now + CLOCK_SLACK).fold(now, Time::max);
         let order = |some: &[_]| self.directory.order(planned, Command::Publish(some.to_vec()));
         authority.sign(records.chunks(RECORDS_AN_ORDER).map(order).collect())
     }

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use keel_client::User;
 use keel_net::{Dialled, LinkError, LinkEvent};
-use keel_proof::{Key, Op, ProjectId, ServerId, Time};
+use keel_proof::{Key, Op, ProjectId, Server, ServerId, Time};
 use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message, Tag};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{Heard, Operator, Question, STOPPED_AFTER, Transport};
 
@@ -47,6 +47,15 @@ impl Operator<Remote> {
 
     pub fn user(&self) -> &User {
         &self.transport.user
+    }
+
+    /// Whether this server answers at the address in this record, with the record's key.
+    pub async fn answers_at(&self, server: &Server) -> bool {
+        let (sender, mut events) = mpsc::unbounded_channel();
+        let link =
+            self.user().client().endpoint().link(server, Lane::Batches, move |event| _ = sender.send(event));
+        link.warm();
+        matches!(tokio::time::timeout(PATIENCE, events.recv()).await, Ok(Some(LinkEvent::Up)))
     }
 
     /// Why a server could not be reached, if that is known.

@@ -346,6 +346,11 @@ impl Judge<'_> {
             match stage {
                 Stage::Voting => {}
                 Stage::Idle if !is_member => {}
+                _ if !directory.servers.contains_key(&server) => {
+                    let text =
+                        format!("{name} has a seat, but is not in the cluster; run `keel admin rebalance`");
+                    self.find(Severity::Degraded, true, Some(ring), text);
+                }
                 Stage::Silent if !self.holdings.contains_key(&server) => {}
                 _ if !is_member => {
                     self.find(Severity::Fine, false, Some(ring), format!("{name} is joining, and {doing}"))

@@ -186,6 +186,7 @@ impl Execution {
     fn log_news(&mut self, record: &Record) -> Step {
         let news = match record {
             Record::User(user) if user.revoked => News::Revoked(user.key),
+            Record::Departure(server) => News::Revoked(server.identity),
             Record::Membership(membership) => {
                 News::Membership(*membership, number_of(self.state.latest(&record.key())?.as_ref()))
             }
@@ -218,7 +219,7 @@ impl Execution {
         require((last_ordered..=latest.0).contains(&replaces), Refusal::Outdated)?;
         // A number can be guessed ahead, so the version must also be older than the order. Otherwise an order could be
         // kept until it undoes a later one.
-        require(written <= order.planned, Refusal::Outdated)?;
+        require(!order.predates(written, self.time), Refusal::Outdated)?;
         self.check_record(record)?;
         if let Record::Administrators(successors) = record {
             // The new administrators must have signed too. Otherwise a mistyped key could lock everyone out for

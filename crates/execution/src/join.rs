@@ -40,6 +40,8 @@ impl Execution {
         let member_change = proven_order.member_change().ok_or(Refusal::Invalid)?;
         let joiner = member_change.joiners().find(|joiner| joiner.identity == request.author);
         let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?);
+        // A server that has been removed may have been stolen, with an order for it still open.
+        require(!self.state.is_revoked(&joiner.identity)?, Refusal::Denied)?;
         require(epoch == current.epoch && member_change.applies_to(current, self.time), Refusal::Outdated)?;
         require(member_change.leavers().count() <= current.faults(), Refusal::Invalid)?;
         // A policy lets the catalog move seats, and not add enough of them to outvote the members.

@@ -28,7 +28,7 @@ impl Execution {
         // An order whose run failed ends with the next takeover. The owners' own changes do not end it, or an owner
         // could defeat every order while it is being signed.
         require(
-            takeovers.iter().all(|earlier| earlier.time <= proven_order.order.planned),
+            takeovers.iter().all(|earlier| !proven_order.order.predates(earlier.time, time)),
             Refusal::Outdated,
         )?;
         self.change_rights(project.id, &[(*owner, Some(Right::Own))])?;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Lines, Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{ChildStderr, Command, Stdio};
 
 use keel_client::HOME_VARIABLE;
 use rustix::process::Signal;
@@ -26,6 +26,22 @@ pub struct Installation {
     host: String,
     last_port: u16,
     folder: TempDir,
+}
+
+/// An administrator's command that is running.
+pub struct Job {
+    lines: Lines<BufReader<ChildStderr>>,
+    said: String,
+    process: Process,
+}
+
+impl Job {
+    /// Waits until the job names a file that needs signatures, or ends.
+    pub fn next_file(&mut self) -> Option<PathBuf> {
+        let mut lines =
+            self.lines.by_ref().map(Result::unwrap).inspect(|line| self.said += &format!("{line}\n"));
+        lines.find(|line| line.ends_with(".keel")).map(|line| line.trim().into())
+    }
 }
 
 impl Installation {
@@ -84,6 +100,22 @@ impl Installation {
         fs::copy(self.path("carried.keel"), file.trim()).unwrap();
         let rest: Vec<_> = said.collect();
         assert!(job.0.wait().unwrap().success(), "{rest:?}");
+    }
+
+    /// Starts a job that needs another administrator's signature.
+    pub fn begin(&self, arguments: &[&str]) -> Job {
+        let mut process =
+            Process(self.admin(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+        Job { lines: BufReader::new(process.0.stderr.take().unwrap()).lines(), said: String::new(), process }
+    }
+
+    /// Has the second administrator sign each file that the job asks for. Returns whether the job succeeds, and what
+    /// it said.
+    pub fn finish(&self, mut job: Job, mut file: Option<PathBuf>) -> (bool, String) {
+        while let Some(file) = file.take().or_else(|| job.next_file()) {
+            succeeds(self.keel(ADMINISTRATORS[1], &["admin", "sign", "--yes"]).arg(file));
+        }
+        (job.process.0.wait().unwrap().success(), job.said)
     }
 
     /// The server's site is its name's first letter.

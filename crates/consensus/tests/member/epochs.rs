@@ -104,6 +104,16 @@ fn a_fence_is_reported_once_it_is_synced_and_then_holds_for_good() {
     assert!(!stage.prepared(0, &a) && stage.attestation().is_none());
 }
 
+#[test]
+fn a_fence_that_was_held_back_for_a_day_stops_nobody() {
+    let mut stage = Stage::new(3);
+    let mut fence = stage.peers.fence();
+    let planned = stage.now.time - keel_proof::limits::ORDER_LIFETIME - MOMENT;
+    fence.order =
+        stage.peers.rules.directory.order(planned, fence.order.command).signed_by(&key("administrator", 0));
+    assert!(stage.send_order(fence, None).is_none() && !stage.noticed(RareEvent::WasFenced));
+}
+
 /// Anyone who has seen a fence order can replay it, together with any prepared header.
 #[test]
 fn a_repeated_fence_cannot_lower_a_lock_below_the_header_that_the_member_has_kept() {

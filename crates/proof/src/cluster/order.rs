@@ -225,6 +225,12 @@ impl Order {
         self.expires().is_some_and(|expires| expires < time)
     }
 
+    /// Whether something that a ring stamped with the time `done` came after this order was planned. A stamp that is
+    /// later than `now` was left by a jump of the clocks, and shows nothing.
+    pub fn predates(&self, done: Time, now: Time) -> bool {
+        self.planned < done && done <= now
+    }
+
     pub fn digest(&self) -> Hash {
         Hash::of("keel/order/2", &(self.cluster, self.appointment, self.planned, &self.command))
     }

@@ -16,6 +16,7 @@ use crate::{Blob, Epoch, KeyRange, ProjectId, PublicKey, Time, VersionNumber};
 /// An entry of the catalog's log. A later entry on the same record takes its place.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum News {
+    /// The key of a user who was revoked, or of a server that was removed.
     Revoked(PublicKey),
     /// With the version of the catalog's record.
     Membership(Membership, VersionNumber),

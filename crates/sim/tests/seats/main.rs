@@ -12,6 +12,7 @@ mod observations;
 mod orphans_memory;
 mod past_keys_stall;
 mod recoveries;
+mod replays;
 mod stolen_ring;
 mod successors;
 mod uploads;

@@ -25,7 +25,7 @@ impl AdminCtx {
             eprintln!("keel: the catalog does not answer; going on with the layout that was last read");
         }
         user_ctx.remember()?;
-        let keyring = Keyring::open(&user_ctx.profile, user_ctx.user.client().directory(), &signing.keys)?;
+        let keyring = Keyring::open(&user_ctx.profile, user_ctx.user.clone(), &signing.keys)?;
         Ok(Self { operator: Operator::remote(user_ctx.user.clone()), user_ctx, keyring, yes: signing.yes })
     }
 
@@ -41,7 +41,8 @@ impl AdminCtx {
         Ok(self.user_ctx.user.key_named(name).await?)
     }
 
-    /// Resolves the names of servers. A site's name stands for all its servers.
+    /// Resolves the names of servers. A site's name stands for all its servers. A removed server keeps its name until
+    /// another takes it.
     pub fn servers(&self, names: &[String]) -> Result<Vec<ServerId>> {
         let (directory, mut found) = (self.directory(), Vec::new());
         for name in names {
@@ -49,6 +50,10 @@ impl AdminCtx {
             let named =
                 directory.servers.values().filter(|server| server.name == *name || Some(server.site) == site);
             found.extend(named.map(|server| server.id));
+            if found.len() == before {
+                let removed = directory.departed.values().filter(|server| server.name == *name);
+                found.extend(removed.map(|server| server.id));
+            }
             if found.len() == before {
                 return usage(format!(
                     "no server is named {name:?}, or is at a site of that name; see `keel status`"

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use keel_admin::balance::{decisions, new_policy};
+use keel_admin::{Operator, Remote};
 use keel_client::Recency;
 use keel_proof::ServerId;
 use keel_proof::balance::{Limits, Policy};
@@ -73,7 +74,7 @@ pub async fn run(admin_ctx: &AdminCtx, command: &Command) -> Result<()> {
     if matches!(command, Command::Set(_)) {
         admin_ctx.confirm("Sign this policy? Splits cannot be undone.")?;
     }
-    publish(admin_ctx, policy).await?;
+    publish(admin_ctx, &admin_ctx.operator, policy).await?;
     say!("The catalog has the policy.");
     Ok(())
 }
@@ -81,14 +82,17 @@ pub async fn run(admin_ctx: &AdminCtx, command: &Command) -> Result<()> {
 /// Stops the balancer from giving new seats to servers that are being drained. The drain goes on even if this
 /// fails.
 pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
-    let Some(mut policy) = admin_ctx.directory().policy_in_force().cloned() else { return };
+    // The plan may have waited for its answer, and someone may have changed the policy meanwhile.
+    _ = admin_ctx.user_ctx.user.client().refresh_layout().await;
+    let operator = Operator::remote(admin_ctx.user_ctx.user.clone());
+    let Some(mut policy) = operator.directory().policy_in_force().cloned() else { return };
     let primaries = admin_ctx.directory().primaries().map(|server| server.id);
     let new = Vec::from_iter(primaries.filter(|id| servers.contains(id) && policy.except.insert(*id)));
     if new.is_empty() {
         return;
     }
     let names = admin_ctx.directory().server_names(new);
-    match publish(admin_ctx, policy).await {
+    match publish(admin_ctx, &operator, policy).await {
         Ok(()) => {
             say!("Balancing now gives no seat to {names}; `keel admin balance set --except` changes that.")
         }
@@ -99,10 +103,9 @@ pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
 }
 
 /// Publishes a policy that names the catalog's current committee, which keeps the proofs of its decisions short.
-async fn publish(admin_ctx: &AdminCtx, policy: Policy) -> Result<()> {
+async fn publish(admin_ctx: &AdminCtx, operator: &Operator<Remote>, policy: Policy) -> Result<()> {
     let catalog = new_policy(admin_ctx.user_ctx.user.client(), policy.limits).catalog;
-    Ok(admin_ctx
-        .operator
+    Ok(operator
         .publish(&admin_ctx.keyring, vec![Record::Policy(Box::new(Policy { catalog, ..policy }))])
         .await?)
 }

@@ -5,10 +5,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::{join_all, try_join_all};
 use keel_admin::Survey;
 use keel_net::random_key;
 use keel_proof::catalog::Record;
-use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Role, Server, ServerId, SiteId, VotingKeys};
+use keel_proof::{Directory, Document, Layout, RingId, RingPlan, Server, ServerId, SiteId, VotingKeys};
 use keel_server::Folder;
 
 use super::admin_ctx::AdminCtx;
@@ -116,8 +117,13 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
     records.iter().for_each(|record| new.amend(record.clone()));
     if !records.is_empty() {
         records.iter().for_each(|record| say!("{}", words::record(&new, record)));
+        check_addresses(admin_ctx, &new).await?;
         admin_ctx.confirm("Publish this?")?;
-        admin_ctx.operator.publish(&admin_ctx.keyring, records).await?;
+        let operator = &admin_ctx.operator;
+        let orders = operator.sign_publication(&admin_ctx.keyring, operator.amending(records)).await?;
+        // The signatures may have taken hours.
+        check_addresses(admin_ctx, &new).await?;
+        operator.submit_publication(orders).await?;
         admin_ctx.user_ctx.remember()?;
     }
     // This includes servers that an interrupted run published.
@@ -138,6 +144,38 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
         )?;
     }
     say!("The cluster lists all that the file does. `keel admin rebalance` gives new primaries their share.");
+    Ok(())
+}
+
+/// Refuses changed addresses that would cut off a running server, or leave the catalog with no quorum. Every server
+/// dials a new address at once, and only the catalog's quorum could correct it.
+async fn check_addresses(admin_ctx: &AdminCtx, new: &Directory) -> Result<()> {
+    let (operator, old) = (&admin_ctx.operator, admin_ctx.directory());
+    let changed = old.servers.values().filter(|server| new.servers[&server.id] != **server);
+    let is_silent_there = async |before: &Server| {
+        let after = &new.servers[&before.id];
+        let (here, there) = tokio::join!(operator.answers_at(before), operator.answers_at(after));
+        ensure!(
+            there || !here,
+            "{} answers at {}, and not at {}, so nothing was changed. Correct the file, or first move or stop the server",
+            before.name,
+            before.address,
+            after.address
+        );
+        Ok(!there)
+    };
+    if !try_join_all(changed.map(is_silent_there)).await?.contains(&true) {
+        return Ok(());
+    }
+    let survey = operator.survey().await;
+    let catalog = survey.rings[&RingId::CATALOG].committee();
+    let members = catalog.servers().filter_map(|server| new.servers.get(&server));
+    let answers = join_all(members.map(|server| operator.answers_at(server))).await;
+    ensure!(
+        answers.into_iter().filter(|answers| *answers).count() >= catalog.quorum(),
+        "too few of the catalog's members ({}) answer at the addresses in the file, so nothing was changed",
+        old.server_names(catalog.servers())
+    );
     Ok(())
 }
 
@@ -166,7 +204,7 @@ fn differences(old: &Directory, wanted: &Numbered) -> Result<Vec<Record>> {
     let sites = wanted.sites.iter().filter(|site| old.sites.get(&site.id) != Some(site));
     let mut records: Vec<_> = sites.cloned().map(Record::Site).collect();
     for server in wanted.servers.iter().filter(|server| old.servers.get(&server.id) != Some(server)) {
-        let mut known = old.servers.values().chain(&old.founding.servers);
+        let mut known = old.servers.values().chain(old.departed.values());
         if let Some(known) = known.find(|known| known.id == server.id || known.identity == server.identity) {
             ensure!(
                 *server == Server { address: server.address.clone(), ..known.clone() },
@@ -196,21 +234,35 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
 }
 
 pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
-    let (directory, leavers) = (admin_ctx.directory(), admin_ctx.servers(&args.names)?);
-    let survey = admin_ctx.operator.survey().await;
-    for &server in leavers.iter().filter(|server| directory.servers[server].role == Role::Primary) {
-        let seats = survey.seats_of(server);
-        let name = directory.server_name(server);
-        ensure!(seats == 0, "{name} still has {seats} seats; run `keel admin replace {name}` first");
+    let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
+    let mut leavers = admin_ctx.servers(&args.names)?;
+    check_removal(admin_ctx, &leavers).await?;
+    leavers.retain(|server| directory.servers.contains_key(server));
+    if !leavers.is_empty() {
+        admin_ctx
+            .confirm(&format!("Remove {} for good?", directory.server_names(leavers.iter().copied())))?;
+        let records = leavers.iter().map(|id| Record::Departure(directory.servers[id].clone())).collect();
+        let orders = operator.sign_publication(&admin_ctx.keyring, operator.amending(records)).await?;
+        // They may have been given seats while this waited for its answer and its signatures.
+        let survey = check_removal(admin_ctx, &leavers).await?;
+        // The catalog checks too, by the members that it has been told of.
+        for ring in survey.rings.values().filter(|ring| ring.has_certified()) {
+            operator.announce(ring).await?;
+        }
+        operator.submit_publication(orders).await.context(
+            "the servers may not be removed; if one is being given a seat (see `keel status`), drain it first",
+        )?;
     }
-    admin_ctx.confirm(&format!("Remove {} for good?", directory.server_names(leavers.iter().copied())))?;
-    admin_ctx
-        .operator
-        .publish(
-            &admin_ctx.keyring,
-            leavers.iter().map(|id| Record::Departure(directory.servers[id].clone())).collect(),
-        )
-        .await?;
     say!("Removed. Stop them, wipe their disks, and take their lines out of the cluster's file.");
     admin_ctx.user_ctx.remember()
+}
+
+/// Refuses to remove a server that has a seat.
+async fn check_removal(admin_ctx: &AdminCtx, leavers: &[ServerId]) -> Result<Survey> {
+    let survey = admin_ctx.operator.survey().await;
+    for &server in leavers {
+        let (seats, name) = (survey.seats_of(server), admin_ctx.directory().server_name(server));
+        ensure!(seats == 0, "{name} still has {seats} seats; run `keel admin replace {name}` first");
+    }
+    Ok(survey)
 }

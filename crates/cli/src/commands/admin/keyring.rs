@@ -9,10 +9,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_admin::{Authority, Error};
-use keel_client::Profile;
+use keel_admin::{Authority, Error, Grounds, Objection, Operator};
+use keel_client::{Profile, User};
 use keel_proof::catalog::Record;
 use keel_proof::{Administrators, Command, Directory, Document, Hash, Order, SecretKey, Verifier};
 
@@ -37,10 +37,17 @@ pub struct Keygen {
 #[derive(clap::Args)]
 pub struct Sign {
     file: PathBuf,
+    /// Sign even if the file cannot prove a voting key or a header. Whoever holds a false key takes the ring over, so
+    /// first have the server's own operator confirm it.
+    #[arg(long)]
+    unproven: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Orders(Vec<Order>);
+struct Orders {
+    orders: Vec<Order>,
+    grounds: Grounds,
+}
 
 impl Document for Orders {
     const KIND: &'static str = "orders";
@@ -52,6 +59,8 @@ pub struct Keyring {
     keys: Vec<SecretKey>,
     directory: Arc<Directory>,
     folder: PathBuf,
+    /// The user as whom the grounds for other administrators are gathered.
+    user: User,
 }
 
 pub fn keygen(args: &Keygen) -> Result<()> {
@@ -70,21 +79,31 @@ pub fn keygen(args: &Keygen) -> Result<()> {
 
 pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
     let profile = Profile::open(Profile::usual_place()?)?;
-    let keyring = Keyring::open(&profile, Arc::new(profile.directory().clone()), &signing.keys)?;
-    let Orders(mut orders) = files::read(&args.file)?;
+    let (directory, keys) = (profile.directory(), keys_of(&profile, &signing.keys)?);
+    let Orders { mut orders, grounds } = files::read(&args.file)?;
     for order in &orders {
-        ensure!(
-            order.cluster == keyring.directory.cluster,
-            "these orders are for another cluster than yours"
-        );
-        say!("{}", words::command(&keyring.directory, &order.command));
+        ensure!(order.cluster == directory.cluster, "these orders are for another cluster than yours");
+        say!("{}", words::order(directory, order));
+        match grounds.check(directory, keel_net::now(), order) {
+            Ok(()) => {}
+            Err(why @ Objection::Unproven(_)) if args.unproven => say!("WARNING: {why}"),
+            Err(why @ Objection::Unproven(_)) => bail!(
+                "nothing was signed, since {why}. The file may be forged. If your profile is only out of date, run \
+                 `keel admin users` and try again; see docs/operations.md"
+            ),
+            Err(why) => bail!("nothing was signed, since {why}"),
+        }
     }
     signing.confirm("Sign?")?;
     // This machine may not know of the latest administrators, so it signs with every key that it is given.
-    orders.iter_mut().for_each(|order| add_signatures(order, &keyring.keys));
-    files::write(&args.file, &Orders(orders).to_text())?;
+    orders.iter_mut().for_each(|order| add_signatures(order, &keys));
+    files::write(&args.file, &Orders { orders, grounds }.to_text())?;
     say!("Signed. Pass {} to the next administrator, or back to whoever is waiting.", args.file.display());
     Ok(())
+}
+
+fn keys_of(profile: &Profile, files: &[PathBuf]) -> Result<Vec<SecretKey>> {
+    files.iter().map(|file| read_key(file)).chain([Ok(profile.key().clone())]).collect()
 }
 
 fn read_key(file: &Path) -> Result<SecretKey> {
@@ -105,9 +124,9 @@ fn undated(orders: &[Order]) -> Vec<(Option<Hash>, &Command)> {
 }
 
 impl Keyring {
-    pub fn open(profile: &Profile, directory: Arc<Directory>, files: &[PathBuf]) -> Result<Self> {
-        let keys = files.iter().map(|file| read_key(file)).chain([Ok(profile.key().clone())]);
-        Ok(Self { keys: keys.collect::<Result<_>>()?, directory, folder: profile.folder().join(FOLDER) })
+    pub fn open(profile: &Profile, user: User, files: &[PathBuf]) -> Result<Self> {
+        let (directory, folder) = (user.client().directory(), profile.folder().join(FOLDER));
+        Ok(Self { keys: keys_of(profile, files)?, directory, folder, user })
     }
 
     /// One of the available keys that belongs to an administrator.
@@ -124,12 +143,11 @@ impl Keyring {
             };
             undated(kept) == undated(&orders) && kept.iter().zip(&orders).all(is_current)
         };
-        let kept = files::read(&file).ok().filter(|Orders(kept)| is_reusable(kept));
-        let mut orders = kept.map_or(orders, |Orders(kept)| kept);
+        let read = || files::read(&file).ok().map(|Orders { orders, .. }| orders);
+        let mut orders = read().filter(|kept| is_reusable(kept)).unwrap_or(orders);
         let digests: Vec<_> = orders.iter().map(Order::digest).collect();
         // The file is ignored while it is half copied, or holds other orders.
-        let signed =
-            || files::read(&file).ok().filter(|Orders(it)| it.iter().map(Order::digest).eq(digests.clone()));
+        let signed = || read().filter(|it| it.iter().map(Order::digest).eq(digests.clone()));
         for order in &mut orders {
             let signers = self.signers(order);
             let entitled = |key: &&SecretKey| {
@@ -137,8 +155,10 @@ impl Keyring {
             };
             add_signatures(order, self.keys.iter().filter(entitled));
         }
-        files::write(&file, &Orders(orders.clone()).to_text())?;
-        if let Some(short) = self.shortfall(&orders) {
+        let shortfall = self.shortfall(&orders);
+        let grounds = if shortfall.is_some() { self.grounds(&orders) } else { Grounds::default() };
+        files::write(&file, &Orders { orders: orders.clone(), grounds }.to_text())?;
+        if let Some(short) = shortfall {
             eprintln!(
                 "This needs more administrators' signatures: {short}.\n\
                  Have them run `keel admin sign` on a copy of this file, one after another, and put it back:\n  {}\n\
@@ -153,9 +173,15 @@ impl Keyring {
                 "it expired before enough administrators signed it; run this command again"
             );
             std::thread::sleep(POLL);
-            orders = signed().map_or(orders, |Orders(orders)| orders);
+            orders = signed().unwrap_or(orders);
         }
         Ok(orders)
+    }
+
+    /// Asks the servers for what the other administrators need in order to check these orders.
+    fn grounds(&self, orders: &[Order]) -> Grounds {
+        let operator = Operator::remote(self.user.clone());
+        tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(operator.grounds(orders)))
     }
 
     /// The sets of administrators that must each sign an order. A change of administrators needs the new set too.

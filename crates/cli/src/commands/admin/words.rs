@@ -2,38 +2,55 @@
 
 pub use keel_admin::words::{ring, stage, used_percent};
 use keel_proof::catalog::{Project, Record};
-use keel_proof::{Command, Directory, Member, MemberChange, NextMember, Role, SetCap, SetOwner, Split};
+use keel_proof::{Command, Directory, KeyRange, Member, MemberChange, NextMember, Order, PublicKey, Role};
+use keel_proof::{SetCap, SetOwner, Split, VersionNumber};
 
 use crate::commands::user::show::{date, printable, size};
 
 /// Describes everything that an order would do, since an administrator decides by this text whether to sign.
-pub fn command(directory: &Directory, command: &Command) -> String {
+pub fn order(directory: &Directory, order: &Order) -> String {
+    let expires = order.expires().map_or("its ring's epoch ends".into(), date);
+    let administrators = match order.appointment {
+        appointment if appointment == directory.appointment() => "the present administrators",
+        _ => "OTHER administrators than your profile knows",
+    };
+    let (command, planned) = (command(directory, &order.command), date(order.planned));
+    format!("{command}\n  planned at {planned}, under {administrators}, and valid until {expires}")
+}
+
+fn command(directory: &Directory, command: &Command) -> String {
     match command {
         Command::Publish(records) => {
-            Vec::from_iter(records.iter().map(|(_, it)| printable(&record(directory, it)))).join("\n")
+            let line = |(replaces, it): &(VersionNumber, Record)| match replaces.0 {
+                0 => format!("{} (a new record)", printable(&record(directory, it))),
+                version => format!("{} (in place of version {version})", printable(&record(directory, it))),
+            };
+            Vec::from_iter(records.iter().map(line)).join("\n")
         }
         Command::ChangeMembers(member_change) => {
-            let to = next_members(directory, member_change.to.iter().copied());
-            format!("{}, to be [{to}], by {}", change(directory, member_change), date(member_change.expires))
+            let to =
+                Vec::from_iter(member_change.to.iter().map(|next| member(directory, *next, None))).join(", ");
+            format!("{}, to be [{to}]", change(directory, member_change))
         }
-        Command::Split(Split { ring: id, at, .. }) => {
+        Command::Split(Split { ring: id, range, at, .. }) => {
             let place = at
                 .as_ref()
                 .map_or("its middle".into(), |at| format!("{:?} of project {}", at.path, at.project));
-            format!("split {} at {place}", ring(directory, *id))
+            format!("split {}, which holds {}, at {place}", ring(directory, *id), keys(range))
         }
-        Command::SetOwner(SetOwner { project, owner, expires }) => {
-            format!("make key {owner} an owner of {}, by {}", project_named(project), date(*expires))
+        Command::SetOwner(SetOwner { project, owner, .. }) => {
+            format!("make key {owner} an owner of {}", project_named(project))
         }
-        Command::SetCap(SetCap { project, bytes, shares, expires }) => format!(
-            "set the quota of {} to {}, of which its rings get {}, by {}",
+        Command::SetCap(SetCap { project, bytes, shares, .. }) => format!(
+            "set the quota of {} to {}, of which its rings get {}",
             project_named(project),
             bytes.map_or("unlimited".into(), size),
-            Vec::from_iter(
-                shares.iter().map(|(_, share)| bytes.map_or("any amount".into(), |_| size(*share)))
-            )
-            .join(", "),
-            date(*expires)
+            Vec::from_iter(shares.iter().map(|(range, share)| format!(
+                "{} for {}",
+                bytes.map_or("any amount".into(), |_| size(*share)),
+                keys(range)
+            )))
+            .join(", ")
         ),
         Command::Fence { ring: id, epoch } => {
             format!("{}: stop epoch {epoch} for good", ring(directory, *id))
@@ -46,10 +63,11 @@ pub fn command(directory: &Directory, command: &Command) -> String {
             self::command(directory, &reservation.recovery())
         ),
         Command::Recover { last, next } => format!(
-            "{}: begin epoch {} from height {} of {} (header {:.16}), with [{}]",
+            "{}: begin epoch {} from height {} of epoch {}, stamped {} (header {:.16}), with [{}]",
             ring(directory, next.ring),
             next.epoch,
             last.height,
+            last.epoch,
             date(last.time),
             last.hash(),
             members(directory, &next.members),
@@ -57,10 +75,16 @@ pub fn command(directory: &Directory, command: &Command) -> String {
     }
 }
 
+fn keys(KeyRange { start, end }: &KeyRange) -> String {
+    format!("{:?} of project {} up to {:?} of project {}", start.path, start.project, end.path, end.project)
+}
+
 /// A project's name, after checking that it matches the id. An order could pair one project's name with another's
 /// id.
 fn project_named(project: &Project) -> String {
-    project.check().map_or("an INVALID project".into(), |()| format!("the project {}", project.name))
+    project.check().map_or("an INVALID project".into(), |()| {
+        format!("the project {} (id {}, created by key {})", project.name, project.id, project.owner)
+    })
 }
 
 pub fn record(directory: &Directory, record: &Record) -> String {
@@ -83,7 +107,9 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             server.address,
             server.identity
         ),
-        Record::Departure(server) => format!("remove {} from the cluster", server.name),
+        Record::Departure(server) => {
+            format!("remove server {}, {}, from the cluster", server.id, server.name)
+        }
         Record::Ring(plan) => {
             format!("found ring {} with [{}]", plan.ring, members(directory, &plan.members))
         }
@@ -91,9 +117,12 @@ pub fn record(directory: &Directory, record: &Record) -> String {
             format!("{} {}, key {}", if user.revoked { "revoke" } else { "enrol" }, user.name, user.key)
         }
         Record::Invitation(it) => {
-            let group = it.inviter.map(|inviter| format!(", and join the group with key {}", inviter.group));
+            let group = it.inviter.map(|inviter| {
+                format!(", and join the group with key {} as key {} invites", inviter.group, inviter.manager)
+            });
             format!(
-                "let one user enrol as {} until {}{}",
+                "let whoever has the ticket {} enrol as {} until {}{}",
+                it.ticket,
                 it.name,
                 date(it.expires),
                 group.unwrap_or_default()
@@ -113,12 +142,17 @@ pub fn record(directory: &Directory, record: &Record) -> String {
                 it.group
             )
         }
-        Record::Project(it) => format!("give the project name {} to key {}", it.name, it.owner),
+        Record::Project(it) => format!(
+            "give the name to {}, which is {}",
+            project_named(it),
+            if it.id.is_private() { "private" } else { "not private" }
+        ),
         Record::Policy(policy) => {
             let catalog = members(directory, &policy.catalog.members);
             format!(
-                "{}; as the catalog [{catalog}] and its successors decide",
-                keel_admin::words::policy(directory, policy)
+                "{}; as the catalog [{catalog}] of epoch {} and its successors decide",
+                keel_admin::words::policy(directory, policy),
+                policy.catalog.epoch
             )
         }
         Record::PolicyOrder(_)
@@ -130,20 +164,23 @@ pub fn record(directory: &Directory, record: &Record) -> String {
 }
 
 fn members(directory: &Directory, members: &[Member]) -> String {
-    next_members(directory, members.iter().copied().map(NextMember::from))
+    Vec::from_iter(members.iter().map(|it| member(directory, (*it).into(), Some(it.voting)))).join(", ")
 }
 
-/// The members' names, after checking their keys. An order could pair a known server's id with someone else's key.
-fn next_members(directory: &Directory, next_members: impl Iterator<Item = NextMember>) -> String {
-    let name = |next_member: NextMember| match directory.servers.get(&next_member.server) {
-        Some(known) if (known.identity, known.site) == (next_member.identity, next_member.site) => {
-            known.name.clone()
-        }
+/// A member's name, after checking its key. An order could pair a known server's id with someone else's key. The
+/// voting key of a known server is left out, since [`keel_admin::Grounds`] proves it.
+fn member(directory: &Directory, member: NextMember, voting: Option<PublicKey>) -> String {
+    let NextMember { server, site, identity } = member;
+    match directory.servers.get(&server) {
+        Some(known) if NextMember::from(known) == member => printable(&known.name),
         _ => {
-            format!("UNKNOWN server {} with key {:.16}", next_member.server, next_member.identity.to_string())
+            let is_removed = directory.departed.values().any(|departed| departed.identity == identity);
+            let (kind, site) =
+                (if is_removed { "REMOVED" } else { "UNKNOWN" }, printable(&directory.site_name(site)));
+            let voting = voting.map(|voting| format!(" and voting key {voting}")).unwrap_or_default();
+            format!("{kind} server {server} at {site} with key {identity}{voting}")
         }
-    };
-    Vec::from_iter(next_members.map(name)).join(", ")
+    }
 }
 
 pub fn change(directory: &Directory, member_change: &MemberChange) -> String {

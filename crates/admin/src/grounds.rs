@@ -1,0 +1,234 @@
+//! What an administrator checks before signing an order that someone else has made.
+//!
+//! ⚠ Whoever made the order may be dishonest, and nobody can tell a true voting key or header from a false one by
+//! looking at it. So orders travel with their *grounds*: proofs that the signer can verify with no network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_execution::Rules;
+use keel_proof::catalog::Record;
+use keel_proof::limits::{MOVE_LIFETIME, ORDER_LIFETIME};
+use keel_proof::map::MemoryNodes;
+use keel_proof::{
+    Command, Committee, Directory, Endorsement, EpochChain, EpochChange, Header, Member, NextMember,
+};
+use keel_proof::{Epoch, Order, Position, QuorumCert, RingId, Time, Verified, Verifier};
+
+use crate::{Operator, RingSurvey, Transport, words};
+
+/// How far the clocks of two administrators' machines may differ.
+pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Grounds {
+    /// The changes of administrators, oldest first.
+    rotations: Vec<Order>,
+    endorsements: Vec<Endorsement>,
+    rings: BTreeMap<RingId, RingGrounds>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct RingGrounds {
+    epoch_changes: Vec<EpochChange>,
+    /// The highest headers that the ring's servers hold.
+    quorums: Vec<Arc<QuorumCert>>,
+}
+
+/// Why an order should not be signed.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    #[error(
+        "it is dated {0}, which is yet to come, so it could undo later orders; check both machines' clocks"
+    )]
+    DatedAhead(String),
+    #[error("it has expired; have the command run again")]
+    Expired,
+    #[error("it would be valid for longer than an order of its kind may be")]
+    TooLong,
+    #[error("it is not for the administrators who are in office")]
+    OtherAdministrators,
+    /// An honest order can lack a proof, if the only server that could give it is silent.
+    #[error("nothing proves {0}")]
+    Unproven(String),
+}
+
+impl<T: Transport> Operator<T> {
+    /// Gathers the grounds for these orders. It surveys the cluster only if they name voting keys.
+    pub async fn grounds(&self, orders: &[Order]) -> Grounds {
+        let rotations = self.directory.rotations.values().cloned().collect();
+        let rings = BTreeSet::from_iter(orders.iter().flat_map(|order| rings_with_keys_in(&order.command)));
+        if rings.is_empty() {
+            return Grounds { rotations, ..Grounds::default() };
+        }
+        let survey = self.survey().await;
+        let named = survey.rings.iter().filter(|(id, _)| rings.contains(id));
+        let rings = named.map(|(id, ring)| (*id, RingGrounds::of(ring))).collect();
+        Grounds { rotations, endorsements: survey.endorsements, rings }
+    }
+}
+
+/// The rings for which a command names voting keys.
+fn rings_with_keys_in(command: &Command) -> Vec<RingId> {
+    let ring_of = |(_, record): &(_, Record)| match record {
+        Record::Ring(plan) => Some(plan.ring),
+        Record::Policy(_) => Some(RingId::CATALOG),
+        _ => None,
+    };
+    match command {
+        Command::Publish(records) => records.iter().filter_map(ring_of).collect(),
+        Command::Recover { next, .. } => vec![next.ring],
+        Command::Reserve(reservation) => vec![reservation.next.ring],
+        _ => Vec::new(),
+    }
+}
+
+impl RingGrounds {
+    fn of(ring: &RingSurvey) -> Self {
+        let held = ring.seats.values().flat_map(|seat| {
+            [seat.held_lock.clone(), seat.certificate.as_ref().map(|certificate| certificate.as_quorum())]
+        });
+        Self {
+            epoch_changes: ring.epoch_changes(),
+            quorums: held.flatten().map(Verified::into_inner).collect(),
+        }
+    }
+}
+
+impl Grounds {
+    /// Checks all that a person cannot check by reading the order. `directory` is the signer's own, and may be old.
+    pub fn check(&self, directory: &Directory, now: Time, order: &Order) -> Result<(), Objection> {
+        check_dates(now, order)?;
+        let (verifier, founders) = (&Verifier::default(), &directory.founding.administrators);
+        if order.appointment != self.rotations.last().map(Order::digest)
+            || verifier
+                .rotations(directory.cluster, founders, directory.appointment(), &self.rotations)
+                .is_err()
+        {
+            return Err(Objection::OtherAdministrators);
+        }
+        let check = Check { grounds: self, directory, verifier };
+        match &order.command {
+            Command::Publish(records) => records.iter().try_for_each(|(_, record)| check.record(record)),
+            Command::Recover { last, next } => check.recovery(last, None, next),
+            Command::Reserve(it) => check.recovery(&it.last, it.position, &it.next),
+            Command::ChangeMembers(_)
+            | Command::Fence { .. }
+            | Command::Split(_)
+            | Command::SetOwner(_)
+            | Command::SetCap(_) => Ok(()),
+        }
+    }
+}
+
+fn check_dates(now: Time, order: &Order) -> Result<(), Objection> {
+    let lifetime =
+        if matches!(order.command, Command::ChangeMembers(_)) { MOVE_LIFETIME } else { ORDER_LIFETIME };
+    if order.planned > now + CLOCK_SLACK {
+        Err(Objection::DatedAhead(words::date(order.planned)))
+    } else if order.has_expired(now) {
+        Err(Objection::Expired)
+    } else if order.expires().is_some_and(|expires| expires > order.planned + lifetime) {
+        Err(Objection::TooLong)
+    } else {
+        Ok(())
+    }
+}
+
+struct Check<'a> {
+    grounds: &'a Grounds,
+    directory: &'a Directory,
+    verifier: &'a Verifier,
+}
+
+impl Check<'_> {
+    fn record(&self, record: &Record) -> Result<(), Objection> {
+        match record {
+            Record::Ring(plan) => {
+                plan.members.iter().try_for_each(|member| self.voting_key(plan.ring, member))
+            }
+            Record::Policy(policy) => {
+                let chain = self.epoch_chain(RingId::CATALOG)?;
+                let is_true =
+                    chain.committee_at(policy.catalog.epoch).is_some_and(|it| **it == policy.catalog);
+                proven(is_true, || "that the voting keys in the policy are the catalog's".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// `last` must have been prepared at `position` or later.
+    fn recovery(&self, last: &Header, position: Option<Position>, next: &Committee) -> Result<(), Objection> {
+        let (ring, chain) = (next.ring, self.epoch_chain(next.ring)?);
+        let ended = next.epoch.0.checked_sub(1).and_then(|epoch| chain.committee_at(Epoch(epoch)));
+        let ended = ended.ok_or_else(|| {
+            Objection::Unproven(format!("that ring {ring} has had the epoch before {}", next.epoch))
+        })?;
+        let prepares_it = |quorum: &Arc<QuorumCert>| {
+            quorum.header == *last
+                && Some(quorum.position()) >= position
+                && self.verifier.quorum(ended, Arc::clone(quorum)).is_ok()
+        };
+        let mut quorums = self.grounds.rings.get(&ring).into_iter().flat_map(|grounds| &grounds.quorums);
+        proven(
+            quorums.any(prepares_it) || position.is_none() && self.start_of(&chain, ended) == *last,
+            || format!("that ring {ring} ever had the header {}", last.hash()),
+        )?;
+        // An order that completes a handover names no keys of its own. It must name those that the header does.
+        if next.recovered_from.is_none() {
+            let halves = ended.halves(&next.range.end, next.first_view).filter(|[lower, _]| lower == next);
+            let successors = halves.map_or_else(|| vec![next.clone()], Vec::from);
+            return proven(last.handover == Some(Header::digest_of_successors(&successors)), || {
+                format!("that ring {ring} was handing over to these members")
+            });
+        }
+        let mut new = next.members.iter().filter(|member| !ended.members.contains(member));
+        new.try_for_each(|member| self.voting_key(ring, member))
+    }
+
+    /// The header that this committee's epoch builds on.
+    fn start_of(&self, chain: &EpochChain, committee: &Arc<Committee>) -> Header {
+        if let Some(before) = committee.epoch.0.checked_sub(1) {
+            return chain.since(Epoch(before))[0].last_header().clone();
+        }
+        let (directory, committee) = (Arc::new(self.directory.clone()), Arc::clone(committee));
+        Rules { directory, committee, verifier: self.verifier.clone() }
+            .genesis(Arc::new(MemoryNodes::default()))
+            .header
+    }
+
+    /// A server that the directory does not list has no name to hide behind. It is shown with both of its keys.
+    fn voting_key(&self, ring: RingId, member: &Member) -> Result<(), Objection> {
+        let listed = self.directory.servers.get(&member.server).map(NextMember::from);
+        let endorses = |it: &Endorsement| {
+            (it.identity, it.voting.of(ring)) == (member.identity, member.voting)
+                && it.is_valid(self.verifier)
+        };
+        proven(listed != Some((*member).into()) || self.grounds.endorsements.iter().any(endorses), || {
+            format!(
+                "that the voting key {} is {}'s",
+                member.voting,
+                self.directory.server_name(member.server)
+            )
+        })
+    }
+
+    fn epoch_chain(&self, ring: RingId) -> Result<EpochChain, Objection> {
+        let epoch_changes = self.grounds.rings.get(&ring).map_or(&[][..], |grounds| &grounds.epoch_changes);
+        // Stolen keys could make a chain, but not one that agrees with the catalog's announcement.
+        let agrees = |chain: &EpochChain| {
+            let announced = self.directory.announcements.get(&ring).map(|announced| &announced.committee);
+            announced.is_none_or(|announced| {
+                chain.committee_at(announced.epoch).is_some_and(|it| **it == *announced)
+            })
+        };
+        let chain = self.directory.trace(self.verifier, ring, epoch_changes).ok().filter(agrees);
+        chain.ok_or_else(|| Objection::Unproven(format!("which members ring {ring} has had")))
+    }
+}
+
+fn proven(holds: bool, what: impl FnOnce() -> String) -> Result<(), Objection> {
+    if holds { Ok(()) } else { Err(Objection::Unproven(what())) }
+}

@@ -1,0 +1,286 @@
+//! Orders that one administrator forges for another to sign, that overtake each other, or that hold a mistake.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keel_admin::Grounds;
+use keel_client::Profile;
+use keel_proof::catalog::Record;
+use keel_proof::{
+    Command, Document, Epoch, Hash, OfferedKey, Op, Order, ProvenOrder, PublicKey, RingId, VersionNumber,
+    encode,
+};
+use rustix::process::Signal;
+
+use crate::harness::{Process, fails, succeeds};
+use crate::site_by_site::Installation;
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// The file that goes from one administrator to the next.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Orders(Vec<Order>, Grounds);
+
+impl Document for Orders {
+    const KIND: &'static str = "orders";
+    const FORMAT: u32 = 2;
+}
+
+fn thiefs_key() -> PublicKey {
+    keel_net::random_key().public()
+}
+
+fn records(order: &mut Order) -> impl Iterator<Item = &mut (VersionNumber, Record)> {
+    let Command::Publish(records) = &mut order.command else { panic!("it publishes nothing") };
+    records.iter_mut()
+}
+
+impl Installation {
+    /// The command with which another administrator signs a changed copy of this file.
+    fn sign_forged(&self, file: &Path, forge: impl FnMut(&mut Order)) -> std::process::Command {
+        let mut orders = Orders::from_text(&fs::read(file).unwrap()).unwrap();
+        orders.0.iter_mut().for_each(forge);
+        fs::write(self.path("forged.keel"), orders.to_text()).unwrap();
+        self.keel("cy", &["admin", "sign", "forged.keel", "--yes"])
+    }
+
+    fn add(&mut self, names: &[&str]) {
+        names.iter().for_each(|name| self.prepare(name, &[]));
+        succeeds(&mut self.order(&["add", "cluster.toml"]));
+        names.iter().for_each(|name| self.install(name));
+        self.await_all_well();
+    }
+
+    /// Runs a command up to its question, and answers only after `meanwhile`. Returns the command's error.
+    fn fails_if_answered_after(&self, arguments: &[&str], meanwhile: impl FnOnce()) -> String {
+        let mut command = self.keel("ann", &[&["admin", "--key", "bo/user.key"], arguments].concat());
+        let mut job = Process(
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap(),
+        );
+        let (mut asked, mut byte) = (Vec::new(), [0]);
+        while !asked.ends_with(b"[y/N]") {
+            job.0.stdout.as_mut().unwrap().read_exact(&mut byte).unwrap();
+            asked.extend(byte);
+        }
+        meanwhile();
+        writeln!(job.0.stdin.as_mut().unwrap(), "y").unwrap();
+        let said = std::io::read_to_string(job.0.stderr.take().unwrap()).unwrap();
+        assert!(!job.0.wait().unwrap().success(), "{said}");
+        said
+    }
+
+    /// Writes the cluster's file as `typo.toml`, with these servers at ports where nobody listens.
+    fn mistype(&self, names: &[&str]) {
+        let line = |line: &str| match names.iter().any(|name| line.starts_with(name)) {
+            true => line.replacen(":74", ":75", 1),
+            false => line.to_owned(),
+        };
+        fs::write(self.path("typo.toml"), Vec::from_iter(self.file().lines().map(line)).join("\n")).unwrap();
+    }
+}
+
+#[test]
+fn nobody_signs_a_policy_or_a_new_ring_with_false_voting_keys() {
+    let mut cluster = Installation::running();
+    let mut job = cluster.begin(&["balance", "set"]);
+    let file = job.next_file().unwrap();
+    let forge = |order: &mut Order| {
+        for (_, record) in records(order) {
+            match record {
+                Record::Policy(policy) => policy.catalog.members[0].voting = thiefs_key(),
+                Record::Ring(plan) => plan.members[1].voting = thiefs_key(),
+                _ => {}
+            }
+        }
+    };
+    fails(&mut cluster.sign_forged(&file, forge), 1, "nothing proves that the voting keys in the policy");
+    assert!(cluster.finish(job, Some(file)).0);
+
+    cluster.sites.push("e");
+    cluster.prepare("e-1", &[]);
+    let mut job = cluster.begin(&["add", "cluster.toml"]);
+    let file = job.next_file().unwrap();
+    fails(&mut cluster.sign_forged(&file, forge), 1, "nothing proves that the voting key");
+    // Nor does it help to change the key in the server's endorsement too.
+    let mut orders = Orders::from_text(&fs::read(&file).unwrap()).unwrap();
+    let Some((_, Record::Ring(plan))) = records(&mut orders.0[0]).last().cloned() else {
+        panic!("no ring is founded")
+    };
+    let swapped =
+        hex::encode(encode(&orders)).replace(&plan.members[1].voting.to_string(), &thiefs_key().to_string());
+    let swapped: Orders = borsh::from_slice(&hex::decode(swapped).unwrap()).unwrap();
+    fs::write(cluster.path("swapped.keel"), swapped.to_text()).unwrap();
+    fails(
+        &mut cluster.sign_forged(&cluster.path("swapped.keel"), |_| {}),
+        1,
+        "nothing proves that the voting key",
+    );
+    // The new server cannot be asked, so its key is shown.
+    let (shown, listed) = (succeeds(&mut cluster.sign_forged(&file, |_| {})), cluster.file());
+    let voting = listed.lines().last().unwrap().split("primary:").nth(1).unwrap().split(':').nth(1).unwrap();
+    assert!(shown.contains(voting), "{shown}");
+    assert!(cluster.finish(job, Some(file)).0);
+}
+
+#[test]
+fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
+    let mut cluster = Installation::running();
+    cluster.add(&["a-2", "b-2"]);
+    succeeds(&mut cluster.keel("cy", &["admin", "users"]));
+    ["a-1", "b-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    let mut job = cluster.begin(&["recover", "--lost", "a-1,b-1"]);
+    let fences = job.next_file().unwrap();
+    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(fences));
+    let file = job.next_file().unwrap();
+    let with_a_false_key = |order: &mut Order| {
+        if let Command::Recover { next, .. } = &mut order.command {
+            next.members[0].voting = thiefs_key();
+        }
+    };
+    fails(&mut cluster.sign_forged(&file, with_a_false_key), 1, "nothing proves that the voting key");
+    let with_a_false_state = |order: &mut Order| {
+        if let Command::Recover { last, next } = &mut order.command {
+            last.root = Hash::default();
+            next.recovered_from = Some(last.hash());
+        }
+    };
+    fails(&mut cluster.sign_forged(&file, with_a_false_state), 1, "ever had the header");
+    succeeds(&mut cluster.sign_forged(&file, |_| {}));
+    let (succeeded, said) = cluster.finish(job, Some(file));
+    assert!(succeeded, "{said}");
+}
+
+#[test]
+fn nobody_signs_an_order_that_could_be_kept_for_later() {
+    let cluster = Installation::running();
+    let successors = ["ann", "bo", "cy", "di"].map(|person| cluster.key_of(person));
+    let rotate = [&["rotate", "--threshold", "2"][..], &successors.each_ref().map(String::as_str)].concat();
+    let file = cluster.begin(&rotate).next_file().unwrap();
+    fails(&mut cluster.sign_forged(&file, |order| order.planned = order.planned + YEAR), 1, "yet to come");
+    fails(&mut cluster.sign_forged(&file, |order| order.planned = order.planned - YEAR), 1, "has expired");
+    let under_later_ones = |order: &mut Order| order.appointment = Some(Hash::default());
+    fails(
+        &mut cluster.sign_forged(&file, under_later_ones),
+        1,
+        "not for the administrators who are in office",
+    );
+    let for_a_later_version = |order: &mut Order| records(order).for_each(|(replaces, _)| replaces.0 = 3);
+    assert!(succeeds(&mut cluster.sign_forged(&file, for_a_later_version)).contains("in place of version 3"));
+
+    // A job that is run again finds the signatures that it was given meanwhile.
+    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(file));
+    assert_eq!(cluster.begin(&rotate).next_file(), None);
+
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "notes"]));
+    let file = cluster.begin(&["set-quota", "notes", "1GB"]).next_file().unwrap();
+    let prevailing_for_a_year = |order: &mut Order| {
+        if let Command::SetCap(set_cap) = &mut order.command {
+            set_cap.expires = set_cap.expires + YEAR;
+        }
+    };
+    fails(&mut cluster.sign_forged(&file, prevailing_for_a_year), 1, "valid for longer");
+}
+
+#[test]
+fn of_two_commands_at_once_the_later_undoes_nothing() {
+    let mut cluster = Installation::running();
+    ["b-2", "c-2"].iter().for_each(|name| cluster.prepare(name, &[]));
+    for (name, other) in [("b-2", "c-2"), ("c-2", "b-2")] {
+        let file = cluster.file();
+        let lines = Vec::from_iter(file.lines().filter(|line| !line.starts_with(other)));
+        fs::write(cluster.path(&format!("{name}.toml")), lines.join("\n")).unwrap();
+    }
+    let manager = cluster.key_of("cy");
+    succeeds(&mut cluster.order(&["group", "lab", "--manager", &manager]));
+    succeeds(&mut cluster.order(&["balance", "set"]));
+    let pairs: [(&[&str], &[&str]); 3] = [
+        (&["group", "lab", "--invitations", "50"], &["group", "lab", "--dismiss", &manager]),
+        (&["balance", "set", "--at-once", "2"], &["balance", "pause"]),
+        (&["add", "c-2.toml"], &["add", "b-2.toml"]),
+    ];
+    for (later, earlier) in pairs {
+        let said = cluster.fails_if_answered_after(later, || _ = succeeds(&mut cluster.order(earlier)));
+        assert!(said.contains("since this command read it"), "{said}");
+    }
+}
+
+#[test]
+fn a_server_that_gets_seats_meanwhile_is_not_removed() {
+    let mut cluster = Installation::running();
+    cluster.add(&["b-2"]);
+    let mut job = cluster.begin(&["remove", "b-2"]);
+    let file = job.next_file();
+    succeeds(&mut cluster.order(&["rebalance"]));
+    let (succeeded, said) = cluster.finish(job, file);
+    assert!(!succeeded && said.contains("b-2 still has"), "{said}");
+}
+
+/// A cluster in which `b-2` took a seat just after `remove` had last looked, and before the catalog heard of it.
+fn with_a_removed_member() -> Installation {
+    let mut cluster = Installation::running();
+    cluster.add(&["b-2"]);
+    let [moves, removal] = [["replace", "b-1"], ["remove", "b-2"]].map(|job| {
+        let file = cluster.begin(&job).next_file().unwrap();
+        succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(&file));
+        Orders::from_text(&fs::read(file).unwrap()).unwrap().0
+    });
+    cluster.stop("b-2", Signal::KILL);
+    let identity = keel_server::Folder::new(cluster.path("b-2")).identity().unwrap();
+    let (profile, ring) = (Profile::open(cluster.path("ann")).unwrap(), RingId(1));
+    let is_for_ring = |order: &Order| matches!(&order.command, Command::ChangeMembers(it) if it.ring == ring);
+    let (directory, order) = (profile.directory(), moves.into_iter().find(is_for_ring).unwrap());
+    let proven_order = ProvenOrder::new(directory.founding.founding_summary(), Vec::new(), order).into();
+    let voting = OfferedKey::new(&keel_net::random_key(), identity.public());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let joiner = profile.connect().unwrap().client().user(identity);
+        let join = Op::Join { proven_order, epoch: Epoch(0), voting };
+        let request = joiner.prepare(directory.rings[&ring].range.start.clone(), join).unwrap();
+        joiner.submit(&request).await.unwrap().saved().unwrap();
+        joiner.order(removal[0].clone()).await.unwrap().saved().unwrap();
+    });
+    cluster
+}
+
+#[test]
+fn a_removed_server_that_has_a_seat_is_reported_and_replaced() {
+    for cure in [&["rebalance"][..], &["replace", "b-2"]] {
+        let cluster = with_a_removed_member();
+        cluster.await_status(8, "b-2 has a seat, but is not in the cluster");
+        assert!(succeeds(&mut cluster.order(cure)).contains("b-2 -> b-1"));
+        cluster.await_all_well();
+    }
+}
+
+#[test]
+fn a_removed_server_is_not_added_again() {
+    let mut cluster = Installation::running();
+    cluster.add(&["b-2"]);
+    succeeds(&mut cluster.order(&["remove", "b-2"]));
+    fails(&mut cluster.order(&["add", "cluster.toml"]), 1, "is, or was, in the cluster");
+}
+
+#[test]
+fn no_address_is_published_that_would_cut_a_server_off() {
+    let mut cluster = Installation::running();
+    cluster.mistype(&["b-1", "c-1"]);
+    fails(&mut cluster.order(&["add", "typo.toml"]), 1, "and not at");
+
+    // A server that is stopped may be on its way to its new address.
+    cluster.stop("b-1", Signal::KILL);
+    cluster.mistype(&["b-1"]);
+    succeeds(&mut cluster.order(&["add", "typo.toml"]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+
+    // But the catalog must be able to correct that.
+    let mut job = cluster.begin(&["add", "typo.toml"]);
+    let file = job.next_file();
+    cluster.stop("c-1", Signal::KILL);
+    let (succeeded, said) = cluster.finish(job, file);
+    assert!(!succeeded && said.contains("too few of the catalog's members"), "{said}");
+}

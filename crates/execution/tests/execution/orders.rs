@@ -1,0 +1,410 @@
+//! An order applies at most once, to the state that it was planned on, under the administrators who signed it, and
+//! for a limited time.
+
+use std::time::Duration;
+
+use keel_proof::balance::{Limits, Policy};
+use keel_proof::catalog::{Invitation, Record};
+use keel_proof::group::{Group, Membership};
+use keel_proof::limits::ORDER_LIFETIME;
+use keel_proof::*;
+
+use crate::ring::*;
+
+const SPARE: u32 = 9;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The catalog and one ring, with one clock.
+struct Cluster {
+    catalog: Ring,
+    ring: Ring,
+}
+
+fn server(n: u32) -> Server {
+    let (id, site, identity) = (ServerId(n), SiteId(n.min(3) as u16), public(IDENTITY + n));
+    Server { id, name: n.to_string(), site, role: Role::Primary, address: String::new(), identity }
+}
+
+fn lab(managers: &[u32]) -> Record {
+    let managers = managers.iter().copied().map(public).collect();
+    Record::Group(Group { name: "lab".into(), managers, invitations: 0 })
+}
+
+/// The signers of every order in these tests stay in office.
+fn administrators(third: u32) -> Record {
+    Record::Administrators(Administrators { keys: [20, 21, third].map(public).into(), threshold: 2 })
+}
+
+fn publishing(replaces: u64, record: Record) -> Command {
+    Command::Publish(vec![(VersionNumber(replaces), record)])
+}
+
+fn signed(order: Order) -> Order {
+    order.signed_by(&key(20)).signed_by(&key(21))
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let mut catalog = Ring::catalog();
+        assert_eq!(catalog.publish(&[0, 1, 2, 3, 8, SPARE].map(|n| (0, Record::Server(server(n))))), DONE);
+        assert_eq!(catalog.publish(&[(0, lab(&[]))]), DONE);
+        Self { catalog, ring: Ring::with_project() }
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.catalog.wait(time);
+        self.ring.wait(time);
+    }
+
+    fn rotations(&self) -> Vec<Order> {
+        self.catalog.directory().rotations.into_values().collect()
+    }
+
+    fn sign(&mut self, command: Command) -> Order {
+        self.wait(SECOND);
+        signed(self.catalog.directory().order(self.catalog.time, command))
+    }
+
+    fn expires(&self) -> Time {
+        self.ring.time + ORDER_LIFETIME
+    }
+
+    fn replacing(&self, record: Record) -> Command {
+        let latest = self.catalog.tip.state.latest(&record.key()).unwrap();
+        publishing(latest.map_or(0, |version| version.number.0), record)
+    }
+
+    fn move_to(&self, joiner: u32) -> Command {
+        let (committee, expires) = (&self.ring.rules.committee, self.expires());
+        let to = [0, 1, 2, joiner].map(|n| NextMember::from(&server(n))).into();
+        let (seating, from) = (committee.seating(), committee.servers().collect());
+        Command::ChangeMembers(MemberChange { ring: committee.ring, seating, from, to, expires })
+    }
+
+    fn set_owner(&self, owner: u32) -> Command {
+        Command::SetOwner(SetOwner { project: project(), owner: public(owner), expires: self.expires() })
+    }
+
+    fn set_cap(&self, bytes: u64) -> Command {
+        let shares = vec![(self.ring.rules.committee.range.clone(), bytes)];
+        Command::SetCap(SetCap { project: project(), bytes: Some(bytes), shares, expires: self.expires() })
+    }
+
+    /// The project stays in the lower half.
+    fn split(&self) -> Command {
+        let Committee { ring, range, .. } = Committee::clone(&self.ring.rules.committee);
+        let at = Some(Key::new(ProjectId(range.end.project.0 - 1), ""));
+        Command::Split(Split { ring, range, at, expires: self.expires() })
+    }
+
+    fn proven(&self, rotations: &[Order], order: &Order) -> Box<ProvenOrder> {
+        let founding_summary = self.ring.rules.directory.founding.founding_summary();
+        Box::new(ProvenOrder::new(founding_summary, rotations.to_vec(), order.clone()))
+    }
+
+    /// Submits the order in a new request, as anyone who has seen it could.
+    fn submit_after(&mut self, rotations: &[Order], order: &Order) -> Outcome {
+        let proven_order = self.proven(rotations, order);
+        let (author, op) = match &order.command {
+            Command::Publish(_) => {
+                let anywhere = Key::new(ProjectId::CATALOG, "");
+                return self.catalog.run(GUEST, anywhere, Op::Order(order.clone().into()));
+            }
+            Command::ChangeMembers(member_change) => {
+                let (joiner, epoch) = (member_change.to[3].server.0, self.ring.rules.committee.epoch);
+                let voting = offer(50 + joiner, IDENTITY + joiner);
+                (IDENTITY + joiner, Op::Join { proven_order, epoch, voting })
+            }
+            Command::Split(_) => (IDENTITY, Op::Split(proven_order)),
+            Command::SetOwner(_) => (GUEST, Op::SetOwner(proven_order)),
+            Command::SetCap(_) => (GUEST, Op::SetCap(proven_order)),
+            _ => panic!("no block holds {order:?}"),
+        };
+        self.ring.run(author, file(""), op)
+    }
+
+    fn submit(&mut self, order: &Order) -> Outcome {
+        self.submit_after(&self.rotations(), order)
+    }
+
+    #[track_caller]
+    fn apply(&mut self, command: Command) -> Order {
+        let (order, before) = (self.sign(command), self.effects());
+        assert_eq!(self.submit(&order), DONE, "{order:?}");
+        assert_ne!(self.effects(), before, "{order:?}");
+        order
+    }
+
+    /// Tells both rings of the last change of administrators.
+    fn appoint(&mut self) {
+        let appoint = Op::Appoint(self.rotations());
+        assert_eq!(self.catalog.run(GUEST, Key::new(ProjectId::CATALOG, ""), appoint.clone()), DONE);
+        for op in [Op::FollowCatalog(self.catalog.epoch_changes.clone()), appoint] {
+            assert_eq!(self.ring.run(GUEST, file(""), op), DONE);
+        }
+    }
+
+    /// All that an order can change.
+    fn effects(&self) -> String {
+        let Self { catalog, ring } = self;
+        let versions = records(catalog).map(|record| catalog.tip.state.latest(&record.key()).unwrap());
+        let versions = (versions, catalog.directory().departed);
+        let rights = [GUEST, 40].map(|user| ring.tip.state.right(project().id, &public(user)).unwrap());
+        let cap = ring.ledger().cap;
+        format!("{:?}", (versions, rights, cap, &ring.rules.committee))
+    }
+
+    /// Submits the order with each list of changes of administrators that there has ever been.
+    #[track_caller]
+    fn assert_void(&mut self, order: &Order) {
+        let (rotations, before) = (self.rotations(), self.effects());
+        for shown in 0..=rotations.len() {
+            self.submit_after(&rotations[..shown], order);
+            assert_eq!(self.effects(), before, "{order:?}");
+        }
+    }
+}
+
+/// One record of each kind that an order can publish.
+fn records(catalog: &Ring) -> [Record; 11] {
+    let (ticket, name) = (public(41), "name".to_owned());
+    let catalog = Committee::clone(&catalog.rules.committee);
+    [
+        Record::Site(Site { id: SiteId(7), name: name.clone(), round_trips_ms: Vec::new() }),
+        Record::Server(Server { address: "elsewhere:1".into(), ..server(SPARE) }),
+        Record::Departure(server(8)),
+        Record::Ring(RingPlan { appointment: catalog.appointment, ..plan(2) }),
+        user(40, false),
+        Record::Project(project()),
+        Record::Invitation(Invitation { ticket, name, expires: Time(u64::MAX), inviter: None }),
+        lab(&[GUEST]),
+        Record::Membership(Membership { group: Group::key_of("lab"), user: public(GUEST), is_member: true }),
+        Record::Policy(
+            Policy { catalog, paused: false, limits: Limits::default(), except: [].into() }.into(),
+        ),
+        administrators(23),
+    ]
+}
+
+/// One command of each kind that a block can hold, for the cluster as it is.
+fn commands(cluster: &Cluster) -> Vec<Command> {
+    let publications = records(&cluster.catalog).map(|record| cluster.replacing(record));
+    [cluster.set_owner(GUEST), cluster.set_cap(1000), cluster.move_to(SPARE), cluster.split()]
+        .into_iter()
+        .chain(publications)
+        .collect()
+}
+
+/// Each order is undone, so that the cluster looks again as it did when that order was signed.
+#[test]
+fn no_order_applies_again_at_any_later_state() {
+    let (mut cluster, mut orders) = (Cluster::new(), Vec::new());
+    let mut step = |cluster: &mut Cluster, command: Command| {
+        orders.push(cluster.apply(command));
+        if cluster.catalog.directory().appointment() != cluster.ring.rules.committee.appointment {
+            orders.iter().for_each(|order| cluster.assert_void(order));
+            cluster.appoint();
+        }
+        orders.iter().for_each(|order| cluster.assert_void(order));
+    };
+    for kind in 0..commands(&cluster).len() {
+        let command = commands(&cluster).remove(kind);
+        step(&mut cluster, command.clone());
+        let undo = match command {
+            Command::SetOwner(_) => {
+                let share = Op::Share { grants: vec![(public(GUEST), None)] };
+                assert_eq!(cluster.ring.run(OWNER, file(""), share), DONE);
+                cluster.set_owner(40)
+            }
+            Command::SetCap(_) => cluster.set_cap(2000),
+            Command::ChangeMembers(_) => cluster.move_to(3),
+            Command::Publish(records) => cluster.replacing(match &records[0].1 {
+                Record::Server(_) => Record::Server(server(SPARE)),
+                Record::Group(_) => lab(&[]),
+                Record::Membership(it) => Record::Membership(Membership { is_member: false, ..*it }),
+                Record::Administrators(_) => administrators(22),
+                _ => continue,
+            }),
+            _ => continue,
+        };
+        step(&mut cluster, undo);
+    }
+}
+
+/// Signs each kind of order and holds it back while `meanwhile` runs.
+fn held_back(meanwhile: impl Fn(&mut Cluster)) {
+    for kind in 0..commands(&Cluster::new()).len() {
+        let mut cluster = Cluster::new();
+        let order = cluster.sign(commands(&cluster).remove(kind));
+        meanwhile(&mut cluster);
+        cluster.assert_void(&order);
+    }
+}
+
+#[test]
+fn no_order_outlasts_its_administrators_even_if_its_signers_stay() {
+    held_back(|cluster| {
+        cluster.apply(cluster.replacing(administrators(24)));
+        cluster.appoint();
+    });
+}
+
+#[test]
+fn no_order_that_is_held_back_applies_after_a_day() {
+    held_back(|cluster| cluster.wait(ORDER_LIFETIME + SECOND));
+}
+
+#[test]
+fn an_order_cannot_be_kept_for_a_version_that_is_yet_to_be_written() {
+    let mut cluster = Cluster::new();
+    let kept = cluster.sign(publishing(3, lab(&[GUEST])));
+    cluster.apply(cluster.replacing(lab(&[GUEST])));
+    cluster.apply(cluster.replacing(lab(&[])));
+    cluster.assert_void(&kept);
+}
+
+#[test]
+fn a_change_of_administrators_that_was_kept_for_later_proves_nothing() {
+    let mut cluster = Cluster::new();
+    let kept = cluster.sign(publishing(2, administrators(22)));
+    let retirement = cluster.apply(cluster.replacing(administrators(23)));
+    cluster.appoint();
+    cluster.assert_void(&kept);
+    let Directory { cluster: id, founding, .. } = cluster.catalog.directory();
+    assert!(Verifier::default().rotations(id, &founding.administrators, None, &[retirement, kept]).is_err());
+}
+
+#[test]
+fn a_change_of_administrators_that_was_never_published_orders_no_ring() {
+    let mut cluster = Cluster::new();
+    let usurper = Record::Administrators(Administrators { keys: [public(22)].into(), threshold: 1 });
+    let abandoned = cluster.sign(cluster.replacing(usurper)).signed_by(&key(22));
+    for command in commands(&cluster) {
+        let order = cluster.catalog.directory().order(cluster.catalog.time, command);
+        let order = Order { appointment: Some(abandoned.digest()), ..order }.signed_by(&key(22));
+        assert_ne!(cluster.submit_after(std::slice::from_ref(&abandoned), &order), DONE, "{order:?}");
+    }
+}
+
+// Known issue I3.
+#[test]
+#[should_panic(expected = "an abandoned appointment has recovered the ring")]
+fn a_change_of_administrators_that_was_never_published_recovers_no_ring() {
+    let mut cluster = Cluster::new();
+    let usurper = Record::Administrators(Administrators { keys: [public(22)].into(), threshold: 1 });
+    let abandoned = cluster.sign(cluster.replacing(usurper)).signed_by(&key(22));
+    let (last, ended) = (cluster.ring.tip.header.clone(), &cluster.ring.rules.committee);
+    let appointment = Some(abandoned.digest());
+    let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
+    let recover = Command::Recover { last: last.into(), next: next.into() };
+    let order = Order { appointment, ..Order::new(ended.cluster, recover) }.signed_by(&key(22));
+    let recovery = EpochChange::Recovery(cluster.proven(&[abandoned], &order));
+    let verdict = Verifier::default().epoch_change(ended, &recovery);
+    assert!(verdict.is_err(), "an abandoned appointment has recovered the ring");
+}
+
+#[test]
+fn a_move_that_another_came_before_is_void_though_the_members_are_back() {
+    let mut cluster = Cluster::new();
+    let unused = cluster.sign(cluster.move_to(8));
+    cluster.apply(cluster.move_to(SPARE));
+    cluster.apply(cluster.move_to(3));
+    cluster.assert_void(&unused);
+}
+
+/// Otherwise a member could defeat each order for its own replacement.
+#[test]
+fn a_members_new_key_does_not_void_a_move() {
+    let mut cluster = Cluster::new();
+    let order = cluster.sign(cluster.move_to(SPARE));
+    assert_eq!([cluster.ring.rekey(70), cluster.submit(&order)], [DONE; 2]);
+}
+
+#[test]
+fn a_takeover_whose_run_failed_ends_with_the_next() {
+    let mut cluster = Cluster::new();
+    let failed = cluster.sign(cluster.set_owner(GUEST));
+    cluster.apply(cluster.set_owner(40));
+    cluster.assert_void(&failed);
+}
+
+#[test]
+fn a_recovery_applies_to_one_epoch_under_its_own_administrators_and_voids_every_move() {
+    let (mut cluster, verifier) = (Cluster::new(), Verifier::default());
+    let recovery = |cluster: &mut Cluster, appointment| {
+        let (last, ended) = (cluster.ring.tip.header.clone(), &cluster.ring.rules.committee);
+        let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
+        cluster.sign(Command::Recover { last: last.into(), next: next.into() })
+    };
+    let (founded, early) = (cluster.ring.rules.committee.clone(), recovery(&mut cluster, None));
+    let change = EpochChange::Recovery(cluster.proven(&[], &early));
+    let recovered = verifier.epoch_change(&founded, &change).unwrap().unwrap().into_inner();
+    assert!(verifier.epoch_change(&recovered, &change).unwrap().is_none());
+    let Command::ChangeMembers(unused) = cluster.move_to(SPARE) else { unreachable!() };
+    assert!(
+        unused.is_for(&founded) && !unused.is_for(&recovered) && !unused.is_for(&recovered.successor(VIEW))
+    );
+
+    // The ring was down while the administrators changed.
+    let appointment = Some(cluster.apply(cluster.replacing(administrators(23))).digest());
+    let (sound, retiring_nobody) = (recovery(&mut cluster, appointment), recovery(&mut cluster, None));
+    let follows = |order| {
+        verifier
+            .epoch_change(&founded, &EpochChange::Recovery(cluster.proven(&cluster.rotations(), order)))
+            .is_ok()
+    };
+    assert_eq!([&sound, &retiring_nobody, &early].map(follows), [true, false, false]);
+}
+
+#[test]
+fn a_new_ring_obeys_the_administrators_who_found_it() {
+    let mut cluster = Cluster::new();
+    cluster.apply(cluster.replacing(administrators(23)));
+    assert_eq!(cluster.catalog.publish(&[(0, Record::Ring(plan(2)))]), INVALID);
+}
+
+#[test]
+fn only_the_address_of_a_listed_server_changes() {
+    let mut catalog = Cluster::new().catalog;
+    let changed = [
+        Server { identity: public(99), ..server(SPARE) },
+        Server { site: SiteId(0), ..server(SPARE) },
+        Server { name: "another".into(), ..server(SPARE) },
+    ];
+    for server in changed {
+        assert_eq!(catalog.publish(&[(1, Record::Server(server))]), INVALID);
+    }
+}
+
+#[test]
+fn a_removed_servers_key_is_never_listed_again() {
+    let mut catalog = Cluster::new().catalog;
+    let disguised = Server { identity: public(99), ..server(SPARE) };
+    assert_eq!(catalog.publish(&[(1, Record::Departure(disguised))]), INVALID);
+    assert_eq!(catalog.publish(&[(1, Record::Departure(server(SPARE)))]), DONE);
+    assert_eq!(catalog.publish(&[(2, Record::Server(server(SPARE)))]), INVALID);
+    assert_eq!(
+        catalog.publish(&[(0, Record::Server(Server { id: ServerId(10), ..server(SPARE) }))]),
+        INVALID
+    );
+}
+
+#[test]
+fn the_catalog_removes_no_server_that_it_knows_to_have_a_seat() {
+    let mut cluster = Cluster::new();
+    cluster.apply(cluster.move_to(SPARE));
+    let announce = Op::Announce { ring: RingId(1), epoch_changes: cluster.ring.epoch_changes.clone() };
+    assert_eq!(cluster.catalog.run(GUEST, Key::new(ProjectId::CATALOG, ""), announce), DONE);
+    // Server 3 is still a member of the catalog.
+    let removals = [3, SPARE, 8].map(|n| cluster.catalog.publish(&[(1, Record::Departure(server(n)))]));
+    assert_eq!(removals, [INVALID, INVALID, DONE]);
+}
+
+#[test]
+fn a_removed_server_takes_no_seat_under_an_order_that_is_still_open() {
+    let mut cluster = Cluster::new();
+    let open = cluster.sign(cluster.move_to(SPARE));
+    cluster.apply(cluster.replacing(Record::Departure(server(SPARE))));
+    assert_eq!(cluster.ring.run(GUEST, file(""), cluster.catalog.news_after(0)), DONE);
+    assert_eq!(cluster.submit(&open), DENIED);
+}

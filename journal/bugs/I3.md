@@ -1,0 +1,32 @@
+# I3: a retired administrator came back with an order that he had kept
+
+**State:** narrowed
+
+## How it showed
+
+He changed the version that an order replaces from 1 to 3, and two others signed it. After they had retired him, he published it alone.
+
+## Cause
+
+An order to publish had no expiry, and did not name its administrators. `sign` did not show the version. And a change of administrators that was never published could still end a proven order.
+
+## Fix
+
+Every order names its administrators and its date. An order to publish, or to fence, expires after a day. It replaces only a version that was written before its date, and `sign` refuses a date that is more than a minute ahead.
+A block executes an order only under the ring's own appointment, which the catalog has published. A new ring and a recovery must name the order's own administrators.
+
+A `set-owner` order whose run failed now ends with the project's next takeover, such as the same command run again. Until then it is valid for its day, and the error says so.
+
+**Still open.** The keys in a change that a threshold signed and then abandoned can order a recovery, until the next change is published. A ring that was down during a true change must be recoverable by the new
+administrators, and whoever verifies its epoch chain cannot tell the two cases apart. A proof of publication would need the catalog's epoch chain in the order, and would be circular for the catalog's own recovery.
+A second signature after publication would leave a cluster with no recovery if the command died between the two.
+
+## Cost
+
+Signatures must be gathered within a day, and are void after a change of administrators. An order takes up to 41 bytes more, and its digest has changed.
+
+## Tests
+
+In `execution/tests/execution/orders.rs`: `no_order_outlasts_its_administrators_even_if_its_signers_stay`, `no_order_that_is_held_back_applies_after_a_day`, `an_order_cannot_be_kept_for_a_version_that_is_yet_to_be_written`
+and their neighbours. `a_change_of_administrators_that_was_never_published_recovers_no_ring` is expected to fail. In `cli/tests/cluster/orders.rs`: `nobody_signs_an_order_that_could_be_kept_for_later`.
+The planted bugs begin with `publication-`, or are `rotation-kept-for-later`, `unpublished-rotation-orders-a-ring`, `order-outlasts-its-administrators`, `order-dated-ahead-signed` and `fence-never-expires`.
