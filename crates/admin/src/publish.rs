@@ -28,7 +28,7 @@ pub struct Invite {
 
 impl Document for Invite {
     const KIND: &'static str = "invite";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 }
 
 impl Invite {

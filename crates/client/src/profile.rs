@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
     Committee, Directory, DirectoryFile, Document, Epoch, Founding, Hash, RingId, SecretKey, SiteId,
 };
-use keel_proof::{EpochChange, Time, Unreadable, Verifier};
+use keel_proof::{EpochChain, EpochChange, Time, Unreadable, Verifier};
 
 use crate::core::Floor;
 use crate::handle::Records;
@@ -73,33 +73,45 @@ impl Profile {
         key: &SecretKey,
         site: SiteId,
     ) -> Result<Self, Error> {
-        Self::join(folder, &founding.clone().into(), key, site)
+        Self::join(folder, &Directory::new(founding.clone()).map_err(Error::Invalid)?, key, site)
     }
 
-    /// As [`Self::create`], for a cluster that may have changed since its founding.
+    /// As [`Self::create`], for a cluster that may have changed since its founding. The directory adds to what the
+    /// profile knows, and takes nothing back.
     pub fn join(
         folder: impl AsRef<Path>,
-        directory_file: &DirectoryFile,
+        directory: &Directory,
         key: &SecretKey,
         site: SiteId,
     ) -> Result<Self, Error> {
         let folder = folder.as_ref();
-        let write = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-            let _lock = lock(folder)?;
-            let held = |name| fs::exists(folder.join(name))?.then(|| fs::read(folder.join(name))).transpose();
-            let seed = seed_of(key);
-            let same_cluster = |held: Vec<u8>| {
-                DirectoryFile::from_text(&held).is_ok_and(|held| held.founding == directory_file.founding)
-            };
-            if held(KEY)?.is_some_and(|held| held != seed) || !held(FOUNDING)?.is_none_or(same_cluster) {
-                return Err(io::Error::other("it holds a profile of another user or cluster"));
-            }
-            replace(folder, KEY, &seed)?;
-            replace(folder, SITE, format!("{site}\n").as_bytes())?;
-            replace(folder, FOUNDING, directory_file.to_text().as_bytes())
+        let failed = || Error::io(format!("cannot write a profile in {}", folder.display()));
+        DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(failed())?;
+        let _lock = lock(folder).map_err(failed())?;
+        let has = |name| fs::exists(folder.join(name)).map_err(failed());
+        let mut known = if has(FOUNDING)? {
+            read_directory(folder)?
+        } else {
+            Directory::new((*directory.founding).clone()).map_err(Error::Invalid)?
         };
-        write().map_err(Error::io(format!("cannot write a profile in {}", folder.display())))?;
+        if known.cluster != directory.cluster || (has(KEY)? && read_key(folder)?.public() != key.public()) {
+            return Err(failed()(io::Error::other("it holds a profile of another user or cluster")));
+        }
+        let catalog = read_memory(folder)?.catalog(&known);
+        if let Some(layout) = directory.layouts().last() {
+            if layout.catalog().conflicts_with(&catalog) {
+                return Err(failed()(io::Error::other(
+                    "the file contradicts what this profile knows of the catalog's members; tell the administrators",
+                )));
+            }
+            // The keys of an epoch that has ended may have been stolen since.
+            if layout.as_of().0 >= catalog.committee().epoch {
+                known.adopt(Arc::clone(layout));
+            }
+        }
+        replace(folder, KEY, &seed_of(key)).map_err(failed())?;
+        replace(folder, SITE, format!("{site}\n").as_bytes()).map_err(failed())?;
+        replace(folder, FOUNDING, known.directory_file().to_text().as_bytes()).map_err(failed())?;
         Self::open(folder)
     }
 
@@ -125,8 +137,7 @@ impl Profile {
             let advice = format!("run `keel login`, set {HOME_VARIABLE} to one, or try `keel demo`");
             return Err(Error::io(format!("no profile in {}", folder.display()))(io::Error::other(advice)));
         }
-        let directory =
-            document::<DirectoryFile>(&folder, FOUNDING)?.open().map_err(|_| damaged(&folder, FOUNDING))?;
+        let directory = read_directory(&folder)?;
         let key = read_key(&folder)?;
         let site = read(&folder, SITE, parse).map(SiteId)?;
         Ok(Self { folder, directory: Arc::new(directory), key, site })
@@ -156,8 +167,12 @@ impl Profile {
     /// Connects as the profile's user, with a new client that starts from all that the profile remembers. It needs
     /// a tokio runtime.
     pub fn connect(&self) -> Result<User, Error> {
-        let memory = self.memory()?;
+        let mut memory = self.memory()?;
         let client = Client::new(Arc::clone(&self.directory), self.site, Verifier::default());
+        // Either the directory's file or the memory may have the newer version of a record.
+        for layout in self.directory.layouts().iter().rev() {
+            memory.records.merge(Records::of(layout.versions()));
+        }
         client.learn(memory.records);
         client.put_off_confirmation(memory.confirmation_due);
         // A child ring becomes known only once its parent's epoch changes have been followed.
@@ -169,6 +184,9 @@ impl Profile {
         {
             // An error is ignored, since the catalog may have shown meanwhile that these changes were forged.
             _ = client.follow(ring, &epoch_changes);
+        }
+        if let Some(layout) = self.directory.layouts().last() {
+            _ = client.follow(RingId::CATALOG, layout.catalog().since(Epoch(0)));
         }
         let user = client.user(self.key.clone());
         raise(&user, memory.floors);
@@ -205,18 +223,24 @@ impl Profile {
             replace(&self.folder, MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
         }
         if memory.records != before.records {
-            let directory_file = user.client().directory().directory_file();
-            replace(&self.folder, FOUNDING, directory_file.to_text().as_bytes()).map_err(failed())?;
+            // Another command may have written a newer one meanwhile.
+            let mut known = read_directory(&self.folder)?;
+            if user
+                .client()
+                .directory()
+                .layouts()
+                .last()
+                .is_some_and(|layout| known.adopt(Arc::clone(layout)))
+            {
+                replace(&self.folder, FOUNDING, known.directory_file().to_text().as_bytes())
+                    .map_err(failed())?;
+            }
         }
         Ok(())
     }
 
-    /// Reads the `memory` file. Damage is an error, since starting afresh would silently let reads go backward.
     fn memory(&self) -> Result<Memory, Error> {
-        if !self.memory_path().exists() {
-            return Ok(Memory::default());
-        }
-        document(&self.folder, MEMORY)
+        read_memory(&self.folder)
     }
 
     /// Reads what is known of private projects. That has its own file, since a user may be told to remove `memory`.
@@ -227,6 +251,16 @@ impl Profile {
 }
 
 impl Memory {
+    /// The catalog's epoch chain, as far as this memory or the profile's directory knows it.
+    fn catalog(&self, directory: &Directory) -> EpochChain {
+        let founded = || directory.epoch_chain(RingId::CATALOG).expect("a directory has a catalog");
+        let mut catalog = directory.layouts().last().map_or_else(founded, |layout| layout.catalog().clone());
+        if let Some((_, epoch_changes)) = self.epoch_changes.get(&RingId::CATALOG) {
+            _ = catalog.extend(&Verifier::default(), epoch_changes);
+        }
+        catalog
+    }
+
     fn absorb(&mut self, user: &User) {
         for (ring, floor) in user.session().floors() {
             self.floors.entry(ring).or_default().raise(floor);
@@ -252,6 +286,15 @@ fn read<T>(folder: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Option<T>) ->
     let path = folder.join(name);
     let bytes = fs::read(&path).map_err(Error::io(format!("cannot read {}", path.display())))?;
     parse(&bytes).ok_or_else(|| damaged(folder, name))
+}
+
+/// Reads the `memory` file. Damage is an error, since starting afresh would silently let reads go backward.
+fn read_memory(folder: &Path) -> Result<Memory, Error> {
+    if folder.join(MEMORY).exists() { document(folder, MEMORY) } else { Ok(Memory::default()) }
+}
+
+fn read_directory(folder: &Path) -> Result<Directory, Error> {
+    document::<DirectoryFile>(folder, FOUNDING)?.open().map_err(|_| damaged(folder, FOUNDING))
 }
 
 fn seed_of(key: &SecretKey) -> Vec<u8> {

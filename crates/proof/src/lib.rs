@@ -30,6 +30,7 @@ pub use cluster::order::{
     Administrators, Command, MemberChange, NextMember, Order, Reservation, SetCap, SetOwner, Split, Takeover,
 };
 pub use cluster::placement::Placement;
+pub use cluster::proven_layout::{LayoutProof, ProvenLayout};
 pub use cluster::proven_order::{FoundingSummary, ProvenOrder};
 pub use cluster::{balance, catalog, group};
 pub use consensus::committee::{Committee, Endorsement, Member, VotingKeys};

@@ -1,13 +1,16 @@
 //! Keeps the directory up to date with the catalog's layout records.
 
+use std::sync::Arc;
+
 use keel_machine::Snapshot;
 use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
-use keel_proof::{Directory, Hash, ProjectId};
+use keel_proof::{Directory, Epoch, Hash, ProjectId, ProvenLayout};
 
 #[derive(Default)]
 pub struct Layout {
-    /// The catalog's root when it was last read, and the layout records that it held.
+    /// The catalog's epoch and root when it was last read, and the layout records that it held.
+    epoch: Epoch,
     root: Hash,
     records: Vec<Record>,
     /// The end of the catalog's log at that root.
@@ -15,25 +18,32 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// The amended directory, if this state of the catalog changes it.
+    /// The amended directory, if this state of the catalog changes it. A new epoch changes its proof, since a
+    /// client that has heard of that epoch takes no proof from an earlier one.
     pub fn read(
         &mut self,
         catalog: &Snapshot,
         directory: &Directory,
     ) -> Result<Option<Directory>, MissingNode> {
-        let root = catalog.certificate.header.root;
-        if root == self.root {
+        let header = &catalog.certificate.header;
+        if (header.epoch, header.root) == (self.epoch, self.root) {
+            return Ok(None);
+        }
+        self.end_of_news = catalog.state.watermarks(ProjectId::CATALOG)?.news;
+        // The directory's file may be newer than this server's copy of the catalog.
+        if directory.layouts().last().is_some_and(|held| held.as_of() > (header.epoch, header.height)) {
             return Ok(None);
         }
         let records = catalog.state.layout()?;
-        self.end_of_news = catalog.state.watermarks(ProjectId::CATALOG)?.news;
-        self.root = root;
-        if records == self.records {
-            return Ok(None);
-        }
-        let mut directory = directory.clone();
-        records.iter().for_each(|record| directory.amend(record.clone()));
-        self.records = records;
-        Ok(Some(directory))
+        let is_news = records != self.records || (header.epoch != self.epoch && !records.is_empty());
+        let prove =
+            || ProvenLayout::from_state(catalog.epoch_chain.clone(), &catalog.certificate, &catalog.state);
+        let layout = is_news.then(prove).transpose()?;
+        (self.epoch, self.root, self.records) = (header.epoch, header.root, records);
+        Ok(layout.map(|layout| {
+            let mut directory = directory.clone();
+            directory.adopt(Arc::new(layout));
+            directory
+        }))
     }
 }

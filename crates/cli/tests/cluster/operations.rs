@@ -171,8 +171,8 @@ fn files_of_another_format_are_refused_by_name() {
     fs::write(cluster.path("a-1/server.toml"), "").unwrap();
     for (text, reason) in [
         (
-            directory_file.replace("keel cluster 2", "keel cluster 3"),
-            "in format 3, and this version of Keel reads format 2",
+            directory_file.replace("keel cluster 3", "keel cluster 4"),
+            "in format 4, and this version of Keel reads format 3",
         ),
         (directory_file[..directory_file.len() - 9].to_owned(), "damaged or cut short"),
     ] {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{EpochChange, SiteId, Version, VersionNumber};
-use keel_proof::{KeyRange, Op, Right};
+use keel_proof::{KeyRange, Op, ProvenLayout, Right};
 
 use super::{Client, Pick, User};
 use crate::driver::lock;
@@ -34,7 +34,7 @@ impl Records {
         }
     }
 
-    fn of<'a>(versions: impl IntoIterator<Item = &'a Version>) -> Self {
+    pub(crate) fn of<'a>(versions: impl IntoIterator<Item = &'a Version>) -> Self {
         let entry = |version: &Version| {
             let record = Record::from_metadata(&version.metadata)?;
             Some((record.key().path, (version.number, Some(record))))
@@ -157,11 +157,11 @@ impl Client {
     /// Reads the layout, and falls back to a copy of any age. Returns whether the copy was as recent as `wanted`.
     pub(super) async fn read_layout(&self, wanted: Recency) -> Result<bool, Error> {
         let brief = self.visitor().with_patience(LAYOUT_PATIENCE);
-        let (records, recent) = match brief.records_under(catalog::LAYOUT.into(), wanted).await {
-            Ok(records) => (records, true),
-            Err(_) => (brief.records_under(catalog::LAYOUT.into(), Recency::NEVER_BACKWARD).await?, false),
+        let (layout, recent) = match brief.proven_layout(wanted).await {
+            Ok(layout) => (layout, true),
+            Err(_) => (brief.proven_layout(Recency::NEVER_BACKWARD).await?, false),
         };
-        self.learn(records);
+        self.learn_with(Records::of(layout.versions()), Some(layout));
         Ok(recent)
     }
 
@@ -172,6 +172,11 @@ impl Client {
     /// Caches verified records. If they change the layout, the directory is updated, and changed servers are
     /// redialled.
     pub(crate) fn learn(&self, news: Records) {
+        self.learn_with(news, None);
+    }
+
+    /// As [`Self::learn`]. The directory keeps the layout's proof, for the files that are made from it.
+    fn learn_with(&self, news: Records, layout: Option<ProvenLayout>) {
         let amends = news.0.keys().any(|path| path.starts_with(catalog::LAYOUT));
         self.note_names(&news);
         let mut records = lock(&self.0.records);
@@ -179,6 +184,9 @@ impl Client {
         if amends {
             let old = self.directory();
             let mut new = (*old).clone();
+            if let Some(layout) = layout {
+                new.adopt(Arc::new(layout));
+            }
             records.all().for_each(|record| new.amend(record.clone()));
             let moved = old.servers.values().filter(|server| new.servers.get(&server.id) != Some(server));
             let moved: Vec<_> = moved.map(|server| server.id).collect();
@@ -325,6 +333,21 @@ impl User {
             self.submit_once(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved()?;
         }
         Ok(())
+    }
+
+    async fn proven_layout(&self, recency: Recency) -> Result<ProvenLayout, Error> {
+        let prefix = Key::new(ProjectId::CATALOG, catalog::LAYOUT);
+        let (mut pages, mut from) = (Vec::new(), Some(String::new()));
+        while let Some(start) = from {
+            let page = self.list(&prefix, Paging::starting_at(&start), recency).await?;
+            from = page.value.next;
+            pages.push((page.certificate, page.proof));
+        }
+        let catalog = self
+            .client
+            .driver()
+            .cluster_view(|cluster_view| cluster_view.ring(RingId::CATALOG).epoch_chain.clone());
+        ProvenLayout::from_pages(catalog, pages).map_err(Error::Invalid)
     }
 
     pub(super) async fn records_under(&self, prefix: String, recency: Recency) -> Result<Records, Error> {

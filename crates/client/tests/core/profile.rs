@@ -1,11 +1,14 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
 
 use keel_client::Profile;
 use keel_client::core::Floor;
-use keel_proof::{Epoch, Height, RingId};
+use keel_proof::catalog::{LAYOUT, Record};
+use keel_proof::*;
 
-use crate::ring::{HOME, founding, owner, secret};
+use crate::ring::{HOME, Moment, Ring, START, founding, owner, secret};
 
 fn floor(height: u64) -> Floor {
     Floor { epoch: Epoch(0), height: Height(height) }
@@ -49,4 +52,93 @@ async fn a_damaged_memory_is_an_error_and_not_a_fresh_start() {
     bytes[52] ^= 1;
     fs::write(&path, bytes).unwrap();
     assert!(profile.connect().is_err_and(|error| error.to_string().contains("is damaged")));
+}
+
+const MOVER: ServerId = ServerId(0);
+
+/// Has the catalog publish a new address of one server, in place of this version of its record. Returns the file that a
+/// server would then keep.
+fn moved(catalog: &mut Ring, replaces: u64, address: &str) -> DirectoryFile {
+    let server = Server { address: address.into(), ..catalog.directory.servers[&MOVER].clone() };
+    let command = Command::Publish(vec![(VersionNumber(replaces), Record::Server(server))]);
+    let order = catalog.directory.order(START + std::time::Duration::from_secs(1), command);
+    let moment = catalog.apply(&owner(), "", Op::Order(order.signed_by(&secret("admin", 0)).into()));
+    let file = listed(&moment);
+    assert_eq!(file.clone().open().unwrap().servers[&MOVER].address, address);
+    file
+}
+
+fn listed(moment: &Moment) -> DirectoryFile {
+    let prefix = Key::new(ProjectId::CATALOG, LAYOUT);
+    let listing =
+        Query::List { prefix, from: String::new(), delimiter: None, deleted: false, limit: u32::MAX };
+    let Answer { epoch_changes, certificate, proof } = moment.answer(&listing);
+    let layouts = vec![LayoutProof { epoch_changes, pages: vec![(certificate, proof)] }];
+    DirectoryFile { founding: founding(), layouts }
+}
+
+/// Logs in with the file, and returns the address that the profile's next command would dial.
+fn address_after(folder: &Path, file: &DirectoryFile) -> Result<String, keel_client::Error> {
+    let profile = Profile::join(folder, &file.clone().open().unwrap(), &owner(), HOME)?;
+    let user = profile.connect()?;
+    profile.remember(&user)?;
+    Ok(user.client().directory().servers[&MOVER].address.clone())
+}
+
+#[test]
+fn a_founding_file_holds_only_what_its_clusters_catalog_has_certified() {
+    let (mut catalog, mut forger) = (Ring::catalog(), Ring::catalog());
+    let (sound, forged) = (moved(&mut catalog, 0, "true:1"), moved(&mut forger, 0, "forged:1"));
+    let [(certificate, _), (forged_certificate, forged_proof)] =
+        [&sound, &forged].map(|file| file.layouts[0].pages[0].clone());
+    let header = forged_certificate.header.clone();
+    let unsigned = Certificate(Arc::new(QuorumCert { header, ..(*certificate.0).clone() }));
+    for pages in [vec![(unsigned, forged_proof.clone())], vec![(certificate, forged_proof)], vec![]] {
+        let layouts = vec![LayoutProof { epoch_changes: Vec::new(), pages }];
+        assert!(DirectoryFile { layouts, ..sound.clone() }.open().is_err());
+    }
+    // The true id, with the sender's own catalog.
+    let mut other = forged;
+    other.founding.name = "another".into();
+    assert!(other.open().is_err());
+}
+
+#[tokio::test]
+async fn a_founding_file_brings_a_profile_forward_and_never_back() {
+    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
+    let files = [moved(&mut catalog, 0, "old:1"), moved(&mut catalog, 1, "new:1"), founding().into()];
+    let addresses = [0, 1, 0, 2].map(|at| address_after(folder.path(), &files[at]).unwrap());
+    assert_eq!(addresses, ["old:1", "new:1", "new:1", "new:1"]);
+    assert_eq!(Profile::open(&folder).unwrap().directory().directory_file(), files[1]);
+}
+
+#[tokio::test]
+async fn a_founding_file_signed_with_retired_keys_changes_no_profile_that_knows_better() {
+    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
+    let first = moved(&mut catalog, 0, "true:1");
+    let mut thief = catalog.fork();
+    catalog.recover();
+    address_after(folder.path(), &first).unwrap();
+    let profile = Profile::open(&folder).unwrap();
+    let user = profile.connect().unwrap();
+    user.client().follow(RingId::CATALOG, catalog.epoch_chain.since(Epoch(0))).unwrap();
+    profile.remember(&user).unwrap();
+
+    assert_eq!(address_after(folder.path(), &moved(&mut thief, 1, "thief:1")).unwrap(), "true:1");
+    thief.recover();
+    let error = address_after(folder.path(), &moved(&mut thief, 2, "thief:2")).unwrap_err();
+    assert!(format!("{error:?}").contains("contradicts"), "{error:?}");
+    assert_eq!(Profile::open(&folder).unwrap().directory().directory_file(), first);
+}
+
+#[test]
+fn a_directory_keeps_its_proof_of_records_that_a_recovery_lost() {
+    let mut catalog = Ring::catalog();
+    catalog.certify(START, None);
+    let mut recovered = catalog.fork();
+    let mut directory = moved(&mut catalog, 0, "lost:1").open().unwrap();
+    recovered.recover();
+    let empty = listed(&recovered.certify(START, None)).open().unwrap();
+    assert!(directory.adopt(Arc::clone(&empty.layouts()[0])));
+    assert_eq!(directory.directory_file().open().unwrap().servers[&MOVER].address, "lost:1");
 }

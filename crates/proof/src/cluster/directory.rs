@@ -1,6 +1,6 @@
 //! The cluster's sites, servers and rings: the founding document, amended by the catalog's records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use crate::{
     Time,
 };
 use crate::{Epoch, EpochChange, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Verifier};
+use crate::{LayoutProof, ProvenLayout};
 
 /// The round trip that is assumed between two sites if none is configured.
 const DEFAULT_ROUND_TRIP_MS: u16 = 150;
@@ -35,33 +36,40 @@ pub struct Directory {
     /// The policy for automatic balancing.
     pub policy: Option<Policy>,
     amendments: BTreeMap<Key, Record>,
+    /// The newest layout that was adopted is last. An older one is kept only for records that a recovery of the
+    /// catalog has lost, since a server may still hold the ring that such a record founded.
+    layouts: Vec<Arc<ProvenLayout>>,
     /// Each site's placement, computed when it is first needed.
     placements: BTreeMap<SiteId, OnceLock<Placement>>,
 }
 
-/// A directory as a file. The cluster's id covers only the founding document. Until the catalog has been read, the
-/// amendments are only as trustworthy as whoever supplied the file.
+/// A directory as a file. The cluster's id covers the founding document, and all the rest is proved from there. So
+/// whoever supplies the file can make it out of date, but not false.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DirectoryFile {
     pub founding: Founding,
-    pub amendments: Vec<Record>,
+    pub layouts: Vec<LayoutProof>,
 }
 
 impl Document for DirectoryFile {
     const KIND: &'static str = "cluster";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 }
 
 impl From<Founding> for DirectoryFile {
     fn from(founding: Founding) -> Self {
-        Self { founding, amendments: Vec::new() }
+        Self { founding, layouts: Vec::new() }
     }
 }
 
 impl DirectoryFile {
+    /// Verifies the file. It needs no network.
     pub fn open(self) -> Result<Directory, Invalid> {
-        let mut directory = Directory::new(self.founding)?;
-        self.amendments.into_iter().for_each(|record| directory.amend(record));
+        let (mut directory, verifier) = (Directory::new(self.founding)?, Verifier::default());
+        let catalog = directory.epoch_chain(RingId::CATALOG).expect("a directory has a catalog");
+        for proof in self.layouts {
+            directory.adopt(Arc::new(verifier.layout(catalog.clone(), proof)?));
+        }
         Ok(directory)
     }
 }
@@ -82,12 +90,38 @@ impl Directory {
             rotations: BTreeMap::new(),
             policy: None,
             amendments: BTreeMap::new(),
+            layouts: Vec::new(),
         };
         directory.rings.values().try_for_each(|committee| committee.check_shape())?;
         if !directory.rings.contains_key(&RingId::CATALOG) {
             return Err(Invalid::Malformed("the founding document names no catalog"));
         }
         Ok(directory)
+    }
+
+    /// Applies a layout's records and keeps its proof, unless it is no newer than the last one. Returns whether it did.
+    pub fn adopt(&mut self, layout: Arc<ProvenLayout>) -> bool {
+        if self.layouts.last().is_some_and(|held| held.as_of() >= layout.as_of()) {
+            return false;
+        }
+        let mut proved = BTreeSet::new();
+        for record in layout.records() {
+            proved.insert(record.key());
+            self.amend(record);
+        }
+        self.layouts.retain(|held| held.records().any(|record| !proved.contains(&record.key())));
+        self.layouts.push(layout);
+        true
+    }
+
+    /// The layouts that [`Self::directory_file`] holds, oldest first.
+    pub fn layouts(&self) -> &[Arc<ProvenLayout>] {
+        &self.layouts
+    }
+
+    /// Whether the two have the same records, whatever their proofs.
+    pub fn has_same_records(&self, other: &Self) -> bool {
+        self.amendments == other.amendments
     }
 
     /// Applies a record. The caller must have verified that it is the catalog's latest.
@@ -145,10 +179,11 @@ impl Directory {
         self.policy.as_ref().filter(|policy| policy.catalog.appointment == self.appointment())
     }
 
+    /// What can be proved of this directory: the layouts that it adopted, but no record that only amended it.
     pub fn directory_file(&self) -> DirectoryFile {
         DirectoryFile {
             founding: (*self.founding).clone(),
-            amendments: self.amendments.values().cloned().collect(),
+            layouts: self.layouts.iter().map(|layout| layout.proof()).collect(),
         }
     }
 

@@ -11,4 +11,5 @@ pub mod group;
 pub(crate) mod layout;
 pub(crate) mod order;
 pub(crate) mod placement;
+pub(crate) mod proven_layout;
 pub(crate) mod proven_order;

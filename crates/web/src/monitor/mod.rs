@@ -117,7 +117,7 @@ impl Monitor {
         let mut operator = Operator::remote(self.user.clone());
         let (mut asked, mut previous) = (keel_net::now(), operator.survey().await);
         loop {
-            if operator.directory().directory_file() != self.user.client().directory().directory_file() {
+            if !operator.directory().has_same_records(&self.user.client().directory()) {
                 operator = Operator::remote(self.user.clone());
             }
             let rings = Vec::from_iter(previous.rings.keys().copied());

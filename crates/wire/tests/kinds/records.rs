@@ -236,7 +236,9 @@ fn administration(pins: &mut Pins) {
         })),
     ]);
     pins.variants([Role::Primary, Role::Secondary]);
-    pins.structure(DirectoryFile { founding: founding(), amendments: vec![Record::Departure(server())] });
+    let Answer { epoch_changes, certificate, proof } = answer();
+    let layouts = vec![LayoutProof { epoch_changes, pages: vec![(certificate, proof)] }];
+    pins.structure(DirectoryFile { founding: founding(), layouts });
     let (founding, answer) = (founding(), answer());
     pins.structure(SaveProof {
         founding,

@@ -130,7 +130,13 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
     let lacks_files =
         |server: &&Server| !old.founding.servers.contains(server) && !args.out.join(&server.name).exists();
     for server in wanted.servers.iter().filter(lacks_files) {
-        write_server_files(&cluster_spec, &new, server, &args.out)?;
+        let proven = admin_ctx.user_ctx.user.client().directory().directory_file().open()?;
+        ensure!(
+            proven.servers.get(&server.id) == Some(server),
+            "the catalog has not yet shown its record of {}; run this command again",
+            server.name
+        );
+        write_server_files(&cluster_spec, &proven, server, &args.out)?;
         say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
     }
     // This includes rings that an earlier run founded, since they may have had no quorum then.

@@ -16,6 +16,8 @@ use crate::commands::user::group::require_all_rings;
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::site_named;
 
+const FORGED: &str = "the file lists servers and rings that its cluster has not certified; get another, and tell the administrators";
+
 /// Make your key, pin the cluster, and enrol. Or use your own key again, from its backup.
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,7 +56,7 @@ struct KeyBackup {
 
 impl Document for KeyBackup {
     const KIND: &'static str = "key-backup";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 }
 
 pub async fn back_up(BackUp { file }: &BackUp, options: &Options) -> Result<()> {
@@ -137,11 +139,14 @@ fn pin(
     key: Option<SecretKey>,
     options: &Options,
 ) -> Result<Profile> {
-    let (directory, folder) = (directory_file.clone().open()?, Profile::usual_place()?);
+    let directory = directory_file.clone().open().context(FORGED)?;
+    let folder = Profile::usual_place()?;
     let chosen = options.site.as_deref().map(|name| site_named(&directory, name)).transpose()?;
-    let Some(site) = chosen.or(suggested) else { return usage("say where you work, with --site") };
+    let held = Profile::open(&folder).ok().map(|profile| profile.site());
+    let suggested = suggested.filter(|site| directory.sites.contains_key(site));
+    let Some(site) = chosen.or(held).or(suggested) else { return usage("say where you work, with --site") };
     let key = key.map_or_else(|| Profile::key_in(&folder), Ok)?;
-    let profile = Profile::join(&folder, directory_file, &key, site)?;
+    let profile = Profile::join(&folder, &directory, &key, site)?;
     let (name, site) = (printable(&directory.founding.name), printable(&directory.site_name(site)));
     say!(
         "Pinned {name}, cluster {}.\nYou work from {site}, and your key is in {}.",
