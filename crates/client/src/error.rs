@@ -2,7 +2,7 @@
 
 use std::{fmt, io, time::Duration};
 
-use keel_proof::{Height, Invalid, Refusal, RingId, ServerId, VersionNumber};
+use keel_proof::{Height, Invalid, PublicKey, Refusal, RingId, ServerId, VersionNumber};
 use keel_wire::reply::Declined;
 
 use crate::{PrivacyError, Ticket};
@@ -43,6 +43,11 @@ pub enum Error {
     Conflict { latest: VersionNumber, live: bool },
     #[error("there is another project named {0:?} already")]
     NameTaken(String),
+    #[error(
+        "the project {name:?} that you knew was removed, and user {creator:.8} has created another of that name; \
+         if you mean to use theirs, run `keel project forget {name}`"
+    )]
+    ChangedHands { name: String, creator: PublicKey },
     #[error("{0}")]
     NotFound(String),
     /// A certificate shows that the version once existed. That distinguishes this error from `NotFound`.
@@ -130,7 +135,9 @@ impl Error {
             | Self::Refused(Refusal::Frozen)
             | Self::NotStored(_)
             | Self::Unavailable(_) => Class::Unavailable,
-            Self::Denied | Self::Refused(Refusal::Denied | Refusal::Quota) => Class::Denied,
+            Self::Denied | Self::ChangedHands { .. } | Self::Refused(Refusal::Denied | Refusal::Quota) => {
+                Class::Denied
+            }
             Self::Unverified(_) | Self::Rewound { .. } => Class::Unverified,
             Self::Privacy(error) => error.class(),
             Self::Io { .. } => Class::Local,

@@ -7,12 +7,18 @@
 use keel_proof::call::{Action, Call, Effect};
 use keel_proof::{Hash, Outcome, Refusal, Request, RequestId, Right, Versioning};
 
-use crate::execution::{Execution, Step, require};
+use crate::execution::{Execution, Step, Stop, require};
 use crate::files::Write;
 
 impl Execution {
     pub(crate) fn call(&mut self, id: RequestId, request: &Request, call: &Call) -> Step<Outcome> {
-        self.authorize(request, Right::Write)?;
+        match (self.authorize(request, Right::Write), &call.action) {
+            // Neither changes the project. They let a retry find out that its call ended in a project which has
+            // been removed since, so that it does not apply again in the next project of that name.
+            (Err(Stop::Refused(Refusal::Frozen)), Action::Recall | Action::Cancel)
+            | (Err(Stop::Refused(Refusal::NoProject)), Action::Recall) => {}
+            (authorized, _) => authorized?,
+        }
         // The stored name includes the author and the file, so nobody can use up another user's token.
         let name = |token: Hash| Hash::of("keel/call/1", &(request.author, &request.key, token));
         let (token, alias) = (call.token.map(name), call.alias.map(name));

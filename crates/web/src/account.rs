@@ -81,7 +81,8 @@ impl FromRequestParts<Arc<Account>> for Target {
         if path.len() > PATH_BYTES {
             return Err(Failure::malformed(format!("a path may have at most {PATH_BYTES} bytes")));
         }
-        let project = account.user.client().project(&name).await?;
+        let recency = if parts.method.is_safe() { account.recency } else { Recency::Fresh };
+        let project = account.user.project(&name, recency).await?;
         let pick = version.map(VersionNumber).map_or(Pick::Latest, Pick::Version);
         Ok(Self { account: Arc::clone(account), key: Key::new(project.id, path), project, pick })
     }

@@ -166,7 +166,10 @@ fn a_removed_projects_name_is_free_and_nobody_goes_on_using_the_old_one() {
     owner.fails("ls keel://brief", 3, "no project named");
     found();
     assert_eq!(owner.json("log keel://brief/a", "version"), [1]);
-    guest.fails("cat keel://brief/a", 3, "was removed");
+    for line in ["cat keel://brief/a", "cat keel://brief/a", "project rm brief"] {
+        guest.fails(line, 6, "was removed");
+    }
+    guest.run("project forget brief");
     guest.run("cat keel://brief/a");
 }
 

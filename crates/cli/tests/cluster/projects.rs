@@ -23,9 +23,18 @@ impl<'a> Shell<'a> {
 
     /// Someone whom the cluster has never heard of.
     pub fn stranger(cluster: &'a Cluster) -> Self {
+        Self::with_key(cluster, &SecretKey::from_seed([7; 32]))
+    }
+
+    /// The demo's user on another machine.
+    pub fn elsewhere(cluster: &'a Cluster) -> Self {
+        Self::with_key(cluster, cluster.profile().key())
+    }
+
+    fn with_key(cluster: &'a Cluster, key: &SecretKey) -> Self {
         let Self { folder, profile, .. } = Self::new(cluster);
-        let (founding, key) = (&profile.directory().founding, SecretKey::from_seed([7; 32]));
-        let profile = Profile::create(folder.path().join("home"), founding, &key, profile.site()).unwrap();
+        let founding = &profile.directory().founding;
+        let profile = Profile::create(folder.path().join("home"), founding, key, profile.site()).unwrap();
         Self { cluster, folder, profile }
     }
 

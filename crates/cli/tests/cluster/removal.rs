@@ -7,7 +7,7 @@ use keel_proof::catalog::project_key;
 use keel_proof::removal::{FreezeProof, History};
 use keel_proof::{Condition, Key, Metadata, Op, Outcome, ProjectId, Refusal, VersionNumber};
 
-use crate::harness::{Cluster, Process};
+use crate::harness::{Cluster, PATIENCE, Process};
 use crate::projects::Shell;
 use crate::propagation::until;
 
@@ -232,4 +232,29 @@ async fn a_save_that_could_not_cancel_a_removal_says_why() {
         let is_frozen = outcome.is_ok_and(|outcome| outcome.value == Outcome::Refused(Refusal::Frozen));
         assert!(!is_frozen, "the failure to cancel the removal is hidden");
     }
+}
+
+/// A save is encrypted or not according to the id that its name stands for.
+#[tokio::test(flavor = "multi_thread")]
+async fn once_a_project_is_made_anew_as_private_no_save_is_meant_for_the_old_one() {
+    let cluster = Cluster::start();
+    let (shell, other) = (Shell::new(&cluster), Shell::elsewhere(&cluster));
+    shell.run("project create trial");
+    other.run("ls keel://trial");
+    let running = other.profile.connect().unwrap().with_patience(PATIENCE);
+    assert!(!running.project("trial", Recency::Fresh).await.unwrap().id.is_private());
+    shell.script("keel project rm trial; keel project create trial --private");
+    assert!(running.project("trial", Recency::Fresh).await.unwrap().id.is_private());
+    other.script("echo secret | keel --max-stale 1h cp - keel://trial/a");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_use_of_a_name_believes_no_old_record_of_it() {
+    let cluster = Cluster::start();
+    let (shell, client) = (Shell::new(&cluster), cluster.profile().connect().unwrap().client().clone());
+    shell.run("project create reef");
+    let old = client.project("reef").await.unwrap().id;
+    shell.script("keel project rm reef; keel project create reef");
+    let user = client.user(keel_net::random_key());
+    assert_ne!(user.project("reef", Recency::NEVER_BACKWARD).await.unwrap().id, old);
 }

@@ -125,3 +125,44 @@ fn a_copy_reads_its_source_fresh_even_if_reads_may_be_stale() {
         eventually("the site's secondary has it", || stale.ask("GET /demo/a", &[], "").1 == text);
     }
 }
+
+#[test]
+fn a_retry_does_not_apply_again_in_a_new_bucket_of_the_same_name() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let attempt = |line: &str, number: u8| {
+        let attempt = format!("amz-sdk-request:attempt={number}");
+        gateway.status(line, &["amz-sdk-invocation-id:one", &attempt], "")
+    };
+    shell.run("project create reef");
+    let calls = [("PUT /reef/a", 200), ("DELETE /reef/a", 204), ("DELETE /reef", 204)];
+    calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 1), *status, "{line}"));
+    assert_eq!(attempt("DELETE /reef", 2), 204);
+
+    shell.script("keel project create reef; echo precious | keel cp - keel://reef/a");
+    calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 3), *status, "{line}"));
+    assert_eq!(shell.run("cat keel://reef/a"), "precious\n");
+    shell.run("rm keel://reef/a");
+    // The first attempt may be the one that comes late.
+    assert_eq!(attempt("DELETE /reef", 1), 204);
+    assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
+}
+
+#[test]
+fn a_gateway_follows_a_bucket_that_its_user_has_made_anew() {
+    let cluster = Cluster::start();
+    let (shell, other) = (Shell::new(&cluster), Shell::elsewhere(&cluster));
+    let gateway = Gateway::start(&shell, "");
+    let as_an_sdk = |line, body| (0..2).map(|_| gateway.ask(line, &[], body)).find(|reply| reply.0 != 503);
+    other.run("project create reef");
+    for maker in [&other, &other, &shell] {
+        assert_eq!(as_an_sdk("PUT /reef/a", "").unwrap().0, 200);
+        maker.script("keel rm keel://reef/a; keel project rm --erase-history reef; keel project create reef");
+        maker.script("echo b | keel cp - keel://reef/b");
+        let deleted = as_an_sdk("POST /reef?delete=", "<Delete><Object><Key>b</Key></Object></Delete>");
+        assert!(deleted.as_ref().is_some_and(|reply| reply.1.contains("<Deleted>")), "{deleted:?}");
+    }
+    shell.script("keel project rm --erase-history reef; keel project create reef --private");
+    assert_eq!(gateway.status("PUT /reef/a", &[], "secret"), 200);
+}

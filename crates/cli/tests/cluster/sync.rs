@@ -237,9 +237,17 @@ fn a_sync_uploads_nothing_to_a_new_project_that_has_taken_the_old_ones_name() {
     owner.script(&create);
     user.script("mkdir d; echo private > d/a; keel sync d keel://reef/d");
     owner.script(&format!("keel rm -r keel://reef; keel project rm --erase-history reef; {create}"));
-    user.fails("sync d keel://reef/d", 3, "was removed");
+    for _ in 0..2 {
+        for line in ["sync d keel://reef/d", "sync --delete --force keel://reef d", "cp d/a keel://reef/"] {
+            user.fails(line, 6, "keel project forget reef");
+        }
+    }
     assert_eq!(owner.run("ls -r keel://reef"), "");
+    owner.script("echo x | keel cp - keel://reef/d/x");
+    user.run("project forget reef");
+    user.fails("sync --delete keel://reef/d d", 4, NEVER_COPIED);
     user.run("sync d keel://reef/d");
+    assert_eq!(owner.run("cat keel://reef/d/a"), "private\n");
 }
 
 #[test]

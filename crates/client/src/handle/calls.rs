@@ -2,12 +2,21 @@
 //!
 //! A call is an update with a token. Attempts that have the same token apply only once.
 
-use keel_proof::call::{Action, Call, Effect};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keel_proof::Time;
+use keel_proof::call::{Action, CALL_RETENTION, Call, Effect};
+use keel_proof::catalog::{Record, project_key};
+use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::upload::{PartsPage, UploadId, UploadsPage};
 use keel_proof::{Found, Hash, Invalid, Key, Op, Outcome, ProjectId, Query, Setting, Versioning};
 
 use super::User;
 use crate::{Certified, Error, Recency, Staged};
+
+/// No ring remembers a call for this long.
+const REMEMBERED: Duration = CALL_RETENTION.saturating_mul(2);
 
 /// What a call did.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +53,66 @@ impl User {
             }
         };
         Ok(outcome.split().1.with(applied))
+    }
+
+    /// The effect that an earlier attempt of a call had on this file, in a project that has since given up its name
+    /// to this key's project.
+    pub async fn effect_under_same_name(&self, key: &Key, token: Hash) -> Result<Option<Effect>, Error> {
+        let project = self.client.name_of(key.project).and_then(|name| self.client.known_project(&name));
+        // A project's salt is the time of its creation. Retries in an older project need not wait for the catalog.
+        match project.filter(|project| Time(project.salt) >= keel_net::now() - REMEMBERED) {
+            Some(project) => self.effect_in_removed(&project.name, &key.path, token).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Asks each project of this name that was removed lately for a call's effect. Its rings still remember that.
+    pub(super) async fn effect_in_removed(
+        &self,
+        name: &str,
+        path: &str,
+        token: Hash,
+    ) -> Result<Option<Effect>, Error> {
+        if !self.client.is_reused(name) {
+            return Ok(None);
+        }
+        // Nothing is saved, so the user's pins need not keep these requests from the removed projects.
+        let unpinned = Self { private: Arc::default(), ..self.clone() };
+        let (record, mut before, mut is_removed) = (project_key(name), None, false);
+        loop {
+            let versions = self.history(&record, before, PAGE_ITEMS, Recency::Fresh).await?.value;
+            let Some(oldest) = versions.last() else { return Ok(None) };
+            before = Some(oldest.number);
+            for version in &versions {
+                if let (true, Some(Record::Project(project))) =
+                    (is_removed, Record::from_metadata(&version.metadata))
+                {
+                    let asked =
+                        unpinned.submit_bare(Key::new(project.id, path), token, Action::Recall).await?;
+                    if let Outcome::Repeated(effect) = asked.value {
+                        return Ok(Some(effect));
+                    }
+                }
+                if version.time < keel_net::now() - REMEMBERED || version.number.0 == 1 {
+                    return Ok(None);
+                }
+                is_removed = true;
+            }
+        }
+    }
+
+    /// Has the ring remember this token, even while the project is frozen.
+    pub(super) async fn use_up(&self, key: Key, token: Hash) -> Result<(), Error> {
+        match self.submit_bare(key, token, Action::Cancel).await?.value {
+            Outcome::Refused(refusal) => Err(Error::Refused(refusal)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Submits a call that carries nothing to encrypt.
+    async fn submit_bare(&self, key: Key, token: Hash, action: Action) -> Result<Certified<Outcome>, Error> {
+        let call = Call { token: Some(token), alias: None, action };
+        self.submit_once(&self.prepare(key, Op::Call(Box::new(call)))?).await
     }
 
     /// The versioning state in the ring that holds this key. Each change reaches the project's first ring first.

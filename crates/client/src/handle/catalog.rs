@@ -12,6 +12,7 @@ use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, Projec
 use keel_proof::{EpochChange, SiteId, Version, VersionNumber};
 use keel_proof::{KeyRange, Op, ProvenLayout, Right};
 
+use super::names::NAME_LEASE;
 use super::{Client, Pick, User};
 use crate::driver::lock;
 use crate::{Certified, Error, Paging, PrivacyError, Recency};
@@ -78,18 +79,6 @@ impl Client {
         self.driver().cluster_view(|cluster_view| cluster_view.follow(ring, epoch_changes))
     }
 
-    /// The project with this name. Any copy of the catalog can prove that a project exists, but only a fresh read
-    /// can prove that it does not.
-    pub async fn project(&self, name: &str) -> Result<Project, Error> {
-        let mut found = self.known_project(name);
-        for recency in [Recency::NEVER_BACKWARD, Recency::Fresh] {
-            if found.is_none() {
-                found = self.look_up_project(name, recency).await?;
-            }
-        }
-        found.ok_or_else(|| Error::no_project(name))
-    }
-
     /// Asks the catalog even if the name is cached, since the project may have been removed or created again.
     pub async fn look_up_project(&self, name: &str, recency: Recency) -> Result<Option<Project>, Error> {
         let key = catalog::project_key(name);
@@ -117,7 +106,7 @@ impl Client {
         match tokio::time::timeout(LAYOUT_PATIENCE, self.look_up_project(&name, Recency::Fresh)).await {
             Ok(Ok(None)) => Err(Error::no_project(&name)),
             Ok(Ok(Some(new))) if new.id != id => Err(Error::NotFound(format!(
-                "the project {name:?} that you knew was removed; from now on the name means a new one, created by {:.8}",
+                "the project {name:?} that you knew was removed, and the name now belongs to a new one, created by {:.8}",
                 new.owner
             ))),
             _ => Ok(()),
@@ -128,6 +117,11 @@ impl Client {
         let records = self.visitor().records_under(catalog::project_key("").path, recency).await?;
         self.note_names(&records);
         Ok(records.projects().cloned().collect())
+    }
+
+    /// Whether the project that has this name, or had it last, is known not to be the first of that name.
+    pub(super) fn is_reused(&self, name: &str) -> bool {
+        lock(&self.0.records).0.get(&catalog::project_key(name).path).is_some_and(|(number, _)| number.0 > 1)
     }
 
     pub(super) fn name_of(&self, project: ProjectId) -> Option<String> {
@@ -293,6 +287,11 @@ impl User {
         }
         if is_private {
             Box::pin(self.found_keyring(&project)).await?;
+        }
+        self.bind(&project)?;
+        if is_private && self.client.is_reused(&name) {
+            // Until then, someone's save could still go to the earlier project, in the clear.
+            tokio::time::sleep(NAME_LEASE).await;
         }
         Ok(project)
     }

@@ -7,6 +7,7 @@ mod confirmation;
 mod content;
 mod groups;
 mod moves;
+mod names;
 mod past;
 mod people;
 mod private;

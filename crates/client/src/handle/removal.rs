@@ -8,7 +8,7 @@ use std::ops::RangeToInclusive;
 
 use keel_proof::catalog::{Record, project_key, removal_key};
 use keel_proof::removal::{FreezeProof, History, Removal};
-use keel_proof::{Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal};
+use keel_proof::{Hash, Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal};
 
 use super::{Pick, User};
 use crate::{Certified, Error, Recency};
@@ -31,16 +31,38 @@ impl User {
         history: History,
         check: impl Future<Output = Result<(), E>>,
     ) -> Result<(), E> {
-        let Some(project) = self.client.look_up_project(name, Recency::Fresh).await? else {
+        self.remove_project_once(name, history, None, check).await
+    }
+
+    /// As [`Self::remove_project_if`], for one attempt of a call. Attempts with the same token remove at most one
+    /// project between them, even if the name is used again meanwhile.
+    pub async fn remove_project_once<E: From<Error>>(
+        &self,
+        name: &str,
+        history: History,
+        token: Option<Hash>,
+        check: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
+        let found = self.client.look_up_project(name, Recency::Fresh).await?;
+        if found.is_none() {
             self.finish_earlier_removal(name).await?;
-            return Err(Error::no_project(name).into());
-        };
+        }
+        if let Some(token) = token
+            && self.effect_in_removed(name, "", token).await?.is_some()
+        {
+            return Ok(());
+        }
+        let project = found.ok_or_else(|| Error::no_project(name))?;
+        self.bind(&project)?;
         let rings = KeyRange::of(project.id);
         // Some rings may not have heard that an earlier attempt was cancelled.
         let removal = self.import_removal(&rings).await.map_err(Error::unfinished_if_unknown)?;
         let commit = async {
             self.freeze(name, &rings, history).await.map_err(Error::unfinished_if_unknown)?;
             check.await?;
+            if let Some(token) = token {
+                self.use_up(Key::new(project.id, ""), token).await.map_err(Error::unfinished_if_unknown)?;
+            }
             Ok(self.commit_removal(name, &removal).await.map_err(Error::unfinished_if_unknown)?)
         };
         match commit.await {

@@ -1,4 +1,4 @@
-//! What a client remembers of private projects: which project each name means, and each keyring as far as it has
+//! What a client remembers of projects: which one each name means, and each private one's keyring as far as it has
 //! been verified.
 //!
 //! Several commands and gateways may share a profile. So every change is a merge, and no merge goes backward.
@@ -14,7 +14,10 @@ use super::keyring::Keyring;
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Trust {
+    /// The names of private projects, which only `accept` and `forget` change.
     names: BTreeMap<String, Pin>,
+    /// Every name that the user has used. Creating a project changes these too.
+    bound: BTreeMap<String, Pin>,
     keyrings: BTreeMap<ProjectId, Known>,
     /// When the user last said that each of these projects was removed.
     forgotten: BTreeMap<ProjectId, Time>,
@@ -37,7 +40,7 @@ pub(crate) struct Known {
 
 impl Document for Trust {
     const KIND: &'static str = "trust";
-    const FORMAT: u32 = 2;
+    const FORMAT: u32 = 3;
 }
 
 impl Trust {
@@ -58,8 +61,15 @@ impl Trust {
     }
 
     pub fn pin(&mut self, name: &str, project: Option<ProjectId>) {
-        let revision = self.names.get(name).map_or(0, |pin| pin.revision + 1);
-        self.names.insert(name.into(), Pin { project, revision });
+        set(&mut self.names, name, project);
+    }
+
+    pub fn bound(&self, name: &str) -> Option<ProjectId> {
+        self.bound.get(name)?.project
+    }
+
+    pub fn bind(&mut self, name: &str, project: Option<ProjectId>) {
+        set(&mut self.bound, name, project);
     }
 
     /// Frees the name, and records its project as removed.
@@ -93,9 +103,11 @@ impl Trust {
 
     /// Keeps the later of each item. In a tie, ours stays.
     pub fn merge(&mut self, other: &Self) {
-        for (name, pin) in &other.names {
-            if self.names.get(name).is_none_or(|ours| ours.revision < pin.revision) {
-                self.names.insert(name.clone(), *pin);
+        for (pins, others) in [(&mut self.names, &other.names), (&mut self.bound, &other.bound)] {
+            for (name, pin) in others {
+                if pins.get(name).is_none_or(|ours| ours.revision < pin.revision) {
+                    pins.insert(name.clone(), *pin);
+                }
             }
         }
         for (project, known) in &other.keyrings {
@@ -106,4 +118,9 @@ impl Trust {
             *ours = (*ours).max(*time);
         }
     }
+}
+
+fn set(pins: &mut BTreeMap<String, Pin>, name: &str, project: Option<ProjectId>) {
+    let revision = pins.get(name).map_or(0, |pin| pin.revision + 1);
+    pins.insert(name.into(), Pin { project, revision });
 }

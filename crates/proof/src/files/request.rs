@@ -296,7 +296,7 @@ impl Request {
         }
         let needs_path = match &self.op {
             Op::Save { .. } | Op::Delete { .. } => true,
-            Op::Call(call) => !matches!(call.action, Action::Configure(_)),
+            Op::Call(call) => !matches!(call.action, Action::Configure(_) | Action::Recall | Action::Cancel),
             _ => false,
         };
         if needs_path && self.key.path.is_empty() {

@@ -88,7 +88,7 @@ fn check_new_name(name: &str) -> Result<()> {
 
 /// The bucket's region. It fails unless the user has a right in the project.
 async fn location(account: &Account, bucket: &str) -> Result<Option<String>> {
-    let project = account.user.client().project(bucket).await?;
+    let project = account.user.project(bucket, account.recency).await?;
     account.user.right(project.id, account.recency).await?.ok_or(Error::Denied)?;
     Ok(home_of(account, &project))
 }
@@ -145,8 +145,8 @@ pub async fn delete_bucket(
     let shows_no_versions = async {
         // The bucket is looked up here, because only now has the removal refreshed which project the name stands
         // for.
-        let mut bucket = account.bucket(&request.input.bucket).await?;
-        bucket.recency = Recency::Fresh;
+        let bucket =
+            crate::bucket::Bucket { recency: Recency::Fresh, ..account.bucket(&request.input.bucket).await? };
         if account.user.versioning_at(&bucket.key(""), Recency::Fresh).await? != Versioning::Never
             && bucket.shows_versions("").await?
         {
@@ -154,7 +154,8 @@ pub async fn delete_bucket(
         }
         Result::<()>::Ok(())
     };
-    account.user.remove_project_if(&request.input.bucket, History::Erase, shows_no_versions).await?;
+    let token = Attempt::of(&request.headers, "delete bucket").token;
+    account.user.remove_project_once(&request.input.bucket, History::Erase, token, shows_no_versions).await?;
     Ok(S3Response::new(Default::default()))
 }
 
@@ -198,8 +199,12 @@ pub async fn put_bucket_versioning(
         Some(BucketVersioningStatus::SUSPENDED) => Versioning::Suspended,
         _ => fail!(MalformedXML, "versioning is either Enabled or Suspended"),
     };
-    let (bucket, attempt) =
-        (account.bucket(&request.input.bucket).await?, Attempt::of(&request.headers, &format!("{state:?}")));
-    bucket.user.configure_once(bucket.project, Setting::Versioning(state), attempt.token).await?;
+    let (bucket, attempt) = (
+        account.fresh_bucket(&request.input.bucket).await?,
+        Attempt::of(&request.headers, &format!("{state:?}")),
+    );
+    if bucket.applied_in_removed(&bucket.key(""), attempt).await?.is_none() {
+        bucket.user.configure_once(bucket.project, Setting::Versioning(state), attempt.token).await?;
+    }
     Ok(S3Response::new(Default::default()))
 }

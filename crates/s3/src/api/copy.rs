@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use http::HeaderMap;
-use keel_client::{Error, Recency};
+use keel_client::Error;
 use s3s::dto::{CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource};
 use s3s::dto::{MetadataDirective, UploadPartCopyInput, UploadPartCopyOutput};
 use s3s::{S3ErrorCode, S3Request, S3Response};
@@ -13,14 +13,14 @@ use super::get::{Found, find};
 use super::multipart::part_number;
 use super::render;
 use super::render::Reply;
-use crate::bucket::{Account, Attempt, Bucket, Change, Conditions, Labels, Part, Verdict, Written};
+use crate::bucket::{Account, Attempt, Change, Conditions, Labels, Part, Verdict, Written};
 use crate::bucket::{ROUNDS, contended};
 use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
 
 pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
     let S3Request { input, headers, .. } = request;
-    let bucket = account.bucket(&input.bucket).await?;
+    let bucket = account.fresh_bucket(&input.bucket).await?;
     let (key, conditions) = (bucket.key(&input.key), Conditions::of(&headers, "")?);
     let (attempt, mut own) = (Attempt::of(&headers, &input.copy_source.format_to_string()), None);
     // The source is read within the attempt, since an earlier attempt may have replaced it.
@@ -91,7 +91,7 @@ pub async fn upload_part_copy(
     request: S3Request<UploadPartCopyInput>,
 ) -> Reply<UploadPartCopyOutput> {
     let S3Request { input, headers, .. } = request;
-    let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
+    let (bucket, number) = (account.fresh_bucket(&input.bucket).await?, part_number(input.part_number)?);
     let key = bucket.key(&input.key);
     let what = format!("part {} {number} {}", input.upload_id, input.copy_source.format_to_string());
     let (attempt, mut own) = (Attempt::of(&headers, &what), None);
@@ -134,8 +134,7 @@ async fn source(account: &Account, source: &CopySource, headers: &HeaderMap) -> 
     let CopySource::Bucket { bucket, key, version_id } = source else {
         fail!(NotImplemented, "access points are not supported");
     };
-    // A write never rests on a stale read, whatever `--max-stale` allows.
-    let bucket = Bucket { recency: Recency::Fresh, ..account.bucket(bucket).await? };
+    let bucket = account.fresh_bucket(bucket).await?;
     let found = match find(bucket, key, version_id.as_deref(), None).await {
         Err(failure) if *failure.0.code() == S3ErrorCode::MethodNotAllowed => {
             fail!(InvalidRequest, "the source is a delete marker")

@@ -26,7 +26,7 @@ pub async fn delete_object(
     let S3Request { input, headers, .. } = request;
     let modified_at = input.if_match_last_modified_time.map(render::date_of);
     let conditions = Conditions::of_delete_request(&headers, input.if_match_size, modified_at)?;
-    let bucket = account.bucket(&input.bucket).await?;
+    let bucket = account.fresh_bucket(&input.bucket).await?;
     let deleted = delete(bucket, &input.key, input.version_id, &conditions, &headers).await?;
     let version_id = deleted.version_id.or(deleted.delete_marker_version_id);
     Ok(S3Response::new(DeleteObjectOutput {
@@ -44,7 +44,7 @@ pub async fn delete_objects(
     if !(1..=MOST_OBJECTS).contains(&input.delete.objects.len()) {
         fail!(MalformedXML, "name from 1 to {MOST_OBJECTS} objects");
     }
-    let bucket = account.bucket(&input.bucket).await?;
+    let bucket = account.fresh_bucket(&input.bucket).await?;
     // The versions of one key are deleted one after another, since concurrent deletes would conflict.
     let mut keys = BTreeMap::<_, Vec<_>>::new();
     for object in input.delete.objects {
@@ -56,6 +56,10 @@ pub async fn delete_objects(
         match result {
             Ok(_) if input.delete.quiet == Some(true) => {}
             Ok(object) => deleted.push(object),
+            // No SDK retries an error inside a success, and the name may now mean another project.
+            Err(error) if error.code.as_deref() == Some(S3ErrorCode::NoSuchBucket.as_str()) => {
+                fail!(NoSuchBucket, "{}", error.message.unwrap_or_default())
+            }
             Err(error) => errors.push(error),
         }
     }

@@ -22,7 +22,7 @@ pub async fn create_multipart_upload(
     request: S3Request<CreateMultipartUploadInput>,
 ) -> Reply<CreateMultipartUploadOutput> {
     let S3Request { input, headers, .. } = request;
-    let bucket = account.bucket(&input.bucket).await?;
+    let bucket = account.fresh_bucket(&input.bucket).await?;
     let algorithm = input.checksum_algorithm.as_ref().and_then(|name| Algorithm::named(name.as_str()));
     let full_object = match input.checksum_type.as_ref().map(ChecksumType::as_str) {
         None => algorithm == Some(Algorithm::Crc64Nvme),
@@ -45,7 +45,7 @@ pub async fn create_multipart_upload(
 
 pub async fn upload_part(account: &Account, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
     let S3Request { input, headers, trailing_headers: trailers, extensions, .. } = request;
-    let (bucket, number) = (account.bucket(&input.bucket).await?, part_number(input.part_number)?);
+    let (bucket, number) = (account.fresh_bucket(&input.bucket).await?, part_number(input.part_number)?);
     let key = bucket.key(&input.key);
     let upload = match bucket.upload(&key, &input.upload_id).await {
         // A retry continues even if the upload is gone, since an earlier attempt may have saved the part before
@@ -73,7 +73,7 @@ pub async fn complete_multipart_upload(
     request: S3Request<CompleteMultipartUploadInput>,
 ) -> Reply<CompleteMultipartUploadOutput> {
     let S3Request { mut input, headers, .. } = request;
-    let bucket = account.bucket(&input.bucket).await?;
+    let bucket = account.fresh_bucket(&input.bucket).await?;
     let (key, conditions) = (bucket.key(&input.key), Conditions::of(&headers, "")?);
     let named = input.multipart_upload.take().and_then(|upload| upload.parts).unwrap_or_default();
     let etag = etag_of(&named)?;
@@ -130,7 +130,8 @@ pub async fn abort_multipart_upload(
     request: S3Request<AbortMultipartUploadInput>,
 ) -> Reply<AbortMultipartUploadOutput> {
     let S3Request { input, headers, .. } = request;
-    let (bucket, attempt) = (account.bucket(&input.bucket).await?, Attempt::of(&headers, &input.upload_id));
+    let (bucket, attempt) =
+        (account.fresh_bucket(&input.bucket).await?, Attempt::of(&headers, &input.upload_id));
     bucket.abort_upload(&bucket.key(&input.key), &input.upload_id, attempt).await?;
     Ok(S3Response::new(Default::default()))
 }

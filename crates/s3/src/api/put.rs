@@ -11,7 +11,7 @@ use crate::checksum::with_checksum;
 
 pub async fn put_object(account: &Account, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
     let S3Request { input, headers, trailing_headers: trailers, extensions, .. } = request;
-    let bucket = account.bucket(&input.bucket).await?;
+    let bucket = account.fresh_bucket(&input.bucket).await?;
     let (key, labels, conditions) =
         (bucket.key(&input.key), Labels::of_request(&headers)?, Conditions::of(&headers, "")?);
 

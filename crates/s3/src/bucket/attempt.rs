@@ -62,6 +62,13 @@ impl Bucket<'_> {
             .value)
     }
 
+    /// What a retry's call did in a bucket of this name that has been removed since.
+    pub async fn applied_in_removed(&self, key: &Key, attempt: Attempt) -> Result<Option<Applied>> {
+        let Some(token) = attempt.token.filter(|_| attempt.is_retry) else { return Ok(None) };
+        let effect = self.user.effect_under_same_name(key, token).await?;
+        Ok(effect.map(|effect| Applied { effect, is_repeat: true }))
+    }
+
     /// Runs an attempt, which may fail before it reaches the ring.
     ///
     /// The cause of such a failure may be that an earlier attempt succeeded, and so made a condition false. So
@@ -73,6 +80,9 @@ impl Bucket<'_> {
         attempt: Attempt,
         work: impl Future<Output = Result<Applied>>,
     ) -> Result<Applied> {
+        if let Some(earlier) = self.applied_in_removed(key, attempt).await? {
+            return Ok(earlier);
+        }
         let (failure, action) = match work.await {
             // The SDK will report this failure, so any attempt that is still in transit must be cancelled.
             Err(failure) if failure.is_final() && attempt.is_retry => (failure, Action::Cancel),

@@ -57,9 +57,16 @@ impl Account {
         answer
     }
 
+    /// The bucket of a request that only reads.
     pub async fn bucket(&self, name: &str) -> Result<Bucket<'_>> {
-        let project = self.user.client().project(name).await?.id;
+        let project = self.user.project(name, self.recency).await?.id;
         Ok(Bucket { user: &self.user, project, recency: self.recency })
+    }
+
+    /// The bucket of a request that writes. A write never rests on a stale read, whatever `--max-stale` allows.
+    pub async fn fresh_bucket(&self, name: &str) -> Result<Bucket<'_>> {
+        let project = self.user.project(name, Recency::Fresh).await?.id;
+        Ok(Bucket { user: &self.user, project, recency: Recency::Fresh })
     }
 }
 

@@ -115,7 +115,9 @@ impl Bucket<'_> {
         if let Some(own) = own {
             return Ok(own);
         }
-        Ok(self.kept(key, written.number).await?.map(|version| Labels(version.metadata)).unwrap_or_default())
+        // A later bucket of the same name has other versions under the same numbers.
+        let version = self.kept(key, written.number).await?.filter(|version| version.time == written.time);
+        Ok(version.map(|version| Labels(version.metadata)).unwrap_or_default())
     }
 
     /// Tries to find a condition for the ring that implies the request's conditions, without the wait of a fresh

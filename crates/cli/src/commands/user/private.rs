@@ -247,7 +247,7 @@ async fn write_recovery_key(
 }
 
 async fn private_project(user_ctx: &UserCtx, name: &str) -> Result<ProjectId> {
-    match user_ctx.user.client().project(name).await?.id {
+    match user_ctx.project(name).await?.id {
         project if project.is_private() => Ok(project),
         _ => usage(format!("keel://{name} is not private")),
     }

@@ -32,7 +32,7 @@ pub enum Command {
     Set(settings::Set),
     Rm(settings::Remove),
     Accept(private::Accept),
-    /// Let the name of a private project that has been removed mean another project.
+    /// Let the name of a project that has been removed mean another project.
     Forget {
         #[arg(value_parser = project_name)]
         name: String,

@@ -58,7 +58,7 @@ pub struct Remove {
 }
 
 pub async fn show(user_ctx: &UserCtx, name: &str) -> Result<()> {
-    let project = user_ctx.user.client().project(name).await?.id;
+    let project = user_ctx.project(name).await?.id;
     report(user_ctx, name, project, user_ctx.recency).await
 }
 
@@ -83,7 +83,7 @@ async fn report(user_ctx: &UserCtx, name: &str, project: ProjectId, recency: Rec
 }
 
 pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
-    let project = user_ctx.user.client().project(&args.name).await?.id;
+    let project = user_ctx.project(&args.name).await?.id;
     let changes = [
         args.keep_for.map(|Limit(seconds)| Setting::KeepSeconds(seconds)),
         args.keep_versions.map(|Limit(count)| Setting::KeepVersions(count)),

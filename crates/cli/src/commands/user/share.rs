@@ -64,7 +64,7 @@ pub async fn unshare(user_ctx: &UserCtx, args: &Unshare) -> Result<()> {
 }
 
 async fn grant(user_ctx: &UserCtx, target: &Target, right: Option<Right>, effect: &str) -> Result<()> {
-    let project = user_ctx.user.client().project(&target.project).await?;
+    let project = user_ctx.project(&target.project).await?;
     if target.user.starts_with('@') && right == Some(Right::Own) {
         return usage("a group may read or write, but only a person may be an owner");
     }
@@ -126,7 +126,7 @@ fn explain(error: Error, carried_the_key: bool) -> anyhow::Error {
 }
 
 pub async fn members(user_ctx: &UserCtx, name: &str) -> Result<()> {
-    let project = user_ctx.user.client().project(name).await?.id;
+    let project = user_ctx.project(name).await?.id;
     let line = |access: &Access| {
         let Access { who, right, in_step, .. } = access;
         let (key, right) = (who.key.to_string(), right.map(|right| format!("{right:?}").to_lowercase()));

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keel_client::{Certified, Error, Page, Paging, Pick, Profile, Recency, User};
+use keel_proof::catalog::Project;
 use keel_proof::content::Content;
 use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SiteId, Time, Version, VersionNumber};
 
@@ -84,8 +85,17 @@ impl UserCtx {
         Ok(Self { profile, user, recency: options.recency(), json: options.json })
     }
 
+    pub async fn project(&self, name: &str) -> Result<Project> {
+        Ok(self.user.project(name, self.recency).await?)
+    }
+
     pub async fn key(&self, address: &Address) -> Result<Key> {
-        Ok(Key::new(self.user.client().project(&address.project).await?.id, address.path.clone()))
+        Ok(Key::new(self.project(&address.project).await?.id, address.path.clone()))
+    }
+
+    /// The key to which bytes are about to be sent. `--max-stale` does not apply to its project's name.
+    pub async fn key_to_save(&self, address: &Address) -> Result<Key> {
+        Ok(Key::new(self.user.project(&address.project, Recency::Fresh).await?.id, address.path.clone()))
     }
 
     /// The latest version of a file, or the one with this number. A delete is "not found".

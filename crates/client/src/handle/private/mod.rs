@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use keel_proof::ProjectId;
+use keel_proof::catalog::Project;
+use keel_proof::{ProjectId, Time};
 use parking_lot::Mutex;
 
 use super::User;
@@ -18,13 +19,15 @@ use keys::Cached;
 pub use members::KeyHolders;
 pub(super) use versions::{stored_piece, stored_span};
 
-/// What one user knows of private projects.
+/// What one user knows of private projects, and of the names of all projects.
 #[derive(Default)]
 pub(super) struct PrivateProjects {
     trust: Mutex<Trust>,
     /// How many times `trust` has changed.
     revision: AtomicU64,
     cached: Mutex<BTreeMap<ProjectId, Arc<Cached>>>,
+    /// When the last confirmation of each project's name began.
+    pub confirmed: Mutex<BTreeMap<ProjectId, Arc<tokio::sync::Mutex<Time>>>>,
 }
 
 impl User {
@@ -68,9 +71,37 @@ impl User {
         self.private.trust.lock().pinned(name)
     }
 
-    /// Lets the name of a private project mean another project from now on, even one that is not private.
-    /// This user saves nothing more in the forgotten project, unless they accept it again.
+    /// The project that this user last meant by this name.
+    pub(super) fn means(&self, name: &str) -> Option<ProjectId> {
+        let trust = self.private.trust.lock();
+        trust.pinned(name).or(trust.bound(name))
+    }
+
+    /// ⚠ Binds the project's name to it, unless the name means another project to this user. Creating a project, or
+    /// accepting a private one, is consent to the change.
+    pub(super) fn bind(&self, project: &Project) -> Result<(), Error> {
+        let Project { id, name, owner, .. } = project;
+        let trust = self.private.trust.lock();
+        trust.check_name(name, *id)?;
+        let (bound, is_pinned) = (trust.bound(name), trust.pinned(name).is_some());
+        drop(trust);
+        if bound == Some(*id) {
+            return Ok(());
+        }
+        if bound.is_some() && *owner != self.key() && !is_pinned {
+            return Err(Error::ChangedHands { name: name.clone(), creator: *owner });
+        }
+        self.change_trust(|trust| trust.bind(name, Some(*id)));
+        Ok(())
+    }
+
+    /// Lets the name mean the project that had it at the last lookup, or else the next one to have it, even if that
+    /// is not private. This user saves nothing more in a forgotten private project, unless they accept it again.
     pub fn forget_project(&self, name: &str) {
-        self.change_trust(|trust| trust.forget(name, keel_net::now()));
+        let known = self.client.known_project(name).map(|project| project.id);
+        self.change_trust(|trust| {
+            trust.forget(name, keel_net::now());
+            trust.bind(name, known);
+        });
     }
 }

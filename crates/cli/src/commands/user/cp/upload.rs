@@ -95,7 +95,7 @@ pub async fn upload(
     to: &Address,
     condition: Condition,
 ) -> Result<Copied> {
-    let (key, mut md5) = (user_ctx.key(to).await?, Md5::default());
+    let (key, mut md5) = (user_ctx.key_to_save(to).await?, Md5::default());
     let (staged, state) = source.stage(user_ctx, &key, &mut md5).await?;
     let destination = State { content: staged.content, stamp: None, ..state };
     let copied = |line| Copied { line, source: state, destination };
