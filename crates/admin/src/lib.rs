@@ -17,6 +17,7 @@ mod grounds;
 mod liveness;
 mod moves;
 mod operator;
+mod pages;
 mod plan;
 mod propagation;
 mod publish;

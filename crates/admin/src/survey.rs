@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keel_proof::balance::median;
 use keel_proof::{
     Certificate, Committee, Endorsement, Epoch, EpochChain, Evidence, Member, PublicKey, QuorumCert, RingId,
     ServerId, VotingKeys,
 };
-use keel_proof::{Directory, EpochChange, ProvenOrder, Reservation, Verified, Verifier, View};
+use keel_proof::{Directory, EpochChange, ProvenOrder, Reservation, Verified, Verifier, View, encode};
+use keel_wire::FRAME_BYTES;
 use keel_wire::admin::{Activity, Doubt, Holdings, Inventory, Report, SeatReport};
 use keel_wire::reply::Reply;
 
+use crate::pages::epoch_changes_of;
 use crate::{Operator, Question, Transport};
 
 pub struct Survey {
@@ -61,13 +64,9 @@ pub struct Seat {
 impl<T: Transport> Operator<T> {
     pub async fn survey(&self) -> Survey {
         let primaries: Vec<_> = self.directory.primaries().map(|server| server.id).collect();
-        let heard = self.ask_each(&primaries, &Question::Seats).await.into_iter();
-        let mut reports: BTreeMap<_, _> = heard
-            .filter_map(|(server, heard)| match heard.reply {
-                Reply::Report(report) => Some((server, *report)),
-                _ => None,
-            })
-            .collect();
+        let heard =
+            join_all(primaries.into_iter().map(async |server| Some((server, self.report_of(server).await?))));
+        let mut reports = BTreeMap::from_iter(heard.await.into_iter().flatten());
         let offered =
             |(server, report): (&ServerId, &Report)| Some((*server, self.offered(*server, report)?));
         let endorsed: BTreeMap<_, _> = reports.iter().filter_map(offered).collect();
@@ -106,10 +105,11 @@ impl<T: Transport> Operator<T> {
         found: &BTreeMap<RingId, RingSurvey>,
         reports: &BTreeMap<ServerId, Report>,
     ) -> Option<EpochChain> {
-        let seats = reports.values().flat_map(|report| &report.seats);
-        seats.filter(|seat| !found.contains_key(&seat.ring)).find_map(|seat| {
+        let seats = reports.values().flat_map(|report| report.seats.iter().map(move |seat| (report, seat)));
+        seats.filter(|(_, seat)| !found.contains_key(&seat.ring)).find_map(|(report, seat)| {
             let announced = &self.directory.announcements.get(&seat.ring)?.committee;
-            let epoch_chain = self.directory.trace(&self.verifier, seat.ring, &seat.epoch_changes).ok()?;
+            let epoch_chain =
+                self.directory.trace(&self.verifier, seat.ring, &epoch_changes_of(report, seat)).ok()?;
             (**epoch_chain.committee_at(announced.epoch)? == *announced).then_some(epoch_chain)
         })
     }
@@ -137,9 +137,12 @@ impl<T: Transport> Operator<T> {
                 Some((*server, report.seats.iter().find(|seat| seat.ring == ring)?))
             })
         };
-        let shown = said().map(|(_, seat)| {
+        let shown = reports.values().map(|report| {
             let mut epoch_chain = known.clone();
-            _ = epoch_chain.extend(verifier, &seat.epoch_changes);
+            let mut own = report.epoch_changes.iter().filter(|epoch_change| epoch_change.ring() == Ok(ring));
+            _ = own.try_for_each(|epoch_change| {
+                epoch_chain.extend(verifier, std::slice::from_ref(epoch_change))
+            });
             epoch_chain
         });
         // Stolen keys could make a longer chain, but not one that agrees with the catalog's announcement.
@@ -215,6 +218,13 @@ impl RingSurvey {
 
     pub(crate) fn epoch_changes(&self) -> Vec<EpochChange> {
         self.epoch_chain.since(Epoch(0)).to_vec()
+    }
+
+    /// Whether the ring's epoch chain fills half of a frame. A new member is sent it whole, so the other half is reserved
+    /// for repairs and recoveries.
+    pub fn has_long_history(&self) -> bool {
+        self.epoch_chain.since(Epoch(0)).iter().map(|change| encode(change).len()).sum::<usize>()
+            > FRAME_BYTES / 2
     }
 
     /// The highest certificate that any server showed.
@@ -318,7 +328,7 @@ impl Seat {
                 .and_then(|lock| verifier.quorum(epoch_chain.committee(), lock).ok()),
             successors: report.successors.clone(),
             voting: report.voting,
-            epoch: Epoch(report.epoch_changes.len() as u64),
+            epoch: report.epoch,
             view: report.view,
             activity: report.activity,
             inventory: report.inventory,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_proof::{Key, Op, ServerId, Time};
-use keel_wire::admin::Instruction;
+use keel_wire::admin::{Cursor, Instruction};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
@@ -28,6 +28,7 @@ pub trait Transport {
 #[derive(Clone)]
 pub enum Question {
     Seats,
+    MoreSeats(Cursor),
     Holdings,
     AdminOrder(Box<Instruction>),
 }
@@ -41,6 +42,7 @@ impl Question {
     pub fn into_message(self, tag: Tag) -> Message {
         match self {
             Self::Seats => Message::Consensus(ToConsensus::GetStatus(tag)),
+            Self::MoreSeats(cursor) => Message::Consensus(ToConsensus::GetMoreStatus(tag, cursor)),
             Self::Holdings => Message::Reads(ToReads::GetStatus(tag)),
             Self::AdminOrder(instruction) => Message::Consensus(ToConsensus::AdminOrder(tag, instruction)),
         }

@@ -6,17 +6,14 @@ use std::time::Duration;
 use keel_machine::{
     Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, RareEvent, Recovered, Write,
 };
-use keel_proof::{
-    Attestation, BatchSignature, Claim, Endorsement, Epoch, Hash, OfferedKey, Receipt, RingId, VotingKeys,
-};
+use keel_proof::{Attestation, BatchSignature, Claim, Epoch, Hash, Receipt, RingId};
 use keel_wire::Message;
-use keel_wire::admin::{Doubt, Instruction, Report};
+use keel_wire::admin::{Doubt, Instruction};
 use keel_wire::consensus::{ReplyTo, ToConsensus, ToMember};
 use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
 
 use crate::ctx::{Ctx, Prefetching, Shared};
-use crate::heartbeat;
 use crate::replica::{Opens, Output, Replica, check_order};
 use crate::replicas::Replicas;
 use crate::signer::batch_signer::{Audience, BatchSigner, PendingSignature};
@@ -24,6 +21,7 @@ use crate::signer::keyring::{Keyring, Seeds};
 use crate::steady_clock::SteadyClock;
 use crate::wal::checkpoint::Checkpoints;
 use crate::wal::record::Log;
+use crate::{heartbeat, report};
 
 /// How often timers are checked.
 const TICK: Duration = Duration::from_millis(50);
@@ -153,7 +151,10 @@ impl Consensus {
                 }
             }
             (Peer::Client(link), ToConsensus::GetStatus(tag)) => {
-                ctx.reply(link, tag, report(ctx, self.replicas.iter(), &self.doubts))
+                ctx.reply(link, tag, report::page(ctx, &self.replicas, None, &self.doubts))
+            }
+            (Peer::Client(link), ToConsensus::GetMoreStatus(tag, cursor)) => {
+                ctx.reply(link, tag, report::page(ctx, &self.replicas, Some(cursor), &self.doubts))
             }
             (Peer::Client(link), ToConsensus::AdminOrder(tag, instruction)) => {
                 let reply = apply_order(ctx, &mut self.replicas, *instruction, &self.doubts);
@@ -164,7 +165,7 @@ impl Consensus {
             }
             (Peer::Server(server), ToConsensus::Member { ring, epoch, message }) => {
                 if let ToMember::SyncInfo(sync_info) = &message {
-                    self.replicas.open_child_ring(ctx, ring, &sync_info.epoch_changes);
+                    self.replicas.open_child_ring_of_ours(ctx, ring, &sync_info.epoch_changes);
                 }
                 self.replicas.visit(ring, |replica| replica.on_member(ctx, server, epoch, message));
             }
@@ -405,17 +406,7 @@ fn apply_order(ctx: &mut Ctx, replicas: &mut Replicas, instruction: Instruction,
     }
     let Some(replica) = replicas.get_mut(instruction.ring) else { return NOT_HERE };
     match replica.apply_order(ctx, instruction) {
-        Ok(()) => report(ctx, [&*replica], doubts),
+        Ok(()) => report::of_one_ring(ctx, replica, doubts),
         Err(why) => Reply::Declined(Declined::Invalid(replica.progress(ctx).epoch, why.to_string())),
     }
-}
-
-fn report<'a>(ctx: &Ctx, replicas: impl IntoIterator<Item = &'a Replica>, doubts: &[Doubt]) -> Reply {
-    let replicas = replicas.into_iter().map(|replica| replica.report(ctx)).collect();
-    let identity = ctx.context.identity.public();
-    let rings = OfferedKey::new(ctx.batch_signer.keys.newest(), identity);
-    let voting = VotingKeys { rings, catalog: ctx.offer(RingId::CATALOG) };
-    let keys = VotingKeys { rings: rings.key, catalog: voting.catalog.key };
-    let endorsement = Endorsement::new(&ctx.context.identity, keys).signature;
-    Reply::Report(Box::new(Report { voting, endorsement, seats: replicas, doubts: doubts.to_vec() }))
 }

@@ -39,6 +39,7 @@ mod pool;
 mod rate;
 mod replica;
 mod replicas;
+mod report;
 mod signer;
 mod steady_clock;
 mod wal;

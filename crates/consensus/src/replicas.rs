@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use keel_machine::Snapshot;
-use keel_proof::{EpochChain, EpochChange, RingId};
+use keel_machine::{Context, Snapshot};
+use keel_proof::{Epoch, EpochChain, EpochChange, RingId};
 
 use crate::blocks::block_tree::trim_recent;
 use crate::ctx::Ctx;
@@ -93,6 +93,19 @@ impl Replicas {
             && let Ok(epoch_chain) = ctx.context.directory.trace(&ctx.context.verifier, ring, epoch_changes)
         {
             vacant.insert(Replica::new(ctx, epoch_chain, None)).log_and_pin(ctx);
+        }
+    }
+
+    /// Like [`Self::open_child_ring`], on another primary's word, and so only for a ring that this server has sat in. A
+    /// replica is never closed, so a liar could otherwise burden every primary with every ring.
+    pub fn open_child_ring_of_ours(&mut self, ctx: &mut Ctx, ring: RingId, epoch_changes: &[EpochChange]) {
+        let Context { me, directory, verifier, .. } = ctx.context;
+        let is_ours = |epoch_chain: EpochChain| {
+            let mut committees = (0..).map_while(|epoch| epoch_chain.committee_at(Epoch(epoch)));
+            committees.any(|committee| committee.ring == ring && committee.member(*me).is_ok())
+        };
+        if !self.0.contains_key(&ring) && directory.trace(verifier, ring, epoch_changes).is_ok_and(is_ours) {
+            self.open_child_ring(ctx, ring, epoch_changes);
         }
     }
 

@@ -1,20 +1,20 @@
 //! Splitting a ring in the middle of a project, and how clients, secondaries and operators follow the split.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keel_admin::{Error as JobError, Halves, Limits};
+use keel_admin::{Error as JobError, Halves, Limits, Survey};
 use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
-use keel_proof::{Hash, Op, Phase, Setting, encode};
+use keel_proof::{Epoch, Hash, Op, Phase, Setting, encode};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
-use keel_wire::Message;
+use keel_wire::admin::{Cursor, PAGE_ITEMS, Report};
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reply::{Declined, Reply};
+use keel_wire::{FRAME_BYTES, Message};
 
 const RING: RingId = RingId(1);
 const JOB: Duration = Duration::from_secs(90);
@@ -296,21 +296,88 @@ fn a_half_moves_to_other_servers_and_splits_again_there() {
     audit(&mut sim, 3);
 }
 
+fn survey(sim: &mut Sim) -> Survey {
+    let job = sim.operate(async |operator| operator.survey().await);
+    sim.finish(&job, JOB).expect("a survey ends")
+}
+
+/// Each child ring repeats its parent's epochs, so these rings' chains come to more than a frame.
 #[test]
-fn a_survey_knows_how_much_history_each_primary_reports() {
-    let (mut sim, reported) = (cluster(1, [1]), Rc::new(RefCell::new(BTreeMap::new())));
-    let upper = split(&mut sim, RING, "m");
-    move_away(&mut sim, upper);
-    let seen = Rc::clone(&reported);
-    sim.lose(move |from, _, message| {
-        if let (Node::Server(server), Message::Reply(_, Reply::Report(report))) = (from, message) {
-            let epoch_changes = report.seats.iter().flat_map(|seat| &seat.epoch_changes);
-            seen.borrow_mut().insert(server, epoch_changes.map(|it| encode(it).len()).sum::<usize>());
+fn a_report_has_each_epoch_change_once() {
+    let mut sim = Sim::new(1, Shape { secondaries: Vec::new(), ..Shape::tolerating(1) }, Detail::Nothing);
+    let mut ring = RING;
+    for nth in 100..146 {
+        ring = split(&mut sim, ring, &format!("{nth}{}", "x".repeat(1000)));
+    }
+    let found = survey(&mut sim);
+    let chains = found.rings.values().flat_map(|ring| ring.epoch_chain.since(Epoch(0)));
+    assert!(chains.map(|change| encode(change).len()).sum::<usize>() > FRAME_BYTES);
+    assert!(found.rings.len() == 48 && found.rings.values().all(|ring| ring.survivors(&[]).len() == 4));
+}
+
+#[test]
+fn a_report_on_many_rings_comes_in_pages() {
+    let shape = Shape { projects: PAGE_ITEMS, secondaries: Vec::new(), ..Shape::tolerating(1) };
+    let mut sim = Sim::new(1, shape, Detail::Nothing);
+    sim.lose(|_, _, message| matches!(message, Message::Reply(_, Reply::Report(page)) if page.seats.len() > PAGE_ITEMS));
+    let found = survey(&mut sim);
+    assert!(
+        found.rings.len() > PAGE_ITEMS && found.rings.values().all(|ring| ring.survivors(&[]).len() == 4)
+    );
+}
+
+#[test]
+fn a_liar_that_always_has_another_page_does_not_hold_up_a_survey() {
+    let (mut sim, liar, lies) = (cluster(1, []), ServerId(3), Rc::new(RefCell::new(Vec::new())));
+    split(&mut sim, RING, "m");
+    let (unsent, mut first) = (Rc::clone(&lies), None);
+    sim.lose(move |from, to, message| match message {
+        Message::Reply(tag, Reply::Report(page)) if from == Node::Server(liar) && page.next.is_none() => {
+            let again =
+                Report { next: Some(Cursor::Seat(RING)), ..*first.get_or_insert(page.clone()).clone() };
+            unsent.borrow_mut().push((to, Message::Reply(*tag, Reply::Report(again.into()))));
+            true
+        }
+        _ => false,
+    });
+    let job = sim.operate(async |operator| operator.survey().await.voting.len());
+    let answered = (0..500).find_map(|_| {
+        lies.take().into_iter().for_each(|(to, lie)| sim.forge(liar, to, lie));
+        sim.finish(&job, Duration::from_millis(10))
+    });
+    assert_eq!(answered, Some(3));
+}
+
+#[test]
+fn a_liar_cannot_open_a_replica_of_a_child_ring_at_a_server_that_never_sat_in_it() {
+    let mut sim = cluster(1, [0]);
+    let (ring, liar, spare) = (split(&mut sim, RING, "m"), ServerId(3), sim.shape.spare(0));
+    let epoch_changes = survey(&mut sim).rings[&ring].epoch_chain.since(Epoch(0)).to_vec();
+    let heard = Rc::new(RefCell::new((None, None)));
+    let kept = Rc::clone(&heard);
+    sim.lose(move |_, _, message| {
+        match message {
+            Message::Consensus(ToConsensus::Heartbeat(..)) if kept.borrow().0.is_none() => {
+                kept.borrow_mut().0 = Some(message.clone())
+            }
+            Message::Consensus(ToConsensus::Member { message: ToMember::SyncInfo(it), .. }) => {
+                kept.borrow_mut().1 = Some(it.clone())
+            }
+            _ => {}
         }
         false
     });
-    let job = sim.operate(async |operator| operator.survey().await.histories());
-    assert_eq!(sim.finish(&job, JOB).unwrap(), *reported.borrow());
+    sim.kill(liar);
+    sim.start(liar);
+    sim.run_for(secs(2));
+    let (Some(heartbeat), Some(mut sync_info)) = heard.take() else { panic!() };
+    sync_info.epoch_changes = epoch_changes;
+    let answer = ToConsensus::Member { ring, epoch: Epoch(0), message: ToMember::SyncInfo(sync_info) };
+    for message in [heartbeat, Message::Consensus(answer)] {
+        sim.forge(liar, Node::Server(spare), message);
+        sim.run_for(Duration::from_millis(200));
+    }
+    assert!(!survey(&mut sim).rings[&ring].seats.contains_key(&spare));
 }
 
 #[test]

@@ -19,15 +19,34 @@ pub struct Instruction {
     pub prepared: Option<Arc<QuorumCert>>,
 }
 
-/// A primary's answer to an operator.
+/// A page of a report has at most this many epoch changes and seats together.
+pub const PAGE_ITEMS: usize = 128;
+
+/// A page also ends once its items have this many bytes.
+pub const PAGE_BYTES: usize = 1024 * 1024;
+
+/// Where a page of a report begins. A report has the epoch changes first, and then the seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Cursor {
+    /// At the change that ends this epoch of this ring.
+    EpochChange(Epoch, RingId),
+    Seat(RingId),
+}
+
+/// One page of a primary's answer to an operator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// The voting keys that the server would use in a new epoch.
     pub voting: VotingKeys<OfferedKey>,
     /// The signature of the server's [`keel_proof::Endorsement`] of those keys.
     pub endorsement: Signature,
+    /// The epoch changes of the server's rings and their ancestors. Each comes once, in the order of the epochs, and so
+    /// after the one that it follows. The answer to an order has only the newest.
+    pub epoch_changes: Vec<EpochChange>,
     pub seats: Vec<SeatReport>,
     pub doubts: Vec<Doubt>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<Cursor>,
 }
 
 /// One server's unsigned report on how another server has answered its challenges for content.
@@ -40,15 +59,15 @@ pub struct Doubt {
     pub evasive: bool,
 }
 
-/// A server's report on one ring. The epoch changes, quorums and evidence can be verified, and the rest is the server's
+/// A server's report on one ring. The quorums and evidence can be verified, and the rest is the server's
 /// own word.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SeatReport {
     pub ring: RingId,
     /// The key that the server signs with in the newest epoch, or else the key that the server offers.
     pub voting: PublicKey,
-    /// The ring's changes of epoch since its founding.
-    pub epoch_changes: Vec<EpochChange>,
+    /// The ring's newest epoch that the server knows of.
+    pub epoch: Epoch,
     /// The certificate of the server's final header.
     pub certificate: Option<Certificate>,
     /// The server's held lock: the highest prepared header of this epoch that it also holds. A recovery chooses

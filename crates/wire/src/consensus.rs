@@ -8,7 +8,7 @@ use keel_proof::{
     Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, QuorumCert, RequestKey, RingId, VoteTarget,
 };
 
-use crate::admin::Instruction;
+use crate::admin::{Cursor, Instruction};
 use crate::{Lane, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +32,8 @@ pub enum ToConsensus {
     /// From a client: answer as for `Await`, and if you lack this author's request, say whether you have room for
     /// it. A retry takes this form, so that content is sent again only when a member asks for it.
     Offer { reply_to: ReplyTo, request: RequestKey, author: PublicKey },
+    /// From an operator: a later page of the answer to `GetStatus`.
+    GetMoreStatus(Tag, Cursor),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -240,6 +242,7 @@ impl ToConsensus {
             | Self::Offer { .. }
             | Self::Await { .. }
             | Self::GetStatus(_)
+            | Self::GetMoreStatus(..)
             | Self::AdminOrder(..) => Lane::Batches,
             Self::Member { message: ToMember::Propose { .. } | ToMember::Forward { .. }, .. } => {
                 Lane::Batches

@@ -6,8 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_proof::balance::{Load, Measurement, OBSERVED_RINGS, Observation, median};
-use keel_proof::{Directory, Epoch, KeyRange, RingId, ServerId, Time, encode};
-use keel_wire::FRAME_BYTES;
+use keel_proof::{Directory, Epoch, KeyRange, RingId, ServerId, Time};
 use keel_wire::admin::{Activity, Holdings};
 
 use crate::{RingSurvey, Survey};
@@ -67,28 +66,10 @@ impl Observer {
 }
 
 impl Survey {
-    /// The primaries whose rings' epoch chains fill half of a frame. The other half is reserved for repairs and for
-    /// the administrators, since a server whose answer does not fit in a frame cannot be surveyed.
+    /// The members of the rings that [have a long history](RingSurvey::has_long_history).
     pub fn long_histories(&self) -> BTreeSet<ServerId> {
-        self.histories().into_iter().filter(|(_, bytes)| *bytes > FRAME_BYTES / 2).map(|(id, _)| id).collect()
-    }
-
-    /// For each primary, the size of the epoch changes in its answer to a survey. Those are the changes of every
-    /// ring that it has been a member of, up to the end of its last epoch there.
-    pub fn histories(&self) -> BTreeMap<ServerId, usize> {
-        let mut all = BTreeMap::new();
-        for RingSurvey { epoch_chain, .. } in self.rings.values() {
-            let (mut bytes, mut reported) = (0, BTreeMap::new());
-            for committee in (0..).map(Epoch).map_while(|epoch| epoch_chain.committee_at(epoch)) {
-                bytes += epoch_chain.since(committee.epoch).first().map_or(0, |change| encode(change).len());
-                // A child ring's epoch chain begins with epochs of its parent.
-                if committee.ring == epoch_chain.ring() {
-                    reported.extend(committee.servers().map(|server| (server, bytes)));
-                }
-            }
-            reported.into_iter().for_each(|(server, bytes)| *all.entry(server).or_default() += bytes);
-        }
-        all
+        let long = self.rings.values().filter(|ring| ring.has_long_history());
+        long.flat_map(|ring| ring.committee().servers()).collect()
     }
 
     /// Whether a server seems to be down. Missing a survey is not enough, because unknown clients share one budget

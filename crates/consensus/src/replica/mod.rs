@@ -143,6 +143,10 @@ impl Replica {
         self.pbft.committee().ring
     }
 
+    pub fn epoch_chain(&self) -> &EpochChain {
+        &self.epoch_chain
+    }
+
     pub fn is_member(&self) -> bool {
         self.pbft.committee().member(self.me).is_ok()
     }

@@ -150,7 +150,7 @@ impl Replica {
         SeatReport {
             ring: self.ring(),
             voting: keys.key_in(self.ring()).unwrap_or(keys.offer(self.ring())).public(),
-            epoch_changes: self.epoch_chain.since(Epoch(0)).to_vec(),
+            epoch: self.pbft.committee().epoch,
             certificate: self.blocks.certificate().cloned().map(Verified::into_inner),
             held_lock: self.pbft.held_lock().cloned().map(Verified::into_inner),
             successors: kept.map_or(Vec::new(), |kept| kept.successors.clone()),

@@ -119,9 +119,10 @@ fn to_consensus(message: &ToConsensus) -> Row {
             Op::Call(_) | Op::Move(_) => from(Client, CHUNK).causes(AN_OPERATION),
             _ => from(Client, CHUNK).causes(AN_OPERATION).rationed(),
         },
-        ToConsensus::Offer { .. } | ToConsensus::Await { .. } | ToConsensus::GetStatus(_) => {
-            from(Client, SMALL)
-        }
+        ToConsensus::Offer { .. }
+        | ToConsensus::Await { .. }
+        | ToConsensus::GetStatus(_)
+        | ToConsensus::GetMoreStatus(..) => from(Client, SMALL),
         ToConsensus::AdminOrder(..) => from(Client, LARGE).causes(A_PAGE),
         ToConsensus::Attest { .. } => from(Server, SMALL).asks(Attestation).causes(A_BATCH_SIGNATURE),
         ToConsensus::Heartbeat(..) => from(Primary, SMALL),

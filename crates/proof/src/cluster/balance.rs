@@ -60,7 +60,7 @@ pub struct Observation {
     pub free_bytes: BTreeMap<ServerId, u64>,
     /// The primaries that did not answer, and that the other members of their rings do not hear either.
     pub silent: BTreeSet<ServerId>,
-    /// The primaries whose rings have had so many epochs that more could make them too large to survey.
+    /// The members of the rings that have had so many epochs that the rest must be kept for repairs.
     pub long_histories: BTreeSet<ServerId>,
 }
 

@@ -16,6 +16,8 @@ use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use keel_machine::{Input, Link, Part, Peer};
 use keel_proof::PublicKey;
+use keel_proof::RingId;
+use keel_wire::admin::{Cursor, SeatReport};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
@@ -86,18 +88,24 @@ impl Monitor {
     async fn look(&self) -> Findings {
         let seats = match self.mailboxes.get(Part::Consensus) {
             None => Some(Vec::new()),
-            Some(_) => {
-                match self.ask(Part::Consensus, |tag| Message::Consensus(ToConsensus::GetStatus(tag))).await {
-                    Some(Reply::Report(report)) => Some(report.seats),
-                    _ => None,
-                }
-            }
+            Some(_) => self.seats().await,
         };
         let holdings = match self.ask(Part::Reads, |tag| Message::Reads(ToReads::GetStatus(tag))).await {
             Some(Reply::Holdings(holdings)) => Some(holdings),
             _ => None,
         };
         Findings { seats, holdings }
+    }
+
+    async fn seats(&self) -> Option<Vec<SeatReport>> {
+        let (mut seats, mut next) = (Vec::new(), Some(Cursor::Seat(RingId::CATALOG)));
+        while let Some(cursor) = next {
+            let question = |tag| Message::Consensus(ToConsensus::GetMoreStatus(tag, cursor));
+            let Reply::Report(page) = self.ask(Part::Consensus, question).await? else { return None };
+            seats.extend(page.seats);
+            next = page.next;
+        }
+        Some(seats)
     }
 
     async fn ask(&self, part: Part, question: impl FnOnce(Tag) -> Message) -> Option<Reply> {

@@ -64,9 +64,7 @@ impl Findings {
         gauge("ring_voting", "1 if this server votes in a ring that it sits in or is joining", |seat| {
             Some((seat.activity == Activity::Voting).into())
         });
-        gauge("ring_epoch", "Changes of the ring's members or keys", |seat| {
-            Some(seat.epoch_changes.len() as u64)
-        });
+        gauge("ring_epoch", "Changes of the ring's members or keys", |seat| Some(seat.epoch.0));
         gauge("ring_view", "Rises with each change of leader", |seat| Some(seat.view.0));
         gauge("ring_liars", "Members proven to have signed two headers", |seat| {
             Some(seat.evidence.len() as u64)

@@ -3,6 +3,7 @@
 use keel_proof::content::Slice;
 use keel_proof::map::NodeId;
 use keel_proof::{Epoch, Proof, Query, ServerId};
+use keel_wire::admin::Cursor;
 use keel_wire::admin::{Activity, Instruction};
 use keel_wire::chunks::*;
 use keel_wire::consensus::*;
@@ -58,7 +59,9 @@ fn to_ring(pins: &mut Pins) {
         ToConsensus::GetStatus(TAG),
         ToConsensus::AdminOrder(TAG, Box::new(instruction)),
         ToConsensus::Offer { reply_to: REPLY_TO, request: REQUEST, author: keel_proof::PublicKey([5; 32]) },
+        ToConsensus::GetMoreStatus(TAG, Cursor::Seat(RING)),
     ]);
+    pins.variants([Cursor::EpochChange(EPOCH, RING), Cursor::Seat(RING)]);
     pins.variants([
         ToMember::Propose { view: VIEW, full_block: full_block() },
         ToMember::Vote(vote()),

@@ -233,7 +233,7 @@ pub fn report() -> Report {
     let seat = SeatReport {
         voting: USER,
         ring: RING,
-        epoch_changes: epoch_changes(),
+        epoch: EPOCH,
         certificate: Some(certificate()),
         held_lock: None,
         successors: Vec::new(),
@@ -250,7 +250,9 @@ pub fn report() -> Report {
     Report {
         endorsement: SIGNATURE,
         voting: VotingKeys { rings: OFFER, catalog: OFFER },
+        epoch_changes: epoch_changes(),
         seats: vec![seat],
+        next: Some(keel_wire::admin::Cursor::Seat(RING)),
         doubts: vec![Doubt { server: SERVER, failed: 1, evasive: true }],
     }
 }

@@ -14,7 +14,7 @@ use keel_proof::{
     RequestKey, RingId,
 };
 use keel_proof::{EpochChange, ServerId, SignedRequest, Time, View};
-use keel_wire::admin::{Holdings, Instruction, Report};
+use keel_wire::admin::{Cursor, Holdings, Instruction, Report};
 use keel_wire::chunks::{Challenge, Relay, Response, Step, ToChunks, Transfer, Uploader};
 use keel_wire::consensus::{
     Echo, FullBlock, Intent, NewView, Progress, ReplyTo, SyncInfo, ToConsensus, ToMember, Update, ViewChange,
@@ -118,6 +118,7 @@ kinds! {
         Member { ring, epoch, message },
         Heartbeat(rings, echo),
         GetStatus(tag),
+        GetMoreStatus(tag, cursor),
         AdminOrder(tag, instruction),
     }
     ToMember {
@@ -206,7 +207,7 @@ structures! {
 }
 
 wholes! {
-    bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Echo, Epoch, Evidence, Freshness, Hash, Header,
+    bool, u8, u16, u64, String, Intent, PublicKey, Attestation, Blob, Block, ChunkId, Content, Cursor, Echo, Epoch, Evidence, Freshness, Hash, Header,
     Height, Holdings, ProvenOrder, NodeId, Delegation, ProjectId, Proof, Purpose, Query, QuorumCert, Receipt, Report, RequestKey, RingId,
     BatchSignature, ServerId, SignedRequest, Slice, Span, EpochChange, Tag, Time, View, ViewChange, Vote,
 }
