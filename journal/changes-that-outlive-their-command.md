@@ -3,7 +3,7 @@
 **Decided.** The ring that decides a change to several rings logs it in the same step. Each other ring keeps a watermark in that log, and its
 members submit what it lacks. A command only waits for the watermarks, and `keel status` compares them.
 **Status:** holds. **Code:** `proof/src/files/propagation.rs`, `execution/src/{import,project_changes}.rs`, `server/src/propagation.rs`
-and `admin/src/propagation.rs`. The rules are W1 to W6 of [the protocol](../docs/protocol.md#changes-to-several-rings).
+and `admin/src/propagation.rs`. The rules are W1 to W7 of [the protocol](../docs/protocol.md#changes-to-several-rings).
 
 Until now the command carried each change from ring to ring. If it died, or a ring was down, the rings differed for good
 ([H9](bugs/H9.md), [H20](bugs/H20.md), [E4](bugs/E4.md), [M3](bugs/M3.md), [M6](bugs/M6.md)). Only the chosen design was built, so the comparisons are arguments.

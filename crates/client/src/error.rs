@@ -23,6 +23,9 @@ pub enum Error {
     Unfinished(Box<Error>),
     #[error("ring {0} has not applied a change that another ring has decided; see `keel status`")]
     RingLacksChange(keel_proof::RingId),
+    /// The update was refused and will never apply. The inner error is about the attempt to cancel the removal.
+    #[error("not saved: someone began to remove the project, and cancelling that failed; try again: {0}")]
+    StillFrozen(Box<Error>),
     /// The content did not reach a quorum, so the update was not submitted.
     #[error("not saved: too few of the ring's members took the content: {0}")]
     NotStored(FailureReport),
@@ -132,6 +135,7 @@ impl Error {
             | Self::Expired
             | Self::Unfinished(_)
             | Self::RingLacksChange(_)
+            | Self::StillFrozen(_)
             | Self::Refused(Refusal::Frozen)
             | Self::NotStored(_)
             | Self::Unavailable(_) => Class::Unavailable,

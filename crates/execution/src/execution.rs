@@ -243,6 +243,7 @@ impl Execution {
             }
             Op::Import(fact) => self.import(request, fact)?,
             Op::ImportNews { after, answer } => self.import_news(*after, answer)?,
+            Op::VouchForCatalog(catalog) => self.vouch_for_catalog(request, catalog)?,
             Op::FollowCatalog(epoch_changes) => self.follow_catalog(epoch_changes)?,
             Op::Order(order) => self.publish_order(id, request, order)?,
             Op::Announce { ring, epoch_changes } => self.announce(id, request, *ring, epoch_changes)?,

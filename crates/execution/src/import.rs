@@ -14,7 +14,7 @@ use keel_proof::catalog::{Fact, Record};
 use keel_proof::propagation::{News, Watermark};
 use keel_proof::state::Note;
 use keel_proof::{
-    Answer, Committee, Epoch, EpochChange, Found, Key, ProjectId, Query, Refusal, Request, RingId,
+    Answer, Committee, Epoch, EpochChange, Found, Hash, Key, ProjectId, Query, Refusal, Request, RingId,
 };
 
 use crate::execution::{Execution, Step, Stop, require};
@@ -71,6 +71,20 @@ impl Execution {
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
 
+    /// Counts a member's word that this is the catalog's first committee under the ring's own administrators (rule
+    /// W7). A ring that was founded or recovered under them may know only earlier ones.
+    pub(crate) fn vouch_for_catalog(&mut self, request: &Request, catalog: &Committee) -> Step {
+        let (server, known) = (self.member_who_signed(request)?, self.catalog_after(&[], Epoch(0))?);
+        let appointment = self.rules.committee.appointment;
+        require(catalog.appointment == appointment && known.appointment != appointment, Refusal::Outdated)?;
+        require(known.epoch < catalog.epoch, Refusal::Outdated)?;
+        let mut vouchers = self.state.note(Note::CatalogVouchers)?.unwrap_or_default();
+        if self.count_word(&mut vouchers, server, Hash::of("keel/catalog-committee/1", catalog)) {
+            self.state.set_note(Note::Catalog, catalog)?;
+        }
+        Ok(self.state.set_note(Note::CatalogVouchers, &vouchers)?)
+    }
+
     /// The catalog's committee after these epoch changes, starting from the newest committee that this ring knows
     /// and stopping at epoch `until`.
     fn catalog_after(&self, epoch_changes: &[EpochChange], until: Epoch) -> Step<Committee> {
@@ -80,6 +94,15 @@ impl Execution {
             if catalog.epoch < until {
                 let next =
                     self.rules.verifier.epoch_change(&catalog, epoch_change).map_err(|_| Refusal::Invalid)?;
+                // Retired administrators could sign a recovery of any epoch in which they ruled the catalog. A ring
+                // that knows them to be retired gets past a true one on its members' word instead.
+                if let (Some(_), EpochChange::Recovery(order)) = (&next, epoch_change) {
+                    let Committee { cluster, appointment, .. } = *self.rules.committee;
+                    self.rules
+                        .verifier
+                        .proven_order(cluster, appointment, order)
+                        .map_err(|_| Refusal::Invalid)?;
+                }
                 catalog = next.map_or(catalog, |next| next.into_inner());
             }
         }

@@ -38,6 +38,7 @@ mod split;
 mod sweep;
 mod takeover;
 mod uploads;
+mod vouching;
 mod weight;
 
 use std::sync::Arc;

@@ -52,21 +52,15 @@ impl Execution {
 
 /// The other rings' side.
 impl Execution {
-    /// Counts a member's word that `change` follows the entry `after` in the first ring's log. A member has one
-    /// word at a time.
+    /// Counts a member's word that `change` follows the entry `after` in the first ring's log.
     pub(crate) fn vouch(&mut self, request: &Request, after: u64, change: &ProjectChange) -> Step {
-        let (committee, project) = (self.rules.committee.clone(), request.key.project);
-        let member = committee.members.iter().find(|member| member.identity == request.author);
-        let server = member.ok_or(Refusal::Denied)?.server;
-        require(committee.range.continued_project() == Some(project), Refusal::Invalid)?;
+        let (server, project) = (self.member_who_signed(request)?, request.key.project);
+        require(self.rules.committee.range.continued_project() == Some(project), Refusal::Invalid)?;
         require(self.owners(project)? > 0, Refusal::NoProject)?;
         require(self.state.watermark(project)?.number == after && after < change.number, Refusal::Outdated)?;
 
-        let (digest, mut vouchers) =
-            (Hash::of("keel/project-change/1", change), self.state.vouchers(project)?);
-        vouchers.retain(|server, _| committee.member(*server).is_ok());
-        vouchers.insert(server, digest);
-        if vouchers.values().filter(|vouched| **vouched == digest).count() > committee.faults() {
+        let mut vouchers = self.state.vouchers(project)?;
+        if self.count_word(&mut vouchers, server, Hash::of("keel/project-change/1", change)) {
             // A change that is refused is passed over. Otherwise it would hold up every later one.
             let refused = match self.apply_change(project, change) {
                 Ok(()) => false,
@@ -75,7 +69,6 @@ impl Execution {
             };
             self.has_changed_project = false;
             self.state.set_watermark(project, Watermark { number: change.number, refused })?;
-            vouchers.clear();
         }
         Ok(self.state.set_vouchers(project, &vouchers)?)
     }

@@ -105,8 +105,8 @@ pub enum Notice {
     View { ring: RingId, epoch: Epoch, view: View, leader: ServerId },
     /// This member voted for the first time since it started.
     FirstVote(RingId, Epoch),
-    /// In this server's copy of the catalog, the log of what every ring must apply now ends at this number.
-    EndOfNews(u64),
+    /// This server's copy of the catalog has a new epoch, or a new end of the log that every ring must apply.
+    Catalog { epoch_chain: EpochChain, end_of_news: u64 },
     /// Something that seldom happens in a healthy ring.
     Rare(RingId, RareEvent),
     /// After [`Event::Stop`]: this server leads no ring, and nothing waits on it.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keel_machine::Snapshot;
+use keel_machine::{Notice, Snapshot};
 use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
 use keel_proof::{Directory, Epoch, Hash, ProjectId, ProvenLayout};
@@ -14,10 +14,19 @@ pub struct Layout {
     root: Hash,
     records: Vec<Record>,
     /// The end of the catalog's log at that root.
-    pub end_of_news: u64,
+    end_of_news: u64,
+    /// The epoch and the end of the log that were last reported.
+    reported: (Epoch, u64),
 }
 
 impl Layout {
+    /// The notice to raise after [`Self::read`], if the catalog's epoch or the end of its log has changed.
+    pub fn report(&mut self, Snapshot { epoch_chain, .. }: &Snapshot) -> Option<Notice> {
+        let now @ (_, end_of_news) = (epoch_chain.committee().epoch, self.end_of_news);
+        (std::mem::replace(&mut self.reported, now) != now)
+            .then(|| Notice::Catalog { epoch_chain: epoch_chain.clone(), end_of_news })
+    }
+
     /// The amended directory, if this state of the catalog changes it. A new epoch changes its proof, since a
     /// client that has heard of that epoch takes no proof from an earlier one.
     pub fn read(

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keel_machine::{Action, Context, Event, Input, Instant, Machine, Notice, Now, Part, Peer, Recovered};
+use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered};
 use keel_proof::{EpochChain, RingId};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
@@ -258,11 +258,8 @@ impl ReadServer {
     fn follow_layout(&mut self, out: &mut Vec<Action>) {
         let Some(catalog) = self.mirrors.get(&RingId::CATALOG).and_then(Mirror::served) else { return };
         // If a node is missing from the disk, this succeeds once the state has been copied again.
-        let end_of_news = self.layout.end_of_news;
         let amended = self.layout.read(catalog, &self.topology.context.directory);
-        if self.layout.end_of_news != end_of_news {
-            out.push(Action::Notice(Notice::EndOfNews(self.layout.end_of_news)));
-        }
+        out.extend(self.layout.report(catalog).map(Action::Notice));
         let Ok(Some(directory)) = amended else { return };
         let directory = Arc::new(directory);
         out.extend(

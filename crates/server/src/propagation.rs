@@ -15,7 +15,7 @@ use keel_client::{Client, User};
 use keel_machine::{Event, Snapshot};
 use keel_proof::propagation::Watermarks;
 use keel_proof::state::Note;
-use keel_proof::{Directory, Key, RingId, SecretKey, SiteId, Verifier};
+use keel_proof::{Committee, Directory, Epoch, EpochChain, Key, Op, RingId, SecretKey, SiteId, Verifier};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::time::{Instant, sleep};
@@ -36,6 +36,8 @@ pub(crate) struct Propagation {
     snapshots: Mutex<BTreeMap<RingId, Snapshot>>,
     /// The end of the catalog's log, in this server's copy of the catalog.
     news: AtomicU64,
+    /// The epoch chain of that copy.
+    catalog: Mutex<Option<EpochChain>>,
     /// Made when it is first needed.
     client: Mutex<Option<Client>>,
 }
@@ -52,8 +54,8 @@ struct Seat {
 
 impl Propagation {
     pub fn new(identity: SecretKey, site: SiteId, directory: Arc<Directory>) -> Arc<Self> {
-        let (snapshots, news, client) = Default::default();
-        Arc::new(Self { identity, site, directory: directory.into(), snapshots, news, client })
+        let (snapshots, news, catalog, client) = Default::default();
+        Arc::new(Self { identity, site, directory: directory.into(), snapshots, news, catalog, client })
     }
 
     pub fn start(self: &Arc<Self>) -> Result<(), Error> {
@@ -75,8 +77,9 @@ impl Propagation {
         }
     }
 
-    pub fn set_end_of_news(&self, number: u64) {
-        self.news.store(number, Ordering::Relaxed);
+    pub fn set_catalog(&self, epoch_chain: EpochChain, end_of_news: u64) {
+        *self.catalog.lock() = Some(epoch_chain);
+        self.news.store(end_of_news, Ordering::Relaxed);
     }
 
     /// Keeps two tasks for each ring, so that a log that cannot be read holds up no other.
@@ -103,6 +106,10 @@ impl Propagation {
         let mut stuck = (0, 0);
         loop {
             sleep(PERIOD).await;
+            if let Some((key, catalog)) = self.catalog_to_vouch_for(ring) {
+                let (user, op) = (self.user(), Op::VouchForCatalog(Box::new(catalog)));
+                self.note(ring, async { user.submit(&user.prepare(key, op)?).await }.await);
+            }
             let end = self.news.load(Ordering::Relaxed);
             let Some(seat) = self.seat(ring).filter(|seat| seat.watermarks.news < end) else { continue };
             let mut after = seat.watermarks.news;
@@ -154,10 +161,26 @@ impl Propagation {
         })
     }
 
-    /// A user with no floors, since a floor that a recovery has cut off would fail every read.
+    /// The catalog's first committee under the ring's administrators, if the ring knows only earlier ones (rule
+    /// W7). It comes with a key of the ring.
+    fn catalog_to_vouch_for(&self, ring: RingId) -> Option<(Key, Committee)> {
+        let Snapshot { epoch_chain, state, .. } = self.snapshots.lock().get(&ring)?.clone();
+        let (ours, catalog) = (epoch_chain.committee(), self.catalog.lock().clone()?);
+        let mut committees = (0..).map(Epoch).map_while(|epoch| catalog.committee_at(epoch));
+        let first = committees.find(|committee| committee.appointment == ours.appointment)?;
+        let known = state.note::<Committee>(Note::Catalog).ok()?.map_or(Epoch(0), |known| known.epoch);
+        (known < first.epoch).then(|| (ours.range.start.clone(), (**first).clone()))
+    }
+
+    /// A user with no floors, since a floor that a recovery has cut off would fail every read. Its client is shown
+    /// the catalog's epochs, or old keys could deceive it as they can a new one.
     fn user(&self) -> User {
         let new = || Client::new(Arc::clone(&self.directory.lock()), self.site, Verifier::default());
-        self.client.lock().get_or_insert_with(new).user(self.identity.clone())
+        let client = self.client.lock().get_or_insert_with(new).clone();
+        if let Some(catalog) = self.catalog.lock().clone() {
+            _ = client.follow(RingId::CATALOG, catalog.since(Epoch(0)));
+        }
+        client.user(self.identity.clone())
     }
 
     /// Logs a failure. The client is then made anew, in case the servers that it knew have all gone.

@@ -75,7 +75,9 @@ impl World {
             Action::Sign(key, digest) => self.signer.sign(part, key, digest),
             Action::Compute(job) => self.workers.run(part, job),
             Action::Notice(Notice::SteppedDown) => self.stepped_down.notify_one(),
-            Action::Notice(Notice::EndOfNews(number)) => self.propagation.set_end_of_news(number),
+            Action::Notice(Notice::Catalog { epoch_chain, end_of_news }) => {
+                self.propagation.set_catalog(epoch_chain, end_of_news)
+            }
             Action::Notice(Notice::Recognised { .. }) => {}
             Action::Notice(notice) => {
                 if matches!(notice, Notice::FirstVote(RingId::CATALOG, _)) {

@@ -13,9 +13,9 @@ use keel_proof::removal::History;
 use keel_proof::{Hash, Key, Ledger, Outcome, Right, SecretKey, Setting, Settings, Versioning};
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, PATIENCE, succeeds};
+use crate::harness::{Cluster, PATIENCE, eventually, succeeds};
 use crate::projects::Shell;
-use crate::site_by_site::Installation;
+use crate::site_by_site::{ADMINISTRATORS, Installation};
 
 /// Two members of the project's second ring, which have no seat in the catalog or in the first ring.
 const ONLY_IN_THE_SECOND_RING: [&str; 2] = ["b-2", "c-2"];
@@ -301,4 +301,30 @@ async fn a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_ma
     assert!(status().contains("refused the last change"));
     shell.run("admin set-quota demo 1kB --yes");
     assert!(!status().contains("refused the last change"));
+}
+
+#[test]
+fn a_ring_that_is_founded_after_a_rotation_follows_a_catalog_that_the_retired_keys_had_recovered() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    let add = |cluster: &mut Installation, names: &[&str]| {
+        names.iter().for_each(|name| cluster.prepare(name, &[]));
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+        names.iter().for_each(|name| cluster.install(name));
+    };
+    add(&mut cluster, &["b-2", "c-2"]);
+    cluster.await_all_well();
+    ["b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1"]));
+    let keys = ADMINISTRATORS.map(|person| cluster.key_of(person));
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "1", &keys[0], &keys[1], &keys[2]]));
+
+    // With seven sites there are rings of seven.
+    cluster.sites.extend(["e", "f", "g"]);
+    add(&mut cluster, &["e-1", "f-1", "g-1"]);
+    eventually("a new ring takes a project", || {
+        let create = ["project", "create", "new", "--home", "e", "--faults", "2"];
+        cluster.keel("una", &create).output().unwrap().status.success()
+    });
 }

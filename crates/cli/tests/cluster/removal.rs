@@ -210,9 +210,7 @@ async fn a_removal_commits_only_the_freeze_that_passed_its_check() {
 
 /// A save that meets an abandoned removal cancels it, with the catalog's help. A catalog that does not answer in time
 /// is no reason to tell the user that the project is being removed.
-// Known issue J1.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the failure to cancel the removal is hidden")]
 async fn a_save_that_could_not_cancel_a_removal_says_why() {
     let cluster = Cluster::start();
     let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
@@ -229,9 +227,13 @@ async fn a_save_that_could_not_cancel_a_removal_says_why() {
     let owner = owner.with_patience(std::time::Duration::from_secs(10));
     for _ in 0..5 {
         let outcome = owner.save(&Key::new(project, "a"), "new".into(), Condition::Always).await;
+        if matches!(outcome, Err(Error::StillFrozen(_))) {
+            return;
+        }
         let is_frozen = outcome.is_ok_and(|outcome| outcome.value == Outcome::Refused(Refusal::Frozen));
         assert!(!is_frozen, "the failure to cancel the removal is hidden");
     }
+    panic!("no try met the removal");
 }
 
 /// A save is encrypted or not according to the id that its name stands for.

@@ -5,16 +5,22 @@
 //! the project is intact, and the next writer who meets a frozen ring thaws it. Afterwards the project is gone.
 
 use std::ops::RangeToInclusive;
+use std::time::Duration;
 
 use keel_proof::catalog::{Record, project_key, removal_key};
 use keel_proof::removal::{FreezeProof, History, Removal};
 use keel_proof::{Hash, Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal};
+use tokio::time::{Instant, sleep};
 
+use super::updates::UPDATE_PATIENCE;
 use super::{Pick, User};
 use crate::{Certified, Error, Recency};
 
 /// How often a proof is tried. It is tried again only if the catalog did not know the ring's current epoch.
 const PROOF_ATTEMPTS: usize = 8;
+
+/// The pause between two tries to thaw a ring.
+const THAW_PAUSE: Duration = Duration::from_millis(500);
 
 impl User {
     /// Removes a project that this user owns and that has no live files, and frees its name. After an error
@@ -85,9 +91,17 @@ impl User {
     }
 
     /// Ends the freeze of the ring that holds this key: the project is kept, unless it has been removed already.
+    /// That takes several reads and requests, any of which may fail for a moment, so it is tried for as long as an
+    /// update is.
     pub(super) async fn thaw(&self, key: &Key) -> Result<(), Error> {
         let ring = KeyRange { start: key.clone(), end: key.clone() };
-        self.cancel_removal(&ring).await.map(drop)
+        let until = Instant::now() + self.patience.unwrap_or(UPDATE_PATIENCE);
+        loop {
+            match self.cancel_removal(&ring).await {
+                Err(_) if Instant::now() + THAW_PAUSE < until => sleep(THAW_PAUSE).await,
+                ended => return ended.map(drop),
+            }
+        }
     }
 
     async fn freeze(&self, name: &str, rings: &KeyRange, history: History) -> Result<(), Error> {

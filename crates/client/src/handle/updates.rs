@@ -50,17 +50,24 @@ impl User {
     /// If the project is frozen for a removal, the removal is cancelled, and the refused request's successor is
     /// submitted. A request has only one successor, so the update still applies at most once.
     pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
-        let (mut signed_update, mut can_thaw) = (signed_update.clone(), true);
+        let (mut signed_update, mut thawed) = (signed_update.clone(), Ok(()));
         for _ in 0..SUCCESSORS {
             let outcome = self.submit_once(&signed_update).await?;
             if outcome.value != Outcome::Refused(Refusal::Frozen) {
                 return Ok(outcome);
             }
             // The successor is submitted even if the thaw fails, since an earlier call may have got it applied.
-            can_thaw = can_thaw && Box::pin(self.thaw(&signed_update.request().key)).await.is_ok();
+            if thawed.is_ok() {
+                thawed = Box::pin(self.thaw(&signed_update.request().key)).await;
+            }
             signed_update = self.session.successor(&signed_update);
         }
-        self.submit_once(&signed_update).await
+        match (self.submit_once(&signed_update).await?, thawed) {
+            (outcome, Err(why)) if outcome.value == Outcome::Refused(Refusal::Frozen) => {
+                Err(Error::StillFrozen(Box::new(why)))
+            }
+            (outcome, _) => Ok(outcome),
+        }
     }
 
     pub(super) async fn submit_once(

@@ -17,7 +17,8 @@ use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTE
 use crate::propagation::{ProjectChange, QuotaShares};
 use crate::removal::{FreezeProof, History};
 use crate::{
-    Answer, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier, VersionNumber,
+    Answer, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
+    VersionNumber,
 };
 use crate::{
     Blob, ClusterId, Epoch, Hash, Invalid, Key, Metadata, Move, OfferedKey, Order, PublicKey, Receipt,
@@ -129,6 +130,9 @@ pub enum Op {
         after: u64,
         answer: Box<Answer>,
     },
+    /// A member says, under its identity key, that this is the catalog's first committee under the ring's
+    /// administrators.
+    VouchForCatalog(Box<Committee>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.

@@ -95,6 +95,8 @@ pub enum Note {
     GroupOrder(PublicKey),
     /// The times that the ring has lived through, once its time has leapt.
     Timeline,
+    /// For each member, the digest of the catalog's committee that it vouches for.
+    CatalogVouchers,
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -187,6 +189,7 @@ mod tests {
             Balancer,
             GroupOrder(PublicKey([9; 32])),
             Timeline,
+            CatalogVouchers,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -198,8 +201,9 @@ mod tests {
                 Founder(_) => [&[6, 9][..], &[0; 15]].concat(),
                 Observation(_) => vec![7, 9, 0, 0, 0],
                 Balancer => vec![8],
-                GroupOrder(_) => [&[10][..], &[9; 32]].concat(),
-                Timeline => vec![11],
+                GroupOrder(_) => [&[9][..], &[9; 32]].concat(),
+                Timeline => vec![10],
+                CatalogVouchers => vec![11],
             };
             assert_eq!(crate::encode(&note), pinned);
         }

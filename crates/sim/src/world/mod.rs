@@ -235,7 +235,7 @@ impl Sim {
             }
             Notice::Recognised { .. } => {}
             Notice::SteppedDown => self.kill(server),
-            Notice::EndOfNews(_) => {}
+            Notice::Catalog { .. } => {}
             Notice::FirstVote(ring, _) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: votes"))
             }

@@ -65,6 +65,7 @@ fn requests(pins: &mut Pins) {
         Op::SetCap(proven_order()),
         Op::Observe(Box::new(observation())),
         Op::ImportNews { after: 1, answer: Box::new(answer()) },
+        Op::VouchForCatalog(Box::new(committee())),
     ]);
     pins.variants([
         News::Revoked(USER),
