@@ -56,8 +56,8 @@ impl Client {
 }
 
 impl User {
-    /// The project that this name means to this user. With [`Recency::Fresh`], which any save needs, the project was
-    /// not removed before [`NAME_LEASE`] ago, unless neither its ring nor the catalog answers.
+    /// The project that this name means to this user. With [`Recency::Fresh`], which any save needs, the project still
+    /// existed five seconds ago, unless neither its ring nor the catalog answers.
     pub async fn project(&self, name: &str, recency: Recency) -> Result<Project, Error> {
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let (Some(project), Recency::Fresh) = (meant(), recency) {
