@@ -42,7 +42,9 @@ pub enum Error {
     Riskier(RingId),
     #[error("ring {0}: no member that has any of its data is left, so there is nothing to recover from")]
     NoSurvivor(RingId),
-    #[error("ring {0}: a ring needs primaries at four sites, and fewer answer")]
+    #[error(
+        "ring {0}: a ring needs primaries at four sites, and fewer answer; add new ones with `keel admin add`, which works without the catalog, start them, and name only the lost servers of their sites"
+    )]
     TooFewSites(RingId),
     #[error("ring {0}: another job has changed its members meanwhile; run this command again")]
     Overtaken(RingId),

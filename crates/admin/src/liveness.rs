@@ -77,6 +77,10 @@ impl<T: Transport> Operator<T> {
         watched
     }
 
+    pub async fn catalog_has_stopped(&self, first: &Survey) -> bool {
+        !self.await_new_headers(first, &[RingId::CATALOG]).await.stopped.is_empty()
+    }
+
     /// A survey that also shows which rings certify headers. Use it to plan handovers, which only such rings can
     /// make. It takes until the slowest ring's next header, or [`STOPPED_AFTER`] if a ring has stopped.
     pub async fn survey_and_watch(&self) -> Survey {

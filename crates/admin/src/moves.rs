@@ -8,7 +8,7 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use futures_util::future::join;
-use keel_proof::{Command, Epoch, ProvenOrder, RingId, ServerId, Time};
+use keel_proof::{Command, Epoch, Op, ProvenOrder, RingId, ServerId, Time};
 use keel_wire::admin::{Activity, Copying, Holdings, Instruction};
 
 use crate::{Authority, Error, Move, Operator, RingSurvey, Survey, Transport};
@@ -166,6 +166,7 @@ impl<T: Transport> Operator<T> {
         let joiners = Vec::from_iter(BTreeSet::from_iter(goals.iter().flat_map(|goal| goal.joiners.clone())));
         let (mut announced, mut refused_since, mut lacking_since) = (BTreeMap::new(), BTreeMap::new(), None);
         let (mut milestones, mut progressed) = (HashSet::new(), self.transport.now());
+        let mut introductions = self.directory.introductions();
         loop {
             let (survey, holdings) = join(self.survey(), self.holdings(&joiners)).await;
             let (mut all, mut unreached) = (Vec::new(), None);
@@ -190,10 +191,18 @@ impl<T: Transport> Operator<T> {
             }
             show(&all);
             let reached = unreached.is_none();
+            let catalog = &survey.rings[&RingId::CATALOG];
+            if catalog.has_certified() && catalog.has_quorum() {
+                // Users can reach a new server only once the catalog lists it. A refusal means that it does so already,
+                // or that the order has expired, which `keel status` reports.
+                for ProvenOrder { order, .. } in std::mem::take(&mut introductions) {
+                    _ = self.transport.submit(Op::Order(Box::new(order.clone()))).await;
+                }
+            }
             // Announce every ring, including those that an earlier run moved. But skip a ring whose new epoch has
             // not certified a header yet, since it would refuse all reads.
             for (id, ring) in survey.rings.iter().filter(|(_, ring)| ring.has_certified()) {
-                let (epoch, catalog) = (ring.committee().epoch, &survey.rings[&RingId::CATALOG]);
+                let epoch = ring.committee().epoch;
                 let open = reached || catalog.has_certified() && catalog.has_quorum();
                 if open && announced.insert(*id, epoch) != Some(epoch) {
                     self.announce(ring).await?;

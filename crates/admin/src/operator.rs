@@ -94,6 +94,14 @@ impl<T: Transport> Operator<T> {
         servers.iter().zip(replies).filter_map(|(server, heard)| Some((*server, heard?))).collect()
     }
 
+    /// Tells every primary of servers that the catalog does not list yet.
+    pub(crate) async fn send_introduction(&self, proven_order: &ProvenOrder) -> Result<(), Error> {
+        let primaries = Vec::from_iter(self.directory.primaries().map(|server| server.id));
+        let (ring, proven_order) = (RingId::CATALOG, proven_order.clone());
+        let instruction = Instruction { ring, proven_order, epoch_changes: Vec::new(), prepared: None };
+        self.instruct(&primaries, &instruction).await.map(drop)
+    }
+
     /// Tells the catalog of a ring's newest epoch.
     ///
     /// ⚠ Until this is done, a client may still believe the ring's old members.

@@ -66,14 +66,15 @@ impl<T: Transport> Operator<T> {
         Ok(planner.into_moves(self.transport.now()))
     }
 
-    /// Plans to replace removed members, to restore the size of rings that a recovery shrank, to bring each ring as near its home as possible,
+    /// Plans to replace removed members, to restore the size of rings that a recovery shrank, to grow the catalog with
+    /// the cluster, to bring each ring as near its home as possible,
     /// and to even out each site. The servers in `barred` get no new seat.
     pub fn plan_rebalance(&self, survey: &Survey, barred: &[ServerId]) -> Vec<Move> {
         let mut planner = Planner::new(&self.directory, survey, barred);
         planner.rings.retain(|ring, _| survey.rings[ring].has_quorum());
         for ring in Vec::from_iter(planner.rings.keys().copied()) {
             planner.replace_unlisted(ring);
-            planner.grow(ring, self.directory.rings[&ring.founded()].members.len());
+            planner.grow(ring, self.directory.intended_size(ring));
             while planner.come_nearer(ring).is_some() {}
         }
         for site in self.directory.sites.keys() {

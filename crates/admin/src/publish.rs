@@ -6,7 +6,7 @@ use keel_client::{Client, MissedRings, Pick, Recency, User};
 use keel_proof::catalog::{Invitation, Record, invitation_key, membership_key};
 use keel_proof::group::Group;
 use keel_proof::{Command, DirectoryFile, Document, Order, Outcome, Refusal, RingId, SecretKey};
-use keel_proof::{EpochChange, SiteId, Time};
+use keel_proof::{EpochChange, SiteId, Time, VersionNumber};
 
 use crate::grounds::CLOCK_SLACK;
 use crate::{Authority, Error, Operator, Remote};
@@ -140,6 +140,18 @@ impl Operator<Remote> {
             outcome.saved()?;
         }
         Ok(self.user().client().refresh_layout().await?)
+    }
+
+    /// Adds new sites and servers while the catalog has no quorum. The primaries and the user's client learn of them
+    /// now, and the catalog once it is recovered.
+    pub async fn introduce(&self, authority: &dyn Authority, records: Vec<Record>) -> Result<(), Error> {
+        let records = Vec::from_iter(records.into_iter().map(|record| (VersionNumber(0), record)));
+        let commands = records.chunks(RECORDS_AN_ORDER).map(|some| Command::Publish(some.to_vec()));
+        for proven_order in self.proven_orders(authority, commands)? {
+            self.send_introduction(&proven_order).await?;
+            self.user().client().introduce(&proven_order)?;
+        }
+        Ok(())
     }
 
     pub async fn invite(

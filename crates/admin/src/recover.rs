@@ -181,7 +181,8 @@ fn highest_proven(
     let shown = surveys
         .iter()
         .flat_map(|ring| ring.seats.iter().flat_map(|(server, seat)| held_by(ring, seat, counts(*server))));
-    shown.max_by_key(|quorum| quorum.position())
+    let followed = surveys.iter().flat_map(|ring| ring.followed.values().map(|it| it.as_quorum()));
+    followed.chain(shown).max_by_key(|quorum| quorum.position())
 }
 
 /// The highest header of the newest epoch that this server holds.
@@ -241,7 +242,10 @@ impl<T: Transport> Operator<T> {
         // Only a recovery lets a fenced member vote again.
         let is_due = |ring: &RingSurvey| needs_the_lost(ring) || !fenced_members(ring, lost).is_empty();
         let others = first.rings.iter().filter(|(_, ring)| !is_due(ring)).map(|(id, _)| *id);
-        let Watched { survey, stopped, .. } = self.watch(first, &Vec::from_iter(others), lost).await;
+        let Watched { mut survey, stopped, .. } = self.watch(first, &Vec::from_iter(others), lost).await;
+        if !stopped.is_empty() || survey.rings.values().any(is_due) {
+            self.ask_followers(&mut survey, lost).await;
+        }
         let mut planner = Planner::new(&self.directory, &survey, lost);
         let due = survey.rings.iter().filter(|(id, ring)| stopped.contains_key(id) || is_due(ring));
         due.map(|(id, ring)| (*id, self.plan_ring(&mut planner, &survey, ring, lost))).collect()
@@ -316,6 +320,10 @@ impl<T: Transport> Operator<T> {
         progress: impl FnMut(&[Progress]),
     ) -> Result<Vec<Result<Recovered, Error>>, Error> {
         let (mut due, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
+        // A survivor may have been down when the new servers were introduced. If not, a refusal does no harm.
+        for proven_order in self.directory.introductions() {
+            _ = self.send_introduction(proven_order).await;
+        }
         while !due.is_empty() {
             let plans = std::mem::take(&mut due);
             for (plan, ended) in plans.iter().zip(self.end_epochs(authority, &plans).await?) {
@@ -483,7 +491,12 @@ impl<T: Transport> Operator<T> {
                     && (highest.header.handover.is_none() || names(&highest.header, &seat.successors))
             })
         };
-        let has_shown = |server: &ServerId| holds(fenced, *server) || holds(&plan.found, *server);
+        let has_shown = |server: &ServerId| {
+            let followed = plan.found.followed.get(server).map(|certificate| certificate.position());
+            holds(fenced, *server)
+                || holds(&plan.found, *server)
+                || highest.is_some_and(|highest| followed >= Some(highest.position()))
+        };
         let sources = self.directory.server_names(self.directory.servers.keys().copied().filter(has_shown));
         let what =
             format!("to fetch the highest header from {sources} (name with --lost any that is faulty)");
@@ -619,7 +632,8 @@ impl<T: Transport> Operator<T> {
         plan: &Recovery,
         epoch_chain: &EpochChain,
     ) -> Vec<Result<Recovery, Error>> {
-        let (survey, fenced) = (self.survey().await, plan.found.committee().epoch);
+        let (mut survey, fenced) = (self.survey().await, plan.found.committee().epoch);
+        self.ask_followers(&mut survey, &plan.lost).await;
         let mut planner = Planner::new(&self.directory, &survey, &plan.lost);
         let child_rings = epoch_chain.child_rings(fenced).map(|child_ring| child_ring.ring());
         let plan_later = |ring| {

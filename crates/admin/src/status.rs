@@ -236,6 +236,11 @@ impl Judge<'_> {
                 self.operator.trouble_with(server.id).map_or("does not answer".into(), |why| why.to_string());
             self.find(Severity::Degraded, true, None, format!("{name} {why}"));
         }
+        if self.operator.directory().is_unpublished(&keel_proof::catalog::Record::Server(server.clone())) {
+            let text =
+                format!("the catalog does not list {name} yet; once it saves, run `keel admin add` again");
+            self.find(Severity::Degraded, true, None, text);
+        }
         let space = held.and_then(|held| held.space);
         let disk_used_percent = space.map(words::used_percent);
         if let Some(used) = disk_used_percent.filter(|used| *used > self.full_percent) {
@@ -395,9 +400,12 @@ impl Judge<'_> {
     fn history(&mut self, surveyed: &RingSurvey) {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
         let ring = committee.ring;
-        if committee.members.len() < directory.rings[&ring.founded()].members.len() {
-            let text =
-                "a recovery left it with fewer members than it should have; run `keel admin rebalance`";
+        if committee.members.len() < directory.intended_size(ring) {
+            let text = if committee.members.len() < directory.rings[&ring.founded()].members.len() {
+                "a recovery left it with fewer members than it should have; run `keel admin rebalance`"
+            } else {
+                "it survives fewer faults than the projects that depend on it; run `keel admin rebalance`"
+            };
             self.find(Severity::Degraded, true, Some(ring), text.into());
         }
         let announced = surveyed.epoch_chain.committee_at(self.operator.announced(ring));

@@ -35,6 +35,8 @@ pub struct RingSurvey {
     /// The report of every server that has a replica of the ring, whether or not it is a member.
     pub seats: BTreeMap<ServerId, Seat>,
     pub evidence: BTreeMap<ServerId, Verified<Evidence>>,
+    /// The certificate of the newest epoch that each server answers reads from. Only a recovery asks for these.
+    pub(crate) followed: BTreeMap<ServerId, Verified<Certificate>>,
     /// Whether the ring certified a new header while it was watched. `None` unless [`Operator::survey_and_watch`]
     /// made this.
     pub(crate) certifies: Option<bool>,
@@ -125,6 +127,23 @@ impl<T: Transport> Operator<T> {
             .collect()
     }
 
+    /// Adds what the servers that are not in `lost` have followed, which may be more than any member has left.
+    pub(crate) async fn ask_followers(&self, survey: &mut Survey, lost: &[ServerId]) {
+        let servers = Vec::from_iter(self.directory.servers.keys().copied().filter(|it| !lost.contains(it)));
+        for (server, (holdings, _)) in self.holdings(&servers).await {
+            let shown =
+                BTreeMap::from_iter(holdings.rings.into_iter().map(|held| (held.ring, held.certificate)));
+            for (id, certificate) in shown {
+                if let Some(ring) = survey.rings.get_mut(&id)
+                    && let Some(Ok(certificate)) =
+                        certificate.map(|it| self.verifier.certificate(ring.committee(), it))
+                {
+                    ring.followed.insert(server, certificate);
+                }
+            }
+        }
+    }
+
     /// Combines the reports on one ring. Anything that does not verify is ignored.
     pub(crate) fn combine_reports(
         &self,
@@ -164,6 +183,7 @@ impl<T: Transport> Operator<T> {
                 .map(|(server, seat)| (server, Seat::new(verifier, &self.directory, &epoch_chain, seat)))
                 .collect(),
             epoch_chain,
+            followed: BTreeMap::new(),
             certifies: None,
         }
     }

@@ -97,7 +97,11 @@ impl ChunkServer {
                 self.purge.begin(epoch_chain.committee());
                 self.reconciler.on_left(now, epoch_chain.committee(), &self.ctx);
             }
-            Event::Copied(_) | Event::Stored { .. } | Event::Counted(..) | Event::Stop => {}
+            Event::Copied(_)
+            | Event::Stored { .. }
+            | Event::Counted(..)
+            | Event::Introduced(_)
+            | Event::Stop => {}
             Event::Doubts(_) | Event::Damaged(_) | Event::Held(_) => {}
         }
     }

@@ -222,16 +222,12 @@ impl Profile {
         if memory != before || trust != trusted_before {
             replace(&self.folder, MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
         }
-        if memory.records != before.records {
+        let directory = user.client().directory();
+        if memory.records != before.records || directory.introductions() != self.directory.introductions() {
             // Another command may have written a newer one meanwhile.
             let mut known = read_directory(&self.folder)?;
-            if user
-                .client()
-                .directory()
-                .layouts()
-                .last()
-                .is_some_and(|layout| known.adopt(Arc::clone(layout)))
-            {
+            let is_newer = directory.layouts().last().is_some_and(|layout| known.adopt(Arc::clone(layout)));
+            if known.take_introductions(directory.introductions()) || is_newer {
                 replace(&self.folder, FOUNDING, known.directory_file().to_text().as_bytes())
                     .map_err(failed())?;
             }

@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use keel_machine::{
-    Action, Context, Event, Input, Instant, Machine, Notice, Now, Peer, RareEvent, Recovered, Write,
+    Action, Context, Event, Input, Instant, Machine, Notice, Now, Part, Peer, RareEvent, Recovered, Write,
 };
 use keel_proof::{Attestation, BatchSignature, Claim, Epoch, Hash, Receipt, RingId};
+use keel_proof::{Command, Directory, Invalid, ProvenOrder};
 use keel_wire::Message;
 use keel_wire::admin::{Doubt, Instruction};
 use keel_wire::consensus::{ReplyTo, ToConsensus, ToMember};
@@ -396,6 +397,12 @@ impl Machine for Consensus {
 }
 
 fn apply_order(ctx: &mut Ctx, replicas: &mut Replicas, instruction: Instruction, doubts: &[Doubt]) -> Reply {
+    if let Command::Publish(_) = instruction.proven_order.command() {
+        return match introduce(ctx, instruction.proven_order) {
+            Ok(()) => report::of_no_ring(ctx, doubts),
+            Err(why) => Reply::Declined(Declined::Invalid(Epoch(0), why.to_string())),
+        };
+    }
     match check_order(ctx, &instruction) {
         Err(why) => return Reply::Declined(Declined::Invalid(Epoch(0), why.to_string())),
         Ok(Opens::Nothing) => {}
@@ -409,4 +416,14 @@ fn apply_order(ctx: &mut Ctx, replicas: &mut Replicas, instruction: Instruction,
         Ok(()) => report::of_one_ring(ctx, replica, doubts),
         Err(why) => Reply::Declined(Declined::Invalid(replica.progress(ctx).epoch, why.to_string())),
     }
+}
+
+/// Passes an order for new servers to the reads part, which keeps the directory.
+fn introduce(ctx: &mut Ctx, proven_order: ProvenOrder) -> Result<(), Invalid> {
+    if proven_order.order.has_expired(ctx.now.time) {
+        return Err(Invalid::Malformed("the order has expired; run `keel admin add` again"));
+    }
+    Directory::clone(&ctx.context.directory).introduce(&ctx.context.verifier, &proven_order)?;
+    ctx.out.push(Action::Tell(Part::Reads, Event::Introduced(Box::new(proven_order))));
+    Ok(())
 }

@@ -56,6 +56,11 @@ pub(crate) fn of_one_ring(ctx: &Ctx, replica: &Replica, doubts: &[Doubt]) -> Rep
     Reply::Report(Box::new(Report { epoch_changes, seats, ..blank(ctx, doubts) }))
 }
 
+/// The answer to an order that concerns no ring.
+pub(crate) fn of_no_ring(ctx: &Ctx, doubts: &[Doubt]) -> Reply {
+    Reply::Report(Box::new(blank(ctx, doubts)))
+}
+
 /// Every epoch change that we know, once. A child ring's epoch chain repeats its parent's.
 fn epoch_changes(replicas: &Replicas) -> BTreeMap<Cursor, &EpochChange> {
     let mut all = BTreeMap::new();

@@ -64,7 +64,8 @@ pub enum Event {
     /// Consensus to reads: this member is too far behind to catch up by fetching blocks. Copy a recent state from
     /// the other members, with all its content. If `damaged` is set, finding a map node on our own disk does not
     /// imply that its subtree is there too. The event is repeated until `Copied` answers it.
-    Behind { epoch_chain: EpochChain, damaged: bool },
+    /// `from_anyone` is set if a recovery goes on from a header that perhaps only a follower has.
+    Behind { epoch_chain: EpochChain, damaged: bool, from_anyone: bool },
     /// Reads to consensus, in answer to `Behind`: this state is checkpointed, and all its content is synced.
     Copied(Snapshot),
     /// Chunks to consensus: every chunk of this content is synced and leased. Sign a receipt, and send it to this
@@ -72,6 +73,8 @@ pub enum Event {
     Stored { to: Peer, tag: Tag, ring: RingId, project: ProjectId, content: Content, expires: Time },
     /// Any part to chunks: a chunk that this member should keep is missing or damaged.
     Lacking(RingId, ChunkId),
+    /// Consensus to reads: the administrators [introduce](Directory::introduce) new servers.
+    Introduced(Box<keel_proof::ProvenOrder>),
     /// Reads to every other part, and to the network: the catalog has a new directory.
     Directory(Arc<Directory>),
     /// Chunks to consensus: the result of checking all the ring's versions against the chunks on disk. Its byte

@@ -135,7 +135,8 @@ impl Mirror {
             .map(|snapshot| (snapshot.certificate.header.height, snapshot.certificate.header.time));
         let copy = self.transfer.as_ref().map(|transfer| transfer.progress(now));
         let held = served.is_some() || copy.is_some() || self.following.is_some();
-        held.then_some(HeldRing { ring: self.epoch_chain.committee().ring, served, copy })
+        let certificate = self.served().map(|snapshot| snapshot.certificate.clone().into_inner());
+        held.then_some(HeldRing { ring: self.epoch_chain.committee().ring, served, certificate, copy })
     }
 
     pub fn block_bytes(&self) -> usize {
@@ -247,14 +248,14 @@ impl Mirror {
     }
 
     /// Consensus is too far behind to catch up by blocks, or its state is damaged. Starts a state transfer.
-    pub fn on_behind(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, damaged: bool) {
+    pub fn on_behind(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, damaged: bool, from_anyone: bool) {
         if !ctx.passed(self.crossing_until) {
             return;
         }
         self.learn(epoch_chain);
         self.note_hosted(ctx);
         self.current = false;
-        self.copy_as_member(ctx, damaged);
+        self.copy_as_member(ctx, damaged, from_anyone);
     }
 
     /// The scrub found a damaged node. That is ignored if we have left the ring since, or are already replacing the
@@ -280,13 +281,14 @@ impl Mirror {
         }
     }
 
-    fn copy_as_member(&mut self, ctx: &mut Ctx, damaged: bool) {
+    fn copy_as_member(&mut self, ctx: &mut Ctx, damaged: bool, from_anyone: bool) {
         if self.transfer.is_none() || damaged && !self.damaged {
             self.damaged |= damaged;
-            let holders = ctx.topology.holders(&self.epoch_chain);
+            let holders =
+                if from_anyone { ctx.topology.others() } else { ctx.topology.holders(&self.epoch_chain) };
             let is_usable = self.is_followed && self.held.is_none() && !self.damaged;
             let followed = self.chain.as_ref().filter(|_| is_usable).map(|chain| chain.snapshot.clone());
-            self.transfer = Some(self.copy_from(ctx, holders).with_content().or_else(followed));
+            self.transfer = Some(self.copy_from(ctx, holders).with_content(from_anyone).or_else(followed));
         }
     }
 
@@ -439,7 +441,7 @@ impl Mirror {
                 following.parent.resync();
                 (self.damaged, self.current, self.transfer) = (true, false, None);
             }
-            None => self.copy_as_member(ctx, true),
+            None => self.copy_as_member(ctx, true, false),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered};
-use keel_proof::{EpochChain, RingId};
+use keel_proof::{Directory, EpochChain, RingId};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
 use keel_wire::reads::{ToMirror, ToReads};
@@ -142,9 +142,11 @@ impl ReadServer {
         let (ring, tag) = match &message {
             ToReads::Read(read) => (read.ring, Some(read.tag)),
             ToReads::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),
-            // Followers that have lost track of a ring probe every primary. Make no mirror for that, since it would
-            // be polled for ever.
-            ToReads::Mirror { ring, message: ToMirror::Compare(_) } if !self.mirrors.contains_key(ring) => {
+            // Followers that have lost track of a ring probe every primary, and a recovery may ask every server for
+            // a state. Make no mirror for that, since it would be polled for ever.
+            ToReads::Mirror { ring, message: ToMirror::Compare(_) | ToMirror::Pin(_) }
+                if !self.mirrors.contains_key(ring) =>
+            {
                 return;
             }
             ToReads::Attested { ring, .. } | ToReads::Mirror { ring, .. } => (*ring, None),
@@ -197,10 +199,10 @@ impl ReadServer {
                 self.add_mirror(&snapshot.epoch_chain);
                 self.mirrors.entry(snapshot.ring()).and_modify(|mirror| mirror.on_held(snapshot));
             }
-            Event::Behind { epoch_chain, damaged } => {
+            Event::Behind { epoch_chain, damaged, from_anyone } => {
                 self.add_mirror(&epoch_chain);
                 if let Some((mirror, mut ctx)) = self.mirror_and_ctx(now, epoch_chain.ring(), out) {
-                    mirror.on_behind(&mut ctx, &epoch_chain, damaged);
+                    mirror.on_behind(&mut ctx, &epoch_chain, damaged, from_anyone);
                 }
             }
             Event::Damaged(ring) => {
@@ -213,6 +215,13 @@ impl ReadServer {
                 match self.mirrors.get_mut(&ring).filter(|_| ring == RingId::CATALOG) {
                     Some(catalog) => catalog.on_left(&epoch_chain),
                     None => drop(self.mirrors.insert(ring, Mirror::new(epoch_chain, None))),
+                }
+            }
+            Event::Introduced(proven_order) => {
+                let Context { directory: old, verifier, .. } = &self.topology.context;
+                let mut new = Directory::clone(old);
+                if new.introduce(verifier, &proven_order).is_ok() && new.servers != old.servers {
+                    self.adopt(new, out);
                 }
             }
             Event::Stop => {
@@ -261,6 +270,10 @@ impl ReadServer {
         let amended = self.layout.read(catalog, &self.topology.context.directory);
         out.extend(self.layout.report(catalog).map(Action::Notice));
         let Ok(Some(directory)) = amended else { return };
+        self.adopt(directory, out);
+    }
+
+    fn adopt(&mut self, directory: Directory, out: &mut Vec<Action>) {
         let directory = Arc::new(directory);
         out.extend(
             [Part::Consensus, Part::Chunks]

@@ -74,6 +74,11 @@ impl Topology {
         self.members(epoch_chain.committee()).into_iter().chain(former).collect()
     }
 
+    /// Every other server of the cluster.
+    pub fn others(&self) -> Vec<ServerId> {
+        self.context.directory.servers.keys().copied().filter(|server| *server != self.context.me).collect()
+    }
+
     /// The servers that may be our parent, best first: our parent in the heap, the server ranked after it, our
     /// other ancestors, and then the members.
     pub fn candidates(&self, committee: &Committee) -> Vec<ServerId> {

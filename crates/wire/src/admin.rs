@@ -121,11 +121,13 @@ pub struct Space {
     pub total: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldRing {
     pub ring: RingId,
     /// The height and time of the header that the server answers reads from, if there is such a header.
     pub served: Option<(Height, Time)>,
+    /// That header's certificate, from which a recovery may go on (rule F3).
+    pub certificate: Option<Certificate>,
     pub copy: Option<Copying>,
 }
 

@@ -183,3 +183,49 @@ fn files_of_another_format_are_refused_by_name() {
     fs::rename(cluster.path("a-1/data/format-5"), cluster.path("a-1/data/format-99")).unwrap();
     fails(&mut cluster.keel("nobody", &["serve", "a-1"]), 1, "its data is in format 99");
 }
+
+/// Site b burns down, and c-1 dies. That leaves two sites, and a catalog that cannot list the new machines.
+#[test]
+fn a_cluster_of_four_sites_is_recovered_onto_new_servers() {
+    let mut cluster = Installation::running();
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    fs::write(cluster.path("precious"), "precious").unwrap();
+    succeeds(&mut cluster.keel("una", &["cp", "precious", "keel://p/f"]));
+    ["b-1", "c-1"].into_iter().for_each(|lost| _ = cluster.stop(lost, Signal::KILL));
+
+    cluster.sites.push("e");
+    ["b-2", "e-1"].into_iter().for_each(|new| cluster.prepare(new, &[]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    ["b-2", "e-1"].into_iter().for_each(|new| cluster.install(new));
+    // A survivor remembers the new servers, though the catalog does not list them.
+    cluster.stop("d-1", Signal::KILL);
+    cluster.start("d-1");
+    for server in ["b-2", "e-1", "d-1"] {
+        eventually("it listens", || !cluster.get(server, "/health").is_empty());
+    }
+    succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1"]));
+
+    // The user has heard of the new servers from nobody but the catalog.
+    succeeds(&mut cluster.keel("una", &["cp", "precious", "keel://p/g"]));
+    cluster.stop("a-1", Signal::KILL);
+    succeeds(&mut cluster.keel("una", &["cp", "precious", "keel://p/h"]));
+    assert_eq!(succeeds(&mut cluster.keel("una", &["cat", "keel://p/f"])), "precious");
+}
+
+#[test]
+fn the_catalog_grows_to_the_size_of_the_largest_ring() {
+    let mut cluster = Installation::running();
+    cluster.sites.extend(["e", "f", "g"]);
+    let new = ["e-1", "f-1", "g-1"];
+    new.into_iter().for_each(|server| cluster.prepare(server, &[]));
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    new.into_iter().for_each(|server| cluster.install(server));
+    for server in new {
+        eventually("it is healthy", || cluster.get(server, "/health").contains("200 OK"));
+    }
+    cluster.await_status(8, "survives fewer faults than the projects");
+    succeeds(&mut cluster.order(&["rebalance"]));
+    cluster.await_all_well();
+}

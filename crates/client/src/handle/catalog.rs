@@ -159,6 +159,15 @@ impl Client {
         Ok(recent)
     }
 
+    /// Adds servers that the catalog cannot list yet: see [`keel_proof::Directory::introduce`].
+    pub fn introduce(&self, proven_order: &keel_proof::ProvenOrder) -> Result<(), Error> {
+        let _records = lock(&self.0.records);
+        let mut new = (*self.directory()).clone();
+        new.introduce(&keel_proof::Verifier::default(), proven_order).map_err(Error::Invalid)?;
+        self.driver().cluster_view(|cluster_view| cluster_view.amend(Arc::new(new)));
+        Ok(())
+    }
+
     pub(crate) fn records(&self) -> Records {
         lock(&self.0.records).clone()
     }

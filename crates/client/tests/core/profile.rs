@@ -74,7 +74,7 @@ fn listed(moment: &Moment) -> DirectoryFile {
         Query::List { prefix, from: String::new(), delimiter: None, deleted: false, limit: u32::MAX };
     let Answer { epoch_changes, certificate, proof } = moment.answer(&listing);
     let layouts = vec![LayoutProof { epoch_changes, pages: vec![(certificate, proof)] }];
-    DirectoryFile { founding: founding(), layouts }
+    DirectoryFile { founding: founding(), layouts, introductions: Vec::new() }
 }
 
 /// Logs in with the file, and returns the address that the profile's next command would dial.

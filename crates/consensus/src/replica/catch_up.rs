@@ -150,13 +150,14 @@ impl CatchUp {
     /// Handles a missing node of our map. We stop leading and voting until a state transfer has repaired the map.
     pub fn on_damage(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
         self.damaged = true;
-        self.ask_for_copy(ctx, epoch_chain);
+        self.ask_for_copy(ctx, epoch_chain, false);
     }
 
-    fn ask_for_copy(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
+    fn ask_for_copy(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain, from_anyone: bool) {
         if self.copying.is_none_or(|due| due <= ctx.instant()) {
             self.copying = Some(ctx.instant() + COPY_REPEAT);
-            let behind = Event::Behind { epoch_chain: epoch_chain.clone(), damaged: self.damaged };
+            let behind =
+                Event::Behind { epoch_chain: epoch_chain.clone(), damaged: self.damaged, from_anyone };
             ctx.out.extend([Part::Reads, Part::Chunks].map(|part| Action::Tell(part, behind.clone())));
         }
     }
@@ -182,8 +183,14 @@ impl Replica {
             return;
         }
         self.fetch_ranges(ctx);
-        if self.catch_up.damaged || self.is_too_far_behind() {
-            self.catch_up.ask_for_copy(ctx, &self.epoch_chain);
+        // A recovery may have chosen a header that only a follower has (rule F3).
+        let is_fenced = self.pbft.state().fenced;
+        let is_alone = !self.others().any(|server| self.pacemaker.peers().is_alive(ctx.instant(), server));
+        if self.catch_up.damaged
+            || self.is_too_far_behind()
+            || is_fenced && is_alone && self.catch_up.goal.is_some()
+        {
+            self.catch_up.ask_for_copy(ctx, &self.epoch_chain, is_fenced);
         } else if self.catch_up.goal.is_none() {
             self.catch_up.copying = None;
         }

@@ -14,6 +14,7 @@ use crate::{
 };
 use crate::{Epoch, EpochChange, Op, Placement, RingId, Role, Server, ServerId, Site, SiteId, Verifier};
 use crate::{LayoutProof, ProvenLayout};
+use crate::{ProvenOrder, VersionNumber};
 
 /// The round trip that is assumed between two sites if none is configured.
 const DEFAULT_ROUND_TRIP_MS: u16 = 150;
@@ -39,6 +40,8 @@ pub struct Directory {
     /// The newest layout that was adopted is last. An older one is kept only for records that a recovery of the
     /// catalog has lost, since a server may still hold the ring that such a record founded.
     layouts: Vec<Arc<ProvenLayout>>,
+    /// The orders that have [introduced](Self::introduce) servers which the catalog does not list yet.
+    introductions: Vec<ProvenOrder>,
     /// Each site's placement, computed when it is first needed.
     placements: BTreeMap<SiteId, OnceLock<Placement>>,
 }
@@ -49,6 +52,7 @@ pub struct Directory {
 pub struct DirectoryFile {
     pub founding: Founding,
     pub layouts: Vec<LayoutProof>,
+    pub introductions: Vec<ProvenOrder>,
 }
 
 impl Document for DirectoryFile {
@@ -58,7 +62,7 @@ impl Document for DirectoryFile {
 
 impl From<Founding> for DirectoryFile {
     fn from(founding: Founding) -> Self {
-        Self { founding, layouts: Vec::new() }
+        Self { founding, layouts: Vec::new(), introductions: Vec::new() }
     }
 }
 
@@ -70,6 +74,7 @@ impl DirectoryFile {
         for proof in self.layouts {
             directory.adopt(Arc::new(verifier.layout(catalog.clone(), proof)?));
         }
+        directory.take_introductions(&self.introductions);
         Ok(directory)
     }
 }
@@ -91,6 +96,7 @@ impl Directory {
             policy: None,
             amendments: BTreeMap::new(),
             layouts: Vec::new(),
+            introductions: Vec::new(),
         };
         directory.rings.values().try_for_each(|committee| committee.check_shape())?;
         if !directory.rings.contains_key(&RingId::CATALOG) {
@@ -156,6 +162,64 @@ impl Directory {
             | Record::Membership(_) => return,
         }
         self.amendments.insert(record.key(), record);
+        self.on_layout_changed();
+    }
+
+    /// Adds the new sites and servers of an order that the catalog has not executed, because it has no quorum. A
+    /// recovery may need those servers to give it one. The order changes nothing that is listed, or ever was.
+    pub fn introduce(&mut self, verifier: &Verifier, proven_order: &ProvenOrder) -> Result<(), Invalid> {
+        let command = verifier.proven_order(self.cluster, self.appointment(), proven_order)?.into_inner();
+        let is_new = |(replaces, record): &(VersionNumber, Record)| {
+            *replaces == VersionNumber(0)
+                && match record {
+                    Record::Site(site) => self.sites.get(&site.id).is_none_or(|known| known == site),
+                    Record::Server(server) => {
+                        let is_it = |old: &Server| old.id == server.id || old.identity == server.identity;
+                        !self.departed.values().any(is_it)
+                            && self.servers.values().all(|known| !is_it(known) || known == server)
+                    }
+                    _ => false,
+                }
+        };
+        let records = match command {
+            Command::Publish(records) if records.iter().all(is_new) => records,
+            _ => return Err(Invalid::Malformed("the order is not for new servers and sites alone")),
+        };
+        for (_, record) in records {
+            match record {
+                Record::Site(site) => drop(self.sites.insert(site.id, site.clone())),
+                Record::Server(server) => drop(self.servers.insert(server.id, server.clone())),
+                _ => {}
+            }
+        }
+        self.introductions.retain(|old| old.command() != command);
+        self.introductions.push(proven_order.clone());
+        self.on_layout_changed();
+        Ok(())
+    }
+
+    /// Takes those of these introductions that still hold, since their administrators may have been replaced. Returns
+    /// whether that is a change.
+    pub fn take_introductions(&mut self, orders: &[ProvenOrder]) -> bool {
+        let before = self.introductions.clone();
+        orders.iter().for_each(|order| _ = self.introduce(&Verifier::default(), order));
+        self.introductions != before
+    }
+
+    pub fn introductions(&self) -> &[ProvenOrder] {
+        &self.introductions
+    }
+
+    /// Whether only an introduction lists the site or server of this record.
+    pub fn is_unpublished(&self, record: &Record) -> bool {
+        let key = record.key();
+        !self.amendments.contains_key(&key)
+            && self.introductions.iter().flat_map(introduced).any(|record| record.key() == key)
+    }
+
+    fn on_layout_changed(&mut self) {
+        let amendments = &self.amendments;
+        self.introductions.retain(|order| introduced(order).any(|it| !amendments.contains_key(&it.key())));
         self.placements = self.sites.keys().map(|site| (*site, OnceLock::new())).collect();
     }
 
@@ -184,6 +248,7 @@ impl Directory {
         DirectoryFile {
             founding: (*self.founding).clone(),
             layouts: self.layouts.iter().map(|layout| layout.proof()).collect(),
+            introductions: self.introductions.clone(),
         }
     }
 
@@ -239,6 +304,12 @@ impl Directory {
                 && ring.faults() == usize::from(faults)
         };
         self.rings.values().filter(fits).map(|ring| ring.ring).collect()
+    }
+
+    /// How many members a ring should have. Every project depends on the catalog, so that is as large as any ring.
+    pub fn intended_size(&self, ring: RingId) -> usize {
+        let peers = self.rings.values().filter(|it| ring == RingId::CATALOG || it.ring == ring.founded());
+        peers.map(|founded| founded.members.len()).max().unwrap_or(0)
     }
 
     /// The default f of a project with this home.
@@ -315,6 +386,11 @@ impl Directory {
             sites().zip(&proposed).map(|(site, at)| heard(&proposed, site).max(*at)).collect();
         heard(&prepared, client)
     }
+}
+
+fn introduced(proven_order: &ProvenOrder) -> impl Iterator<Item = &Record> {
+    let records = if let Command::Publish(records) = proven_order.command() { &records[..] } else { &[] };
+    records.iter().map(|(_, record)| record)
 }
 
 /// The configured round trip between two sites, which either site's record may list.

@@ -142,6 +142,33 @@ mod tests {
     }
 
     #[test]
+    fn an_introduction_adds_a_server_and_changes_none() {
+        use crate::catalog::Record;
+        use crate::{Command, ProvenOrder, SecretKey, Verifier};
+
+        let [administrator, stranger] = [1, 2].map(|byte| SecretKey::from_seed([byte; 32]));
+        let administrators = Administrators { keys: [administrator.public()].into(), threshold: 1 };
+        let mut directory =
+            Directory::new(Layout { administrators, ..layout(4, 1) }.found().unwrap()).unwrap();
+        let [removed, listed] = [0, 1].map(|id| directory.servers[&ServerId(id)].clone());
+        directory.amend(Record::Departure(removed.clone()));
+        let new = Server { id: ServerId(99), identity: stranger.public(), ..listed.clone() };
+        let mut introduce = |server: &Server, signer| {
+            let command = Command::Publish(vec![(Default::default(), Record::Server(server.clone()))]);
+            let order = directory.order(Time(0), command).signed_by(signer);
+            let proven_order = ProvenOrder::new(directory.founding.founding_summary(), Vec::new(), order);
+            directory.introduce(&Verifier::default(), &proven_order).is_ok()
+        };
+        assert!(!introduce(&new, &stranger));
+        assert!(!introduce(&removed, &administrator));
+        assert!(!introduce(&Server { address: "elsewhere:1".into(), ..listed }, &administrator));
+        assert!(introduce(&new, &administrator));
+        assert_eq!(directory.directory_file().open().unwrap().servers.get(&new.id), Some(&new));
+        directory.amend(Record::Server(new));
+        assert!(directory.introductions().is_empty());
+    }
+
+    #[test]
     fn the_number_of_sites_limits_f() {
         assert!(layout(3, 2).found().is_err());
         assert!(directory(6, 1).rings_for(SiteId(0), 2).is_empty());

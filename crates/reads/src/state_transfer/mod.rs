@@ -99,8 +99,8 @@ impl Transfer {
         Copying { bytes, millis: now.since(self.began).as_millis() as u64 }
     }
 
-    pub fn with_content(self) -> Self {
-        Self { refill: Some(Refill::new()), ..self }
+    pub fn with_content(self, is_recovering: bool) -> Self {
+        Self { refill: Some(Refill::new(is_recovering)), ..self }
     }
 
     /// A new member of the catalog has followed it, and so may have a newer state than any that the members can offer.

@@ -46,6 +46,8 @@ pub struct Refill {
     /// When each member last delivered a chunk that was wanted.
     delivered: BTreeMap<ServerId, Instant>,
     bytes_kept: u64,
+    /// Whether the ring is being recovered, so that any number of its members may be gone.
+    is_recovering: bool,
 }
 
 struct Wanted {
@@ -56,8 +58,9 @@ struct Wanted {
 }
 
 impl Refill {
-    pub fn new() -> Self {
+    pub fn new(is_recovering: bool) -> Self {
         Self {
+            is_recovering,
             queue: VecDeque::new(),
             visited: Visited::default(),
             pulls: Pulls::new(Purpose::Copy),
@@ -128,7 +131,7 @@ impl Refill {
         for mut failure in self.pulls.poll(ctx, || topology.holders(epoch_chain)) {
             // A former member need not be up.
             failure.unanswered.retain(|server| committee.member(*server).is_ok());
-            self.on_failure(ctx, failure, committee.faults());
+            self.on_failure(ctx, failure, if self.is_recovering { usize::MAX } else { committee.faults() });
         }
     }
 

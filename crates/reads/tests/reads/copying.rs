@@ -39,8 +39,14 @@ fn copy(world: &mut World, damaged: bool) -> Snapshot {
     world.lagging.insert(MEMBER);
     world.told.clear();
     for _ in 0..40 {
-        world
-            .tell(MEMBER, Event::Behind { epoch_chain: world.directory.epoch_chain(RING).unwrap(), damaged });
+        world.tell(
+            MEMBER,
+            Event::Behind {
+                epoch_chain: world.directory.epoch_chain(RING).unwrap(),
+                damaged,
+                from_anyone: false,
+            },
+        );
         world.run_busy(ms(500));
         if let Some((_, Event::Copied(copied))) = world.told.iter().find(|(server, _)| *server == MEMBER) {
             assert_whole(world, copied);
@@ -117,7 +123,10 @@ fn nodes_left_by_a_broken_copy_do_not_vouch_for_their_content() {
     world.meddler = Box::new(|_, _, message| {
         (!matches!(between_mirrors(message), Some(ToMirror::Chunks(..)))).then_some(ms(0))
     });
-    world.tell(MEMBER, Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false });
+    world.tell(
+        MEMBER,
+        Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false, from_anyone: false },
+    );
     world.run(ms(10_000));
     assert!(world.told.iter().all(|(_, event)| !matches!(event, Event::Copied(_))));
     world.silence(&[]);
@@ -194,7 +203,10 @@ fn copy_without_a_chunk(lack: &[u32], silent: &'static [u32], seconds: u64) -> (
         let is_chunks = matches!(between_mirrors(message), Some(ToMirror::Chunks(..)));
         (!is_chunks || !silent.contains(&from.0)).then_some(ms(0))
     });
-    world.tell(MEMBER, Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false });
+    world.tell(
+        MEMBER,
+        Event::Behind { epoch_chain: world.ring.epoch_chain.clone(), damaged: false, from_anyone: false },
+    );
     world.run(ms(1000 * seconds));
     (world, chunk)
 }

@@ -337,3 +337,32 @@ fn of_two_recoveries_at_once_only_one_sends_its_order() {
         audit(&mut sim, number.next());
     }
 }
+
+/// Three members are destroyed, and the fourth was down during the last save. The spares follow the catalog, and the
+/// secondaries both rings.
+#[test]
+fn a_recovery_goes_on_from_what_only_followers_prove() {
+    let (mut sim, lost, behind) = (cluster(1, 0..3), servers(0..3), ServerId(3));
+    save(&mut sim, 0, 100);
+    sim.cut_power(behind);
+    let number = save(&mut sim, 0, 100);
+    sim.run_for(secs(3));
+    let rings = [keel_proof::RingId::CATALOG, RING];
+    let job = sim.operate(async |operator| operator.survey().await);
+    let survey = sim.finish(&job, JOB).unwrap();
+    let saved = rings.map(|ring| survey.rings[&ring].certificate().unwrap().header.height);
+    sim.run_for(secs(2));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.start(behind);
+    sim.run_for(secs(5));
+
+    // Nobody has the last save's content, and the job ends by saying so. Its number must not be given out again.
+    let archive = Archive::default();
+    let job = begin_recovering_all(&mut sim, &archive, &lost);
+    let ended = sim.finish(&job, secs(300)).expect("the job ends");
+    assert!(matches!(ended, Ok(_) | Err(JobError::Lacking { ring: RING, .. })), "{ended:?}");
+    for (order, saved) in archive.recoveries().iter().zip(saved) {
+        assert!(matches!(&order.command, Command::Recover { last, .. } if last.height >= saved));
+    }
+    assert_eq!(save(&mut sim, 1, 100), number.next());
+}

@@ -239,7 +239,7 @@ fn administration(pins: &mut Pins) {
     pins.variants([Role::Primary, Role::Secondary]);
     let Answer { epoch_changes, certificate, proof } = answer();
     let layouts = vec![LayoutProof { epoch_changes, pages: vec![(certificate, proof)] }];
-    pins.structure(DirectoryFile { founding: founding(), layouts });
+    pins.structure(DirectoryFile { founding: founding(), layouts, introductions: Vec::new() });
     let (founding, answer) = (founding(), answer());
     pins.structure(SaveProof {
         founding,

@@ -258,8 +258,12 @@ pub fn report() -> Report {
 }
 
 pub fn holdings() -> Holdings {
-    let held =
-        HeldRing { ring: RING, served: Some((HEIGHT, TIME)), copy: Some(Copying { bytes: 1, millis: 2 }) };
+    let held = HeldRing {
+        ring: RING,
+        served: Some((HEIGHT, TIME)),
+        certificate: None,
+        copy: Some(Copying { bytes: 1, millis: 2 }),
+    };
     Holdings {
         clock: TIME,
         space: Some(Space { free: 3, total: 4 }),

@@ -110,7 +110,11 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
     );
     let wanted = number_after(old, &cluster_spec);
     let mut records = differences(old, &wanted)?;
-    let rings = missing_rings(old, &wanted, &admin_ctx.operator.survey().await);
+    let survey = admin_ctx.operator.survey().await;
+    if admin_ctx.operator.catalog_has_stopped(&survey).await {
+        return introduce(admin_ctx, args, &cluster_spec, records).await;
+    }
+    let rings = missing_rings(old, &wanted, &survey);
     records.extend(rings.iter().cloned().map(Record::Ring));
 
     let mut new = old.clone();
@@ -185,6 +189,42 @@ async fn check_addresses(admin_ctx: &AdminCtx, new: &Directory) -> Result<()> {
     Ok(())
 }
 
+/// Adds only the new sites and servers among these records, which a recovery of the catalog may need.
+async fn introduce(
+    admin_ctx: &AdminCtx,
+    args: &Files,
+    cluster_spec: &ClusterSpec,
+    mut records: Vec<Record>,
+) -> Result<()> {
+    let old = admin_ctx.directory();
+    records.retain(|record| match record {
+        Record::Site(site) if !old.sites.contains_key(&site.id) => true,
+        Record::Server(server) if !old.servers.contains_key(&server.id) => true,
+        _ => old.is_unpublished(record),
+    });
+    ensure!(
+        !records.is_empty(),
+        "the catalog has no quorum, so only new servers can be added; see docs/runbook.md"
+    );
+    let mut new = old.clone();
+    records.iter().for_each(|record| new.amend(record.clone()));
+    records.iter().for_each(|record| say!("{}", words::record(&new, record)));
+    admin_ctx
+        .confirm("The catalog has no quorum. Tell the primaries of this, so that they can be recovered?")?;
+    admin_ctx.operator.introduce(&admin_ctx.keyring, records.clone()).await?;
+    admin_ctx.user_ctx.remember()?;
+    let directory = admin_ctx.user_ctx.user.client().directory();
+    for record in &records {
+        let Record::Server(server) = record else { continue };
+        write_server_files(cluster_spec, &directory, server, &args.out)?;
+        say!("Copy the files in {} to {}, and start it.", args.out.join(&server.name).display(), server.name);
+    }
+    say!(
+        "Then run `keel admin recover` from this profile, and this command again for whatever else the file changes."
+    );
+    Ok(())
+}
+
 /// Assigns ids to the file's sites and servers. Those that the cluster already has keep their ids.
 fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
     let mut last_site = old.sites.keys().max().copied().unwrap_or_default();
@@ -207,9 +247,14 @@ fn number_after(old: &Directory, cluster_spec: &ClusterSpec) -> Numbered {
 
 /// The records to publish, so that the catalog lists the sites and servers that are `wanted`.
 fn differences(old: &Directory, wanted: &Numbered) -> Result<Vec<Record>> {
-    let sites = wanted.sites.iter().filter(|site| old.sites.get(&site.id) != Some(site));
+    let sites = (wanted.sites.iter()).filter(|site| {
+        old.sites.get(&site.id) != Some(site) || old.is_unpublished(&Record::Site((*site).clone()))
+    });
     let mut records: Vec<_> = sites.cloned().map(Record::Site).collect();
-    for server in wanted.servers.iter().filter(|server| old.servers.get(&server.id) != Some(server)) {
+    let differs = |server: &&Server| {
+        old.servers.get(&server.id) != Some(server) || old.is_unpublished(&Record::Server((*server).clone()))
+    };
+    for server in wanted.servers.iter().filter(differs) {
         let mut known = old.servers.values().chain(old.departed.values());
         if let Some(known) = known.find(|known| known.id == server.id || known.identity == server.identity) {
             ensure!(
