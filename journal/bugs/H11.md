@@ -12,7 +12,7 @@ A new disk was seeded from a neighbour. The server offered the neighbour's votin
 
 ## Fix
 
-The same as for [H15](H15.md). Another server's `log`, copied by hand into a folder that is already marked as this server's, is still not noticed.
+The same as for [H15](H15.md). Another server's `log`, copied by hand into a folder that is already marked as this server's, is still not noticed. The first reproduction still ends in failure, since it waits for the server to be admitted, and the server now refuses to start.
 
 ## Cost
 

@@ -52,8 +52,16 @@ pub enum Error {
         "ring {0} obeys other administrators than the order's; run `keel admin announce`, and then this again"
     )]
     OtherAdministrators(RingId),
-    #[error("ring {ring}: {server} has its seat, but no member gives it the content of {versions} versions")]
+    #[error(
+        "ring {ring}: {server} has its seat, but lacks the content of {versions} versions; its disk is nearly full, or \
+         no member gives it them. Keep the servers that left running"
+    )]
     Lacking { ring: RingId, server: String, versions: u64 },
+    #[error(
+        "ring {ring} still needs the copy on {leaver}: {why}. Keep {leaver} running, see `keel status`, and run this \
+         command again"
+    )]
+    StillNeeded { ring: RingId, leaver: String, why: String },
     #[error("ring {ring} cannot be split: {why}")]
     Unsplittable { ring: RingId, why: &'static str },
     #[error("ring {ring}: gave up waiting for {what}; it is safe to run this command again")]

@@ -22,6 +22,7 @@ mod plan;
 mod propagation;
 mod publish;
 mod recover;
+mod release;
 mod remote;
 mod split;
 mod survey;

@@ -13,17 +13,17 @@ use keel_wire::admin::{Activity, Copying, Holdings, Instruction};
 
 use crate::{Authority, Error, Move, Operator, RingSurvey, Survey, Transport};
 
-const POLL: Duration = Duration::from_millis(500);
+pub(crate) const POLL: Duration = Duration::from_millis(500);
 
 /// How long a joiner may lack some content before the job fails. A member searches for what it lacks twice a
 /// minute.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const SEARCH_PATIENCE: Duration = Duration::from_secs(120);
 
 /// A joiner that refuses its proven order is asked again for this long, since it may only be busy or behind.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A job gives up when no joiner has made progress for this long. The joiners go on without it.
-const STALL_PATIENCE: Duration = Duration::from_secs(300);
+pub(crate) const STALL_PATIENCE: Duration = Duration::from_secs(300);
 
 /// One joiner's progress, as the joiner reports it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +108,9 @@ impl Survey {
             (_, None) => Stage::Checking,
             (_, Some(counted)) if counted.lacking > 0 => Stage::Lacking(counted.lacking),
             (Activity::AwaitingEpoch, _) => Stage::AwaitingEpoch,
+            (_, Some(counted)) if counted.epoch < surveyed.epoch_chain.unchanged_since(seat.epoch) => {
+                Stage::Checking
+            }
             (Activity::Voting, _) => Stage::Voting,
         }
     }

@@ -75,7 +75,8 @@ impl Backfill {
             // A reconciliation pass may have gone by this file before the version was saved. The lease keeps that
             // pass from collecting the chunks.
             let until = ctx.receipt_end(ring);
-            let options = Options { lease: Some(Lease::Saved(until)), source: None, fetch_from: now + GRACE };
+            let options =
+                Options { lease: Some(Lease::Saved(until)), fetch_from: now + GRACE, ..Options::default() };
             let group = group_of(ring, ctx);
             self.gatherings
                 .extend(Gathering::new(ring, project, content, options).map(|gathering| (group, gathering)));

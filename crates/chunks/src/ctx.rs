@@ -23,6 +23,8 @@ pub struct Ctx {
     pub seats: Seats,
     pub local_chunks: LocalChunks,
     pub fetcher: Fetcher,
+    /// The damaged chunks that are being fetched again.
+    damaged: Vec<(RingId, ChunkId)>,
     /// The length of an upload's lease.
     lease: Duration,
 }
@@ -30,7 +32,13 @@ pub struct Ctx {
 impl Ctx {
     pub fn new(context: Context, lease: Duration) -> Self {
         let local_chunks = LocalChunks::new(context.disk.clone());
-        Self { seats: Seats::new(context), local_chunks, fetcher: Fetcher::default(), lease }
+        Self {
+            seats: Seats::new(context),
+            local_chunks,
+            fetcher: Fetcher::default(),
+            damaged: Vec::new(),
+            lease,
+        }
     }
 
     pub fn upload_lease(&self, ring: RingId) -> Lease {
@@ -45,7 +53,7 @@ impl Ctx {
     /// Starts fetching a chunk at `at`, unless it has arrived by then. `source` is asked first, if given. Returns
     /// false if too many chunks are wanted already, or there is nobody to ask.
     pub fn want(&mut self, at: Instant, ring: RingId, chunk: ChunkId, source: Option<ServerId>) -> bool {
-        let sources = [self.seats.others(ring, source), self.seats.leavers(ring, self.lease)].concat();
+        let sources = [self.seats.others(ring, source), self.seats.leavers(ring)].concat();
         self.fetcher.want(at, ring, chunk, sources, source.is_some())
     }
 
@@ -54,6 +62,18 @@ impl Ctx {
         if !self.local_chunks.disk.keeps(&chunk) {
             self.want(now, ring, chunk, None);
         }
+    }
+
+    /// Mends a chunk that we had, and may have vouched for.
+    pub fn replace_damaged(&mut self, now: Instant, ring: RingId, chunk: ChunkId) {
+        self.mend(now, ring, chunk);
+        self.damaged.push((ring, chunk));
+    }
+
+    /// The rings in which a damaged chunk could not be replaced, since the last call.
+    pub fn take_unmended(&mut self) -> Vec<RingId> {
+        let settled = self.damaged.extract_if(.., |(_, chunk)| !self.fetcher.wants(chunk));
+        settled.filter(|(_, chunk)| self.local_chunks.size(chunk).is_none()).map(|(ring, _)| ring).collect()
     }
 
     /// Stores a chunk whose hash has been checked, and sends it on to the members that are waiting for it.
@@ -91,10 +111,9 @@ impl Ctx {
         out: &mut Vec<Action>,
     ) {
         match message {
-            Transfer::Want { wait } if self.seats.keeps(ring, chunk.project) => {
-                self.serve(now, from, ring, chunk, wait, out);
-            }
-            Transfer::Want { .. } => out.push(transfer(from, ring, chunk, Transfer::Lack)),
+            // ⚠ Answer from the disk, whatever we know of the ring. A leaver may have the only honest copy, and knows
+            // nothing of the ring after a restart, nor of the rings that split off from it (rule M3).
+            Transfer::Want { wait } => self.serve(now, from, ring, chunk, wait, out),
             _ if !self.seats.keeps(ring, chunk.project) => {}
             Transfer::Push { .. } if !self.seats.shares(from, ring, chunk.project) => {}
             Transfer::Lack => self.fetcher.refused(now, from, chunk, out),
@@ -147,13 +166,6 @@ impl Ctx {
         }
     }
 
-    /// Answers a request for a chunk of a ring that we have left, and whose chunks we are still deleting.
-    pub fn serve_as_leaver(&self, to: ServerId, ring: RingId, chunk: ChunkId, out: &mut Vec<Action>) {
-        let bytes = self.local_chunks.read(&chunk);
-        out.extend(bytes.is_some().then(|| transfer(to, ring, chunk, Transfer::Coming)));
-        out.push(transfer(to, ring, chunk, bytes.map_or(Transfer::Lack, Transfer::Here)));
-    }
-
     /// Answers a request for a chunk. With `wait`, a chunk that we are still fetching is sent on when it arrives.
     fn serve(
         &mut self,
@@ -171,8 +183,8 @@ impl Ctx {
             out.extend(bytes.map(|bytes| transfer(to, ring, chunk, Transfer::Here(bytes))));
         } else {
             out.push(transfer(to, ring, chunk, Transfer::Lack));
-            if listed {
-                self.mend(now, ring, chunk);
+            if listed && self.seats.keeps(ring, chunk.project) {
+                self.replace_damaged(now, ring, chunk);
             }
         }
     }

@@ -1,14 +1,23 @@
 //! Gathering: walking the chunk tree of some content, and fetching every chunk that this server lacks. The walk
 //! advances a bounded number of steps at a time. Receipts, backfill and reconciliation all use it.
 
+use std::time::Duration;
+
 use keel_machine::{Action, Instant, Lease};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId};
 
 use crate::ctx::Ctx;
+use crate::read_back::{Asker, Reading};
 
 /// The most chunks that one gathering waits for.
 const MISSING: usize = 64;
+
+/// Only an upload's lease outlasts a new receipt by this much. Another ring's receipt may do so by a little.
+const LEASE_MARGIN: Duration = Duration::from_secs(60);
+
+/// A receipt whose gathering has taken this long may expire before it can be used.
+const SLOW_RECEIPT: Duration = Duration::from_secs(30);
 
 /// The walk over one piece of content.
 pub struct Gathering {
@@ -17,6 +26,8 @@ pub struct Gathering {
     options: Options,
     /// The chunks being fetched, each with the size that it must have. The size of an index chunk is not known.
     missing: Vec<(Hash, Option<u64>)>,
+    /// The chunks being read back, with their sizes likewise.
+    readings: Vec<(Hash, Option<u64>, Reading)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -27,12 +38,24 @@ pub struct Options {
     pub source: Option<ServerId>,
     /// No chunk is fetched before this time, since it may already be on its way.
     pub fetch_from: Instant,
+    pub trust: Trust,
+    pub asker: Asker,
+}
+
+/// Which of the chunks that the disk lists count as held without being read back.
+#[derive(Clone, Copy, Default)]
+pub enum Trust {
+    #[default]
+    Listed,
+    /// Those of an unfinished upload. A chunk gets an upload's lease only when it is written or read back.
+    Uploaded,
+    Nothing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Progress {
     Complete,
-    /// The gathering can go no further until the fetcher delivers a chunk.
+    /// The gathering can go no further until a chunk has been fetched, or read back.
     Waiting,
     OutOfSteps,
 }
@@ -41,7 +64,7 @@ pub enum Progress {
 pub enum Failure {
     /// No member gave us one of the chunks.
     Unavailable,
-    /// The fetcher has no room for more chunks.
+    /// The fetcher has no room for more chunks, or a chunk could not be read just now.
     Busy,
     /// The disk is nearly full.
     Full,
@@ -68,7 +91,13 @@ impl Gathering {
         content: Content,
         options: Options,
     ) -> Result<Self, Invalid> {
-        Ok(Self { ring, walk: DistinctWalk::new(project, content)?, options, missing: Vec::new() })
+        Ok(Self {
+            ring,
+            walk: DistinctWalk::new(project, content)?,
+            options,
+            missing: Vec::new(),
+            readings: Vec::new(),
+        })
     }
 
     /// Continues the walk. Subtrees under the index chunks in `visited` are skipped, because another gathering
@@ -102,7 +131,8 @@ impl Gathering {
                 return Err(Failure::Unavailable);
             }
         }
-        while self.missing.len() < MISSING && !self.waits_for_index() {
+        self.collect_readings(now, ctx, out)?;
+        while self.missing.len() + self.readings.len() < MISSING && !self.waits_for_index() {
             if budget.steps == 0 {
                 return Ok(Progress::OutOfSteps);
             }
@@ -113,9 +143,54 @@ impl Gathering {
                 && (size.is_some() || self.open(hash, ctx)?))
             {
                 self.fetch(now, hash, size, ctx)?;
+            } else if !self.trusts(hash, ctx) {
+                self.readings.push((
+                    hash,
+                    size,
+                    ctx.local_chunks.readings.begin(self.options.asker, self.id(hash)),
+                ));
             }
         }
-        Ok(if self.missing.is_empty() { Progress::Complete } else { Progress::Waiting })
+        Ok(if self.missing.is_empty() && self.readings.is_empty() {
+            Progress::Complete
+        } else {
+            Progress::Waiting
+        })
+    }
+
+    fn trusts(&self, hash: Hash, ctx: &Ctx) -> bool {
+        let (id, chunks) = (self.id(hash), &ctx.local_chunks);
+        let beyond_receipts = Some(ctx.receipt_end(self.ring) + LEASE_MARGIN);
+        match self.options.trust {
+            Trust::Listed => true,
+            Trust::Uploaded if chunks.kept(&id).is_some_and(|kept| kept.lease > beyond_receipts) => true,
+            Trust::Uploaded | Trust::Nothing => chunks.is_recent(&id),
+        }
+    }
+
+    /// Fetches the chunks that turned out to be damaged.
+    fn collect_readings(
+        &mut self,
+        now: Instant,
+        ctx: &mut Ctx,
+        out: &mut Vec<Action>,
+    ) -> Result<(), Failure> {
+        let is_slow = matches!(self.options.lease, Some(Lease::Firm(end)) if end + SLOW_RECEIPT < ctx.receipt_end(self.ring));
+        for (hash, size, reading) in std::mem::take(&mut self.readings) {
+            let id = self.id(hash);
+            match reading.is_sound() {
+                None => self.readings.push((hash, size, reading)),
+                // The client may have to ask again, and the next gathering must be quicker than this one.
+                Some(true) if is_slow => _ = ctx.local_chunks.lease(id, ctx.upload_lease(self.ring), out),
+                Some(true) => {}
+                Some(false) if ctx.local_chunks.is_recent(&id) => {
+                    self.find_and_lease(hash, size, self.options.lease, ctx, out)?;
+                }
+                Some(false) if ctx.local_chunks.disk.keeps(&id) => return Err(Failure::Busy),
+                Some(false) => self.fetch(now, hash, size, ctx)?,
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the chunk is stored here. If it is, this checks its size and applies the lease.
@@ -156,7 +231,7 @@ impl Gathering {
     }
 
     fn waits_for_index(&self) -> bool {
-        self.missing.last().is_some_and(|(_, size)| size.is_none())
+        self.missing.iter().any(|(_, size)| size.is_none())
     }
 
     fn id(&self, hash: Hash) -> ChunkId {

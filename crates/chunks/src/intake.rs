@@ -1,7 +1,7 @@
 //! Uploads: the chunks that clients offer and send, and the receipts that they ask for.
 //!
 //! ⚠ The consensus part is asked to sign a receipt only after every chunk is synced, together with a lease that
-//! lasts as long as the receipt (rule X2).
+//! lasts as long as the receipt (rule X2). A chunk that was here before the upload is read back first.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,10 +15,17 @@ use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::ctx::Ctx;
-use crate::gather::{Budget, Failure, Gathering, Options, Progress};
+use crate::gather::{Budget, Failure, Gathering, Options, Progress, Trust};
+use crate::read_back::Reading;
 
 const RECEIPT_REQUESTS: Quota = Quota { each: 128, all: 1024 };
 const WATCHES: Quota = Quota { each: 2048, all: 16 * 1024 };
+/// The hashes in the offers that wait for chunks to be read back.
+const OFFERED: Quota = Quota { each: 2048, all: 16 * 1024 };
+
+/// A receipt for content up to this size reads back all of it. For more, it leaves out what its upload has written or
+/// read back, or a large file would wait for its receipt as long again as its upload took.
+const READ_BACK_BYTES: u64 = 32 << 20;
 
 /// The gathering steps for all receipt requests in one poll. The users who have requests get equal shares.
 const POLL_STEPS: usize = 2 * RECEIPT_REQUESTS.all;
@@ -36,6 +43,8 @@ struct Quota {
 pub struct Intake {
     receipt_requests: BTreeMap<Client, ReceiptRequest>,
     requests_begun: u64,
+    /// The offers that wait for chunks to be read back.
+    offers: Vec<Offer>,
     /// Whether some receipt request can make progress without waiting.
     can_advance: bool,
     /// The clients to tell when an offered chunk has been fetched.
@@ -56,6 +65,12 @@ struct Upload {
     uploader: Uploader,
 }
 
+struct Offer {
+    upload: Upload,
+    source: Option<ServerId>,
+    chunks: Vec<(Hash, Reading)>,
+}
+
 /// A client's request for a receipt, while its content is being gathered.
 struct ReceiptRequest {
     user: PublicKey,
@@ -71,6 +86,12 @@ struct ReceiptRequest {
 impl Client {
     fn reply(self, reply: Reply) -> Action {
         Action::Send(Peer::Client(self.0), Message::Reply(self.1, reply))
+    }
+}
+
+impl Offer {
+    fn is_read(&self) -> bool {
+        self.chunks.iter().all(|(_, reading)| reading.is_sound().is_some())
     }
 }
 
@@ -96,7 +117,7 @@ impl Intake {
             out.push(Action::Notice(Notice::Recognised { link, user }));
             let upload = Upload { client, user: user.key, uploader };
             match step {
-                Step::Offer { hashes, source } => self.offer(now, &upload, hashes, source, ctx, out),
+                Step::Offer { hashes, source } => self.offer(now, upload, hashes, source, ctx, out),
                 Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, ctx, out),
                 Step::GetReceipt { content, source } => self.get_receipt(now, &upload, content, source, ctx),
             }
@@ -104,24 +125,50 @@ impl Intake {
         out.extend(result.err().map(|why| client.reply(Reply::Declined(why))));
     }
 
-    /// Tells the client which of these chunks we have, and renews their leases. If the client names a `source`, we
-    /// fetch the others from that member, and tell the client as each arrives.
+    /// Answers an offer, once those of its chunks that the disk lists have been read back.
     fn offer(
         &mut self,
         now: Instant,
-        upload: &Upload,
+        upload: Upload,
         hashes: Vec<Hash>,
         source: Option<ServerId>,
         ctx: &mut Ctx,
         out: &mut Vec<Action>,
     ) -> Result<(), Declined> {
-        let ring = upload.uploader.ring;
         if hashes.len() > OFFER_HASHES {
-            return Err(ctx.seats.invalid(ring, &Invalid::Malformed("an offer is too long")));
+            return Err(ctx.seats.invalid(upload.uploader.ring, &Invalid::Malformed("an offer is too long")));
         }
-        let lease = ctx.upload_lease(ring);
-        let is_held = |hash: &Hash| ctx.local_chunks.lease(upload.chunk(*hash), lease, out).is_some();
-        let (held, lacking): (Vec<_>, Vec<_>) = hashes.into_iter().partition(is_held);
+        let read_back = |hash| (hash, ctx.local_chunks.read_back(Some(upload.user), upload.chunk(hash)));
+        let offer = Offer { chunks: hashes.into_iter().map(read_back).collect(), upload, source };
+        if offer.is_read() {
+            return self.answer(now, offer, ctx, out);
+        }
+        let hashes = |offer: &Offer| offer.chunks.len();
+        let mine: usize =
+            self.offers.iter().filter(|it| it.upload.user == offer.upload.user).map(hashes).sum();
+        if mine >= OFFERED.each || self.offers.iter().map(hashes).sum::<usize>() >= OFFERED.all {
+            return Err(Declined::Busy);
+        }
+        self.offers.push(offer);
+        Ok(())
+    }
+
+    /// Tells the client which of these chunks we have, and renews their leases. If the client names a `source`, we
+    /// fetch the others from that member, and tell the client as each arrives.
+    fn answer(
+        &mut self,
+        now: Instant,
+        Offer { upload, source, chunks }: Offer,
+        ctx: &mut Ctx,
+        out: &mut Vec<Action>,
+    ) -> Result<(), Declined> {
+        let ring = upload.uploader.ring;
+        let (lease, mut held, mut lacking) = (ctx.upload_lease(ring), Vec::new(), Vec::new());
+        for (hash, reading) in chunks {
+            let is_sound = reading.is_sound() == Some(true);
+            let is_held = is_sound && ctx.local_chunks.lease(upload.chunk(hash), lease, out).is_some();
+            if is_held { held.push(hash) } else { lacking.push(hash) }
+        }
         if !lacking.is_empty() && ctx.local_chunks.disk.nearly_full() {
             return Err(Declined::Full);
         }
@@ -162,11 +209,18 @@ impl Intake {
         let Uploader { tag, ring, project, .. } = upload.uploader;
         let expires = ctx.receipt_end(ring);
         let fetch_from = if content.depth == 0 { now + PUSH_TIME } else { now };
+        let trust = if content.size <= READ_BACK_BYTES { Trust::Nothing } else { Trust::Uploaded };
         let gathering = Gathering::new(
             ring,
             project,
             content,
-            Options { lease: Some(Lease::Firm(expires)), source, fetch_from },
+            Options {
+                lease: Some(Lease::Firm(expires)),
+                source,
+                fetch_from,
+                trust,
+                asker: Some(upload.user),
+            },
         )
         .map_err(|why| ctx.seats.invalid(ring, &why))?;
         let stored =
@@ -185,13 +239,24 @@ impl Intake {
         }
     }
 
-    /// Drops the receipts that wait for a sync in a ring that we have left. Their chunks are about to be deleted.
+    /// Goes on with whatever waited for chunks to be read back.
+    pub fn on_read_back(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
+        for offer in Vec::from_iter(self.offers.extract_if(.., |offer| offer.is_read())) {
+            let (client, result) = (offer.upload.client, self.answer(now, offer, ctx, out));
+            out.extend(result.err().map(|why| client.reply(Reply::Declined(why))));
+        }
+        self.can_advance = true;
+    }
+
+    /// Drops the offers and receipts that wait in a ring that we have left. Their chunks are about to be deleted.
     pub fn leave(&mut self, left: RingId) {
+        self.offers.retain(|offer| offer.upload.uploader.ring != left);
         self.unsynced.retain(|(_, stored)| !matches!(stored, Event::Stored { ring, .. } if *ring == left));
     }
 
     pub fn on_gone(&mut self, link: Link) {
         self.receipt_requests.retain(|client, _| client.0 != link);
+        self.offers.retain(|offer| offer.upload.client.0 != link);
     }
 
     pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {

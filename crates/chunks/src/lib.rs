@@ -6,7 +6,8 @@
 //! 2. A file of one chunk is pushed along that plan, which is quickest. The chunks of a larger file are pulled, so
 //!    that each member sets its own pace. A chunk that does not arrive is requested from the other members in turn
 //!    (`fetch`).
-//! 3. A member that has every chunk (`gather`) leases and syncs them, and its consensus part signs a receipt.
+//! 3. A member that has every chunk (`gather`) leases and syncs them, and its consensus part signs a receipt. A
+//!    chunk that it had before counts only once it has been read back (`read_back`).
 //!
 //! In the background, a member:
 //!
@@ -28,6 +29,7 @@ mod intake;
 mod local_chunks;
 mod periods;
 mod purge;
+mod read_back;
 mod reconcile;
 mod scrub;
 mod seats;
@@ -119,9 +121,6 @@ impl Machine for ChunkServer {
                 Message::Chunks(ToChunks::Member { ring, chunk, message }),
             ) => match message {
                 Transfer::Taken => self.purge.on_taken(from, ring, chunk),
-                Transfer::Want { .. } if self.purge.covers(ring, &chunk) => {
-                    self.ctx.serve_as_leaver(from, ring, chunk, out);
-                }
                 message => self.ctx.on_transfer(now, from, ring, chunk, message, out),
             },
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {
@@ -140,9 +139,13 @@ impl Machine for ChunkServer {
                 self.intake.on_synced(ticket, out);
                 self.reconciler.on_synced(ticket, out);
             }
+            Input::Prefetched(_) => {
+                self.ctx.local_chunks.readings.on_prefetched();
+                self.intake.on_read_back(now, &mut self.ctx, out);
+            }
             Input::Computed(_) => {}
             Input::Gone(link) => self.intake.on_gone(link),
-            Input::Message(..) | Input::Checkpointed(_) | Input::Prefetched(_) | Input::Signed(_) => {}
+            Input::Message(..) | Input::Checkpointed(_) | Input::Signed(_) => {}
         }
     }
 
@@ -151,16 +154,17 @@ impl Machine for ChunkServer {
         ctx.local_chunks.count_discards(out);
         ctx.fetcher.give_up_on_silence(now, out);
         self.intake.poll(now, ctx, out);
-        for ring in self.backfill.poll(now, ctx, out) {
+        for ring in [self.backfill.poll(now, ctx, out), ctx.take_unmended()].concat() {
             self.reconciler.retry(now, ring, out);
         }
         self.scrub.poll(now, ctx, out);
         self.challenger.poll(now, ctx, out);
         // These two discard chunks, so they come after everything that looks chunks up: a discarded chunk still
         // looks present until the action has been carried out.
-        self.reconciler.poll(now, ctx, out);
+        self.reconciler.poll(now, ctx, &mut self.scrub, out);
         self.purge.poll(clocks, ctx, out);
         ctx.fetcher.ask(now, out);
+        ctx.local_chunks.readings.poll(out);
         ctx.local_chunks.tidy(now, out);
     }
 

@@ -8,6 +8,8 @@ use keel_machine::{Action, Disk, Instant, Kept, Lease, Leases, Notice, RareEvent
 use keel_proof::content::ChunkId;
 use keel_proof::{Blob, RingId, Time};
 
+use crate::read_back::{Asker, ReadBack, Reading};
+
 /// A new chunk stays in memory for the members that are about to ask for it.
 const RECENT_FOR: Duration = Duration::from_secs(2);
 /// The most memory that such chunks may take.
@@ -19,6 +21,7 @@ const SYNC_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct LocalChunks {
     pub disk: Arc<dyn Disk>,
+    pub readings: ReadBack,
     /// The newly written chunks, each with the end of its lease.
     recent: BTreeMap<ChunkId, (Blob, Time)>,
     arrivals: VecDeque<(Instant, ChunkId)>,
@@ -31,8 +34,17 @@ pub struct LocalChunks {
 
 impl LocalChunks {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let (recent, arrivals, ticket) = Default::default();
-        Self { disk, recent, arrivals, recent_bytes: 0, ticket, sync_by: None, discarded: Vec::new() }
+        let (readings, recent, arrivals, ticket) = Default::default();
+        Self {
+            disk,
+            readings,
+            recent,
+            arrivals,
+            recent_bytes: 0,
+            ticket,
+            sync_by: None,
+            discarded: Vec::new(),
+        }
     }
 
     pub fn kept(&self, id: &ChunkId) -> Option<Kept> {
@@ -59,9 +71,26 @@ impl LocalChunks {
         Some(kept.size)
     }
 
-    /// Stores a chunk, unless it is kept already, and leases it. The caller has checked the hash.
+    /// Whether the chunk has only just been written, so that there is no need to read it back.
+    pub fn is_recent(&self, id: &ChunkId) -> bool {
+        self.recent.contains_key(id)
+    }
+
+    /// Finds out whether we have the chunk's true bytes.
+    pub fn read_back(&mut self, asker: Asker, id: ChunkId) -> Reading {
+        if self.is_recent(&id) || !self.disk.keeps(&id) {
+            Reading::known(self.is_recent(&id))
+        } else {
+            self.readings.begin(asker, id)
+        }
+    }
+
+    /// Stores a chunk and leases it. The caller has checked the hash. The disk gets the bytes even if it lists the
+    /// chunk, and leaves them out only if its copy is sound.
     pub fn put(&mut self, now: Instant, id: ChunkId, bytes: Blob, lease: Lease, out: &mut Vec<Action>) {
-        if self.lease(id, lease, out).is_none() {
+        if self.is_recent(&id) {
+            self.lease(id, lease, out);
+        } else {
             out.push(Action::Write(Write::Chunk(id, bytes.clone())));
             out.push(Action::Write(Write::Lease(id, lease)));
             self.recent_bytes += weight(&bytes);

@@ -24,6 +24,9 @@ const RESCAN_PAUSE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Purge {
     rings: BTreeMap<RingId, LeftRing>,
+    /// The rings whose purge left chunks to another ring, by the ids of both. If we leave that one too, the purge is
+    /// repeated, since that ring may have split and no longer cover them.
+    put_off: BTreeMap<(RingId, RingId), Arc<Committee>>,
     /// The ring that was polled last, so that the rings take turns.
     polled_last: RingId,
     next_tick: Instant,
@@ -45,17 +48,16 @@ struct LeftRing {
 
 impl Purge {
     pub fn begin(&mut self, committee: &Arc<Committee>) {
-        self.rings.insert(committee.ring, LeftRing::new(Arc::clone(committee), 0, Instant::default()));
+        let put_off = self.put_off.extract_if(.., |(_, collector), _| *collector == committee.ring);
+        for committee in put_off.map(|(_, committee)| committee).chain([Arc::clone(committee)]) {
+            self.rings.insert(committee.ring, LeftRing::new(committee, 0, Instant::default()));
+        }
     }
 
     /// Stops deleting a ring's content, because we are joining the ring again.
     pub fn cancel(&mut self, ring: RingId) {
         self.rings.remove(&ring);
-    }
-
-    /// Whether this chunk belongs to a ring that is being purged. That ring's members may still fetch what is left.
-    pub fn covers(&self, ring: RingId, chunk: &ChunkId) -> bool {
-        self.rings.get(&ring).is_some_and(|left| left.committee.range.meets(chunk.project))
+        self.put_off.retain(|(left, _), _| *left != ring);
     }
 
     pub fn on_taken(&mut self, member: ServerId, ring: RingId, chunk: ChunkId) {
@@ -76,7 +78,11 @@ impl Purge {
         spent.extend(left.handoff.poll(now.instant, newest, out));
         // If another of our rings has part of the project, it may need these chunks. Its reconciliation collects
         // them.
-        spent.retain(|chunk| ctx.seats.collector(chunk.project).is_none());
+        spent.retain(|chunk| {
+            let collector = ctx.seats.collector(chunk.project);
+            self.put_off.extend(collector.map(|collector| ((ring, collector), Arc::clone(&left.committee))));
+            collector.is_none()
+        });
         out.extend(spent.iter().map(|chunk| Action::Write(Write::Discard(*chunk, Time(u64::MAX)))));
         left.discarded = spent;
         if left.after.is_some() || !left.handoff.is_idle() || !left.discarded.is_empty() {

@@ -4,7 +4,8 @@
 //! A *pass* is a mark and sweep. It walks all the ring's versions and marks their chunks as needed. If nothing was
 //! missing, it then sweeps the disk and discards the unmarked chunks. A ring that drops many versions gets extra
 //! passes that only collect. These do not look up files of one chunk on the disk, which is most of the cost of a
-//! full pass.
+//! full pass. After a member has left, one more pass reads every chunk back, since the leaver deletes its copy on
+//! our word (rule M3). It follows an ordinary pass, whose result is wanted sooner.
 //!
 //! ⚠ A chunk is discarded only if nothing can need it. None of these arguments depends on our own clock:
 //!
@@ -34,8 +35,9 @@ use keel_proof::{Block, Committee, Hash, Height, KeyRange, Move, Op, ProjectId, 
 use keel_wire::admin::Inventory;
 
 use crate::ctx::Ctx;
-use crate::gather::{Budget, Failure, Gathering, Options, Progress};
+use crate::gather::{Budget, Failure, Gathering, Options, Progress, Trust};
 use crate::periods::Periods;
+use crate::scrub::Scrub;
 
 /// The work of one poll, in chunks looked up or swept.
 const STEPS: usize = 256;
@@ -65,6 +67,8 @@ pub struct Reconciler {
     due: BTreeMap<RingId, Instant>,
     /// The rings that are due for a pass that only collects, and since when.
     collection_due: BTreeMap<RingId, Instant>,
+    /// The rings whose next full pass is to read back.
+    read_back_due: BTreeSet<RingId>,
     /// The passes under way. There is at most one among the rings that descend from the same founded ring, since
     /// those may share chunks.
     passes: VecDeque<Pass>,
@@ -80,6 +84,8 @@ pub struct Reconciler {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
     CheckAndCollect,
+    /// The same, and the ring's chunks are read back.
+    ReadBack,
     /// A cheaper pass, which cannot tell whether a chunk is missing.
     Collect,
 }
@@ -121,8 +127,18 @@ struct Needed {
 
 impl Reconciler {
     pub fn new(salt: Hash, periods: Periods) -> Self {
-        let (last, due, collection_due, unsynced, counted) = Default::default();
-        Self { last, due, collection_due, passes: VecDeque::new(), unsynced, counted, salt, periods }
+        let (last, due, collection_due, read_back_due, unsynced, counted) = Default::default();
+        Self {
+            last,
+            due,
+            collection_due,
+            read_back_due,
+            passes: VecDeque::new(),
+            unsynced,
+            counted,
+            salt,
+            periods,
+        }
     }
 
     /// Tells a pass under way about blocks that have become final, whose versions may lie behind its walk.
@@ -216,14 +232,15 @@ impl Reconciler {
         self.counted.contains(&ring)
     }
 
-    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, scrub: &mut Scrub, out: &mut Vec<Action>) {
         let Some(mut pass) = self.next_pass(now, ctx) else { return };
         let Some(snapshot) = ctx.seats.get(pass.ring).cloned() else { return };
         (pass.next_tick, pass.earned) = (now + self.periods.tick, pass.earned.saturating_sub(STEPS));
         let was_counting = pass.is_counting();
         pass.walk(now, ctx, out);
         if was_counting && !pass.is_counting() {
-            if pass.purpose == Purpose::CheckAndCollect {
+            if pass.purpose != Purpose::Collect {
+                self.settle_read_back(now, &mut pass, &snapshot, ctx, scrub, out);
                 let height = snapshot.certificate.header.height;
                 self.unsynced.insert(pass.ring, (ctx.local_chunks.sync(out), (pass.found, height)));
             }
@@ -234,8 +251,33 @@ impl Reconciler {
             self.passes.push_back(pass);
         } else if !whole {
             self.expedite(now, pass.ring);
-        } else if pass.purpose == Purpose::CheckAndCollect {
+        } else if pass.purpose != Purpose::Collect {
             self.schedule(pass.ring, now + self.periods.rest);
+        }
+    }
+
+    /// Adds to a pass's result how far the ring has been read back, and schedules a pass for that if a member has
+    /// left since.
+    fn settle_read_back(
+        &mut self,
+        now: Instant,
+        Pass { ring, purpose, found, .. }: &mut Pass,
+        Snapshot { epoch_chain, .. }: &Snapshot,
+        ctx: &Ctx,
+        scrub: &mut Scrub,
+        out: &mut Vec<Action>,
+    ) {
+        if *purpose == Purpose::ReadBack && found.lacking == 0 {
+            scrub.on_read_back(*ring, found.epoch, out);
+        }
+        found.read_back = scrub.read_back(epoch_chain);
+        // A child ring's state may still be that of its parent.
+        let can_vouch = epoch_chain
+            .committee_at(found.epoch)
+            .is_some_and(|it| it.ring == *ring && it.member(ctx.seats.me).is_ok());
+        if can_vouch && found.lacking == 0 && epoch_chain.has_departure(found.read_back, found.epoch) {
+            self.read_back_due.insert(*ring);
+            self.schedule(*ring, now);
         }
     }
 
@@ -255,6 +297,7 @@ impl Reconciler {
         self.doubt(ring);
         self.unsynced.remove(&ring);
         self.counted.remove(&ring);
+        self.read_back_due.remove(&ring);
         out.push(Action::Tell(Part::Consensus, Event::Counted(ring, None)));
     }
 
@@ -285,6 +328,11 @@ impl Reconciler {
 
     fn begin(&mut self, now: Instant, ring: RingId, ctx: &Ctx) -> Option<Pass> {
         let is_due = self.due.extract_if(ring..=ring, |_, due| *due <= now).next().is_some();
+        let purpose = match is_due {
+            true if self.read_back_due.remove(&ring) => Purpose::ReadBack,
+            true => Purpose::CheckAndCollect,
+            false => Purpose::Collect,
+        };
         self.collection_due.remove(&ring);
         self.last.remove(&ring);
         self.salt = Hash::of("keel/census/1", &self.salt);
@@ -299,7 +347,7 @@ impl Reconciler {
         }
         Some(Pass {
             ring,
-            purpose: if is_due { Purpose::CheckAndCollect } else { Purpose::Collect },
+            purpose,
             time: ctx.seats.settled_time(committee),
             walks,
             in_doubt: false,
@@ -311,7 +359,7 @@ impl Reconciler {
             gatherings: VecDeque::new(),
             visited: Visited::default(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
-            found: Inventory { epoch: committee.epoch, ..Inventory::default() },
+            found: Inventory { epoch: ctx.seats.get(ring)?.epoch(), ..Inventory::default() },
             swept_to: None,
         })
     }
@@ -360,7 +408,10 @@ impl Pass {
     fn walk(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
         let Some((ring, range)) = self.walks.front().cloned() else { return };
         let (mut bytes, mut lacking) = (0, 0);
-        let gather = |(project, content)| Gathering::new(ring, project, content, Options::default()).ok();
+        let reads_back = self.purpose == Purpose::ReadBack && ring == self.ring;
+        let options =
+            Options { trust: if reads_back { Trust::Nothing } else { Trust::Listed }, ..Options::default() };
+        let gather = |(project, content)| Gathering::new(ring, project, content, options).ok();
         if self.gatherings.is_empty() {
             if let Some(bookmark) = self.bookmark.take() {
                 match ctx

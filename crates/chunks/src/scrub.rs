@@ -2,14 +2,16 @@
 //! before anyone needs the bytes.
 //!
 //! A round may take a month, so the position is stored on the disk, and the scrub resumes there after a restart.
+//! The same note says how far each ring has been read back for its leavers, which takes long too.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::{Action, Disk, Event, Instant, Notice, Part, RareEvent, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::Bookmark;
-use keel_proof::{RingId, encode};
+use keel_proof::{Epoch, EpochChain, RingId, encode};
 
 use crate::ctx::Ctx;
 use crate::periods::Periods;
@@ -29,6 +31,8 @@ pub struct Scrub {
     position: Position,
     /// The position that is stored on the disk, and when it may next be updated.
     stored: (Position, Instant),
+    /// For each ring, the epoch before which all its content has been read back.
+    read_back: BTreeMap<RingId, Epoch>,
     next_step: Instant,
     periods: Periods,
 }
@@ -45,8 +49,10 @@ const START: Position = Position::Chunks(None);
 
 impl Scrub {
     pub fn new(now: Instant, disk: &dyn Disk, periods: Periods) -> Self {
-        let position = disk.scrubbed().and_then(|note| borsh::from_slice(&note).ok()).unwrap_or(START);
+        let note = disk.scrubbed().and_then(|note| borsh::from_slice(&note).ok());
+        let (position, read_back) = note.unwrap_or((START, BTreeMap::new()));
         Self {
+            read_back,
             stored: (position.clone(), now + STORE_EVERY),
             position,
             next_step: now + AFTER_START,
@@ -68,8 +74,25 @@ impl Scrub {
         self.next_step = now + if finished { self.periods.rest } else { Duration::from_secs_f64(pause) };
         if self.position != self.stored.0 && (finished || self.stored.1 <= now) {
             self.stored = (self.position.clone(), now + STORE_EVERY);
-            out.push(Action::Write(Write::Scrubbed(encode(&self.position).into())));
+            self.store(out);
         }
+    }
+
+    /// The epoch before which this ring's content has been read back, by itself or before it split off.
+    pub fn read_back(&self, epoch_chain: &EpochChain) -> Epoch {
+        let is_in_chain = |(ring, epoch): &(&RingId, &Epoch)| {
+            epoch_chain.committee_at(**epoch).is_some_and(|it| it.ring == **ring)
+        };
+        self.read_back.iter().filter(is_in_chain).map(|(_, epoch)| *epoch).max().unwrap_or_default()
+    }
+
+    pub fn on_read_back(&mut self, ring: RingId, epoch: Epoch, out: &mut Vec<Action>) {
+        self.read_back.insert(ring, epoch);
+        self.store(out);
+    }
+
+    fn store(&self, out: &mut Vec<Action>) {
+        out.push(Action::Write(Write::Scrubbed(encode(&(&self.position, &self.read_back)).into())));
     }
 
     /// Cuts short the pause between two rounds.
@@ -103,7 +126,7 @@ fn read_chunks(
         bytes += kept.size;
         if !ctx.local_chunks.disk.is_sound(&chunk) {
             out.push(Action::Notice(Notice::Rare(ring, RareEvent::ChunkDamaged)));
-            ctx.mend(now, ring, chunk);
+            ctx.replace_damaged(now, ring, chunk);
         }
     }
     (next, bytes)
@@ -137,7 +160,8 @@ mod tests {
                 Position::Chunks(_) => encode(&(0u8, 1u8, 1u128, [2u8; 32])),
                 Position::Map(..) => encode(&(1u8, 3u64, 0u32, 0u32)),
             };
-            assert_eq!(encode(&position), pinned);
+            let note = encode(&(position, BTreeMap::from([(RingId(4), Epoch(5))])));
+            assert_eq!(note, [pinned, encode(&(1u32, 4u64, 5u64))].concat());
         }
     }
 }

@@ -28,16 +28,17 @@ impl Seats {
     /// Moves a ring to a newer snapshot. Returns false if the ring must be reconciled afresh: this is its first
     /// snapshot, some blocks were skipped, or its range or members have changed. A change of members counts because
     /// a leaver keeps its copy until we have checked ours again (rule M3), and a joiner's last check may be long
-    /// past.
+    /// past. That check counts only once our state has reached the change, which may be long after we learn of it.
     pub fn advance(&mut self, snapshot: Snapshot, blocks: &[Arc<Block>]) -> bool {
-        let header = &snapshot.certificate.header;
-        let follows = header.height.0.saturating_sub(blocks.len() as u64);
-        let committee = Arc::clone(snapshot.epoch_chain.committee());
-        self.snapshots.insert(committee.ring, snapshot).is_some_and(|last| {
-            last.epoch_chain.committee().servers().eq(committee.servers())
-                && last.epoch_chain.committee().range == committee.range
+        let follows = snapshot.certificate.header.height.0.saturating_sub(blocks.len() as u64);
+        let is_unbroken = self.get(snapshot.ring()).is_some_and(|last| {
+            (snapshot.epoch() == last.epoch()
+                || snapshot.epoch_chain.unchanged_since(snapshot.epoch()) <= last.epoch())
+                && last.epoch_chain.committee().range == snapshot.epoch_chain.committee().range
                 && last.certificate.header.height.0 == follows
-        })
+        });
+        self.snapshots.insert(snapshot.ring(), snapshot);
+        is_unbroken
     }
 
     /// `None` before the ring's first header, and after this server has left it.
@@ -118,14 +119,12 @@ impl Seats {
         others
     }
 
-    /// The former members that may have chunks which no member has. These are the servers that left within an
-    /// upload's `lease`, or if there are none, the servers that left most recently.
-    pub fn leavers(&self, ring: RingId, lease: Duration) -> Vec<(ServerId, Duration)> {
-        let recent = self.recent_leavers(ring, lease);
-        if !recent.is_empty() {
-            return recent;
-        }
-        self.departures(ring).map(|(_, gone)| gone).find(|gone| !gone.is_empty()).unwrap_or_default()
+    /// The former members that are still in the cluster, the latest to leave first. However long ago one left, it may
+    /// be keeping chunks that no member has (rule M3).
+    pub fn leavers(&self, ring: RingId) -> Vec<(ServerId, Duration)> {
+        let mut leavers = self.recent_leavers(ring, Duration::MAX);
+        leavers.retain(|(server, _)| self.directory.servers.contains_key(server));
+        leavers
     }
 
     /// The former members that left within this time, each with the round trip to it. The latest to leave comes

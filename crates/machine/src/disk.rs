@@ -79,7 +79,7 @@ impl Kept {
     pub const LOST_LEASE: Time = Time(0);
 }
 
-/// A dry run of some reads of the disk. It has no effect but on the caches.
+/// Some reads of the disk, for another thread to run. Most are dry runs, which only fill the caches.
 #[derive(Clone)]
 pub struct Lookup(Arc<ReadDisk>);
 

@@ -14,10 +14,10 @@ use keel_wire::admin::{Doubt, Inventory};
 use crate::peer::KnownUser;
 use crate::{Context, Link, Peer, RareEvent};
 
-/// Ends at the certificate's epoch, or at the next epoch if the certified header is a handover.
+/// A ring's state at a certified header.
 #[derive(Clone)]
 pub struct Snapshot {
-    /// Reaches the certificate's epoch, or the next one if the header is a handover.
+    /// Reaches at least [`Self::epoch`]. A member that lags may know of later epochs too.
     pub epoch_chain: EpochChain,
     pub certificate: Verified<Certificate>,
     pub state: State,
@@ -28,6 +28,12 @@ impl Snapshot {
     /// parent ring's handover as its header.
     pub fn ring(&self) -> RingId {
         self.epoch_chain.ring()
+    }
+
+    /// The epoch that this state has reached, so that it has every save of the earlier ones.
+    pub fn epoch(&self) -> Epoch {
+        let header = &self.certificate.header;
+        if header.handover.is_some() { header.epoch.next() } else { header.epoch }
     }
 
     /// If `header` is a split, returns the first snapshot of the new child ring. `state` is the state at `header`.

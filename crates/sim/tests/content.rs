@@ -554,3 +554,63 @@ fn a_receipt_outlasts_a_request_after_a_short_walk() {
 fn a_receipt_outlasts_a_request_however_long_its_walk_took() {
     ask_for_a_receipt_after_a_walk(8);
 }
+
+/// A cluster in which a file was saved, and some of its chunks have then rotted on every disk. The scrub is resting.
+fn with_a_rotten_file(bytes: &Blob) -> Sim {
+    let mut shape = Shape::tolerating(1);
+    (shape.periods.rest, shape.periods.spread) = (secs(3600), secs(3600));
+    let mut sim = cluster(shape);
+    sim.run_for(secs(10));
+    save(&mut sim, bytes);
+    sim.run_for(secs(5));
+    while let Some(server) = holders(&sim, bytes).pop() {
+        sim.rot_chunks(server);
+    }
+    sim
+}
+
+/// Larger than what a receipt reads back in any case.
+const VERY_MANY_CHUNKS: usize = 34 << 20;
+
+#[test]
+fn a_save_of_bytes_that_have_rotted_stores_them_again() {
+    for length in [ONE_CHUNK, MANY_CHUNKS, VERY_MANY_CHUNKS] {
+        let bytes = noise(0, length);
+        let mut sim = with_a_rotten_file(&bytes);
+        save(&mut sim, &bytes);
+        assert!(holders(&sim, &bytes).len() >= 3, "a save of {length} bytes rests on rotten chunks");
+    }
+}
+
+#[test]
+fn no_receipt_is_given_for_rotten_chunks_that_were_not_sent_again() {
+    for length in [MANY_CHUNKS, VERY_MANY_CHUNKS] {
+        let bytes = noise(0, length);
+        let mut sim = with_a_rotten_file(&bytes);
+        let op = Op::Save {
+            condition: Condition::Always,
+            content: split(bytes.clone()).0,
+            metadata: Metadata::new(),
+        };
+        let is_saved = sim.call(USER, Ask::Administer(sim.file("copy"), op)).outcome().is_some();
+        assert!(
+            !is_saved || holders(&sim, &bytes).len() >= 3,
+            "a copy of {length} bytes rests on rotten chunks"
+        );
+    }
+}
+
+#[test]
+fn a_receipt_reads_back_what_an_abandoned_upload_left() {
+    let (mut sim, bytes) = (cluster(Shape::tolerating(1)), noise(0, MANY_CHUNKS));
+    let (call, _) = claim(&mut sim, &bytes);
+    sim.wait(call);
+    sim.reconnect();
+    while holders(&sim, &bytes).contains(&HOME) {
+        sim.rot_chunks(HOME);
+    }
+    sim.trust_disk_again(HOME);
+    let op = Op::Save { condition: Condition::Always, content: split(bytes).0, metadata: Metadata::new() };
+    assert!(sim.call(USER, Ask::Administer(sim.file("copy"), op)).outcome().is_some());
+    assert_eq!(sim.check_servers(), Ok(()));
+}

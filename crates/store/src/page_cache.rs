@@ -90,6 +90,23 @@ impl PageCache {
         Ok(bytes)
     }
 
+    /// Reads from the device even what the page cache has, if the file system can do that.
+    pub fn read_stored(&self, path: &Path, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        // The buffer, the offset and the length must all be aligned.
+        const ALIGNMENT: usize = 4096;
+        let skipped = offset as usize % ALIGNMENT;
+        let mut buffer = vec![0; (skipped + length).next_multiple_of(ALIGNMENT) + ALIGNMENT];
+        let (start, size) = (buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT, buffer.len() - ALIGNMENT);
+        let aligned = &mut buffer[start..][..size];
+        match os::open_direct(path).and_then(|file| file.read_at(aligned, offset - skipped as u64)) {
+            Ok(read) if read >= skipped + length => Ok(aligned[skipped..][..length].to_vec()),
+            Err(error) if !matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {
+                Err(error)
+            }
+            _ => self.read(&File::open(path)?, offset, length),
+        }
+    }
+
     /// Records that a read waited for the device. `began` is counted from `opened`.
     fn count_wait(&self, began: Duration, wait: Duration) {
         let mut waited = self.waited.lock();
@@ -122,7 +139,7 @@ pub fn evict(file: &File) -> io::Result<()> {
 mod os {
     use std::io::IoSliceMut;
 
-    use rustix::fs::{Advice, fadvise, statfs};
+    use rustix::fs::{Advice, Mode, OFlags, fadvise, open, statfs};
     use rustix::io::{ReadWriteFlags, preadv2};
 
     use super::{File, Path};
@@ -146,6 +163,10 @@ mod os {
     pub fn evict(file: &File) -> std::io::Result<()> {
         Ok(fadvise(file, 0, None, Advice::DontNeed)?)
     }
+
+    pub fn open_direct(path: &Path) -> std::io::Result<File> {
+        Ok(open(path, OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty())?.into())
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -164,6 +185,10 @@ mod os {
 
     pub fn evict(_: &File) -> std::io::Result<()> {
         Ok(())
+    }
+
+    pub fn open_direct(_: &Path) -> std::io::Result<File> {
+        Err(std::io::ErrorKind::Unsupported.into())
     }
 }
 

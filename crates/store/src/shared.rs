@@ -85,7 +85,7 @@ impl Disk for Shared {
     }
 
     fn is_sound(&self, id: &ChunkId) -> bool {
-        self.kept.read(id).is_some()
+        self.kept.is_sound(id)
     }
 
     fn scrubbed(&self) -> Option<Blob> {

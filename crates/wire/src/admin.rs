@@ -98,10 +98,20 @@ pub struct SeatReport {
 pub struct Inventory {
     /// The comparison covered every version that was saved before this epoch.
     pub epoch: Epoch,
+    /// The versions that were saved before this epoch have also been read back, and matched their hashes. A member
+    /// does that only after another has left.
+    pub read_back: Epoch,
     /// The sizes of all versions together, with those saved since.
     pub bytes: u64,
     /// The number of versions for which the member could not get every chunk.
     pub lacking: u64,
+}
+
+impl Inventory {
+    /// The epoch before which the member vouches for all content, as rule M3 asks.
+    pub fn has_content_before(&self) -> Option<Epoch> {
+        (self.lacking == 0).then_some(self.read_back.min(self.epoch))
+    }
 }
 
 /// What any server, primary or secondary, says that it holds.

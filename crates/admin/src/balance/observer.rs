@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_proof::balance::{Load, Measurement, OBSERVED_RINGS, Observation, median};
-use keel_proof::{Directory, Epoch, KeyRange, RingId, ServerId, Time};
+use keel_proof::{Directory, KeyRange, RingId, ServerId, Time};
 use keel_wire::admin::{Activity, Holdings};
 
 use crate::{RingSurvey, Survey};
@@ -104,13 +104,7 @@ impl RingSurvey {
     /// the last move or split.
     fn bytes_if_whole(&self) -> Option<u64> {
         let committee = self.committee();
-        let is_alike = |epoch: &Epoch| {
-            let earlier = self.epoch_chain.committee_at(*epoch);
-            earlier.is_some_and(|before| {
-                before.range == committee.range && before.servers().eq(committee.servers())
-            })
-        };
-        let unchanged_since = (0..=committee.epoch.0).rev().map(Epoch).take_while(is_alike).last()?;
+        let unchanged_since = self.epoch_chain.unchanged_since(committee.epoch);
         let voters = committee.servers().filter(|member| self.is(*member, Activity::Voting));
         let counts = voters.filter_map(|member| self.seats[&member].inventory);
         let whole = counts.filter(|count| count.lacking == 0 && count.epoch >= unchanged_since);

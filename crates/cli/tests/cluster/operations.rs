@@ -1,6 +1,8 @@
 //! What docs/operations.md promises: installing, users, watching, growing and shrinking.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -103,6 +105,34 @@ fn a_cluster_grows_and_shrinks_until_no_founder_is_left() {
     // Una was away for all of this, and knows none of the remaining servers.
     succeeds(&mut cluster.keel("una", &["login", "keel-servers/e-1/founding.keel", "--site", "a"]));
     assert_eq!(succeeds(&mut cluster.keel("una", &["cat", FILE])), text);
+}
+
+#[test]
+fn a_drained_server_is_not_let_go_while_a_ring_needs_its_copy() {
+    let mut cluster = Installation::running();
+    save_as_a_new_user(&cluster);
+    cluster.prepare("a-2", &[]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("a-2");
+    cluster.await_all_well();
+    assert!(succeeds(&mut cluster.order(&["drain", "a-1"])).contains("needs the copies on a-1"));
+
+    // The members now lack the file, and the leaver is not there to give it to them.
+    let members = ["a-2", "b-1", "c-1", "d-1"];
+    members.iter().chain(&["a-1"]).for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    for name in members {
+        fs::remove_dir_all(cluster.path(&format!("{name}/data/packs"))).unwrap();
+        cluster.start(name);
+    }
+    eventually("the cluster saves", || {
+        cluster.keel("una", &["cp", "cluster.toml", "keel://notes/other"]).output().unwrap().status.success()
+    });
+    let mut again = cluster.order(&["drain", "a-1"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(again.stderr.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("waiting until enough members")), "`drain` did not wait");
+    again.kill().and_then(|()| again.wait()).unwrap();
+    fails(&mut cluster.admin(&["remove", "a-1"]), 1, "still needs the copy on a-1");
+    assert!(!succeeds(&mut cluster.order(&["remove", "a-1", "--lost"])).contains("wipe"));
 }
 
 #[test]

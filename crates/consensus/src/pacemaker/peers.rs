@@ -98,9 +98,11 @@ impl Peers {
         Duration::from_millis(self.heard.get(&server).map_or(0, |heard| heard.latest.delay_ms.into()))
     }
 
-    /// The epoch in which this server says that it last found all the ring's content on its disk.
-    pub fn has_content_before(&self, server: ServerId) -> Option<Epoch> {
-        self.heard.get(&server)?.latest.has_content_before
+    /// The epoch before which this server says that it has all the ring's content. An old heartbeat does not count.
+    /// Nor does one from a later epoch than `ours`, which after a split would speak of half of the keys.
+    pub fn has_content_before(&self, now: Instant, server: ServerId, ours: Epoch) -> Option<Epoch> {
+        let heard = self.heard.get(&server).filter(|_| self.is_alive(now, server))?;
+        heard.latest.has_content_before.filter(|_| heard.latest.epoch <= ours)
     }
 
     pub fn last_fit(&self, server: ServerId) -> Option<Instant> {

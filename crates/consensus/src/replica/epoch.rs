@@ -62,12 +62,16 @@ impl Replica {
         }
     }
 
-    /// Rule S1, for the splits that ended this epoch or a later one.
+    /// Rule S1, for the splits that ended this epoch or a later one. A former member follows the child rings too,
+    /// since it may be keeping content for them (rule M3).
     pub(super) fn announce_child_rings(&mut self, since: Epoch) {
         let in_touch = self.restart.is_done() && self.was_member_in(since);
         let ours =
-            self.epoch_chain.child_rings(since).filter(|child| child.committee().member(self.me).is_ok());
-        self.child_starts.extend(ours.map(|epoch_chain| ChildStart::EpochChain { epoch_chain, in_touch }));
+            self.epoch_chain.child_rings(since).filter(|child| child.last_epoch_with(self.me).is_some());
+        self.child_starts.extend(ours.map(|epoch_chain| {
+            let in_touch = in_touch && epoch_chain.committee().member(self.me).is_ok();
+            ChildStart::EpochChain { epoch_chain, in_touch }
+        }));
     }
 
     fn was_member_in(&self, epoch: Epoch) -> bool {

@@ -4,8 +4,9 @@
 //!   content of every version.
 //! - M2. A server that has lost its seat deletes the ring's data only on a recent certificate of an epoch that
 //!   leaves it out. Until then the ring may still need a recovery, and this copy of the data.
-//! - M3. The leaver also waits until 2f+1 members have all the content from its time. Large files that were saved
-//!   just before the handover rely on the leavers' receipts, and the joiners have yet to fetch them.
+//! - M3. The leaver also waits until 2f+1 members have read back all the content from its time, in this ring and in
+//!   each that has split off from it. Large files that were saved just before the handover rely on the leavers'
+//!   receipts, and the joiners have yet to fetch them.
 //! - M4. A member sends SYNC to each member that is silent. The ring may have replaced it while it was cut off, and
 //!   nobody sends heartbeats to a former member.
 
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, weight};
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Ticket, Write};
-use keel_proof::{Entry, Epoch, Header, Height, Op, ProvenOrder, RingId, ServerId};
+use keel_proof::{Entry, Header, Height, Op, ProvenOrder, RingId, ServerId};
 use keel_wire::admin::Inventory;
 use keel_wire::consensus::ToMember;
 
@@ -169,7 +170,8 @@ impl Replica {
     pub(super) fn consider_departing(&mut self, ctx: &mut Ctx, certified: &Header) {
         let without_us = !self.wants_a_seat() && certified.epoch == self.pbft.committee().epoch;
         let recent = ctx.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
-        if self.membership.left || !without_us || !recent || !self.successors_have_all_content() {
+        if self.membership.left || !without_us || !recent || !self.successors_have_all_content(ctx.instant())
+        {
             return;
         }
         ctx.rare(self.ring(), RareEvent::LeftRing);
@@ -187,18 +189,13 @@ impl Replica {
         ctx.out.extend([Part::Reads, Part::Chunks].map(tell));
     }
 
-    /// Rule M3: whether 2f+1 members say that they have all the content up to the end of our last epoch.
-    fn successors_have_all_content(&self) -> bool {
-        let committee = self.pbft.committee();
-        let was_member_in = |epoch: &Epoch| {
-            self.epoch_chain.committee_at(*epoch).is_some_and(|committee| committee.member(self.me).is_ok())
-        };
-        let Some(last) = (0..committee.epoch.0).map(Epoch).rfind(was_member_in) else { return true };
-        committee
-            .servers()
-            .filter(|server| self.pacemaker.peers().has_content_before(*server) > Some(last))
-            .count()
-            >= committee.quorum()
+    /// Rule M3, for the keys that this ring has now. Each ring that has split off has a replica of its own, whose pin
+    /// keeps the chunks that the two share.
+    fn successors_have_all_content(&self, now: Instant) -> bool {
+        let claim =
+            |member| self.pacemaker.peers().has_content_before(now, member, self.pbft.committee().epoch);
+        // A child ring that we have only just learnt of has no pin yet.
+        self.child_starts.is_empty() && !self.epoch_chain.needs_copy_of(self.me, claim)
     }
 
     /// Whether the ring is proven to have gone on without us.

@@ -131,11 +131,7 @@ impl Replica {
             busy: self.is_busy(ctx.instant()),
             link_is_full: ctx.pacer.limit(ctx.instant()).is_some(),
             delay_ms: ctx.delay.on_a_save(ctx.instant(), self.pbft.committee()).as_millis() as u16,
-            has_content_before: self
-                .membership
-                .inventory
-                .filter(|found| found.lacking == 0)
-                .map(|found| found.epoch),
+            has_content_before: self.membership.inventory.and_then(|found| found.has_content_before()),
         }
     }
 

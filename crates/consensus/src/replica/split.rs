@@ -1,14 +1,15 @@
 //! A split, as the child ring's replica sees it. Execution decides on the split, the parent's replica announces it
 //! in [`super::epoch`], and this file starts the child ring's replica.
 //!
-//! - S1. A member of a child ring's first epoch opens a replica of it as soon as it learns of the split.
+//! - S1. A member of a child ring's first epoch opens a replica of it as soon as it learns of the split. So does a
+//!   former member of the parent, which may be keeping content for both halves.
 //! - S2. That replica gets the state at the split when the parent's replica executes the handover. A member that
 //!   skips over the split copies the child ring's state from the others, like any member that is behind.
 //! - S3. The new replica skips rule R1 if the parent's replica had finished R1 before it learnt of the split. We
 //!   can have voted in the child ring only after the split, and the answers to that SYNC would have shown the
 //!   split.
 //! - S4. ⚠ The halves of a project share its chunks. So a replica pins all the chunks in its range, from when it is
-//!   opened until the chunks part knows its versions.
+//!   opened until the chunks part knows its versions, or until a former member may delete its copy.
 
 use std::sync::Arc;
 
@@ -41,7 +42,9 @@ impl Replica {
     /// chunks (rule S4).
     pub fn log_and_pin(&self, ctx: &mut Ctx) {
         self.log_epoch_chain(ctx);
-        if self.ring() != RingId::CATALOG && (self.is_member() || self.blocks.certificate().is_some()) {
+        let may_have_chunks =
+            self.epoch_chain.last_epoch_with(self.me).is_some() || self.blocks.certificate().is_some();
+        if self.ring() != RingId::CATALOG && may_have_chunks {
             let all = Pinned::All(self.pbft.committee().range.clone());
             ctx.out.push(Action::Write(Write::Pin(self.ring(), Time::default(), all)));
         }

@@ -81,6 +81,15 @@ fn m2_m3_a_leaver_keeps_its_data_and_key_until_the_next_epoch_has_a_header_and_a
     let first = Header { epoch: next.epoch, height: last.height.next(), handover: None, ..last };
     stage.peers.rules.committee = next.into();
     let certificate = Some(Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &first)));
+    // Heartbeats do not count once they are old, nor from an epoch that may have begun with a split.
+    let later = Progress { epoch: epoch.next(), ..has_content };
+    for (progress, age) in [(has_content, Duration::from_secs(1)), (later, Duration::ZERO)] {
+        [0, 2, 3].into_iter().for_each(|member| stage.heartbeat(member, progress));
+        stage.run_for(age);
+        stage.answer(&[0], SyncInfo { certificate: certificate.clone(), ..stage.sync_info() });
+        stage.run_for(MOMENT);
+        assert!(!stage.noticed(RareEvent::LeftRing));
+    }
     for (members, leaves) in [(&[0, 2][..], false), (&[0, 2, 3], true)] {
         members.iter().for_each(|member| stage.heartbeat(*member, has_content));
         stage.answer(&[0], SyncInfo { certificate: certificate.clone(), ..stage.sync_info() });

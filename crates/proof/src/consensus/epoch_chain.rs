@@ -188,6 +188,41 @@ impl EpochChain {
         all.filter(|server| listed.insert(*server)).take(3 * RING_MEMBERS).collect()
     }
 
+    /// The last epoch in which this server was a member of the ring, or of a ring that it split off from.
+    pub fn last_epoch_with(&self, server: ServerId) -> Option<Epoch> {
+        self.committees
+            .iter()
+            .rfind(|committee| committee.member(server).is_ok())
+            .map(|committee| committee.epoch)
+    }
+
+    /// Rule M3: whether this ring may still need the copy of its content that `server` has. It does until 2f+1 of its
+    /// members have read back everything from before an epoch that is later than that server's last. `read_back` is
+    /// what each member says.
+    ///
+    /// A server's copy may go only once no ring needs it, and that includes each ring that has split off since.
+    pub fn needs_copy_of(&self, server: ServerId, read_back: impl Fn(ServerId) -> Option<Epoch>) -> bool {
+        let (committee, Some(last)) = (self.committee(), self.last_epoch_with(server)) else { return false };
+        last == committee.epoch
+            || committee.servers().filter(|member| read_back(*member) > Some(last)).count()
+                < committee.quorum()
+    }
+
+    /// Whether some member has left between the beginnings of these two epochs.
+    pub fn has_departure(&self, from: Epoch, to: Epoch) -> bool {
+        let mut steps = self.committees.windows(2).filter(|pair| (from..to).contains(&pair[0].epoch));
+        steps.any(|pair| pair[0].servers().any(|server| pair[1].member(server).is_err()))
+    }
+
+    /// The first of the epochs up to this one that all have the same servers and the same range.
+    pub fn unchanged_since(&self, epoch: Epoch) -> Epoch {
+        let Some(last) = self.committee_at(epoch) else { return epoch };
+        let earlier = self.committees.iter().rev().skip_while(|committee| committee.epoch > epoch);
+        let alike =
+            earlier.take_while(|before| before.range == last.range && before.servers().eq(last.servers()));
+        alike.last().map_or(epoch, |committee| committee.epoch)
+    }
+
     /// The rings that this one split off from, its parent first.
     pub fn ancestors(&self) -> Vec<RingId> {
         let mut rings: Vec<_> = self.committees.iter().rev().map(|committee| committee.ring).collect();

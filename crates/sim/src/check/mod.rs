@@ -3,7 +3,7 @@
 //! | promise | checker |
 //! |---|---|
 //! | saved means 2f+1 signatures; nothing is saved without a quorum | `vote_monitor` |
-//! | what is saved survives f faults and a site | `durability`, and the audit at the end of a storm |
+//! | what is saved survives f faults and a site | `durability`, at each save and each deletion, and the audit at the end of a storm |
 //! | no version expires early | `expiry` |
 //! | one order of versions, and never a fork | `order`, `vote_monitor` |
 //! | reads never go backward; a fresh read reflects every save | `recency` |

@@ -338,6 +338,10 @@ impl Disk for SimulatedDisk {
         contents.chunks.get(id).map(|chunk| &chunk.bytes).or_else(cached).cloned()
     }
 
+    fn is_sound(&self, id: &ChunkId) -> bool {
+        self.chunk(id).is_some() && self.keeps(id)
+    }
+
     fn kept(&self, id: &ChunkId) -> Option<Kept> {
         self.contents.lock().chunks.get(id).map(Chunk::kept)
     }

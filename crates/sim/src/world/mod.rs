@@ -24,6 +24,7 @@ use keel_client::Error;
 use keel_machine::{
     Action, Event, Input, Instant, Link, Notice, Now, Part, Peer, RareEvent, Snapshot, Write,
 };
+use keel_proof::content::ChunkId;
 use keel_proof::{Block, Directory, Header, Position, ProjectId, RingId, ServerId, Verifier};
 use keel_wire::Message;
 
@@ -89,6 +90,8 @@ pub struct Sim {
     suspects: Suspects,
     vote_monitor: VoteMonitor,
     logged_keys: LoggedKeys,
+    /// The successful saves that each chunk is part of.
+    saves_of: BTreeMap<ChunkId, Vec<CallId>>,
     violations: Vec<Violation>,
     trace: Trace,
 }
@@ -197,9 +200,17 @@ impl Sim {
                     let kept = self.logged_keys.logged(server, &record, &self.vote_monitor, &self.suspects);
                     self.violations.extend(kept.err());
                 }
+                Effect::Outward(Action::Write(Write::Discard(chunk, _))) => self.discarded(chunk),
                 Effect::Outward(_) => {}
             }
         }
+    }
+
+    /// Checks that the saves which have this chunk can do without the copy that has just been deleted.
+    fn discarded(&mut self, chunk: ChunkId) {
+        let saves = self.saves_of.get(&chunk).into_iter().flatten();
+        let verdict = saves.map(|id| self.history.call(*id)).try_for_each(|call| self.check_durable(call));
+        self.violations.extend(verdict.err());
     }
 
     fn finalized(&mut self, server: ServerId, snapshot: &Snapshot, blocks: &[Arc<Block>]) {
@@ -294,6 +305,9 @@ impl Sim {
         let call = self.history.call(id);
         let signed = self.vote_monitor.check_certificate(call, &self.verifier, &self.suspects);
         self.violations.extend(signed.and(self.check_durable(call)).err());
+        for chunk in check::saved_chunks(&self.history, call, self.event_queue.now) {
+            self.saves_of.entry(chunk).or_default().push(id);
+        }
     }
 
     fn say(&self, detail: Detail, words: std::fmt::Arguments) {

@@ -50,9 +50,19 @@ impl Place {
         Ok(self.read_unchecked(page_cache, pack)?.filter(|(id, bytes)| Hash::of_bytes(bytes) == id.hash))
     }
 
+    /// Like [`Self::read`], but from the device.
+    pub fn read_stored(self, page_cache: &PageCache, pack: &Path) -> io::Result<Option<(ChunkId, Blob)>> {
+        let entry = page_cache.read_stored(pack, self.offset.into(), LABEL_BYTES + self.size as usize);
+        Ok(self.decode(entry)?.filter(|(id, bytes)| Hash::of_bytes(bytes) == id.hash))
+    }
+
     /// Like [`Self::read`], but does not check the hash of the bytes.
     pub fn read_unchecked(self, page_cache: &PageCache, pack: &File) -> io::Result<Option<(ChunkId, Blob)>> {
-        let entry = match page_cache.read(pack, self.offset.into(), LABEL_BYTES + self.size as usize) {
+        self.decode(page_cache.read(pack, self.offset.into(), LABEL_BYTES + self.size as usize))
+    }
+
+    fn decode(self, read: io::Result<Vec<u8>>) -> io::Result<Option<(ChunkId, Blob)>> {
+        let entry = match read {
             Err(error) if device::is_damage(&error) => return Ok(None),
             read => read?,
         };

@@ -1,14 +1,15 @@
 //! A sync really fails, and the fault passes. After a restart, the store must not take the lost bytes, which are
-//! still in the page cache, for stored.
+//! still in the page cache, for stored. Nor must it take bytes that have rotted beneath that cache.
 //!
 //! These tests mount a file system, and so do nothing where that is not allowed.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use keel_machine::{Lease, Part, Ticket, Write};
 use keel_proof::state::State;
-use keel_proof::{Role, Time};
+use keel_proof::{Blob, Role, Time};
 use keel_store::Completion;
 
 use crate::fixture::{RING, Running, Server, chunk, key, saved};
@@ -129,4 +130,31 @@ fn the_index_builds_on_no_entry_that_a_failed_sync_lost() {
         chunks(round)
             .all(|(id, _)| running.store.disk().kept(&id).is_some_and(|kept| kept.lease == Some(Time(7))))
     });
+}
+
+#[test]
+fn a_chunk_is_sound_only_if_the_device_has_it() {
+    let server = Server::new(Role::Primary);
+    let Some(volume) = Volume::under(&server, "packs") else { return };
+    let chunks = [chunk(0, 100_000), chunk(1, 100_000)];
+    let write = |running: &Running, (id, bytes): &(_, Blob)| {
+        running.store.write(Part::Chunks, Write::Chunk(*id, bytes.clone()));
+        running.sync(Part::Chunks);
+    };
+    let running = server.start();
+    chunks.iter().for_each(|chunk| write(&running, chunk));
+    drop(running);
+
+    // The page cache has both chunks when they rot beneath it.
+    let (running, device) = (server.start(), volume.pool.path().join("volume"));
+    let (stored, device) =
+        (fs::read(&device).unwrap(), fs::File::options().write(true).open(device).unwrap());
+    for (id, bytes) in &chunks {
+        assert!(running.store.disk().chunk(id).is_some());
+        let at = stored.windows(32).position(|window| *window == bytes[..32]).unwrap();
+        device.write_all_at(&[0; 32], at as u64).unwrap();
+    }
+    assert!(!running.store.disk().is_sound(&chunks[0].0));
+    write(&running, &chunks[1]);
+    assert!(running.store.disk().is_sound(&chunks[1].0));
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
@@ -38,12 +39,19 @@ pub struct Files {
     out: PathBuf,
 }
 
+/// How long `remove` waits for the rings to do without a server's copy. A member that has just started takes a moment
+/// to count its content.
+const REMOVE_PATIENCE: Duration = Duration::from_secs(20);
+
 /// Take servers that have no seat left out of the cluster for good.
 #[derive(clap::Args)]
 pub struct Remove {
     /// Servers, or whole sites.
     #[arg(required = true, value_name = "NAME")]
     names: Vec<String>,
+    /// Their disks are gone for good, so do not wait until the rings can do without their copies.
+    #[arg(long)]
+    lost: bool,
 }
 
 pub fn prepare(args: &Prepare) -> Result<()> {
@@ -287,7 +295,7 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
 pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
     let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let mut leavers = admin_ctx.servers(&args.names)?;
-    check_removal(admin_ctx, &leavers).await?;
+    check_removal(admin_ctx, &leavers, args.lost).await?;
     leavers.retain(|server| directory.servers.contains_key(server));
     if !leavers.is_empty() {
         admin_ctx
@@ -295,7 +303,7 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
         let records = leavers.iter().map(|id| Record::Departure(directory.servers[id].clone())).collect();
         let orders = operator.sign_publication(&admin_ctx.keyring, operator.amending(records)).await?;
         // They may have been given seats while this waited for its answer and its signatures.
-        let survey = check_removal(admin_ctx, &leavers).await?;
+        let survey = check_removal(admin_ctx, &leavers, args.lost).await?;
         // The catalog checks too, by the members that it has been told of.
         for ring in survey.rings.values().filter(|ring| ring.has_certified()) {
             operator.announce(ring).await?;
@@ -304,16 +312,24 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
             "the servers may not be removed; if one is being given a seat (see `keel status`), drain it first",
         )?;
     }
-    say!("Removed. Stop them, wipe their disks, and take their lines out of the cluster's file.");
+    let wipe = if args.lost { "" } else { " wipe their disks," };
+    say!("Removed. Stop them,{wipe} and take their lines out of the cluster's file.");
     admin_ctx.user_ctx.remember()
 }
 
-/// Refuses to remove a server that has a seat.
-async fn check_removal(admin_ctx: &AdminCtx, leavers: &[ServerId]) -> Result<Survey> {
+/// Refuses to remove a server that has a seat, or a copy that a ring still needs, unless that copy is `lost`.
+async fn check_removal(admin_ctx: &AdminCtx, leavers: &[ServerId], lost: bool) -> Result<Survey> {
     let survey = admin_ctx.operator.survey().await;
     for &server in leavers {
         let (seats, name) = (survey.seats_of(server), admin_ctx.directory().server_name(server));
         ensure!(seats == 0, "{name} still has {seats} seats; run `keel admin replace {name}` first");
+    }
+    if !lost {
+        super::seats::await_release(admin_ctx, leavers, REMOVE_PATIENCE).await.map_err(|error| {
+            anyhow::anyhow!(
+                "{error}. `keel admin drain` waits for this. If the disk is gone for good, add --lost"
+            )
+        })?;
     }
     Ok(survey)
 }

@@ -66,7 +66,28 @@ async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[Se
         carry_out(admin_ctx, &moves, leavers).await?;
     }
     ensure!(stuck == 0, "{stuck} rings could not be moved");
+    await_release(admin_ctx, leavers, Duration::MAX).await?;
+    say!(
+        "No ring that they have left needs the copies on {}.",
+        admin_ctx.directory().server_names(leavers.iter().copied())
+    );
     Ok(())
+}
+
+/// Waits until the rings that these servers have left can do without their copies.
+pub async fn await_release(
+    admin_ctx: &AdminCtx,
+    leavers: &[ServerId],
+    at_most: Duration,
+) -> Result<(), Error> {
+    let mut shown = Instant::now();
+    let waiting = || {
+        if shown.elapsed() >= QUIET {
+            shown = Instant::now();
+            eprintln!("  waiting until enough members have all content, and have read it back");
+        }
+    };
+    admin_ctx.operator.await_release(leavers, at_most, waiting).await
 }
 
 pub async fn rebalance(admin_ctx: &AdminCtx, args: &Rebalance) -> Result<()> {

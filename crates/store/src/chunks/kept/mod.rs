@@ -186,14 +186,23 @@ impl Kept {
     }
 
     pub fn read(&self, id: &ChunkId) -> Option<Blob> {
+        self.read_by(id, |place| self.read_at(id, place))
+    }
+
+    /// Whether the device has the chunk's true bytes, or they are queued for it.
+    pub fn is_sound(&self, id: &ChunkId) -> bool {
+        self.read_by(id, |place| self.read_stored_at(id, place)).is_some()
+    }
+
+    fn read_by(&self, id: &ChunkId, read: impl Fn(Place) -> Option<Blob>) -> Option<Blob> {
         let unindexed = self.unindexed.lock().get(id).cloned();
         match unindexed {
             Some(Unindexed::Queued(bytes)) => Some(bytes),
-            Some(Unindexed::Placed(place)) => self.read_at(id, place),
+            Some(Unindexed::Placed(place)) => read(place),
             None => None,
         }
         // Try twice, since the compactor may move the chunk to another pack between the lookup and the read.
-        .or_else(|| (0..2).find_map(|_| self.read_at(id, self.indexed(id)?)))
+        .or_else(|| (0..2).find_map(|_| read(self.indexed(id)?)))
     }
 
     /// Adds a synced stretch of a pack to the index.
@@ -261,11 +270,21 @@ impl Kept {
     fn read_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {
         let open =
             || page_cache::open_for_random_reads(&device::numbered(&self.folder, place.pack)).map(Arc::new);
-        match self
-            .readers
-            .get_or_insert_with(&place.pack, open)
-            .and_then(|pack| place.read(&self.page_cache, &pack))
-        {
+        let pack = self.readers.get_or_insert_with(&place.pack, open);
+        self.judge(id, place, pack.and_then(|pack| place.read(&self.page_cache, &pack)))
+    }
+
+    fn read_stored_at(&self, id: &ChunkId, place: Place) -> Option<Blob> {
+        self.judge(
+            id,
+            place,
+            place.read_stored(&self.page_cache, &device::numbered(&self.folder, place.pack)),
+        )
+    }
+
+    /// Returns the bytes if the read found this chunk, and drops the chunk if it found damage.
+    fn judge(&self, id: &ChunkId, place: Place, read: io::Result<Option<(ChunkId, Blob)>>) -> Option<Blob> {
+        match read {
             Ok(Some((found, bytes))) if found == *id => return Some(bytes),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             // Running out of file descriptors, say, is no reason to forget a chunk.
@@ -383,13 +402,13 @@ impl Packer {
             return false;
         }
         let unindexed = self.kept.unindexed.lock().get(id).cloned();
-        let place = match unindexed {
+        let sound = match unindexed {
+            // This copy may have yet to reach the device.
             Some(Unindexed::Placed(at)) if self.writer.as_ref().is_some_and(|w| w.number == at.pack) => {
-                Some(at)
+                self.kept.read_at(id, at).is_some()
             }
-            _ => self.kept.indexed(id),
+            _ => self.kept.indexed(id).is_some_and(|place| self.kept.read_stored_at(id, place).is_some()),
         };
-        let sound = place.is_some_and(|place| self.kept.read_at(id, place).is_some());
         if sound && matches!(unindexed, Some(Unindexed::Queued(_))) {
             self.kept.unindexed.lock().remove(id);
         }

@@ -1,0 +1,90 @@
+//! Waiting until no ring needs the copy of a server that has lost its seats (rule M3).
+//!
+//! The leaver applies the same rule before it deletes anything. An operator who is told that a server can go may wipe
+//! it, or cut it off from the members, so the rule must hold by then too.
+
+use std::time::Duration;
+
+use keel_proof::{Epoch, ServerId};
+
+use crate::moves::{POLL, SEARCH_PATIENCE, STALL_PATIENCE};
+use crate::{Error, Operator, Progress, RingSurvey, Stage, Survey, Transport, words};
+
+/// The slowest rate at which members are expected to read their content back.
+const BYTES_A_SECOND: u64 = 4 << 20;
+
+impl RingSurvey {
+    /// Rules M2 and M3: whether the ring may still need this former member's copy.
+    fn needs_copy_of(&self, server: ServerId) -> bool {
+        let has_left =
+            self.epoch_chain.last_epoch_with(server).is_some() && self.committee().member(server).is_err();
+        let claim = |member| self.has_content_before(member).filter(|_| self.has_certified());
+        has_left && self.epoch_chain.needs_copy_of(server, claim)
+    }
+
+    fn has_content_before(&self, member: ServerId) -> Option<Epoch> {
+        self.seats.get(&member)?.inventory?.has_content_before()
+    }
+}
+
+impl Survey {
+    /// Whether so many members are silent or lack content that the ring cannot do without its leavers.
+    fn is_short_of_copies(&self, ring: &RingSurvey) -> bool {
+        let committee = ring.committee();
+        let is_short = |member: &ServerId| {
+            matches!(self.stage(committee.ring, *member, None), Stage::Silent | Stage::Lacking(_))
+        };
+        committee.servers().filter(is_short).count() > committee.faults()
+    }
+}
+
+impl<T: Transport> Operator<T> {
+    /// Waits until none of the rings that these servers have left needs their copies. It gives up after `at_most`, or
+    /// sooner if waiting seems not to help. `waiting` is called after each survey that finds a copy needed.
+    pub async fn await_release(
+        &self,
+        leavers: &[ServerId],
+        at_most: Duration,
+        mut waiting: impl FnMut(),
+    ) -> Result<(), Error> {
+        let (began, mut bytes, mut short_since) = (self.transport.now(), 0, None);
+        loop {
+            let survey = self.survey().await;
+            let needed =
+                |ring| Some((ring, *leavers.iter().find(|it| RingSurvey::needs_copy_of(ring, **it))?));
+            let needs = Vec::from_iter(survey.rings.values().filter_map(needed));
+            let Some(&(ring, leaver)) = needs.iter().max_by_key(|(ring, _)| survey.is_short_of_copies(ring))
+            else {
+                return Ok(());
+            };
+            let now = self.transport.now();
+            bytes = needs.iter().map(|(ring, _)| ring.bytes()).fold(0, u64::saturating_add).max(bytes);
+            short_since = short_since.or(Some(now)).filter(|_| survey.is_short_of_copies(ring));
+            let patience = at_most.min(STALL_PATIENCE + Duration::from_secs(bytes / BYTES_A_SECOND));
+            if now.since(began) >= patience
+                || short_since.is_some_and(|since| now.since(since) > SEARCH_PATIENCE)
+            {
+                return Err(self.still_needed(&survey, ring, leaver));
+            }
+            waiting();
+            self.transport.pause(POLL).await;
+        }
+    }
+
+    fn still_needed(&self, survey: &Survey, surveyed: &RingSurvey, leaver: ServerId) -> Error {
+        let (ring, last) = (surveyed.committee().ring, surveyed.epoch_chain.last_epoch_with(leaver));
+        let late =
+            surveyed.committee().servers().filter(|member| surveyed.has_content_before(*member) <= last);
+        let describe = |server| {
+            let stage = Some(survey.stage(ring, server, None)).filter(|stage| *stage != Stage::Voting);
+            let progress =
+                Progress { ring, server, stage: stage.unwrap_or(Stage::Checking), bytes: surveyed.bytes() };
+            format!("{} {}", self.directory.server_name(server), words::stage(&progress))
+        };
+        let why = match surveyed.has_certified() {
+            true => Vec::from_iter(late.map(describe)).join(", "),
+            false => "its new members have certified nothing yet".into(),
+        };
+        Error::StillNeeded { ring, leaver: self.directory.server_name(leaver), why }
+    }
+}

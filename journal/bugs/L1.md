@@ -1,0 +1,33 @@
+# L1: a member signed for a chunk that had rotted on its disk
+
+**State:** fixed
+
+## How it showed
+
+A saved file was damaged on every disk, and saved again from a good copy. The save was confirmed, and could not be read.
+
+## Cause
+
+An entry in the index stood for the chunk: in the answer to an offer, in dropping the bytes that were sent all the same, in the receipt, and in the word on which a leaver deletes.
+
+## Fix
+
+Each of these now needs bytes that were just written, or were read back past the page cache and matched their hash (`chunks/src/read_back.rs`). The reading is done on the store's threads, and users take turns.
+
+- An offer waits for its chunks to be read back, and bytes that are sent always go to the store, which skips them only for a sound copy.
+- A receipt reads back all content up to 32 MiB. Above that it skips the chunks that have an upload's lease, which they get only when they are written or read back. Reading a huge file once more would outlast the receipt.
+  So a chunk of such a file that rots during its upload, or within 48 hours of one that was abandoned and is not offered again, is left to the scrub.
+- After a member has left, each member reads the ring back once, and notes that on its disk. Only then does its inventory count for rule M3. It is withdrawn if a damaged chunk cannot be replaced.
+
+Trusting whatever was written in the last few minutes was rejected, since the first reproduction damages its file after five seconds.
+
+## Cost
+
+Saving, copying or restoring content that is stored already reads it once on each member. Each move makes each member read its ring once, unpaced, and the passes of the rings that share its founder wait meanwhile.
+The scrub and a repeated write read from the device. None of this was measured. An inventory and the scrub's note have one more field.
+
+## Tests
+
+In `sim/tests/content.rs`: `a_save_of_bytes_that_have_rotted_stores_them_again`, `no_receipt_is_given_for_rotten_chunks_that_were_not_sent_again` and `a_receipt_reads_back_what_an_abandoned_upload_left`.
+Also `a_member_whose_chunks_have_rotted_does_not_let_the_leaver_go` in `sim/tests/seats/leavers.rs`, and `a_chunk_is_sound_only_if_the_device_has_it` in the store's tests, which needs a loop device.
+The planted bugs begin with `receipt-for-` and `rotten-chunk-`, and there is `leaver-deletes-on-the-word-of-rotten-disks`.
