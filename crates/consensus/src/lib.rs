@@ -46,4 +46,5 @@ mod wal;
 
 pub use ctx::OFFLOAD_WEIGHT;
 pub use host::Consensus;
+pub use replica::LONG_GRACE;
 pub use wal::record::{can_read_log, first_record, keys_in, unknown_ring_in_log};

@@ -76,6 +76,9 @@ pub enum RareEvent {
     // Keys and epochs
     /// Started without a vote log.
     StartedWithoutVoteLog,
+    /// Began to wait a minute for a silent member, since the members that answer have just started too, and their disks
+    /// may be old. Start the silent member to end the wait.
+    WaitedForSilentMember,
     /// Found that the disk was rolled back: peers hold later votes of this member.
     FoundDiskRolledBack,
     /// Came back with a voting key that the ring has retired.

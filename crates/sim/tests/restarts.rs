@@ -4,9 +4,11 @@
 use std::time::Duration;
 
 use keel_client::core::Recency;
+use keel_consensus::LONG_GRACE;
 use keel_machine::RareEvent;
 use keel_proof::{Condition, RingId, ServerId};
-use keel_sim::{Ask, Capacity, Damage, Detail, Shape, Sim};
+use keel_proof::{Outcome, VersionNumber};
+use keel_sim::{Ask, CallId, Capacity, Damage, Detail, Node, Shape, Sim};
 
 fn start_and_vote(sim: &mut Sim, server: ServerId) {
     sim.start(server);
@@ -146,4 +148,61 @@ fn one_copy_brings_a_far_member_back_to_a_busy_ring() {
     sim.start(FAR);
     assert_catches_up(&mut sim, Duration::from_secs(10));
     assert_eq!(sim.rare.get(&RareEvent::CopiedState), Some(&1));
+}
+
+fn save_text(sim: &mut Sim, user: usize, text: &str) -> CallId {
+    sim.ask(user, Ask::Save(sim.file("file"), text.as_bytes().to_vec().into(), Condition::Always))
+}
+
+/// Nobody lies. Server 3 is down while version 1 is saved. Servers 1 and 2 then come back from snapshots, and server 3
+/// from its own disk. Server 0 has everything, and is cut off.
+fn restore_two_members() -> Sim {
+    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
+    sim.run_for(Duration::from_millis(1900));
+    sim.shape.primaries().into_iter().for_each(|server| sim.kill(server));
+    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
+    [0, 1, 2].into_iter().for_each(|id| sim.start(ServerId(id)));
+    sim.run_for(LONG_GRACE);
+    let call = save_text(&mut sim, 0, "one");
+    assert_eq!(sim.wait(call).outcome(), Some(Outcome::Saved(VersionNumber(1))));
+
+    sim.isolate(&[Node::Server(ServerId(0))]);
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
+    sim
+}
+
+#[test]
+fn members_that_start_together_do_not_vouch_for_each_others_old_disks() {
+    let mut sim = restore_two_members();
+    let (began, call) = (sim.now(), save_text(&mut sim, 3, "another"));
+    sim.run_for(LONG_GRACE - Duration::from_secs(1));
+    assert!([1, 2, 3].iter().all(|id| !sim.has_voted_since(ServerId(*id), began)));
+    sim.reconnect();
+    sim.run_for(LONG_GRACE);
+    assert_eq!(sim.rare[&RareEvent::FoundDiskRolledBack], 2);
+    assert_eq!(sim.wait(call).outcome(), None);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+// Known issue B13. These members cannot tell their case from that of the next test.
+#[test]
+#[should_panic(expected = "version 1 is saved a second time")]
+fn members_with_old_disks_wait_however_long_the_intact_member_is_silent() {
+    let mut sim = restore_two_members();
+    sim.run_for(LONG_GRACE);
+    let call = save_text(&mut sim, 3, "another");
+    let first = Some(Outcome::Saved(VersionNumber(1)));
+    assert_ne!(sim.wait(call).outcome(), first, "version 1 is saved a second time");
+}
+
+#[test]
+fn a_ring_starts_by_itself_after_a_power_cut_that_one_member_does_not_survive() {
+    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
+    sim.shape.primaries().into_iter().for_each(|server| sim.cut_power(server));
+    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
+    sim.run_for(LONG_GRACE);
+    let call = save_text(&mut sim, 1, "one");
+    assert_eq!(sim.wait(call).outcome(), Some(Outcome::Saved(VersionNumber(1))));
+    assert_eq!(sim.check(), Ok(()));
 }

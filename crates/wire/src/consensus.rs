@@ -164,6 +164,9 @@ pub struct SyncInfo {
     /// R2).
     pub your_votes: Vec<Vote>,
     pub your_view_change: Option<ViewChange>,
+    /// Whether the sender has had enough answers to its own SYNC since it started (rule R1). If not, it shows only what is on
+    /// its disk, which may be old.
+    pub is_in_touch: bool,
 }
 
 /// A member's progress in one ring, as its heartbeat states it. Nothing here is proven, so it affects only

@@ -239,6 +239,7 @@ impl Replica {
             lock: self.pbft.lock().cloned().map(Verified::into_inner),
             your_votes: self.pbft.highest_votes_of(from),
             your_view_change: self.pbft.view_change_of(from),
+            is_in_touch: self.is_in_touch(),
         };
         self.send(ctx, from, ToMember::SyncInfo(Box::new(sync_info)));
     }
@@ -265,7 +266,7 @@ impl Replica {
         if let Some(certificate) = sync_info.certificate.filter(|quorum| quorum.phase == Phase::Commit) {
             self.consider_departing(ctx, &certificate.header);
         }
-        self.restart.answered(from, sync_info.nonce);
+        self.restart.answered(from, sync_info.nonce, sync_info.is_in_touch);
         self.tick_restart(ctx);
         Ok(())
     }

@@ -208,6 +208,7 @@ impl Replica {
         if epoch != self.pbft.committee().epoch {
             return;
         }
+        self.restart.on_signed(epoch, claim);
         if let Claim::Vote(phase, vote_target) = claim {
             if !std::mem::replace(&mut self.has_voted, true) {
                 ctx.out.push(Action::Notice(Notice::FirstVote(self.ring(), epoch)));

@@ -52,6 +52,7 @@ pub(crate) use self::offload::Output;
 use self::offload::RunningJob;
 pub(crate) use self::orders::{Opens, check_order};
 use self::proposer::Proposer;
+pub use self::restart::LONG_GRACE;
 use self::restart::Restart;
 pub(crate) use self::split::ChildStart;
 use crate::blocks::BlockTree;

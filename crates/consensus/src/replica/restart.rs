@@ -1,7 +1,8 @@
 //! Coming back after a start. A member that forgot a vote and signed again would be a liar, so:
 //!
-//! - R1. The member replays its vote log, and then sends SYNC to the others. It neither votes nor answers until all
-//!   have replied, or 2f have and a short time has passed, and it has caught up with what they showed.
+//! - R1. The member replays its vote log, and then sends SYNC to the others. It neither votes nor answers until
+//!   enough have replied, and it has caught up with what they showed. Enough is all of them; or 2f that are *in touch*,
+//!   which is to have had enough replies themselves, after a short time; or any 2f, after a long time.
 //! - R2. If a reply shows a statement that the member signed in this ring and that its log does not account for,
 //!   the disk was rolled back. The server then erases its voting keys, and signs nothing in any ring until that
 //!   ring has admitted a new key.
@@ -10,7 +11,7 @@
 //!
 //! [`crate::signer::keyring`] says why R2 affects every ring, and R3 only one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,10 +30,15 @@ use crate::pbft::VoteState;
 use crate::signer::keyring::Keyring;
 use crate::wal::record::ReplicaRecord;
 
-/// How long to wait for the remaining answers to our SYNC, once 2f have arrived.
+/// How long to wait for the remaining answers to our SYNC, once 2f have arrived from members that are in touch.
 const GRACE: Duration = Duration::from_millis(700);
 
-/// How often SYNC is sent again to the members that have not answered.
+/// How long to wait if some of the 2f come from members that have just started too. Their disks may be as old as ours,
+/// and a silent member may be the only one that knows better. But it may also be gone for good after a power cut, and
+/// the ring must then start without it.
+pub const LONG_GRACE: Duration = Duration::from_secs(60);
+
+/// How often SYNC is sent again to the members that have not answered, or were not in touch when they did.
 const REPEAT: Duration = Duration::from_millis(250);
 
 /// How often a request for a new epoch is made again, since the ring may refuse one that comes too soon.
@@ -46,14 +52,23 @@ pub(super) struct Restart {
     /// The most that our key can have signed, according to our log. `None` if the log has no vote state for this
     /// ring.
     high_water: Option<HighWater>,
+    /// The lowest place of any statement that we have signed since the start.
+    lowest_signed: Option<(Epoch, Position)>,
+    /// The members that had not answered when we went on without them. They are asked until they do (rule R2).
+    unheard: BTreeSet<ServerId>,
+    next_sync: Instant,
     next_try: Instant,
 }
 
 enum Stage {
-    /// Waiting for the answers to our SYNC. `since` is when 2f had arrived.
+    /// Waiting for the answers to our SYNC.
     Asking {
+        /// When 2f had arrived.
         since: Option<Instant>,
-        answered: BTreeSet<ServerId>,
+        /// Whether we have reported that we are waiting for [`LONG_GRACE`].
+        has_reported: bool,
+        /// The members that have answered, and whether each was in touch.
+        answered: BTreeMap<ServerId, bool>,
     },
     /// Fetching the blocks up to this height, the highest that the answers showed to be certified.
     CatchingUp(Height),
@@ -69,9 +84,12 @@ struct HighWater {
 impl Restart {
     pub fn new(ctx: &Ctx) -> Self {
         Self {
-            stage: Stage::Asking { since: None, answered: BTreeSet::new() },
+            stage: Stage::Asking { since: None, has_reported: false, answered: BTreeMap::new() },
             nonce: Hash::of("keel/rejoin/1", &ctx.context.entropy),
             high_water: None,
+            lowest_signed: None,
+            unheard: BTreeSet::new(),
+            next_sync: ctx.instant(),
             next_try: ctx.instant(),
         }
     }
@@ -85,12 +103,25 @@ impl Restart {
         self.stage = Stage::Done;
     }
 
-    pub fn answered(&mut self, from: ServerId, nonce: Hash) {
+    pub fn answered(&mut self, from: ServerId, nonce: Hash, is_in_touch: bool) {
+        self.unheard.remove(&from);
         if let Stage::Asking { answered, .. } = &mut self.stage
             && nonce == self.nonce
         {
-            answered.insert(from);
+            *answered.entry(from).or_default() |= is_in_touch;
         }
+    }
+
+    /// Notes a vote or a VIEW-CHANGE that we have signed, and are about to send.
+    pub fn on_signed(&mut self, epoch: Epoch, claim: Claim) {
+        let place = place_of(epoch, claim);
+        self.lowest_signed = Some(self.lowest_signed.map_or(place, |lowest| lowest.min(place)));
+    }
+
+    /// Whether we must have signed this statement before the start, and our log does not account for it.
+    fn has_forgotten(&self, epoch: Epoch, claim: Claim) -> bool {
+        self.lowest_signed.is_none_or(|lowest| place_of(epoch, claim) < lowest)
+            && !self.remembers(epoch, claim)
     }
 
     /// Lowers the height that we must catch up to, because a recovery has cut the chain there.
@@ -113,6 +144,15 @@ impl Restart {
             Claim::ViewChange { view, .. } => view <= vote_state.view,
             _ => true,
         }
+    }
+}
+
+/// A statement's place in the ring's history. A VIEW-CHANGE comes before the votes of its view.
+fn place_of(epoch: Epoch, claim: Claim) -> (Epoch, Position) {
+    match claim {
+        Claim::Vote(_, vote_target) => (epoch, vote_target.position),
+        Claim::ViewChange { view, .. } => (epoch, Position { view, height: Height(0) }),
+        _ => (epoch, Position::default()),
     }
 }
 
@@ -223,22 +263,40 @@ impl Replica {
     }
 
     /// Whether enough members have answered our SYNC.
-    fn is_in_touch(&self) -> bool {
+    pub(super) fn is_in_touch(&self) -> bool {
         !matches!(self.restart.stage, Stage::Asking { .. })
     }
 
-    /// Rule R1: sends SYNC to the members that have not answered, until enough have.
+    /// Rule R1: sends SYNC until enough members have answered.
     fn send_sync(&mut self, ctx: &mut Ctx) {
-        let now = ctx.instant();
+        let (now, ring, needed) = (ctx.instant(), self.ring(), 2 * self.pbft.committee().faults());
         let others: Vec<_> = self.others().collect();
-        let Stage::Asking { since, answered } = &mut self.restart.stage else { return };
-        let absent: Vec<_> = others.iter().filter(|server| !answered.contains(server)).copied().collect();
-        let enough = others.len() - absent.len() >= 2 * self.pbft.committee().faults();
-        if absent.is_empty() || enough && now.since(*since.get_or_insert(now)) >= GRACE {
+        let Stage::Asking { since, has_reported, answered } = &mut self.restart.stage else {
+            // Rule M4 asks those that are silent.
+            let is_alive = |server: &ServerId| self.pacemaker.peers().is_alive(now, *server);
+            return self.repeat_sync(ctx, self.restart.unheard.iter().copied().filter(is_alive).collect());
+        };
+        let unheard =
+            BTreeSet::from_iter(others.iter().copied().filter(|server| !answered.contains_key(server)));
+        let (in_touch, unsure): (Vec<ServerId>, Vec<_>) =
+            others.iter().partition(|server| answered.get(server) == Some(&true));
+        let waited = (others.len() - unheard.len() >= needed).then(|| now.since(*since.get_or_insert(now)));
+        let grace = if in_touch.len() >= needed { GRACE } else { LONG_GRACE };
+        if unheard.is_empty() || waited >= Some(grace) {
+            self.restart.unheard = unheard;
             self.restart.stage = Stage::CatchingUp(self.highest_certified());
-        } else if self.restart.next_try <= now {
-            self.restart.next_try = now + REPEAT;
-            for server in absent {
+            return;
+        }
+        if waited > Some(GRACE) && !std::mem::replace(has_reported, true) {
+            ctx.rare(ring, RareEvent::WaitedForSilentMember);
+        }
+        self.repeat_sync(ctx, unsure);
+    }
+
+    fn repeat_sync(&mut self, ctx: &mut Ctx, servers: Vec<ServerId>) {
+        if self.restart.next_sync <= ctx.instant() {
+            self.restart.next_sync = ctx.instant() + REPEAT;
+            for server in servers {
                 self.send(ctx, server, ToMember::GetSyncInfo { nonce: self.restart.nonce });
             }
         }
@@ -259,12 +317,9 @@ impl Replica {
         self.publish(ctx, Vec::new());
     }
 
-    /// Rule R2: erases our keys if a SYNC answer shows a signature of ours that our log does not account for.
+    /// Rule R2: erases our keys if a SYNC answer shows a signature of ours that our log does not account for. An answer
+    /// that comes after rule R1 has ended counts too, since the log of our other rings is as old.
     pub(super) fn look_for_lost_votes(&mut self, ctx: &mut Ctx, epoch: Epoch, sync_info: &SyncInfo) {
-        // Once we vote again, our new votes are rightly past the high-water mark.
-        if self.restart.is_done() {
-            return;
-        }
         let votes = sync_info
             .your_votes
             .iter()
@@ -281,7 +336,7 @@ impl Replica {
         });
         let mut shown = votes.chain(changes).chain(in_quorums);
         if shown.any(|(epoch, claim, batch_signature)| {
-            !self.restart.remembers(epoch, claim) && self.is_ours(ctx, epoch, claim, batch_signature)
+            self.restart.has_forgotten(epoch, claim) && self.is_ours(ctx, epoch, claim, batch_signature)
         }) {
             ctx.rare(self.ring(), RareEvent::FoundDiskRolledBack);
             ctx.change_keys(Keyring::replace_all);

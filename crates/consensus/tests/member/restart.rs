@@ -140,3 +140,39 @@ fn r3_a_member_without_its_log_signs_nothing_and_asks_for_a_new_epoch() {
     assert!(!stage.prepared(0, &a) && stage.attestation().is_none() && stage.noticed(ASKED));
     assert!(!stage.says_it_is_fit(), "or the others would count on its vote, and ask it to lead");
 }
+
+#[test]
+fn r1_an_answer_counts_sooner_once_its_sender_is_in_touch() {
+    let mut stage = Stage::new(3);
+    stage.restart();
+    stage.answer(&[0], stage.sync_info());
+    stage.answer(&[1], SyncInfo { is_in_touch: false, ..stage.sync_info() });
+    stage.run_for(Duration::from_secs(5));
+    assert!(stage.attestation().is_none() && stage.noticed(RareEvent::WaitedForSilentMember));
+    stage.answer(&[1], stage.sync_info());
+    assert!(stage.attestation().is_some());
+}
+
+/// The member loses a prepare vote of view 0, goes on without server 2, and signs again in view 1.
+#[test]
+fn r2_a_late_answer_shows_a_lost_vote_too_and_a_new_vote_does_not_look_lost() {
+    let mut stage = Stage::new(3);
+    let ([a], length) = (stage.chain(0), stage.log.len());
+    stage.propose(0, &a);
+    let your_votes = Vec::from_iter(stage.vote(Prepare, 0, &a));
+    stage.log.truncate(length);
+    stage.restart();
+    let empty = stage.sync_info();
+    stage.answer(&[0, 1], empty.clone());
+    stage.run_for(Duration::from_secs(1));
+    stage.complain(&[0, 1, 2], 1);
+    let your_view_change = Some(stage.view_change().unwrap());
+    stage.actions.clear();
+    stage.run_for(MOMENT);
+    assert_eq!(stage.sync_info().nonce, empty.nonce, "server 2 is still asked");
+
+    stage.answer(&[0], SyncInfo { your_view_change, ..empty.clone() });
+    assert!(!stage.noticed(ROLLED_BACK));
+    stage.answer(&[2], SyncInfo { your_votes, ..empty });
+    assert!(stage.noticed(ROLLED_BACK) && stage.attestation().is_none());
+}

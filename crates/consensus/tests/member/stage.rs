@@ -317,6 +317,7 @@ impl Stage {
             lock: None,
             your_votes: Vec::new(),
             your_view_change: None,
+            is_in_touch: true,
         }
     }
 

@@ -278,7 +278,7 @@ fn a_restarted_secondary_catches_up_before_it_answers_unless_it_is_cut_off() {
 }
 
 #[test]
-fn a_restarted_member_answers_nothing_until_its_ring_has_caught_up() {
+fn a_restarted_member_answers_nothing_until_its_ring_is_in_touch() {
     let mut world = World::new(1);
     let member = ServerId(1);
     world.disks[&member].checkpoints.lock().unwrap().insert(RING, world.ring.snapshot.clone().unwrap());

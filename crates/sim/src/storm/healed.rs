@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keel_client::core::Recency;
+use keel_consensus::LONG_GRACE;
 use keel_proof::{Condition, Key, Outcome};
 
 use crate::Sim;
@@ -28,6 +29,27 @@ const ROUND: Duration = Duration::from_millis(600);
 /// Checks that every ring soon saves again. Returns how long that took.
 pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     sim.trace_fault(format_args!("the storm is over"));
+    allowing_for_rule_r1(sim, resume_saves)
+}
+
+/// Runs a check of liveness. If members restart together and a liar does not answer them, rule R1 has them wait for
+/// [`LONG_GRACE`]. Only then is a check that fails made again, with the same limit, once that wait is over.
+fn allowing_for_rule_r1<T>(
+    sim: &mut Sim,
+    check: impl Fn(&mut Sim) -> Result<T, Violation>,
+) -> Result<T, Violation> {
+    let (began, first) = (sim.now(), check(sim));
+    let has_liar = sim.shape.primaries().into_iter().any(|server| sim.is_liar(server));
+    match sim.long_wait_began.map(|wait| wait + LONG_GRACE) {
+        Some(end) if first.is_err() && has_liar && end > began => {
+            sim.run_for(end.saturating_sub(sim.now()));
+            check(sim)
+        }
+        _ => first,
+    }
+}
+
+fn resume_saves(sim: &mut Sim) -> Result<Duration, Violation> {
     let healed = sim.now();
     let probes = probe(sim, 0);
     let saved = sim.run_until(RECOVERY_LIMIT, |sim| all_saved(sim, &probes));
@@ -63,8 +85,10 @@ pub fn audit(sim: &mut Sim) -> Verdict {
         sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
         sim.shape.servers().into_iter().for_each(|server| sim.start(server));
     }
-    let lists = sim.projects.iter().map(|project| Ask::List(*project, Recency::Fresh)).collect();
-    read_all(sim, lists)?;
+    allowing_for_rule_r1(sim, |sim| {
+        let lists = sim.projects.iter().map(|project| Ask::List(*project, Recency::Fresh)).collect();
+        read_all(sim, lists)
+    })?;
 
     let (recency, mut reads, mut files) = (Recency::Within(Duration::MAX), Vec::new(), Vec::new());
     for call in &sim.history.calls {

@@ -87,6 +87,8 @@ pub struct Sim {
     leaders: BTreeMap<(RingId, ServerId), ServerId>,
     /// The position of each server's newest certificate in each ring.
     finals: BTreeMap<(RingId, ServerId), Position>,
+    /// When a member last began rule R1's long wait for a silent member.
+    pub(crate) long_wait_began: Option<Duration>,
     suspects: Suspects,
     vote_monitor: VoteMonitor,
     logged_keys: LoggedKeys,
@@ -232,6 +234,9 @@ impl Sim {
             Notice::Rare(ring, what) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: {what}"));
                 *self.rare.entry(what).or_default() += 1;
+                if what == RareEvent::WaitedForSilentMember {
+                    self.long_wait_began = Some(self.event_queue.now);
+                }
             }
             Notice::View { ring, epoch, view, leader } => {
                 self.say(

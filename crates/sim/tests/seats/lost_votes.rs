@@ -47,6 +47,7 @@ fn show_parents_vote(child_ring: RingId, epoch_changes: Vec<EpochChange>, vote: 
         lock: None,
         your_votes: vec![vote],
         your_view_change: None,
+        is_in_touch: true,
     };
     let message = ToMember::SyncInfo(Box::new(sync_info));
     Message::Consensus(ToConsensus::Member { ring: child_ring, epoch: Epoch(0), message })

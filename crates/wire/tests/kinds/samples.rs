@@ -222,6 +222,7 @@ pub fn sync_info() -> SyncInfo {
         lock: None,
         your_votes: vec![vote()],
         your_view_change: Some(view_change()),
+        is_in_touch: true,
     }
 }
 

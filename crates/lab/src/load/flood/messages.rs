@@ -177,8 +177,15 @@ impl Messages {
             FloodKind::ForgedSyncInfos => {
                 let (nonce, epoch_changes, certificate, your_votes, your_view_change) = Default::default();
                 let lock = Some(self.forged_quorum(&Arc::clone(&self.ring)));
-                let sync_info =
-                    SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change };
+                let sync_info = SyncInfo {
+                    nonce,
+                    epoch_changes,
+                    certificate,
+                    lock,
+                    your_votes,
+                    your_view_change,
+                    is_in_touch: true,
+                };
                 to_member(ring, ToMember::SyncInfo(Box::new(sync_info)))
             }
         }

@@ -1,0 +1,30 @@
+# B13: members with old disks took each other's word, and used a version number again
+
+**State:** narrowed
+
+## How it showed
+
+Two members were restored from snapshots, and started together with one that had missed a save. The member that had everything was 5 s late. The three voted, and saved other content as version 1.
+
+## Cause
+
+Rule R1 waited for any 2f answers and 700 ms, and counted members that had just started themselves. An answer that came later was not checked for lost votes.
+
+## Fix
+
+An answer to a SYNC says whether its sender is in touch, which is to have had enough answers itself. Only 2f such answers allow the short wait. Otherwise a member waits for all the others, or for 60 s,
+and logs `waited_for_silent_member`. It goes on asking a member that it went on without, and a lost vote in a late answer still makes it erase its keys.
+
+What remains is the same case with the intact members silent for over a minute. No rule can close that and also let a ring start by itself after a power cut with one member gone:
+[protocol.md](../../docs/protocol.md#restarts) has the argument. Not tried: noticing a restored folder by its files' inodes, which would miss a snapshot of the device, and would take a folder that was moved for an old one.
+
+## Cost
+
+If a member is down or silent, and so many others start together that fewer than 2f are in touch, the ring saves again after 60 s where it took 0.7 s. That includes a new ring's first start. One restart at a time costs
+nothing more. `SyncInfo` has a new field. A storm now allows for that minute, but only if a member has reported the wait and a liar is the cause.
+
+## Tests
+
+In `sim/tests/restarts.rs`: `members_that_start_together_do_not_vouch_for_each_others_old_disks`, `a_ring_starts_by_itself_after_a_power_cut_that_one_member_does_not_survive`, and the expected failure
+`members_with_old_disks_wait_however_long_the_intact_member_is_silent`. In `consensus/tests/member/restart.rs`: `r1_an_answer_counts_sooner_once_its_sender_is_in_touch` and
+`r2_a_late_answer_shows_a_lost_vote_too_and_a_new_vote_does_not_look_lost`. Planted bugs: `r1-old-disks-vouch-for-each-other`, `r1-waits-for-ever-for-a-silent-member`, `r2-late-answer-ignored`, `r2-new-vote-is-a-lost-vote`.
