@@ -19,6 +19,9 @@ made once. The blocks that found no room are then fetched from the bottom up, on
 The same bound could drop a member's own blocks, which it executes again after a state transfer, or in a child ring after a recovery has completed a split. Those are now
 never dropped, and their content is read from the disk only when their turn comes.
 
+A narrow link stopped such a fetch for good too. An answer of 2 MiB that took over 500 ms was ignored, and asked for again. A late answer is now taken, and a peer whose answers are slow is asked
+less often (`Source` in `consensus/src/replica/catch_up.rs`). In the simulator, 13 MB over 10 Mbit/s take 42 s, where the link would allow 11 s. Before, they had not arrived after 300 s.
+
 A limit on how far past its certificate a member prepares was not chosen. Members differ in their certificates, and an honest leader's window may be 128 MiB.
 
 ## Cost
@@ -29,4 +32,5 @@ The part of such a chain beyond 64 MiB crosses the network twice, at 2 MiB for e
 
 In `sim/tests/seats/fetches.rs`: `a_prepared_chain_is_fetched_though_it_is_larger_than_the_room_for_orphans` and
 `a_recovery_goes_on_from_a_prepared_chain_that_is_larger_than_the_room_for_orphans`. In `orphans.rs`: `a_block_that_we_held_before_is_never_dropped_for_room`.
-Planted bugs: `h4-dropped-orphans-are-forgotten`, `h4-own-blocks-are-dropped-for-room`.
+Planted bugs: `h4-dropped-orphans-are-forgotten`, `h4-own-blocks-are-dropped-for-room`, and `h4-late-answers-are-ignored` for `a_prepared_chain_is_fetched_over_a_narrow_link`.
+The storms have the attack as `WithholdCommits`, and a fifth of them leave only 32 KiB of room for orphans.

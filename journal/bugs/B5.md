@@ -23,4 +23,4 @@ One more look at the index for each fetched save. Not measured. No format change
 
 ## Tests
 
-`a_block_can_be_fetched_whatever_chunks_its_refused_saves_name` in `sim/tests/seats/fetches.rs`. Planted bug: `h4-fetch-attaches-any-chunk-that-is-named`.
+`a_block_can_be_fetched_whatever_chunks_its_refused_saves_name` in `sim/tests/seats/fetches.rs`. Planted bug: `h4-fetch-attaches-any-chunk-that-is-named`. The storms have the attack as `FalseSizes`.

@@ -49,6 +49,10 @@ pub enum Attack {
     /// Stops proposing in the rings that it leads, and sends f members of each ring blocks that are costly to
     /// refuse.
     CostlyBlocks,
+    /// Has a block prepared whose refused saves name large chunks, keeps it from f members, and falls silent.
+    FalseSizes,
+    /// Shows its commit votes and certificates to no member, so that prepared blocks pile up whenever it is needed.
+    WithholdCommits,
     /// Declines every request as busy.
     FalseBusy,
     /// Tells automatic balancing that every ring is overloaded, and that every honest primary is dead.

@@ -12,6 +12,7 @@ use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
 use crate::batch_interval::BatchInterval;
+use crate::blocks::orphans::ORPHAN_BYTES;
 use crate::fences::Fences;
 use crate::pacemaker::{MeasuredDelay, Throughput};
 use crate::pool::pacer::Pacer;
@@ -47,6 +48,7 @@ pub(crate) struct Ctx<'a> {
     pub batch_interval: &'a mut BatchInterval,
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub offload_weight: usize,
+    pub orphan_bytes: usize,
     pub pacer: &'a mut Pacer,
     pub out: &'a mut Vec<Action>,
 }
@@ -65,6 +67,7 @@ pub(crate) struct Shared {
     pub batch_interval: BatchInterval,
     pub prefetcher: Prefetcher<Prefetching>,
     pub offload_weight: usize,
+    pub orphan_bytes: usize,
     pacer: Pacer,
 }
 
@@ -81,6 +84,7 @@ impl Shared {
             batch_interval: BatchInterval::default(),
             prefetcher: Prefetcher::default(),
             offload_weight: OFFLOAD_WEIGHT,
+            orphan_bytes: ORPHAN_BYTES,
             pacer: Pacer::default(),
         }
     }
@@ -98,6 +102,7 @@ impl Shared {
             batch_interval: &mut self.batch_interval,
             prefetcher: &mut self.prefetcher,
             offload_weight: self.offload_weight,
+            orphan_bytes: self.orphan_bytes,
             pacer: &mut self.pacer,
             out,
         }

@@ -99,6 +99,13 @@ impl Consensus {
         self
     }
 
+    /// Each ring's orphans may take this many bytes. The default is [`crate::ORPHAN_BYTES`].
+    pub fn keeping_orphans(mut self, bytes: usize) -> Self {
+        self.shared.orphan_bytes = bytes;
+        self.replicas.iter_mut().for_each(|replica| replica.set_room_for_orphans(bytes));
+        self
+    }
+
     /// Handles a message, after prefetching the map nodes that it needs if the disk is cold.
     fn prefetch_message(&mut self, now: Now, from: Peer, message: ToConsensus, out: &mut Vec<Action>) {
         let ctx = &mut self.shared.ctx(now, out);

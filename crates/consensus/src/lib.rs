@@ -44,6 +44,7 @@ mod signer;
 mod steady_clock;
 mod wal;
 
+pub use blocks::orphans::ORPHAN_BYTES;
 pub use ctx::OFFLOAD_WEIGHT;
 pub use host::Consensus;
 pub use replica::LONG_GRACE;

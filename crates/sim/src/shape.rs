@@ -41,6 +41,8 @@ pub struct Shape {
     pub processors: Option<Processors>,
     /// Blocks of this weight or more are executed on worker threads.
     pub offload_weight: usize,
+    /// The room for each ring's orphans.
+    pub orphan_bytes: usize,
     pub sign_time: Duration,
     pub sync_time: Duration,
     /// What each disk writes in a second. If `None`, a sync takes the same time whatever it covers.
@@ -66,6 +68,7 @@ impl Shape {
             links: None,
             processors: None,
             offload_weight: keel_consensus::OFFLOAD_WEIGHT,
+            orphan_bytes: keel_consensus::ORPHAN_BYTES,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             disk_mib_s: None,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keel_adversary::{Attack, Tally};
 use keel_client::core::Recency;
+use keel_machine::RareEvent;
 use keel_proof::{Condition, Key, Outcome, RingId, ServerId, SiteId};
 use keel_sim::{Ask, Call, Detail, Identity, Shape, Sim};
 
@@ -139,4 +140,28 @@ fn every_kind_of_message_is_forged_from_every_role_and_does_no_harm() {
         }
     }
     panic!("kinds that were never forged: {:?}", identities.map(|identity| sim.kinds_unforged(identity)));
+}
+
+/// One honest member is down for a moment in the second attack, so that the liar's votes are needed.
+#[test]
+fn blocks_that_are_hard_to_fetch_cost_time_only() {
+    for attack in [Attack::FalseSizes, Attack::WithholdCommits] {
+        let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
+        let save = |sim: &mut Sim, size| {
+            let save = Ask::Save(sim.file("file"), sim.rng.bytes(size).into(), Condition::Always);
+            assert!(matches!(sim.call(1, save).outcome(), Some(Outcome::Saved(_))), "{attack:?}");
+        };
+        save(&mut sim, 200_000);
+        let liar = sim.leader(RING);
+        let tallies = sim.attack(&[liar], attack);
+        if attack == Attack::WithholdCommits {
+            sim.kill(ServerId(3));
+        }
+        (0..5).for_each(|_| save(&mut sim, 100));
+        sim.start(ServerId(3));
+        sim.attack(&[liar], Attack::Silent);
+        save(&mut sim, 100);
+        assert!(tallies[0].acted() > 0 && sim.rare.contains_key(&RareEvent::FetchedBlocks), "{attack:?}");
+        assert_eq!(sim.check(), Ok(()));
+    }
 }

@@ -46,3 +46,11 @@ fn no_forgery_breaks_a_promise_while_rings_split() {
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert!(summary.rare[&RareEvent::SplitOff] >= 32, "{summary}");
 }
+
+#[test]
+fn every_recovery_from_a_disaster_ends_and_loses_nothing() {
+    let summary = batch(0..32, Faults::Disasters, threads(), |_, _| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    // If a faulty primary has no seat, every ring may keep its quorum.
+    assert!(summary.rare[&RareEvent::WasFenced] >= 16, "{summary}");
+}

@@ -30,10 +30,10 @@ pub(super) struct Equivocate {
     voted_for: BTreeMap<RingId, Position>,
 }
 
-struct Fork {
+pub(super) struct Fork {
     view: View,
-    header: Header,
-    state: State,
+    pub header: Header,
+    pub state: State,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -119,12 +119,7 @@ impl Equivocate {
         view: View,
         real: &FullBlock,
     ) -> Option<FullBlock> {
-        let context = &observer.context;
-        let rules = Rules {
-            directory: Arc::clone(&context.directory),
-            committee: Arc::clone(observer.committee(ring)?),
-            verifier: context.verifier.clone(),
-        };
+        let rules = rules_of(observer, ring)?;
         let header = &real.block.header;
         let continues = |fork: &Fork| fork.view == view && fork.header.height.next() == header.height;
         let fork = match self.forks.remove(&ring).filter(continues) {
@@ -156,8 +151,16 @@ impl Equivocate {
     }
 }
 
+pub(super) fn rules_of(observer: &Observer, ring: RingId) -> Option<Rules> {
+    Some(Rules {
+        directory: Arc::clone(&observer.context.directory),
+        committee: Arc::clone(observer.committee(ring)?),
+        verifier: observer.context.verifier.clone(),
+    })
+}
+
 /// Finds the state of this header's parent, by executing our own proposals on top of the last certified state.
-fn fork_below(observer: &Observer, rules: &Rules, view: View, child: &Header) -> Option<Fork> {
+pub(super) fn fork_below(observer: &Observer, rules: &Rules, view: View, child: &Header) -> Option<Fork> {
     let snapshot = observer.snapshot(child.ring)?;
     let mut fork = Fork { view, header: snapshot.certificate.header.clone(), state: snapshot.state.clone() };
     while fork.header.hash() != child.parent {
@@ -184,7 +187,12 @@ fn vote_in_both_phases(ctx: &mut Ctx, ring: RingId, vote_target: VoteTarget, tol
     ctx.acted();
 }
 
-fn vote(observer: &Observer, ring: RingId, phase: Phase, vote_target: VoteTarget) -> Option<ToMember> {
+pub(super) fn vote(
+    observer: &Observer,
+    ring: RingId,
+    phase: Phase,
+    vote_target: VoteTarget,
+) -> Option<ToMember> {
     Some(ToMember::Vote(Vote {
         phase,
         vote_target,

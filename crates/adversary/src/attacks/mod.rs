@@ -7,6 +7,7 @@ mod crowd_out;
 mod delay_queue;
 mod equivocate;
 mod false_load;
+mod false_sizes;
 mod lie;
 mod messages;
 mod mutate;
@@ -34,6 +35,8 @@ pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
         Attack::ImitateCongestion => Box::new(congestion::Congestion::imitated()),
         Attack::FillOwnLink => Box::new(congestion::Congestion::self_inflicted()),
         Attack::CostlyBlocks => Box::<costly_blocks::CostlyBlocks>::default(),
+        Attack::FalseSizes => Box::<false_sizes::FalseSizes>::default(),
+        Attack::WithholdCommits => Box::new(withhold::WithholdCommits),
         Attack::Lie => Box::<lie::Lie>::default(),
         Attack::Mutate => Box::new(mutate::Mutate),
         Attack::Equivocate => Box::<equivocate::Equivocate>::default(),

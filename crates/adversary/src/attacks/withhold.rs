@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keel_machine::{Instant, Part, Peer};
-use keel_proof::PublicKey;
+use keel_proof::{Phase, PublicKey};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 use keel_wire::reads::ToReads;
@@ -59,6 +59,19 @@ impl Behaviour for Starve {
             return ctx.drop_message();
         }
         drop_complaint_about_accomplice(ctx, message)
+    }
+}
+
+/// Still answers clients, so their saves are confirmed by certificates that no other member has.
+pub(super) struct WithholdCommits;
+
+impl Behaviour for WithholdCommits {
+    fn outgoing(&mut self, ctx: &mut Ctx, _: Peer, message: Message) -> Option<Message> {
+        match between_members(&message) {
+            Some((_, ToMember::Vote(vote))) if vote.phase == Phase::Commit => ctx.drop_message(),
+            Some((_, ToMember::SyncInfo(_) | ToMember::Range { .. })) => ctx.drop_message(),
+            _ => drop_complaint_about_accomplice(ctx, message),
+        }
     }
 }
 

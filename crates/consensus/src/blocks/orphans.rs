@@ -10,8 +10,8 @@ use std::sync::Arc;
 use keel_proof::{Block, Hash, Header, Height};
 use keel_wire::consensus::FullBlock;
 
-/// Beyond this many bytes, orphans are dropped. They are fetched again when they are needed.
-const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
+/// Beyond this many bytes, a ring's orphans are dropped. They are fetched again when they are needed.
+pub const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
 
 pub(crate) struct Orphan {
     pub full_block: FullBlock,
@@ -53,6 +53,8 @@ pub(crate) enum Origin {
 
 #[derive(Default)]
 pub(crate) struct Orphans {
+    /// [`ORPHAN_BYTES`], except in the simulator.
+    pub room: usize,
     by_hash: BTreeMap<Hash, Orphan>,
     /// Pairs of a parent's hash and its child's, to find the children of a block that has just been executed.
     by_parent: BTreeSet<(Hash, Hash)>,
@@ -76,12 +78,16 @@ pub(crate) fn full_block_bytes(full_block: &FullBlock) -> usize {
 }
 
 impl Orphans {
-    /// Adds a block. If the orphans already take [`ORPHAN_BYTES`], others are dropped first. Those that no quorum
+    pub fn new(room: usize) -> Self {
+        Self { room, ..Self::default() }
+    }
+
+    /// Adds a block. If the orphans already fill their room, others are dropped first. Those that no quorum
     /// has voted for go before the rest, and within each kind the highest go first, since they would be executed
     /// last.
     pub fn insert(&mut self, hash: Hash, full_block: FullBlock, origin: Origin, parent_is_held: bool) {
         self.remove(&hash);
-        while let Some(&(.., last)) = self.drop_order.last().filter(|_| self.bytes > ORPHAN_BYTES) {
+        while let Some(&(.., last)) = self.drop_order.last().filter(|_| self.bytes > self.room) {
             self.remove(&last);
         }
         self.drop_order.insert(drop_key(hash, &full_block, origin));
@@ -275,7 +281,7 @@ mod tests {
 
     #[test]
     fn a_block_that_we_held_before_is_never_dropped_for_room() {
-        let (mut orphans, own) = (Orphans::default(), block(1000, Hash::default()));
+        let (mut orphans, own) = (Orphans::new(ORPHAN_BYTES), block(1000, Hash::default()));
         orphans.insert_own(own.header.hash(), Arc::clone(&own), true);
         let contents = vec![Blob::from(vec![0; 1 << 20])];
         for block in (1..100).map(|height| block(height, Hash::default())) {

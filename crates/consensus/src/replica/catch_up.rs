@@ -27,6 +27,14 @@ use crate::ctx::Ctx;
 /// How long to wait for the answer to a fetch, beyond the round trip.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// On a narrow link, an answer of this size may take longer than that. Its sender is then given twice as long, up to
+/// the limit, before it is asked again. Otherwise repeated answers would fill the link, and none would come in time.
+const LARGE_ANSWER: usize = FETCH_BYTES / 8;
+const LONGEST_ANSWER: Duration = Duration::from_secs(30);
+
+/// While a peer does not answer, the time between our requests for one block doubles, up to this.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+
 /// The rate at which one peer may fetch from one ring, in bytes a second, and the burst that is allowed beyond it.
 const SERVE_RATE: u64 = 64_000_000;
 const SERVE_BURST_MS: u64 = 100;
@@ -51,8 +59,10 @@ pub(super) struct CatchUp {
     /// The block that was missing at the last tick. It may only have been on its way, so it is fetched if it is
     /// still missing at the next.
     noticed: Option<Wanted>,
-    /// The fetch by hash that is outstanding.
+    /// The fetch by hash that we are waiting for, before we ask another peer.
     fetch: Option<Fetch>,
+    /// The peers that we have asked for blocks by hash.
+    sources: BTreeMap<ServerId, Source>,
     /// Set while the gap is fetched in ranges, and not by hash.
     pub ranges: Option<Ranges>,
     /// The ranges that peers have requested and that we have not sent yet, oldest first.
@@ -81,9 +91,45 @@ struct Wanted {
 }
 
 struct Fetch {
-    wanted: Wanted,
+    hash: Hash,
     from: ServerId,
     until: Instant,
+}
+
+#[derive(Default)]
+struct Source {
+    /// What the peer owes us, and when we first asked for that. We take the answer however late it is.
+    owed: Option<(Wanted, Instant)>,
+    /// How long the peer's last answer took, if that was large.
+    took: Duration,
+    /// The peer is not asked again before this time, unless it answers.
+    busy_until: Instant,
+}
+
+impl Source {
+    fn on_asked(&mut self, now: Instant, wanted: Wanted) {
+        let since = self.owed.filter(|(owed, _)| owed.hash == wanted.hash).map_or(now, |(_, since)| since);
+        self.owed = Some((wanted, since));
+        self.busy_until = now + self.patience().max(now.since(since).min(LONGEST_BACKOFF));
+    }
+
+    fn patience(&self) -> Duration {
+        (self.took * 2).min(LONGEST_ANSWER)
+    }
+
+    /// Whether to ask this peer for a block that we have `waited` for from any peer. A slow peer is no help until the
+    /// others have been slower. Only its own answers count against a peer, so a liar cannot keep us from a fast one.
+    fn is_free(&self, now: Instant, waited: Option<Duration>) -> bool {
+        self.busy_until <= now && waited.is_none_or(|waited| waited >= self.patience())
+    }
+
+    /// Returns what we asked for, if this answers it.
+    fn on_answer(&mut self, now: Instant, header: Hash, bytes: usize) -> Option<Wanted> {
+        let (wanted, since) = self.owed.take_if(|(owed, _)| owed.hash == header)?;
+        self.took = if bytes >= LARGE_ANSWER { now.since(since) } else { Duration::ZERO };
+        self.busy_until = now;
+        Some(wanted)
+    }
 }
 
 impl CatchUp {
@@ -317,9 +363,18 @@ impl Replica {
                 |server: &ServerId| *server != self.me && ctx.context.directory.servers.contains_key(server);
             peers.extend(self.epoch_chain.former_members().into_iter().filter(is_listed));
         }
-        let Some(&from) = peers.get(self.catch_up.turn % peers.len().max(1)) else { return };
+        let CatchUp { sources, turn, .. } = &mut self.catch_up;
+        let owed =
+            sources.values().filter_map(|source| source.owed).filter(|(owed, _)| owed.hash == wanted.hash);
+        let waited = owed.map(|(_, since)| ctx.instant().since(since)).max();
+        let is_free = |server: &&ServerId| {
+            sources.get(server).is_none_or(|source| source.is_free(ctx.instant(), waited))
+        };
+        let (later, sooner) = peers.split_at(*turn % peers.len().max(1));
+        let Some(&from) = sooner.iter().chain(later).find(is_free) else { return };
+        sources.entry(from).or_default().on_asked(ctx.instant(), wanted);
         let until = ctx.instant() + ctx.delay_to(from) * 2 + FETCH_TIMEOUT;
-        self.catch_up.fetch = Some(Fetch { wanted, from, until });
+        self.catch_up.fetch = Some(Fetch { hash: wanted.hash, from, until });
         // Our candidates are most likely on the same chain, so at first ask only for the blocks above them.
         let highest_held = self.blocks.candidates().map(|held| held.block.header.height).max();
         let above = highest_held.filter(|_| self.catch_up.failures == 0).unwrap_or(self.blocks.height());
@@ -333,20 +388,24 @@ impl Replica {
         header: Hash,
         full_blocks: Vec<FullBlock>,
     ) -> Result<(), Invalid> {
-        let Some(fetch) =
-            self.catch_up.fetch.take_if(|fetch| fetch.from == from && fetch.wanted.hash == header)
-        else {
+        let (mut next, count) = (header, full_blocks.len());
+        let bytes = full_blocks.iter().map(full_block_bytes).sum();
+        let source = self.catch_up.sources.get_mut(&from);
+        let Some(asked) = source.and_then(|source| source.on_answer(ctx.instant(), header, bytes)) else {
             return Ok(());
         };
-        let (mut next, mut bytes, count) = (header, 0, full_blocks.len());
+        let is_late =
+            self.catch_up.fetch.take_if(|fetch| (fetch.from, fetch.hash) == (from, header)).is_none();
+        if is_late && (count == 0 || self.first_missing(Height(u64::MAX), header) != Some(header)) {
+            return Ok(());
+        }
         for full_block in full_blocks {
             if full_block.block.header.hash() != next {
                 self.catch_up.try_another_peer();
                 return Err(Invalid::Malformed("fetched blocks that are not the chain asked for"));
             }
-            bytes += full_block_bytes(&full_block);
             let hash = std::mem::replace(&mut next, full_block.block.header.parent);
-            self.receive(hash, full_block, fetch.wanted.origin);
+            self.receive(hash, full_block, asked.origin);
         }
         ctx.rare(self.ring(), RareEvent::FetchedBlocks);
         // A peer that sends much less than it could is no better than a peer that sends nothing.

@@ -44,7 +44,7 @@ impl Replica {
             certified_weight: Rate::default(),
             blocks: BlockTree::new(genesis),
             epoch_chain,
-            orphans: Orphans::default(),
+            orphans: Orphans::new(ctx.orphan_bytes),
             job: None,
             pool: Pool::default(),
             waiters: Waiters::default(),

@@ -179,7 +179,7 @@ impl Replica {
             Membership { left: true, stopping: self.membership.stopping, ..Membership::default() };
         self.blocks = BlockTree::new(genesis(ctx, &self.epoch_chain));
         self.on_state_replaced();
-        (self.orphans, self.catch_up) = (Orphans::default(), CatchUp::default());
+        (self.orphans, self.catch_up) = (Orphans::new(ctx.orphan_bytes), CatchUp::default());
         self.pbft.on_blocks_deleted();
         // Every server keeps the catalog's state, since its reads part follows the catalog.
         if self.ring() != RingId::CATALOG {

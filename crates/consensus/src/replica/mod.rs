@@ -215,6 +215,10 @@ impl Replica {
         best.map_or(self.blocks.last().header.time, |best| best.header.time)
     }
 
+    pub fn set_room_for_orphans(&mut self, bytes: usize) {
+        self.orphans.room = bytes;
+    }
+
     pub fn blocks_mut(&mut self) -> &mut BlockTree {
         &mut self.blocks
     }

@@ -32,16 +32,17 @@ pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     allowing_for_rule_r1(sim, resume_saves)
 }
 
-/// Runs a check of liveness. If members restart together and a liar does not answer them, rule R1 has them wait for
-/// [`LONG_GRACE`]. Only then is a check that fails made again, with the same limit, once that wait is over.
+/// Runs a check of liveness. If members restart together and one that lies or is lost does not answer, rule R1 has them
+/// wait for [`LONG_GRACE`]. Only then is a check that fails made again, with the same limit, once that wait is over.
 fn allowing_for_rule_r1<T>(
     sim: &mut Sim,
     check: impl Fn(&mut Sim) -> Result<T, Violation>,
 ) -> Result<T, Violation> {
     let (began, first) = (sim.now(), check(sim));
-    let has_liar = sim.shape.primaries().into_iter().any(|server| sim.is_liar(server));
+    let is_silent = |server| sim.is_liar(server) || !sim.is_running(server);
+    let has_silent = sim.shape.primaries().into_iter().any(is_silent);
     match sim.long_wait_began.map(|wait| wait + LONG_GRACE) {
-        Some(end) if first.is_err() && has_liar && end > began => {
+        Some(end) if first.is_err() && has_silent && end > began => {
             sim.run_for(end.saturating_sub(sim.now()));
             check(sim)
         }
@@ -85,6 +86,10 @@ pub fn audit(sim: &mut Sim) -> Verdict {
         sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
         sim.shape.servers().into_iter().for_each(|server| sim.start(server));
     }
+    read_back(sim)
+}
+
+pub fn read_back(sim: &mut Sim) -> Verdict {
     allowing_for_rule_r1(sim, |sim| {
         let lists = sim.projects.iter().map(|project| Ask::List(*project, Recency::Fresh)).collect();
         read_all(sim, lists)

@@ -4,7 +4,7 @@
 //! anything. At most f primaries lie or have a bad disk. A wiped primary stops counting against f once it votes
 //! again and has its content back. Any other faulty primary counts for the rest of the run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_adversary::Attack;
@@ -84,7 +84,7 @@ impl FaultInjector {
 
     fn draw_kinds(sim: &Sim, faults: Faults, rng: &mut SeededRng) -> Vec<Kind> {
         use Kind::*;
-        let moves = sim.shape.spares.iter().flat_map(|_| [Move; 2]);
+        let moves = sim.shape.spares.iter().take(2).flat_map(|_| [Move; 2]);
         if faults == Faults::Forgeries {
             return moves.chain([Split, Split, Crash, Crash, Partition]).collect();
         }
@@ -157,6 +157,22 @@ impl FaultInjector {
         self.undos.extend(undos);
     }
 
+    /// Has the operator begin a move or a split. Some servers may miss the messages of one kind from then on.
+    pub fn end_an_epoch(&mut self, sim: &mut Sim) {
+        sim.operate(async |_| {});
+        sim.run_for(Duration::from_millis(50));
+        let mut undos = if self.rng.percent(50) { self.move_seats(sim) } else { self.split(sim) };
+        if self.rng.percent(20) {
+            undos.extend(self.lose_one_kind(sim));
+        }
+        self.undos.extend(undos.into_iter().map(|undo| (sim.now(), undo)));
+    }
+
+    /// The primaries that count against f.
+    pub fn faulty(&self) -> BTreeSet<ServerId> {
+        self.faulty.keys().copied().collect()
+    }
+
     pub fn next_undo(&self) -> Option<Duration> {
         self.undos.iter().map(|(at, _)| *at).min()
     }
@@ -218,6 +234,10 @@ impl FaultInjector {
         if !sim.is_operating() || self.rng.percent(10) {
             let mut leavers = sim.members(self.rng.pick(&sim.rings()));
             leavers.retain(|server| sim.shape.spares.contains(&sim.directory.servers[server].site));
+            // A storm of disasters has a spare at every site.
+            if leavers.len() > 2 {
+                leavers = vec![self.rng.pick(&leavers)];
+            }
             sim.trace_fault(format_args!("the operator replaces {leavers:?}"));
             sim.operate(async move |operator| {
                 let moves = operator.plan_replacement(&operator.survey().await, &leavers)?;
@@ -375,6 +395,8 @@ impl FaultInjector {
             Attack::SlowFeed { delay },
             Attack::Mutate,
             Attack::Mutate,
+            Attack::FalseSizes,
+            Attack::WithholdCommits,
         ]);
         let liars = self.pick_liars(sim, first);
         sim.attack(&liars, attack);
@@ -424,4 +446,6 @@ pub enum Faults {
     Any,
     /// Forged messages from the start, while rings split and change members, and crashed servers miss the changes.
     Forgeries,
+    /// As `any`. Then a site is lost with f more members, often in a move or a split, and the operator recovers.
+    Disasters,
 }

@@ -1,6 +1,8 @@
 //! A storm is one seed's run of random faults. It founds a cluster, runs a load while it injects faults, undoes
-//! all faults but the liars, demands progress, may cut all power, and reads everything back.
+//! all faults but the liars, demands progress, may cut all power, and reads everything back. In a storm of
+//! disasters, a loss and its recovery come before the demand for progress.
 
+mod disaster;
 mod healed;
 mod injector;
 mod load;
@@ -16,6 +18,7 @@ use keel_proof::{Op, Setting, SiteId};
 
 use crate::check::{Verdict, Violation};
 use crate::{Ask, Capacity, Detail, Processors, SeededRng, Shape, Sim, SiteLink};
+use disaster::Disaster;
 use injector::FaultInjector;
 pub use injector::Faults;
 use load::Load;
@@ -45,14 +48,22 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
         // Few of a storm's blocks are heavy enough for the worker threads, so a quarter of storms send them every
         // block.
         let offload_weight = if seed % 4 == 1 { 0 } else { keel_consensus::OFFLOAD_WEIGHT };
+        // No storm's chain fills the real room for orphans, so a fifth of storms have little.
+        let orphan_bytes = if seed % 5 == 2 { 32 * 1024 } else { keel_consensus::ORPHAN_BYTES };
         let mut sim = Sim::new(
             rng.within(0..u64::MAX),
-            Shape { cold_disks, offload_weight, ..shape(&mut rng) },
+            Shape { cold_disks, offload_weight, orphan_bytes, ..shape(faults, &mut rng) },
             detail,
         );
         maybe_limit_history(&mut sim, &mut SeededRng::new(!seed));
-        run_load_and_faults(&mut sim, faults, &mut rng);
-        let after_healing = sim.check().and_then(|()| healed::recover(&mut sim)).and_then(|recovery| {
+        let (injector, mut load) = run_load_and_faults(&mut sim, faults, &mut rng);
+        let ended = if faults == Faults::Disasters {
+            survive(Disaster::strike(&mut sim, injector, &mut load, &mut rng), &mut sim, &mut rng)
+        } else {
+            injector.end(&mut sim);
+            sim.check()
+        };
+        let after_healing = ended.and_then(|()| healed::recover(&mut sim)).and_then(|recovery| {
             report.recovery = recovery;
             healed::sustain_saves(&mut sim)
                 // This comes before the audit, whose reads would make members fetch what they lack.
@@ -66,7 +77,16 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
     report
 }
 
-fn shape(rng: &mut SeededRng) -> Shape {
+/// Checks that after a recovery the rings save, and have every saved version, while the dead are still away.
+fn survive(disaster: Disaster, sim: &mut Sim, rng: &mut SeededRng) -> Verdict {
+    disaster.recover(sim, rng)?;
+    healed::recover(sim)?;
+    healed::read_back(sim)?;
+    disaster.end(sim);
+    sim.check()
+}
+
+fn shape(faults: Faults, rng: &mut SeededRng) -> Shape {
     let mut shape = Shape::tolerating(rng.pick(&[1, 1, 2]));
     shape.projects = rng.pick(&[1, 1, 1, 2]);
     shape.secondaries = (0..rng.within(1..4)).map(|_| SiteId(rng.pick(&[0, 0, 2]))).collect();
@@ -82,6 +102,9 @@ fn shape(rng: &mut SeededRng) -> Shape {
     if rng.percent(25) {
         let sites = rng.shuffled((0..shape.sites() as u16).map(SiteId).collect());
         shape.spares = sites.into_iter().take(rng.pick(&[1, 1, 2])).collect();
+    }
+    if faults == Faults::Disasters {
+        shape.spares = (0..shape.sites() as u16).map(SiteId).collect();
     }
     if rng.percent(30) {
         let primary_mbit_s = rng.pick(&[None, Some(1000), Some(100)]);
@@ -105,7 +128,7 @@ fn maybe_limit_history(sim: &mut Sim, rng: &mut SeededRng) {
 }
 
 /// Starts bursts of load and faults at random times, until there have been enough of both.
-fn run_load_and_faults(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) {
+fn run_load_and_faults(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) -> (FaultInjector, Load) {
     let length = rng.millis(3_000..8_000) * rng.pick(&[1, 1, 1, 3]);
     let (mut load, mut injector) = (Load::new(sim, rng.fork()), FaultInjector::new(sim, faults, rng.fork()));
     let (mut next_burst, mut next_fault) = (sim.now(), sim.now() + rng.millis(0..500));
@@ -124,7 +147,7 @@ fn run_load_and_faults(sim: &mut Sim, faults: Faults, rng: &mut SeededRng) {
         }
     }
     sim.run_for(rng.millis(0..500));
-    injector.end(sim);
+    (injector, load)
 }
 
 /// Turns a panic in `run` into a violation, without printing the panic.

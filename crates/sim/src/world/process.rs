@@ -78,8 +78,9 @@ impl Process {
         let mut machines: Vec<(Part, Box<dyn Machine>)> =
             vec![(Part::Reads, Box::new(ReadServer::new(context.clone(), &recovered, now)))];
         if context.directory.servers[&context.me].role == Role::Primary {
-            let consensus =
-                Consensus::new(context.clone(), &recovered, now).offloading_from(shape.offload_weight);
+            let consensus = Consensus::new(context.clone(), &recovered, now)
+                .offloading_from(shape.offload_weight)
+                .keeping_orphans(shape.orphan_bytes);
             machines.push((Part::Consensus, Box::new(consensus)));
             machines.push((Part::Chunks, Box::new(ChunkServer::new(context.clone(), now, shape.periods))));
         }

@@ -10,8 +10,8 @@ use keel_machine::RareEvent;
 use keel_proof::content::Content;
 use keel_proof::map::MemoryNodes;
 use keel_proof::{BatchSignature, Blob, Block, Claim, Condition, Entry, Epoch, Hash, Height, Op, Phase};
-use keel_proof::{Request, ServerId, View};
-use keel_sim::{Ask, Node, START_TIME, Sim, key};
+use keel_proof::{Request, ServerId, SiteId, View};
+use keel_sim::{Ask, Capacity, Detail, Node, START_TIME, Shape, Sim, SiteLink, key};
 use keel_wire::Message;
 use keel_wire::consensus::{FullBlock, ToConsensus, ToMember, Vote};
 use keel_wire::reads::{ToMirror, ToReads};
@@ -140,9 +140,9 @@ fn a_block_can_be_fetched_whatever_chunks_its_refused_saves_name() {
     audit(&mut sim, latest);
 }
 
-/// Server 3 is down for a moment. Meanwhile the leader confirms 79 MB of saves to their user, and keeps its commit votes
+/// Server 3 is down for a moment. Meanwhile the leader confirms groups of 3.3 MB to their user, and keeps its commit votes
 /// from the other members. It then falls silent, and server 3 comes back. Returns the liar.
-fn leave_a_long_chain_uncertified(sim: &mut Sim) -> ServerId {
+fn leave_a_long_chain_uncertified(sim: &mut Sim, groups: usize) -> ServerId {
     let (liar, restarted) = (sim.leader(RING), ServerId(3));
     sim.kill(restarted);
     sim.run_for(secs(1));
@@ -154,7 +154,7 @@ fn leave_a_long_chain_uncertified(sim: &mut Sim) -> ServerId {
                 _ => false,
             }
     });
-    for group in 0..24 {
+    for group in 0..groups {
         let ask = |nth| {
             let (key, bytes) = (sim.file(&format!("{group}/{nth}")), sim.rng.bytes(64 * 1024).into());
             sim.ask(1, Ask::Save(key, bytes, Condition::Always))
@@ -170,7 +170,21 @@ fn leave_a_long_chain_uncertified(sim: &mut Sim) -> ServerId {
 #[test]
 fn a_prepared_chain_is_fetched_though_it_is_larger_than_the_room_for_orphans() {
     let mut sim = cluster(1, [1]);
-    leave_a_long_chain_uncertified(&mut sim);
+    leave_a_long_chain_uncertified(&mut sim, 24);
+    let latest = save(&mut sim, 0, 100);
+    audit(&mut sim, latest);
+}
+
+/// A full answer takes 1.7 s on this link, and the whole chain 11 s. Some answers come twice.
+#[test]
+fn a_prepared_chain_is_fetched_over_a_narrow_link() {
+    let shape = Shape { links: Some(Capacity::default()), ..Shape::tolerating(1) };
+    let mut sim = Sim::new(1, shape, Detail::Faults);
+    leave_a_long_chain_uncertified(&mut sim, 4);
+    sim.degrade(SiteId(3), Some(SiteLink { mbit_s: Some(10), loss_percent: 0.0 }));
+    let began = sim.now();
+    sim.run_until(secs(300), |sim| sim.has_voted_since(ServerId(3), began));
+    assert!(sim.now() - began < secs(60), "{:?}", sim.now() - began);
     let latest = save(&mut sim, 0, 100);
     audit(&mut sim, latest);
 }
@@ -178,7 +192,7 @@ fn a_prepared_chain_is_fetched_though_it_is_larger_than_the_room_for_orphans() {
 #[test]
 fn a_recovery_goes_on_from_a_prepared_chain_that_is_larger_than_the_room_for_orphans() {
     let mut sim = cluster(1, [1, 3]);
-    let lost = [leave_a_long_chain_uncertified(&mut sim), ServerId(3)];
+    let lost = [leave_a_long_chain_uncertified(&mut sim, 24), ServerId(3)];
     sim.cut_power(lost[1]);
     recover(&mut sim, &lost);
     let latest = save(&mut sim, 0, 100);

@@ -1,0 +1,143 @@
+//! The end of a storm of disasters: a site is lost while f other primaries are faulty, and the operator recovers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keel_admin::Error as JobError;
+use keel_adversary::Attack;
+use keel_proof::{RingId, ServerId};
+
+use super::injector::FaultInjector;
+use super::load::Load;
+use crate::check::{Verdict, require};
+use crate::{Job, SeededRng, Sim, key};
+
+/// How long a recovery may take. It is longer than any of the command's own timeouts.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
+
+/// How many runs of the command it may take, besides those that are disturbed.
+const RUNS: usize = 2;
+
+/// The servers that a disaster has struck.
+pub struct Disaster {
+    /// The servers that are switched off.
+    dead: Vec<ServerId>,
+    /// The primaries that the operator names as lost, which are the dead and the liars.
+    named: Vec<ServerId>,
+}
+
+impl Disaster {
+    /// Ends the injector's faults, often just as an epoch ends, and at the same moment loses a site and more servers.
+    pub fn strike(sim: &mut Sim, mut injector: FaultInjector, load: &mut Load, rng: &mut SeededRng) -> Self {
+        if rng.percent(60) {
+            let epochs = |sim: &Sim| sim.rings().iter().map(|ring| sim.committee(*ring).epoch.0).sum::<u64>();
+            let before = epochs(sim);
+            injector.end_an_epoch(sim);
+            run_under_load(sim, load, rng.millis(100..8000), |sim| epochs(sim) > before);
+            sim.run_for(Duration::from_millis(rng.pick(&[0, 0, 100, 400])));
+        }
+        let faulty = injector.faulty();
+        injector.end(sim);
+        sim.operate(async |_| {});
+
+        let seats_the_faulty =
+            |ring: &RingId| faulty.iter().filter(|it| sim.members(*ring).contains(it)).count();
+        let ring =
+            rng.shuffled(sim.rings()).into_iter().max_by_key(seats_the_faulty).expect("there is a catalog");
+        let mut members = rng.shuffled(sim.members(ring));
+        members.retain(|member| !faulty.contains(member));
+        let mut dead = lose_site_of(sim, members[0]);
+        // A server that is faulty only by its disk may vote again, and the ring would then need no recovery.
+        dead.extend(faulty.iter().filter(|server| !sim.is_liar(**server) && rng.percent(70)));
+        for &member in members[1..].iter().take(sim.shape.faults - faulty.len()) {
+            match rng.below(5) {
+                0 | 1 => dead.push(member),
+                2 => sim.wipe(member),
+                3 => _ = sim.attack(&[member], Attack::WithholdCommits),
+                _ => {
+                    let attacks = [Attack::Silent, Attack::Lie, Attack::Equivocate, Attack::ReplayOld];
+                    sim.attack(&[member], rng.pick(&attacks));
+                }
+            }
+        }
+        dead.iter().for_each(|server| sim.cut_power(*server));
+        let is_named = |server: &ServerId| dead.contains(server) || sim.is_liar(*server);
+        let disaster = Self { named: sim.shape.primaries().into_iter().filter(is_named).collect(), dead };
+        let chance = rng.pick(&[0, 0, 50, 100]);
+        disaster.restart_some(sim, chance, rng);
+        run_under_load(sim, load, rng.millis(0..2000), |_| false);
+        sim.run_for(Duration::from_secs(rng.pick(&[0, 5, 5, 20, 70])));
+        disaster
+    }
+
+    /// Cuts the power of each survivor with this chance, and starts all that are down.
+    fn restart_some(&self, sim: &mut Sim, chance: u64, rng: &mut SeededRng) {
+        for server in sim.shape.servers().into_iter().filter(|server| !self.dead.contains(server)) {
+            if rng.percent(chance) {
+                sim.cut_power(server);
+            }
+            sim.start(server);
+        }
+    }
+
+    /// Checks that the recovery ends. Its first runs may be interrupted, and survivors may restart under them.
+    pub fn recover(&self, sim: &mut Sim, rng: &mut SeededRng) -> Verdict {
+        for _ in 0..rng.pick(&[0, 0, 1, 2]) {
+            let job = self.begin_recovery(sim);
+            sim.finish(&job, rng.millis(0..30_000));
+            let chance = rng.pick(&[0, 50]);
+            self.restart_some(sim, chance, rng);
+            if rng.percent(40) {
+                sim.finish(&job, RECOVERY_LIMIT);
+            }
+        }
+        let mut results = Vec::new();
+        let has_ended = (0..RUNS).any(|_| {
+            let job = self.begin_recovery(sim);
+            results.push(sim.finish(&job, RECOVERY_LIMIT));
+            sim.trace_fault(format_args!("the recovery gives {:?}", results.last()));
+            matches!(results.last(), Some(Some(Ok(()))))
+        });
+        require(has_ended, "a recovery ends", || format!("with {:?} lost: {results:?}", self.named))
+    }
+
+    fn begin_recovery(&self, sim: &mut Sim) -> Job<Result<(), JobError>> {
+        let lost = self.named.clone();
+        sim.trace_fault(format_args!("the operator recovers from the loss of {lost:?}"));
+        sim.operate(async move |operator| {
+            let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
+            let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
+            let results = operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?;
+            results.into_iter().try_for_each(|result| result.map(drop))
+        })
+    }
+
+    /// The dead turn up after all, with their disks.
+    pub fn end(self, sim: &mut Sim) {
+        self.dead.into_iter().for_each(|server| sim.start(server));
+    }
+}
+
+/// Returns the servers at this member's site, but for one other primary. That one stands for a new machine at the
+/// site, and gets an empty disk.
+fn lose_site_of(sim: &mut Sim, member: ServerId) -> Vec<ServerId> {
+    let site = sim.directory.servers[&member].site;
+    let mut lost = BTreeSet::from_iter(sim.shape.servers());
+    lost.retain(|server| sim.directory.servers[server].site == site);
+    let is_fit = |server: &ServerId| lost.contains(server) && *server != member && !sim.is_liar(*server);
+    if let Some(rebuilt) = sim.shape.primaries().into_iter().rfind(is_fit) {
+        lost.remove(&rebuilt);
+        sim.wipe(rebuilt);
+    }
+    lost.into_iter().collect()
+}
+
+fn run_under_load(sim: &mut Sim, load: &mut Load, time: Duration, mut is_over: impl FnMut(&Sim) -> bool) {
+    let end = sim.now() + time;
+    while sim.now() < end {
+        load.burst(sim);
+        if sim.run_until(Duration::from_millis(300), &mut is_over) {
+            return;
+        }
+    }
+}
