@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{join_all, try_join_all};
 use keel_client::{Client, MissedRings, Pick, Recency, User};
-use keel_proof::catalog::{Invitation, Record, invitation_key, membership_key};
+use keel_proof::catalog::{Invitation, Record, membership_key};
 use keel_proof::group::Group;
 use keel_proof::{Command, DirectoryFile, Document, Order, Outcome, Refusal, RingId, SecretKey};
 use keel_proof::{EpochChange, SiteId, Time, VersionNumber};
@@ -23,6 +23,7 @@ pub struct Invite {
     /// replaced.
     pub catalog: Vec<EpochChange>,
     pub site: SiteId,
+    name: String,
     ticket: [u8; 32],
 }
 
@@ -32,9 +33,9 @@ impl Document for Invite {
 }
 
 impl Invite {
-    fn new(client: &Client, ticket: &SecretKey) -> Self {
+    fn new(client: &Client, name: &str, ticket: &SecretKey) -> Self {
         let (directory_file, catalog) = (client.directory().directory_file(), client.catalog_epoch_changes());
-        Self { directory_file, catalog, site: client.site(), ticket: ticket.seed() }
+        Self { directory_file, catalog, site: client.site(), name: name.to_owned(), ticket: ticket.seed() }
     }
 
     /// Makes an invitation as a group's manager, without the administrators. The new user joins that group.
@@ -47,7 +48,7 @@ impl Invite {
         let ticket = keel_net::random_key();
         manager.client().refresh_layout().await?;
         manager.invite(group, name, ticket.public(), expires).await?;
-        Ok(Self::new(manager.client(), &ticket))
+        Ok(Self::new(manager.client(), name, &ticket))
     }
 
     /// Enrols this user's key. If a manager issued the invitation, it also tells every ring that the user is in the
@@ -56,10 +57,9 @@ impl Invite {
         user.client().follow(RingId::CATALOG, &self.catalog).map_err(keel_client::Error::Invalid)?;
         let bearer = user.client().user(SecretKey::from_seed(self.ticket));
         if user.enrolment(Recency::Fresh).await?.is_none() {
-            user.enrol(&bearer).await?;
+            user.enrol(&self.name, &bearer).await?;
         }
-        if let Some(Record::Invitation(invitation)) =
-            user.record(invitation_key(&bearer.key()), Recency::Fresh).await?
+        if let Some(invitation) = user.invitation(&self.name).await?
             && let Some(membership) =
                 invitation.inviter.map(|inviter| membership_key(&inviter.group, &user.key()))
             && user.record(membership, Recency::NEVER_BACKWARD).await?.is_some()
@@ -67,6 +67,14 @@ impl Invite {
             return user.spread_news().await;
         }
         Ok(Vec::new())
+    }
+
+    /// Whether this file can still enrol a key.
+    pub async fn is_unused(&self, user: &User) -> Result<bool, keel_client::Error> {
+        let (ticket, appointment) =
+            (SecretKey::from_seed(self.ticket).public(), user.client().directory().appointment());
+        let latest = user.invitation(&self.name).await?;
+        Ok(latest.is_some_and(|it| it.ticket == ticket && it.is_open(keel_net::now(), appointment)))
     }
 }
 
@@ -154,17 +162,24 @@ impl Operator<Remote> {
         Ok(())
     }
 
+    /// Makes an invitation, which ends the name's earlier one.
     pub async fn invite(
         &self,
         authority: &dyn Authority,
         name: &str,
         expires: Time,
     ) -> Result<Invite, Error> {
-        let ticket = keel_net::random_key();
-        let invitation =
-            Invitation { ticket: ticket.public(), name: name.to_owned(), expires, inviter: None };
-        self.publish(authority, vec![Record::Invitation(invitation)]).await?;
-        Ok(Invite::new(self.user().client(), &ticket))
+        let (ticket, appointment) = (keel_net::random_key(), self.directory.appointment());
+        let new = Invitation {
+            ticket: ticket.public(),
+            name: name.to_owned(),
+            expires,
+            inviter: None,
+            appointment,
+        };
+        let old = self.user().invitation(name).await?.map(Record::Invitation);
+        self.amend(authority, vec![Amendment { old, new: Record::Invitation(new) }]).await?;
+        Ok(Invite::new(self.user().client(), name, &ticket))
     }
 
     /// Tells every ring of the catalog's present administrators, and returns the rings that did not answer. The

@@ -32,7 +32,7 @@ impl Execution {
 
     /// The digest of the order that the catalog has published for this generation of administrators. The catalog
     /// reads it from its own record. Any other ring takes it from the newest catalog committee that it knows.
-    fn published_appointment(&self, generation: u64) -> Step<Option<Hash>> {
+    pub(crate) fn published_appointment(&self, generation: u64) -> Step<Option<Hash>> {
         if self.rules.committee.ring != RingId::CATALOG {
             return Ok(self.state.note::<Committee>(Note::Catalog)?.and_then(|catalog| catalog.appointment));
         }

@@ -2,7 +2,7 @@
 //!
 //! - The administrators publish records by an order.
 //! - An enrolled user creates the records of their own projects. Only a [removal](crate::removal) deletes those.
-//! - The holder of an invitation enrols one key.
+//! - The holder of an [invitation](crate::invitations) enrols one key.
 //! - Anyone may announce a ring's new epoch, with the proof.
 //! - The managers of [groups](crate::groups) change memberships, and invite users.
 //! - The catalog's members report what they observe, from which [balancing](crate::balance) decisions follow.
@@ -10,19 +10,16 @@
 use std::collections::BTreeSet;
 
 use keel_proof::balance::Policy;
-use keel_proof::catalog::{Announcement, Invitation, Record, User};
-use keel_proof::catalog::{
-    administrators_key, announcement_key, group_key, invitation_key, ring_key, user_key,
-};
+use keel_proof::catalog::{Announcement, Record};
+use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key};
 use keel_proof::content::Content;
-use keel_proof::group::Membership;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
 use keel_proof::state::{Changes, Note, State};
 use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
 use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Time, Version};
-use keel_proof::{OfferedKey, Server, ServerId, VersionNumber, encode};
+use keel_proof::{Server, ServerId, VersionNumber, encode};
 
 use crate::balance::Balancer;
 use crate::execution::{Execution, Step, require};
@@ -101,6 +98,9 @@ impl Execution {
         require(rotation.as_ref().is_none_or(fits), Refusal::Invalid)?;
         let policy = Policy::published_by(&order.command).map(|_| Record::PolicyOrder(encode(order).into()));
         require(policy.as_ref().is_none_or(fits), Refusal::Invalid)?;
+        for (_, record) in records {
+            self.end_invitations_against(id, request, record)?;
+        }
         for record in records.iter().map(|(_, record)| record).chain(&rotation).chain(&policy) {
             self.publish(id, request, record)?;
             if let Record::Group(group) = record {
@@ -142,29 +142,6 @@ impl Execution {
             self.publish(id, request, &Record::Announcement(Box::new(new)))?;
         }
         Ok(())
-    }
-
-    /// Enrols a new user. The request is signed with the invitation's ticket, and the invitation is used up.
-    pub(crate) fn enrol(&mut self, id: RequestId, request: &Request, offer: &OfferedKey) -> Step {
-        require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
-        let Some(Record::Invitation(invitation)) = self.record(&invitation_key(&request.author))? else {
-            return Err(Refusal::Denied.into());
-        };
-        require(self.time <= invitation.expires, Refusal::Outdated)?;
-        let key = self.possessed_key(request, offer)?;
-        // The key must be new. Otherwise an invitation could rename a user, or undo a revocation.
-        require(self.record(&user_key(&key))?.is_none(), Refusal::Denied)?;
-        if let Some(inviter) = invitation.inviter {
-            self.managed_group(inviter)?;
-            let membership = Membership { group: inviter.group, user: key, is_member: true };
-            self.publish(id, request, &Record::Membership(membership))?;
-        }
-        self.publish(
-            id,
-            request,
-            &Record::User(User { key, name: invitation.name.clone(), revoked: false }),
-        )?;
-        self.publish(id, request, &Record::Invitation(Invitation { expires: Time(0), ..invitation }))
     }
 
     /// The newest epoch of a ring that the catalog knows. Until one is announced, that is the ring's founding
@@ -221,6 +198,11 @@ impl Execution {
         // kept until it undoes a later one.
         require(!order.predates(written, self.time), Refusal::Outdated)?;
         self.check_record(record)?;
+        if let Record::Invitation(invitation) = record {
+            // Otherwise the signers could issue one that outlasts them, in their successors' name or a manager's.
+            let is_theirs = invitation.inviter.is_none() && invitation.appointment == order.appointment;
+            require(is_theirs || invitation.is_ended(), Refusal::Invalid)?;
+        }
         if let Record::Administrators(successors) = record {
             // The new administrators must have signed too. Otherwise a mistyped key could lock everyone out for
             // good.

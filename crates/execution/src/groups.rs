@@ -2,10 +2,10 @@
 //!
 //! - A manager may add enrolled users to the group, and remove members.
 //! - A manager may invite new users into the group. The administrators set how many. An invitation lasts at most 30
-//!   days, and its user's name must end in the group's name.
+//!   days, and its user's name must end in the group's name. A manager may also withdraw it.
 //! - A manager who has been dismissed or revoked can do neither, and that manager's open invitations are void.
 
-use keel_proof::catalog::{Invitation, Record, group_key, invitation_key, user_key};
+use keel_proof::catalog::{Invitation, Record, group_key, user_key};
 use keel_proof::group::{Group, INVITATION_LIFETIME, Inviter, Membership};
 use keel_proof::{ProjectId, PublicKey, Refusal, Request, RequestId};
 
@@ -20,19 +20,28 @@ impl Execution {
         require(group.check_invitee(&invitation.name).is_ok(), Refusal::Invalid)?;
         require(invitation.expires <= self.time + INVITATION_LIFETIME, Refusal::Invalid)?;
         require(!invitation.ticket.is_weak(), Refusal::Invalid)?;
-        // Otherwise a manager could overwrite someone else's invitation.
-        require(self.record(&invitation_key(&invitation.ticket))?.is_none(), Refusal::Denied)?;
+        let earlier = self.invitation(&invitation.name)?;
+        if let Some(earlier) = &earlier {
+            // A manager may not replace the administrators' invitation, or bring an old ticket back.
+            require(earlier.is_into(inviter.group) || !self.is_open(earlier)?, Refusal::Denied)?;
+            require(invitation.is_ended() || earlier.ticket != invitation.ticket, Refusal::Denied)?;
+        }
+        if invitation.is_ended() {
+            let Some(earlier) = earlier.filter(|earlier| !earlier.is_ended()) else { return Ok(()) };
+            return self.publish(id, request, &Record::Invitation(earlier.ended()));
+        }
         let invitations = group.invitations.checked_sub(1).ok_or(Refusal::Quota)?;
         self.publish(id, request, &Record::Group(Group { invitations, ..group }))?;
         self.publish(id, request, &Record::Invitation(invitation.clone()))
     }
 
-    /// Adds a user to a group, or removes one. If the catalog says so already, this succeeds and writes nothing.
+    /// Adds a user to a group, or removes one. If the catalog says so already, this succeeds and adds no version.
     pub(crate) fn set_member(&mut self, id: RequestId, request: &Request, membership: Membership) -> Step {
         require(request.key.project == ProjectId::CATALOG, Refusal::Invalid)?;
         self.managed_group(Inviter { group: membership.group, manager: request.author })?;
         require(self.record(&user_key(&membership.user))?.is_some(), Refusal::Invalid)?;
         let record = Record::Membership(membership);
+        self.end_invitations_against(id, request, &record)?;
         if self.record(&record.key())?.as_ref() == Some(&record) {
             return Ok(());
         }

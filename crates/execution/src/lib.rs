@@ -23,6 +23,7 @@ mod execution;
 mod files;
 mod groups;
 mod import;
+mod invitations;
 mod join;
 mod moves;
 mod project_changes;

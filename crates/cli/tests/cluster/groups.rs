@@ -119,3 +119,26 @@ async fn administrators_see_the_size_of_a_project_that_they_cannot_read_and_cap_
 fn the_runbooks_commands_for_groups_and_quotas_work_when_pasted() {
     assert!(crate::lost_keys::rehearse("Groups and quotas").contains("hello.txt"));
 }
+
+#[test]
+fn invitations_are_listed_and_withdrawn_and_none_is_left_over() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let run = |script: &str| shell.script(&format!("{PEOPLE} {script}"));
+    let fails = |script: &str| run(&format!("if {script} 2>&1; then exit 1; fi"));
+    run("keel admin invite vera --out spare --yes; keel admin invite vera --yes; vera login vera.invite");
+    run("keel admin group lab --manager vera --invitations 3 --yes; keel admin invite una --yes");
+    run("for name in ada bob cy; do vera group invite lab $name; done");
+    assert!(fails("vera login una.invite").contains("still unused"));
+    assert_eq!(shell.json("group members lab", "name"), ["ada@lab", "bob@lab", "cy@lab"]);
+    assert!(shell.json("admin users", "name").contains(&"una".into()));
+
+    run("vera group remove lab ada@lab; keel admin revoke bob@lab --yes; keel admin revoke una --yes");
+    assert_eq!(shell.json("group members lab", "name"), ["cy@lab"]);
+    assert!(!shell.json("admin users", "name").contains(&"una".into()));
+    run("keel admin revoke vera --yes");
+    for file in ["spare", "una.invite", "ada@lab.invite", "bob@lab.invite"] {
+        assert!(fails(&format!("ada login {file}")).contains("withdrawn or replaced"), "{file}");
+    }
+    run("keel admin invite vera --yes; ada login vera.invite");
+}

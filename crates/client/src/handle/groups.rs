@@ -51,7 +51,8 @@ impl User {
         self.spread_news().await
     }
 
-    /// As the group's manager, lets the holder of `ticket` enrol one key as `name`, and join the group.
+    /// As the group's manager, lets the holder of `ticket` enrol one key as `name`, and join the group. That ends the
+    /// name's earlier invitation. If `expires` is zero, it does nothing else.
     pub async fn invite(
         &self,
         group: &Group,
@@ -61,7 +62,8 @@ impl User {
     ) -> Result<(), Error> {
         group.check_invitee(name).map_err(Error::Invalid)?;
         let inviter = Some(Inviter { group: group.key(), manager: self.key() });
-        let op = Op::Invite(Box::new(Invitation { ticket, name: name.to_owned(), expires, inviter }));
+        let name = name.to_owned();
+        let op = Op::Invite(Box::new(Invitation { ticket, name, expires, inviter, appointment: None }));
         self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved().map(drop)
     }
 

@@ -5,8 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use keel_proof::catalog::{Record, group_key, user_key};
-use keel_proof::{Invalid, Key, OfferedKey, Op, ProjectId, PublicKey, Right};
+use keel_proof::catalog::{INVITATIONS, Invitation, Record, group_key, invitation_key, user_key};
+use keel_proof::{Invalid, OfferedKey, Op, ProjectId, PublicKey, Right};
 
 use super::User;
 use crate::{Error, Recency, Role, printable};
@@ -85,9 +85,34 @@ impl fmt::Display for Identity {
 
 impl User {
     /// Enrols this user under the name in an invitation. `bearer` signs with that invitation's ticket.
-    pub async fn enrol(&self, bearer: &User) -> Result<(), Error> {
+    pub async fn enrol(&self, name: &str, bearer: &User) -> Result<(), Error> {
         let op = Op::Enrol(OfferedKey::new(self.session.secret(), bearer.key()));
-        bearer.submit(&bearer.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved().map(drop)
+        bearer.submit(&bearer.prepare(invitation_key(name), op)?).await?.saved().map(drop)
+    }
+
+    /// The latest invitation for this name, which may have ended.
+    pub async fn invitation(&self, name: &str) -> Result<Option<Invitation>, Error> {
+        Ok(match self.record(invitation_key(name), Recency::Fresh).await? {
+            Some(Record::Invitation(invitation)) => Some(invitation),
+            _ => None,
+        })
+    }
+
+    /// The invitations that are [open](Invitation::is_open), sorted by name.
+    pub async fn open_invitations(&self, recency: Recency) -> Result<Vec<Invitation>, Error> {
+        let (records, _) = tokio::try_join!(
+            self.records_under(INVITATIONS.into(), recency),
+            self.client.read_layout(recency)
+        )?;
+        let (now, appointment) = (keel_net::now(), self.client.directory().appointment());
+        let mut open = Vec::from_iter(records.all().filter_map(|record| match record {
+            Record::Invitation(invitation) if invitation.is_open(now, appointment) => {
+                Some(invitation.clone())
+            }
+            _ => None,
+        }));
+        open.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(open)
     }
 
     /// Looks up all of these keys. The result has an entry for each, even if its lookup failed.

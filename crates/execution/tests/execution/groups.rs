@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::catalog::{Fact, Invitation, Record};
+use keel_proof::catalog::{Fact, Invitation, Record, invitation_key};
 use keel_proof::group::{Group, INVITATION_LIFETIME, Inviter, Membership};
 use keel_proof::*;
 
@@ -43,7 +43,21 @@ impl Ring {
             name: "ada@lab".into(),
             expires: self.time + INVITATION_LIFETIME,
             inviter,
+            appointment: None,
         }
+    }
+
+    fn enrol(&mut self, ticket: u32, offer: OfferedKey) -> Outcome {
+        self.run(ticket, invitation_key("ada@lab"), Op::Enrol(offer))
+    }
+
+    /// A catalog in which the newcomer is ada@lab, and has a second invitation that is still open.
+    fn with_spare_invitation() -> Self {
+        let mut catalog = Self::with_lab();
+        assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
+        assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), DONE);
+        assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DONE);
+        catalog
     }
 
     fn invite(&mut self, manager: u32, ticket: u32) -> Outcome {
@@ -75,7 +89,7 @@ fn a_manager_invites_no_more_users_than_were_allowed_and_they_join_the_group() {
         TICKETS.map(|ticket| catalog.invite(MANAGER, ticket)),
         [DONE, DONE, Outcome::Refused(Refusal::Quota)]
     );
-    assert_eq!(catalog.ask_catalog(TICKETS[0], Op::Enrol(offer(NEWCOMER, TICKETS[0]))), DONE);
+    assert_eq!(catalog.enrol(TICKETS[1], offer(NEWCOMER, TICKETS[1])), DONE);
     let mut ring = Ring::with_project();
     ring.share_with_lab(Right::Read);
     assert_eq!(ring.import(catalog.fact(&Record::Membership(membership(NEWCOMER, true)))), DONE);
@@ -110,7 +124,7 @@ fn a_dismissed_or_revoked_manager_has_no_say_and_no_open_invitation() {
         assert_eq!([catalog.invite(MANAGER, TICKETS[0]), catalog.publish(&[change])], [DONE; 2]);
         assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DENIED);
         assert_eq!(catalog.ask_catalog(MANAGER, Op::SetMember(membership(GUEST, true))), DENIED);
-        assert_eq!(catalog.ask_catalog(TICKETS[0], Op::Enrol(offer(NEWCOMER, TICKETS[0]))), DENIED);
+        assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), DENIED);
     }
 }
 
@@ -120,7 +134,81 @@ fn an_invitation_enrols_only_a_key_that_agrees_to_it() {
     assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
     let someone_elses = OfferedKey { key: public(NEWCOMER), ..offer(MANAGER, TICKETS[0]) };
     let offers = [someone_elses, offer(NEWCOMER, TICKETS[1]), offer(NEWCOMER, TICKETS[0])];
-    assert_eq!(offers.map(|it| catalog.ask_catalog(TICKETS[0], Op::Enrol(it))), [INVALID, INVALID, DONE]);
+    assert_eq!(offers.map(|it| catalog.enrol(TICKETS[0], it)), [INVALID, INVALID, DONE]);
+}
+
+#[test]
+fn a_new_invitation_ends_the_names_earlier_one() {
+    let mut catalog = Ring::with_lab();
+    assert_eq!([TICKETS[0], TICKETS[1]].map(|ticket| catalog.invite(MANAGER, ticket)), [DONE; 2]);
+    assert_eq!(
+        [TICKETS[0], TICKETS[1]].map(|ticket| catalog.enrol(ticket, offer(NEWCOMER, ticket))),
+        [OUTDATED, DONE]
+    );
+}
+
+#[test]
+fn revoking_or_removing_a_user_ends_her_spare_invitation() {
+    let left = membership(NEWCOMER, false);
+    type Change<'a> = &'a dyn Fn(&mut Ring) -> Outcome;
+    let changes: [(Change, _); 4] = [
+        (&|catalog| catalog.publish(&[(1, user(NEWCOMER, true))]), OUTDATED),
+        (&|catalog| catalog.publish(&[(1, Record::Membership(left))]), OUTDATED),
+        (&|catalog| catalog.ask_catalog(MANAGER, Op::SetMember(left)), OUTDATED),
+        (&|catalog| catalog.publish(&[(1, user(GUEST, true))]), DONE),
+    ];
+    for (change, outcome) in changes {
+        let mut catalog = Ring::with_spare_invitation();
+        assert_eq!(change(&mut catalog), DONE);
+        assert_eq!(catalog.enrol(TICKETS[1], offer(NEWCOMER + 1, TICKETS[1])), outcome);
+    }
+}
+
+#[test]
+fn a_manager_withdraws_the_groups_invitation_with_no_allowance_left() {
+    let mut catalog = Ring::with_spare_invitation();
+    let withdrawal = Op::Invite(catalog.invitation(MANAGER, TICKETS[1]).ended().into());
+    assert_eq!(
+        [GUEST, MANAGER].map(|author| catalog.ask_catalog(author, withdrawal.clone())),
+        [DENIED, DONE]
+    );
+    assert_eq!(catalog.enrol(TICKETS[1], offer(NEWCOMER + 1, TICKETS[1])), OUTDATED);
+}
+
+#[test]
+fn a_manager_who_is_appointed_again_gets_no_invitation_back() {
+    let mut catalog = Ring::with_lab();
+    assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
+    assert_eq!(
+        [(2, lab(&[], 1)), (3, lab(&[MANAGER], 1))].map(|change| catalog.publish(&[change])),
+        [DONE; 2]
+    );
+    assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), OUTDATED);
+    catalog.wait(Duration::from_secs(1));
+    assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DONE);
+    assert_eq!(catalog.enrol(TICKETS[1], offer(NEWCOMER, TICKETS[1])), DONE);
+}
+
+#[test]
+fn the_administrators_invitation_is_theirs_alone_and_ends_with_their_office() {
+    let mut catalog = Ring::with_lab();
+    let managers = catalog.invitation(MANAGER, TICKETS[0]);
+    let theirs = Invitation { inviter: None, ..managers.clone() };
+    let successors = Invitation { appointment: Some(Hash::default()), ..theirs.clone() };
+    assert_eq!(
+        [managers.clone(), successors, theirs.clone()]
+            .map(|it| catalog.publish(&[(0, Record::Invitation(it))])),
+        [INVALID, INVALID, DONE]
+    );
+    assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DENIED);
+    assert_eq!(catalog.ask_catalog(MANAGER, Op::Invite(managers.ended().into())), DENIED);
+
+    let administrators = Administrators { keys: [public(ADMINISTRATORS[0])].into(), threshold: 1 };
+    assert_eq!(catalog.publish(&[(1, Record::Administrators(administrators))]), DONE);
+    assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), OUTDATED);
+    let renewed = Invitation { appointment: catalog.directory().appointment(), ..theirs };
+    assert_eq!(catalog.order(&ADMINISTRATORS[..1], &[(1, Record::Invitation(renewed))]), DONE);
+    assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), DONE);
 }
 
 #[test]

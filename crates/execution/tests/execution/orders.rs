@@ -176,7 +176,13 @@ fn records(catalog: &Ring) -> [Record; 11] {
         Record::Ring(RingPlan { appointment: catalog.appointment, ..plan(2) }),
         user(40, false),
         Record::Project(project()),
-        Record::Invitation(Invitation { ticket, name, expires: Time(u64::MAX), inviter: None }),
+        Record::Invitation(Invitation {
+            ticket,
+            name,
+            expires: Time(u64::MAX),
+            inviter: None,
+            appointment: catalog.appointment,
+        }),
         lab(&[GUEST]),
         Record::Membership(Membership { group: Group::key_of("lab"), user: public(GUEST), is_member: true }),
         Record::Policy(

@@ -8,7 +8,7 @@ use crate::group::{Group, Inviter, Membership};
 use crate::limits::ENTRY_BYTES;
 use crate::removal::Removal;
 use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata, Op, ProjectId, PublicKey};
-use crate::{EpochChange, RingId, RingPlan, Server, Site, SiteId, Time, encode};
+use crate::{EpochChange, Hash, RingId, RingPlan, Server, Site, SiteId, Time, encode};
 
 const LABEL: &str = "record";
 
@@ -16,6 +16,8 @@ const LABEL: &str = "record";
 pub const LAYOUT: &str = "layout/";
 
 pub const USERS: &str = "users/";
+
+pub const INVITATIONS: &str = "invitations/";
 
 pub const GROUPS: &str = "groups/";
 
@@ -60,7 +62,8 @@ pub struct Announcement {
     pub cuts: Vec<Cut>,
 }
 
-/// Whoever holds the ticket's secret may enrol one key under this name.
+/// Whoever holds the ticket's secret may enrol one key under this name. The catalog has one for each name, so a new
+/// invitation ends the one before, and none is ever left over.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Invitation {
     pub ticket: PublicKey,
@@ -69,6 +72,31 @@ pub struct Invitation {
     pub expires: Time,
     /// `None` if the administrators issued it.
     pub inviter: Option<Inviter>,
+    /// The administrators who issued it, as in [`Committee::appointment`]. It ends when they are replaced. A manager's
+    /// invitation does not use this.
+    pub appointment: Option<Hash>,
+}
+
+impl Invitation {
+    /// This invitation, once it is used or withdrawn.
+    pub fn ended(self) -> Self {
+        Self { expires: Time(0), ..self }
+    }
+
+    pub fn is_ended(&self) -> bool {
+        self.expires == Time(0)
+    }
+
+    /// Whether it can be used at this time, under these administrators. A manager's also needs its manager in office.
+    pub fn is_open(&self, time: Time, appointment: Option<Hash>) -> bool {
+        !self.is_ended()
+            && time <= self.expires
+            && (self.inviter.is_some() || self.appointment == appointment)
+    }
+
+    pub fn is_into(&self, group: PublicKey) -> bool {
+        self.inviter.is_some_and(|inviter| inviter.group == group)
+    }
 }
 
 /// An enrolled user, who may create projects.
@@ -184,7 +212,7 @@ impl Record {
             Self::Server(server) | Self::Departure(server) => key(format!("{LAYOUT}servers/{}", server.id)),
             Self::Announcement(announcement) => announcement_key(announcement.committee.ring),
             Self::Rotation { generation, .. } => rotation_key(*generation),
-            Self::Invitation(invitation) => invitation_key(&invitation.ticket),
+            Self::Invitation(invitation) => invitation_key(&invitation.name),
             Self::Policy(_) => policy_key(),
             Self::PolicyOrder(_) => policy_order_key(),
             Self::Decision(decision) => decision_key(decision.change.ring()),
@@ -234,8 +262,9 @@ pub fn announcement_key(ring: RingId) -> Key {
     key(format!("{LAYOUT}epochs/{ring}"))
 }
 
-pub fn invitation_key(ticket: &PublicKey) -> Key {
-    key(format!("invitations/{ticket}"))
+/// The name is hashed, since it may be longer than a path.
+pub fn invitation_key(name: &str) -> Key {
+    key(format!("{INVITATIONS}{}", Hash::of("keel/invitation/1", &name)))
 }
 
 pub fn user_key(user: &PublicKey) -> Key {

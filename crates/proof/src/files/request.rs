@@ -75,7 +75,8 @@ pub enum Op {
         ring: RingId,
         epoch_changes: Vec<EpochChange>,
     },
-    /// Enrols this key as a user. The request is signed with an invitation's ticket, and the key has signed that ticket.
+    /// Enrols this key as a user. The request names an invitation's record and is signed with its ticket, and the key
+    /// has signed that ticket.
     Enrol(OfferedKey),
     /// One attempt of an S3 operation.
     Call(Box<Call>),
@@ -116,7 +117,7 @@ pub enum Op {
         entry: Blob,
         grants: Vec<(PublicKey, Option<Right>)>,
     },
-    /// A group's manager invites a new user into the group.
+    /// A group's manager invites a new user into the group. An invitation that has ended withdraws the group's open one.
     Invite(Box<Invitation>),
     /// A group's manager adds a user to the group, or removes a member.
     SetMember(Membership),

@@ -29,6 +29,7 @@
 //! Rights have a section of their own because a user without a right is shown the proof of that, which must reveal no
 //! files.
 
+use crate::group::Inviter;
 use crate::upload::UploadId;
 use crate::{ProjectId, PublicKey, RequestKey, ServerId, Time, VersionNumber};
 
@@ -97,6 +98,8 @@ pub enum Note {
     Timeline,
     /// For each member, the digest of the catalog's committee that it vouches for.
     CatalogVouchers,
+    /// In the catalog: when this manager was last dismissed from this group.
+    Dismissal(Inviter),
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -190,6 +193,7 @@ mod tests {
             GroupOrder(PublicKey([9; 32])),
             Timeline,
             CatalogVouchers,
+            Dismissal(Inviter { group: PublicKey([9; 32]), manager: PublicKey([9; 32]) }),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -204,6 +208,7 @@ mod tests {
                 GroupOrder(_) => [&[9][..], &[9; 32]].concat(),
                 Timeline => vec![10],
                 CatalogVouchers => vec![11],
+                Dismissal(_) => [&[12][..], &[9; 64]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }

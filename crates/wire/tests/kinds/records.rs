@@ -109,7 +109,7 @@ fn requests(pins: &mut Pins) {
 
 fn invitation() -> Invitation {
     let inviter = Some(Inviter { group: MEMBERSHIP.group, manager: USER });
-    Invitation { ticket: USER, name: "name".into(), expires: TIME, inviter }
+    Invitation { ticket: USER, name: "name".into(), expires: TIME, inviter, appointment: Some(HASH) }
 }
 
 fn freeze_proof() -> Box<FreezeProof> {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_admin::Invite;
 use keel_client::{Error, Profile, Recency};
@@ -110,7 +110,7 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
     let redeemed = invite.redeem(&user).await;
     let spent = matches!(redeemed, Err(Error::Refused(Refusal::Outdated)));
     let missed = redeemed.context(if spent {
-        "the invitation is used or has expired; ask for another"
+        "the invitation is used or has expired, or it was withdrawn or replaced; ask for another"
     } else {
         "cannot enrol"
     })?;
@@ -125,6 +125,13 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
             )
         });
     }
+    ensure!(
+        !invite.is_unused(&user).await?,
+        "the key in {} is enrolled already, as {}, so this invitation is still unused. Use it with another KEEL_HOME, or \
+         ask its sender to withdraw it",
+        profile.folder().display(),
+        printable(&enrolled.name)
+    );
     say!(
         "You are enrolled as {}. Try `keel project ls`, and keep your key safe with `keel back-up-key FILE`.",
         printable(&enrolled.name)

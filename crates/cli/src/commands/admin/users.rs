@@ -15,9 +15,11 @@ use super::{cluster_spec, words};
 use crate::commands::files;
 use crate::commands::user::address::project_name;
 use crate::commands::user::exit::usage;
+use crate::commands::user::group::invitee;
 use crate::commands::user::show::{Line, date, printable};
 
-/// Write a file with which one person can run `keel login`, once. Their site is yours, or --site.
+/// Write a file with which one person can run `keel login`, once. Their site is yours, or --site. An earlier invitation
+/// for that name no longer works.
 #[derive(clap::Args)]
 pub struct Invite {
     /// What others will know them by, such as their mail address.
@@ -30,7 +32,7 @@ pub struct Invite {
     valid: Duration,
 }
 
-/// Take away all of a user's rights, in every project, for good.
+/// Take away all of a user's rights, in every project, for good. Or withdraw an invitation that is still open.
 #[derive(clap::Args)]
 pub struct Revoke {
     /// Their name, or their key.
@@ -80,12 +82,19 @@ pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
         text: format!("{key}  {}{}", printable(&name), if revoked { "  (revoked)" } else { "" }),
         json: json!({ "key": key.to_string(), "name": name, "revoked": revoked }),
     };
-    admin_ctx.user_ctx.show(everyone(admin_ctx).await?.into_iter().map(line))
+    let invited = admin_ctx.user_ctx.user.open_invitations(Recency::Fresh).await?;
+    admin_ctx
+        .user_ctx
+        .show(everyone(admin_ctx).await?.into_iter().map(line).chain(invited.iter().map(invitee)))
 }
 
 pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
     let (key, mut users) = (args.user.parse::<PublicKey>().ok(), everyone(admin_ctx).await?);
     users.retain(|user| user.name == args.user || Some(user.key) == key);
+    // Revoking a user ends her name's invitation by itself.
+    if users.iter().all(|user| user.revoked) && withdraw(admin_ctx, &args.user).await? && users.is_empty() {
+        return Ok(());
+    }
     let is_enrolled = !users.is_empty();
     if !is_enrolled {
         // An owner may share a project with a key that was never enrolled.
@@ -109,6 +118,19 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
         "Every ring has certified the revocation. A private project keeps its key until an owner runs `keel unshare`."
     );
     Ok(())
+}
+
+/// Withdraws the invitation for this name. Returns whether there was one.
+async fn withdraw(admin_ctx: &AdminCtx, name: &str) -> Result<bool> {
+    let latest = admin_ctx.user_ctx.user.invitation(name).await?;
+    let Some(old) = latest.filter(|invitation| !invitation.is_ended()) else { return Ok(false) };
+    let new = Record::Invitation(old.clone().ended());
+    say!("{}", words::record(admin_ctx.directory(), &new));
+    admin_ctx.confirm("Go ahead?")?;
+    let amendment = Amendment { old: Some(Record::Invitation(old)), new };
+    admin_ctx.operator.amend(&admin_ctx.keyring, vec![amendment]).await?;
+    say!("The invitation for {} no longer works.", printable(name));
+    Ok(true)
 }
 
 pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {

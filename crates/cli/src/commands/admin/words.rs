@@ -116,6 +116,7 @@ pub fn record(directory: &Directory, record: &Record) -> String {
         Record::User(user) => {
             format!("{} {}, key {}", if user.revoked { "revoke" } else { "enrol" }, user.name, user.key)
         }
+        Record::Invitation(it) if it.is_ended() => format!("withdraw the invitation for {}", it.name),
         Record::Invitation(it) => {
             let group = it.inviter.map(|inviter| {
                 format!(", and join the group with key {} as key {} invites", inviter.group, inviter.manager)

@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel_admin::Invite;
 use keel_client::{Error, Identity, MissedRings, Recency};
+use keel_proof::catalog::Invitation;
 use keel_proof::group::{Group, INVITATION_LIFETIME, Membership};
-use keel_proof::{Document, Refusal};
+use keel_proof::{Document, Refusal, Time};
 use serde_json::json;
 
 use super::exit::{Reworded, usage};
@@ -20,14 +21,14 @@ use crate::commands::files;
 pub enum Command {
     /// List the groups, with their managers.
     Ls,
-    /// List who is in a group.
+    /// List who is in a group, and who is invited.
     Members {
         #[arg(value_parser = group_name)]
         group: String,
     },
     /// As its manager, add an enrolled user to a group. They get every right that the group has.
     Add(Member),
-    /// As its manager, remove a user from a group.
+    /// As its manager, remove a user from a group, or withdraw an invitation.
     Remove(Member),
     /// As its manager, write a file with which one new user can run `keel login`, and join the group.
     #[command(after_help = "Example:
@@ -90,19 +91,53 @@ async fn list(user_ctx: &UserCtx) -> Result<()> {
 }
 
 async fn members(user_ctx: &UserCtx, group: &str) -> Result<()> {
-    let memberships =
-        user_ctx.user.memberships(Some(user_ctx.user.group(group).await?.key()), user_ctx.recency).await?;
+    let group = user_ctx.user.group(group).await?.key();
+    let memberships = user_ctx.user.memberships(Some(group), user_ctx.recency).await?;
+    let mut invited = user_ctx.user.open_invitations(user_ctx.recency).await?;
+    invited.retain(|invitation| invitation.is_into(group));
     let keys = memberships.iter().filter(|membership| membership.is_member).map(|membership| membership.user);
     let mut members = Vec::from_iter(user_ctx.user.identities(keys).await.into_values());
     members.sort_by_cached_key(Identity::name);
-    user_ctx.show(members.iter().map(|who| Line {
+    let member = |who: &Identity| Line {
         text: format!("{}  {who}", who.key),
         json: json!({ "user": who.key.to_string(), "name": who.name(), "revoked": who.is_revoked() }),
-    }))
+    };
+    user_ctx.show(members.iter().map(member).chain(invited.iter().map(invitee)))
+}
+
+/// An open invitation, as a line in a list of users.
+pub fn invitee(Invitation { name, expires, .. }: &Invitation) -> Line {
+    Line {
+        text: format!("{:<64}  {}", format!("(invited until {})", date(*expires)), printable(name)),
+        json: json!({ "name": name, "invited_until": date(*expires) }),
+    }
+}
+
+/// Withdraws the group's invitation for this name. Returns whether there was one.
+async fn withdraw(user_ctx: &UserCtx, group: &Group, name: &str) -> Result<bool> {
+    let latest = user_ctx.user.invitation(name).await?;
+    let Some(open) = latest.filter(|it| it.is_into(group.key()) && !it.is_ended()) else { return Ok(false) };
+    user_ctx
+        .user
+        .invite(group, name, open.ticket, Time(0))
+        .await
+        .map_err(|error| explain(error, &group.name))?;
+    Ok(true)
 }
 
 async fn set_member(user_ctx: &UserCtx, Member { group, user }: &Member, is_member: bool) -> Result<()> {
-    let (found, key) = tokio::try_join!(user_ctx.user.group(group), user_ctx.user.key_named(user))?;
+    let found = user_ctx.user.group(group).await?;
+    // This comes first, so that whoever enrols just before it is found and removed.
+    let withdrew = !is_member && withdraw(user_ctx, &found, user).await?;
+    let key = match user_ctx.user.key_named(user).await {
+        Err(Error::NotFound(_)) if withdrew => {
+            return user_ctx.show([Line {
+                text: format!("the invitation for {} no longer works", printable(user)),
+                json: json!({ "group": group, "name": user, "member": false }),
+            }]);
+        }
+        key => key?,
+    };
     let missed = user_ctx.user.set_member(Membership { group: found.key(), user: key, is_member }).await;
     require_all_rings(missed.map_err(|error| explain(error, group))?)?;
     user_ctx.show([Line {
