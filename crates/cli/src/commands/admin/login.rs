@@ -92,8 +92,8 @@ pub async fn run(args: &Args, options: &Options) -> Result<()> {
         return restore(&files::read(&args.file)?, options);
     }
     let text = fs::read(&args.file).unwrap_or_default();
-    if let Ok(directory_file) = DirectoryFile::from_text(&text) {
-        return pin(&directory_file, None, None, options).map(drop);
+    if !matches!(DirectoryFile::from_text(&text), Err(Unreadable::Kind(_))) {
+        return pin(&files::read(&args.file)?, None, None, options).map(drop);
     }
     // An invitation comes from someone else, and a key must not. So the file's content never decides which it is.
     if !matches!(KeyBackup::from_text(&text), Err(Unreadable::Kind(_))) {
