@@ -24,4 +24,4 @@ No check can cover a move in another ring that ends just as the server is remove
 ## Tests
 
 In `cli/tests/cluster/orders.rs`, `a_server_that_gets_seats_meanwhile_is_not_removed` and `a_removed_server_that_has_a_seat_is_reported_and_replaced`. In `execution/tests/execution/`, the two tests that begin with
-`the_catalog_removes_no_server`, and `a_removed_server_takes_no_seat_under_an_order_that_is_still_open`. The planted bugs are `member-removed`, `joiner-removed`, `removed-server-joins` and `removed-member-not-reported`.
+`the_catalog_removes_no_server`, and `a_removed_server_takes_no_seat_under_an_order_that_is_still_open`. The planted bugs are `member-removed`, `joiner-removed`, `removal-checked-only-before-it-waits`, `removed-server-joins` and `removed-member-not-reported`.
