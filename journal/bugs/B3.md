@@ -16,6 +16,8 @@ Members fetched blocks, states and content only from the present committee, and 
 Rule M6, as for [B6](B6.md). A member that holds no certified header of its epoch asks the former members for blocks, once each live member has failed it. A state transfer asks
 them for their states and for content (`EpochChain::former_members`). A leaver that has restarted offers its state although it cannot finish R1.
 
+`keel admin recover` still signs without checking that a survivor holds a certified handover. If the leaver is down too, the command times out, and the new members should get the data once it is back.
+
 ## Cost
 
 A former member that is dead and still listed costs one timeout for each fetch that reaches it, and for each chunk that no member has. Not measured. No format changes.

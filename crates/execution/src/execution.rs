@@ -114,7 +114,8 @@ impl Execution {
             Some(_) if found == expected => {
                 return Err(Invalid::Malformed("nothing extends a handover").into());
             }
-            Some(_) if found.next() == expected => {}
+            // A recovery may have passed over a handover, which some members still hold (rule F3).
+            Some(_) if found.next() == expected && rules.committee.recovered_from.is_none() => {}
             None if found == expected => {}
             _ if rules.committee.recovered_from == Some(parent.hash()) => {}
             _ => return Err(Invalid::Epoch { expected, found }.into()),
