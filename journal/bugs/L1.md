@@ -28,6 +28,7 @@ The scrub and a repeated write read from the device. None of this was measured. 
 
 ## Tests
 
-In `sim/tests/content.rs`: `a_save_of_bytes_that_have_rotted_stores_them_again`, `no_receipt_is_given_for_rotten_chunks_that_were_not_sent_again` and `a_receipt_reads_back_what_an_abandoned_upload_left`.
+In `sim/tests/content.rs`: `a_save_of_bytes_that_have_rotted_stores_them_again`, `bytes_that_are_sent_without_an_offer_replace_a_rotten_copy`,
+`no_receipt_is_given_for_rotten_chunks_that_were_not_sent_again` and `a_receipt_reads_back_what_an_unfinished_upload_left`.
 Also `a_member_whose_chunks_have_rotted_does_not_let_the_leaver_go` in `sim/tests/seats/leavers.rs`, and `a_chunk_is_sound_only_if_the_device_has_it` in the store's tests, which needs a loop device.
 The planted bugs begin with `receipt-for-` and `rotten-chunk-`, and there is `leaver-deletes-on-the-word-of-rotten-disks`.

@@ -601,16 +601,37 @@ fn no_receipt_is_given_for_rotten_chunks_that_were_not_sent_again() {
 }
 
 #[test]
-fn a_receipt_reads_back_what_an_abandoned_upload_left() {
-    let (mut sim, bytes) = (cluster(Shape::tolerating(1)), noise(0, MANY_CHUNKS));
-    let (call, _) = claim(&mut sim, &bytes);
-    sim.wait(call);
-    sim.reconnect();
-    while holders(&sim, &bytes).contains(&HOME) {
+fn bytes_that_are_sent_without_an_offer_replace_a_rotten_copy() {
+    let bytes = noise(0, ONE_CHUNK);
+    let mut sim = with_a_rotten_file(&bytes);
+    let delegation =
+        Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
+    let uploader =
+        Uploader { tag: Tag(0), delegation, ring: RingId(1), epoch: Epoch(0), project: sim.projects[0] };
+    let put = Step::Put { bytes: bytes.clone(), relays: Vec::new() };
+    sim.inject_from_user(USER, HOME, Message::Chunks(ToChunks::Upload(uploader, put)));
+    sim.run_for(secs(2));
+    assert!(holders(&sim, &bytes).contains(&HOME));
+}
+
+#[test]
+fn a_receipt_reads_back_what_an_unfinished_upload_left() {
+    let mut shape = Shape::tolerating(1);
+    shape.periods.rest = secs(3600);
+    let (mut sim, bytes) = (cluster(shape), noise(0, MANY_CHUNKS));
+    sim.run_for(secs(10));
+    claim(&mut sim, &bytes);
+    sim.run_for(secs(5));
+    let chunks = split(bytes.clone()).1;
+    while chunks.iter().any(|chunk| sim.holds(HOME, sim.projects[0], chunk.hash)) {
         sim.rot_chunks(HOME);
     }
+    // So the checker of receipts no longer excuses this member.
     sim.trust_disk_again(HOME);
-    let op = Op::Save { condition: Condition::Always, content: split(bytes).0, metadata: Metadata::new() };
-    assert!(sim.call(USER, Ask::Administer(sim.file("copy"), op)).outcome().is_some());
+    let op =
+        Op::Save { condition: Condition::Always, content: split(bytes.clone()).0, metadata: Metadata::new() };
+    sim.ask(USER, Ask::Administer(sim.file("copy"), op));
+    sim.run_for(secs(5));
     assert_eq!(sim.check_servers(), Ok(()));
+    assert!(holders(&sim, &bytes).contains(&HOME));
 }
