@@ -258,6 +258,26 @@ fn a_leader_that_does_little_must_also_serve_what_is_not_guaranteed() {
     }
 }
 
+#[test]
+fn a_leader_that_does_little_may_not_wait_for_a_request_to_be_promoted() {
+    let (mut stage, mut tip) = settled();
+    for _ in 0..2 {
+        let requests = [(); 3].map(|()| request(&mut stage));
+        requests.iter().for_each(|entry| stage.submit(entry.clone()));
+        for step in 0..=20 {
+            let served = match step {
+                0 => &requests[..2],
+                20 => &requests[2..],
+                _ => &[],
+            };
+            tip = stage.peers.build_of(&tip, 0, stage.now.time, served.to_vec());
+            certify(&mut stage, &tip);
+            stage.run_for(MOMENT / 3);
+        }
+    }
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
 /// One save of large content, with receipts that are about to expire, and again with fresh receipts.
 fn save_and_renewal(stage: &mut Stage) -> [Entry; 2] {
     let content = Content { size: INLINE_BYTES + 1, root: Hash::default(), depth: 0 };
