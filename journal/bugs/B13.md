@@ -21,7 +21,7 @@ What remains is the same case with the intact members silent for over a minute. 
 ## Cost
 
 If a member is down or silent, and so many others start together that fewer than 2f are in touch, the ring saves again after 60 s where it took 0.7 s. That includes a new ring's first start. One restart at a time costs
-nothing more. `SyncInfo` has a new field. A storm now allows for that minute, but only if a member has reported the wait and a liar is the cause.
+nothing more. `SyncInfo` has a new field. A storm now allows for that minute, but only if a member has reported the wait and a liar or a lost server is the cause.
 
 ## Tests
 

@@ -1,5 +1,6 @@
 //! The liveness checks after a storm. All faults have been undone, except that the lying servers still lie.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use keel_client::core::Recency;
@@ -71,6 +72,12 @@ pub fn sustain_saves(sim: &mut Sim) -> Verdict {
         let saved = sim.run_until((began + allowed).saturating_sub(sim.now()), |sim| all_saved(sim, &probes));
         require(saved, "saves keep a rate", || format!("{ROUNDS} from {began:.4?} took over {allowed:?}"))?;
     }
+    // A second look gets the whole limit again.
+    let first_look = Cell::new(Some(began));
+    allowing_for_rule_r1(sim, |sim| vote_again(sim, first_look.take().unwrap_or(sim.now())))
+}
+
+fn vote_again(sim: &mut Sim, began: Duration) -> Verdict {
     for server in sim.shape.primaries() {
         let left = (began + REJOIN_LIMIT).saturating_sub(sim.now());
         let votes = sim.is_liar(server) || sim.run_until(left, |sim| sim.has_voted_since(server, began));

@@ -29,10 +29,10 @@ fn recover_the_catalog(followers_are_ahead: bool) {
     sim.reconnect();
     sim.run_for(secs(10));
 
-    // A new member must not depend on another's copy, since it may be the only new member that works.
-    let spares = [0, 1].map(|nth| Node::Server(sim.shape.spare(nth)));
+    // A new member must not depend on another follower's copy, since it may be the only one that is ahead.
+    let survivors = [2, 3].map(|id| Node::Server(ServerId(id)));
     sim.lose(move |from, _, message| {
-        spares.contains(&from)
+        !survivors.contains(&from)
             && matches!(message, Message::Reads(ToReads::Mirror { message: ToMirror::Pinned(_), .. }))
     });
     for attempt in 1..=2 {

@@ -211,12 +211,14 @@ fn a_survivor_that_has_restarted_gives_its_state_to_one_that_is_behind() {
     let height = sim.final_position(intact, RING).height;
     sim.run_for(secs(2));
     lost.iter().chain([&intact]).for_each(|server| sim.cut_power(*server));
-    // Its checkpoint would not do, since under load it may have dropped the blocks that follow that.
+    // No follower helps out. And the survivor's checkpoint would not do, since under load it may have dropped the blocks
+    // that follow that.
     sim.lose(move |from, _, message| {
-        if let Message::Reads(ToReads::Mirror { ring: RING, message: ToMirror::Pinned(tip) }) = message {
-            assert!(from != Node::Server(intact) || tip.certificate.header.height >= height);
-        }
-        false
+        let Message::Reads(ToReads::Mirror { ring, message: ToMirror::Pinned(tip) }) = message else {
+            return false;
+        };
+        assert!((from, *ring) != (Node::Server(intact), RING) || tip.certificate.header.height >= height);
+        from != Node::Server(intact)
     });
     [intact, behind].into_iter().for_each(|server| sim.start(server));
     recover(&mut sim, &lost);
@@ -252,8 +254,15 @@ fn a_leaver_gives_the_new_members_the_blocks_or_the_state_that_nobody_else_has()
             sim.start(joiner);
         }
         let copies = sim.rare.get(&RareEvent::CopiedState).copied();
+        let copied = sim.rare.get(&RareEvent::CaughtUpByCopy).copied().unwrap_or(0);
         sim.start(behind);
         sim.run_for(secs(5));
+        if leaver_restarts && absence > 0 {
+            // Server 0 copies both rings, and the joiner one. Before a fence they ask no follower.
+            assert!(
+                sim.run_until(JOB, |sim| sim.rare.get(&RareEvent::CaughtUpByCopy) >= Some(&(copied + 3)))
+            );
+        }
         if absence == 0 && !leaver_restarts {
             assert_eq!(sim.rare.get(&RareEvent::CopiedState).copied(), copies, "a few blocks need no copy");
         }
