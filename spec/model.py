@@ -12,11 +12,13 @@ A header is a string, and its ancestors are its prefixes. The epoch starts at ""
 Each check runs twice, once with "b" as a handover. "b+" then stands for whatever the next epoch saves.
 
 Views are explored one after another, since a member's steps in a view depend only on that view and earlier ones.
+A second model, `Recoveries`, takes agreement for granted, and explores recoveries that are interrupted and overlap.
 "What is checked" in docs/protocol.md lists what the model leaves out.
 """
 
 import argparse
 import sys
+from collections import deque
 from functools import cache
 from itertools import combinations, product
 from multiprocessing import Pool
@@ -52,6 +54,19 @@ REMOVALS = {
     "F2-next-epoch": ("a fence ends at a handover", LOSS),
     "F3-prepared": ("a recovery takes the highest certificate that the survivors know", LOSS),
 }
+
+# The same, for the model of recoveries.
+RECOVERY_REMOVALS = {
+    "F1-enough": ("a recovery goes on once one honest member is fenced", LOSS),
+    "F4-reserve": ("an order is sent as soon as it is signed", FORK),
+    "F4-tentative": ("an attempt begins with its firm reservation", FORK),
+    "F4-rank": ("a member takes a reservation below one that it has taken", FORK),
+    "F4-take-up": ("an attempt ignores the firm reservations that it finds", FORK),
+    "F4-void": ("a reservation binds though later saves are shown", LOSS),
+    "F4-no-files": ("an order that was signed before is used again", LOSS),
+    "F5-complete": ("a recovery from a handover fences the joiner only if it answers, and skips its epoch", LOSS),
+}
+REMOVALS |= RECOVERY_REMOVALS
 
 START, HANDOVER, NEXT_EPOCH = "", "b", "b+"
 
@@ -325,14 +340,199 @@ class Model:
         return states, None
 
 
+class Server(NamedTuple):
+    """An honest server in the model of recoveries."""
+
+    height: int = 0
+    fenced: frozenset = frozenset()
+    # The highest reservation that it has taken, and the highest firm one.
+    taken: tuple = ()
+    firm: tuple = ()
+
+
+class Attempt(NamedTuple):
+    """One run of `keel admin recover` whose orders are signed. Attempts sort by rank, and so serve as reservations."""
+
+    epoch: int
+    number: int
+    # The header's height, and who chose the next members. Those of a handover are nobody's choice.
+    successor: tuple
+    survivors: str
+
+    @property
+    def may_lose_saves(self):
+        return len(self.survivors) < 2
+
+
+class World(NamedTuple):
+    servers: tuple
+    prepared: int = 0
+    saved: int = 0
+    # Each run so far, with the step that it takes next.
+    runs: tuple = ()
+    sent: frozenset = frozenset()
+
+
+class Recoveries:
+    """Rules F1 to F5. The ring is A, B, D and the liar, who votes for anything and hides whatever it likes.
+
+    With a handover, height 1 replaces D by the joiner J, and height 2 is a save of the next epoch. Without one, height 1
+    is a save. Each step of a run reaches any set of servers, and a run may stop after any step. A run names as lost
+    none, one or two of the honest members, which run on all the same. Two are more than Keel promises to survive, so such
+    a run is always interrupted before it sends its order.
+    """
+
+    COMMITTEES = "ABD", "ABJ"
+    HANDED_OVER = (1, -1)
+
+    def __init__(self, removed, has_handover):
+        self.removed, self.has_handover = removed, has_handover
+        self.names = "ABDJ" if has_handover else "ABD"
+
+    def keeps(self, rule):
+        assert rule in RECOVERY_REMOVALS, rule
+        return rule != self.removed
+
+    def server(self, world, name):
+        return world.servers[self.names.index(name)]
+
+    def change(self, world, names, change):
+        servers = (change(it) if name in names else it for name, it in zip(self.names, world.servers))
+        return world._replace(servers=tuple(servers))
+
+    def subsets(self, names):
+        return ["".join(some) for count in range(1, len(names) + 1) for some in combinations(names, count)]
+
+    def epochs(self, world):
+        is_completed = any(successor == self.HANDED_OVER for _, successor in world.sent)
+        return [0, 1] if self.has_handover and (world.saved or is_completed) else [0]
+
+    def are_enough(self, reached, survivors):
+        """With the liar, two honest members are a quorum."""
+        return len(set(reached) & set(survivors)) >= min(len(survivors), 2 if self.keeps("F1-enough") else 1)
+
+    def votes(self, world):
+        """The ring prepares its next header, and some members commit it. A fence holds in the next epoch too."""
+        epoch = self.epochs(world)[-1]
+        voters = [name for name in self.COMMITTEES[epoch] if not self.server(world, name).fenced]
+        if world.prepared == epoch + 1 or len(voters) >= 2:
+            for some in self.subsets(voters):
+                after = self.change(world, some, lambda it: it._replace(height=epoch + 1))
+                holders = sum(self.server(after, name).height > epoch for name in self.COMMITTEES[epoch])
+                after = after._replace(prepared=epoch + 1, saved=epoch + 1 if holders >= 2 else world.saved)
+                yield after, f"{some} commit height {epoch + 1}"
+
+    def bindings(self, world, epoch, reached, survivors):
+        """The firm reservation that binds a run, for each that the liar may show."""
+        shown = [it for name in reached for it in self.server(world, name).firm if it.epoch == epoch]
+        height = max(self.server(world, name).height for name in reached if name in survivors)
+        for lie in [(), *(it.firm for it in world.servers if it.firm and it.firm[0].epoch == epoch)]:
+            firm = max([*shown, *lie], default=None)
+            is_void = firm and firm.may_lose_saves and firm.successor[0] < height and self.keeps("F4-void")
+            yield None if is_void else firm
+
+    def begin(self, world):
+        """A run fences, chooses, and has its orders signed."""
+        for epoch in self.epochs(world):
+            members = self.COMMITTEES[epoch]
+            for survivors, reached in product(self.subsets(members), self.subsets(members)):
+                heights = [self.server(world, name).height for name in reached]
+                # Without a handover the members are alike, so the first run names them in one order only.
+                if not self.has_handover and not world.runs and not members.startswith(survivors):
+                    continue
+                # A server that has saved in the next epoch proves that this one has ended.
+                if not self.are_enough(reached, survivors) or max(heights) > epoch + 1:
+                    continue
+                fenced = self.change(world, reached, lambda it: it._replace(fenced=it.fenced | {epoch}))
+                taken = [it for name in reached for it in self.server(world, name).taken if it.epoch == epoch]
+                number = max((it.number + 1 for it in taken), default=0)
+                for height in {max(*heights, epoch), min(world.prepared, epoch + 1)}:
+                    if height < max(*heights, epoch):
+                        continue
+                    is_handover = self.has_handover and (epoch, height) == (0, 1) and self.keeps("F5-complete")
+                    ours = self.HANDED_OVER if is_handover else (height, len(world.runs))
+                    for firm in set(self.bindings(world, epoch, reached, survivors)):
+                        successor = firm.successor if firm and self.keeps("F4-take-up") else ours
+                        step = "tentative" if self.keeps("F4-tentative") else "firm"
+                        signed = [it.successor for it, _ in world.runs if it.epoch == epoch]
+                        if signed and not self.keeps("F4-no-files"):
+                            successor, step = signed[0], "order"
+                        attempt = Attempt(epoch, number, successor, survivors)
+                        run = attempt, step if self.keeps("F4-reserve") else "order"
+                        text = f"a run counts on {survivors}, fences {reached} in epoch {epoch}, and signs {successor}"
+                        yield fenced._replace(runs=(*world.runs, run)), text
+
+    def reserve(self, world, attempt, step, reached):
+        """Returns the world once these servers have seen a reservation, and whether the run may go on."""
+
+        def rank(reservation):
+            return reservation[:3]
+
+        def take(server):
+            if server.taken and rank(server.taken[0]) > rank(attempt) and self.keeps("F4-rank"):
+                return server
+            firm = (attempt,) if step == "firm" else server.firm
+            return server._replace(fenced=server.fenced | {attempt.epoch}, taken=(attempt,), firm=firm)
+
+        after = self.change(world, reached, take)
+        obeyed = all(self.server(after, name).taken == (attempt,) for name in reached)
+        if not obeyed or not self.are_enough(reached, attempt.survivors):
+            return after, False
+        if step == "firm" or not self.keeps("F4-take-up"):
+            return after, True
+        bindings = self.bindings(world, attempt.epoch, reached, attempt.survivors)
+        return after, any(firm is None or firm.successor == attempt.successor for firm in bindings)
+
+    def steps(self, world, runs):
+        yield from self.votes(world)
+        if len(world.runs) < runs:
+            yield from self.begin(world)
+        for index, (attempt, step) in enumerate(world.runs):
+
+            def then(after, step):
+                return after._replace(runs=(*world.runs[:index], (attempt, step), *world.runs[index + 1 :]))
+
+            if step == "order" and not attempt.may_lose_saves:
+                after = world._replace(sent=world.sent | {(attempt.epoch, attempt.successor)})
+                yield then(after, "ended"), f"run {index} sends its order"
+            elif step in ("tentative", "firm"):
+                # A handover adds nothing to rule F4, so partial deliveries are explored only without one.
+                for reached in [attempt.survivors] if self.has_handover else self.subsets(self.names):
+                    after, goes_on = self.reserve(world, attempt, step, reached)
+                    following = {"tentative": "firm", "firm": "order"}[step] if goes_on else "ended"
+                    yield then(after, following), f"run {index} sends its {step} reservation to {reached}"
+
+    def violations(self, world):
+        for epoch, successor in world.sent:
+            if successor != self.HANDED_OVER and successor[0] < world.saved:
+                yield LOSS, f"height {world.saved} is saved, and epoch {epoch} is recovered from {successor[0]}"
+        if len(world.sent) > len(dict(world.sent)) and not any(it.may_lose_saves for it, _ in world.runs):
+            yield FORK, "an epoch has two successors"
+
+    def search(self, runs, properties):
+        """As `Model.search`."""
+        first = World((Server(),) * len(self.names))
+        paths, unexplored = {first: ()}, deque([first])
+        while unexplored:
+            world = unexplored.popleft()
+            for kind, why in self.violations(world):
+                if kind in properties:
+                    return len(paths), [*paths[world], f"{kind}: {why}"]
+            for after, step in self.steps(world, runs):
+                if after not in paths:
+                    paths[after] = (*paths[world], step)
+                    unexplored.append(after)
+        return len(paths), None
+
+
 def check(job):
     """Returns whether the model did what it should with this rule removed, and a report."""
-    removed, views, in_full = job
+    model, removed, depth, in_full = job
     change, *properties = REMOVALS[removed] if removed else ("", FORK, STALE, LOSS, STALL)
     total = 0
     # The tree with a handover is the smaller, and most removals already fail in it.
     for has_handover in [True, False]:
-        states, run = Model(removed, has_handover).search(views, properties)
+        states, run = model(removed, has_handover).search(depth, properties)
         total += states
         if run and removed and not in_full:
             return True, f"without {removed:16} {run[-1]}"
@@ -341,17 +541,21 @@ def check(job):
             return bool(removed), "\n    ".join([f"if {change or 'every rule is kept'}, {world}:", *run])
     if removed:
         return False, f"without {removed}, the model finds no {properties[0]}"
-    return True, f"with every rule, no property fails in {total:,} states of {views} views"
+    return True, f"with every rule, no property fails in {total:,} states of {depth} {'views' if model is Model else 'recoveries'}"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rules", nargs="*", metavar="RULE", help=f"one of {', '.join(REMOVALS)}")
     parser.add_argument("--views", type=int, default=3)
+    parser.add_argument("--recoveries", type=int, default=2)
     arguments = parser.parse_args()
     for unknown in set(arguments.rules) - set(REMOVALS):
         parser.error(f"there is no rule {unknown}; --help lists them")
-    jobs = [(rule, arguments.views, bool(arguments.rules)) for rule in arguments.rules or [None, *REMOVALS]]
+    jobs = [] if arguments.rules else [(Model, None, arguments.views, False), (Recoveries, None, arguments.recoveries, False)]
+    for rule in arguments.rules or REMOVALS:
+        model, depth = (Recoveries, arguments.recoveries) if rule in RECOVERY_REMOVALS else (Model, arguments.views)
+        jobs.append((model, rule, depth, bool(arguments.rules)))
     failures = 0
     with Pool(4) as pool:
         for is_expected, report in pool.imap(check, jobs):

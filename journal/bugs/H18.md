@@ -12,7 +12,7 @@ In a cluster that had grown from four sites to eight, two servers and a site too
 
 ## Fix
 
-The catalog's intended size is that of the largest ring. `rebalance` grows it, and `status` is not well until then. A recovery also asks every server which header it serves, and a fenced member may copy that state from any server.
+The catalog's intended size is that of the largest ring. `rebalance` grows it, and `status` asks for that, with exit code 8 once a larger ring holds files. A recovery also asks every server which header it serves, and a fenced member may copy that state from any server.
 
 ## Cost
 

@@ -400,13 +400,19 @@ impl Judge<'_> {
     fn history(&mut self, surveyed: &RingSurvey) {
         let (directory, committee) = (self.operator.directory(), surveyed.committee());
         let ring = committee.ring;
-        if committee.members.len() < directory.intended_size(ring) {
-            let text = if committee.members.len() < directory.rings[&ring.founded()].members.len() {
-                "a recovery left it with fewer members than it should have; run `keel admin rebalance`"
-            } else {
-                "it survives fewer faults than the projects that depend on it; run `keel admin rebalance`"
-            };
+        if committee.members.len() < directory.rings[&ring.founded()].members.len() {
+            let text =
+                "a recovery left it with fewer members than it should have; run `keel admin rebalance`";
             self.find(Severity::Degraded, true, Some(ring), text.into());
+        } else if committee.members.len() < directory.intended_size(ring) {
+            // No promise is at risk until a larger ring holds files.
+            let is_exposed =
+                |other: &RingSurvey| other.committee().faults() > committee.faults() && other.bytes() > 0;
+            let severity =
+                if self.survey.rings.values().any(is_exposed) { Severity::Degraded } else { Severity::Fine };
+            let text =
+                "it survives fewer faults than the projects that depend on it; run `keel admin rebalance`";
+            self.find(severity, true, Some(ring), text.into());
         }
         let announced = surveyed.epoch_chain.committee_at(self.operator.announced(ring));
         let believed =

@@ -255,6 +255,11 @@ fn the_catalog_grows_to_the_size_of_the_largest_ring() {
     for server in new {
         eventually("it is healthy", || cluster.get(server, "/health").contains("200 OK"));
     }
+    cluster.await_status(0, "survives fewer faults than the projects");
+    succeeds(&mut cluster.order(&["invite", "una"]));
+    succeeds(&mut cluster.keel("una", &["login", "una.invite"]));
+    succeeds(&mut cluster.keel("una", &["project", "create", "p"]));
+    succeeds(&mut cluster.keel("una", &["cp", "cluster.toml", "keel://p/f"]));
     cluster.await_status(8, "survives fewer faults than the projects");
     succeeds(&mut cluster.order(&["rebalance"]));
     cluster.await_all_well();

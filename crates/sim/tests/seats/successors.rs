@@ -231,7 +231,8 @@ fn a_recovery_keeps_what_only_the_members_that_are_named_as_lost_prove() {
     sim.cut_power(ServerId(3));
     let number = save(&mut sim, 0, 100);
     servers([1, 2]).iter().for_each(|server| sim.cut_power(*server));
-    // It can fetch nothing until it is fenced.
+    // No follower speaks up, and it can fetch nothing until it is fenced.
+    sim.lose(|_, _, message| matches!(message, Message::Reply(_, keel_wire::reply::Reply::Holdings(_))));
     let mut is_fenced = false;
     sim.lose(move |_, to, message| {
         let is_for_it = to == Node::Server(ServerId(3));
