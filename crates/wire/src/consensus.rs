@@ -119,6 +119,8 @@ pub enum ToMember {
         full_blocks: Vec<FullBlock>,
         certificate: Option<Certificate>,
     },
+    /// Goes with a complaint: a request of mine has waited for seconds (rule L9).
+    Starved,
 }
 
 /// A block with its inline content. There is one blob for each entry, which is empty if the entry has no inline
@@ -225,6 +227,7 @@ impl ToMember {
             | Self::RelayedVotes(_)
             | Self::Have(_)
             | Self::Wanted(_)
+            | Self::Starved
             | Self::Evidence(_) => 0,
         }
     }

@@ -33,14 +33,16 @@ const VIEW_CHANGE_SPACING: Duration = Duration::from_millis(300);
 /// are about to enter.
 const STRAY_AFTER: Duration = Duration::from_secs(2);
 
-/// A member joins in once f+1 others have complained of one leader for this long in all. That total fades this many
-/// times more slowly than it grows, so a leader gains little by contenting them now and then.
-const SECOND_AFTER: Duration = Duration::from_secs(4);
+/// A member joins in once f+1 starved members have complained of one leader for this long in all. That total fades
+/// this many times more slowly than it grows, so a leader gains little by contenting them now and then.
+const SECOND_AFTER: Duration = Duration::from_secs(2);
 const DISCONTENT_FADES: u32 = 20;
 
 #[derive(Default)]
 pub(super) struct ViewSync {
-    /// For how long f+1 others have complained in this view, and when that was last counted.
+    /// When each member last said that it is starved.
+    starved: BTreeMap<ServerId, Instant>,
+    /// For how long f+1 of those have complained in this view, and when that was last counted.
     discontent: (Duration, Instant),
     /// The view that each member last asked for, and when.
     complaints: BTreeMap<ServerId, (View, Instant)>,
@@ -59,6 +61,7 @@ pub(super) struct ViewSync {
 impl ViewSync {
     pub fn on_epoch(&mut self) {
         self.complaints.clear();
+        self.starved.clear();
         self.entered.clear();
     }
 
@@ -131,11 +134,19 @@ impl Pacemaker {
         self.view_sync.complaint(now, self.me) > self.view
     }
 
+    pub fn on_starved(&mut self, now: Instant, from: ServerId) {
+        self.view_sync.starved.insert(from, now);
+    }
+
     /// Rule L9: whether to join in the others' complaints, though the leader serves us well. Otherwise a leader could keep
-    /// its place by serving just one honest member.
+    /// its place by serving just one honest member. A leader that is only a little late for them is not worth a change of
+    /// view, so they must also be starved.
     pub(super) fn should_second(&mut self, now: Instant) -> bool {
         let complaining = self.others().filter(|member| self.view_sync.complaint(now, *member) > self.view);
-        let is_honest = complaining.count() > self.committee.faults();
+        let is_starved = |member: &ServerId| {
+            self.view_sync.starved.get(member).is_some_and(|at| now.since(*at) <= COMPLAINT_LIFE)
+        };
+        let is_honest = complaining.filter(is_starved).count() > self.committee.faults();
         let ViewSync { discontent: (total, as_of), .. } = &mut self.view_sync;
         let passed = now.since(std::mem::replace(as_of, now)).min(COMPLAINT_LIFE);
         *total = if is_honest { *total + passed } else { total.saturating_sub(passed / DISCONTENT_FADES) };

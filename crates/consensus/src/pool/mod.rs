@@ -104,8 +104,8 @@ pub(crate) struct Pool {
     guaranteed_by: BTreeMap<ServerId, usize>,
     /// How many requests each member has guaranteed.
     guarantees_by: BTreeMap<ServerId, usize>,
-    /// The request that we last promoted, and when we may look for the next.
-    promoted: Option<RequestKey>,
+    /// The request that we last promoted and when, and when we may look for the next.
+    promoted: Option<(RequestKey, Instant)>,
     next_promotion: Instant,
     /// When each account and each group last had a request promoted, for as long as the group has any in the pool.
     last_promoted: BTreeMap<Account, Instant>,
@@ -262,7 +262,9 @@ impl Pool {
     /// Rule L8: picks a best-effort request that has waited too long, unless the last one is still waiting. Groups take
     /// turns, and so do the accounts in a group, so a leader's accomplices cannot keep the turn to themselves.
     pub fn promote(&mut self, now: Instant) -> Option<RequestKey> {
-        if now < self.next_promotion || self.promoted.is_some_and(|last| self.requests.contains_key(&last)) {
+        if now < self.next_promotion
+            || self.promoted.is_some_and(|(last, _)| self.requests.contains_key(&last))
+        {
             return None;
         }
         self.next_promotion = now + PROMOTION_SPACING;
@@ -279,8 +281,14 @@ impl Pool {
         // The leader may have turned away an earlier copy.
         pending.is_sent = false;
         self.last_promoted.extend([(pending.account.group(), now), (pending.account, now)]);
-        self.promoted = Some(*request);
+        self.promoted = Some((*request, now));
+        Some(*request)
+    }
+
+    /// Whether we have lately had to promote a request, or still wait for one that we promoted.
+    pub fn is_starved(&self, now: Instant) -> bool {
         self.promoted
+            .is_some_and(|(last, at)| now.since(at) < PROMOTE_AFTER || self.requests.contains_key(&last))
     }
 
     /// Lets a best-effort request be forwarded again. The leader may have turned it away, so its content may be

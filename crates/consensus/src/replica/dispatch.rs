@@ -110,6 +110,7 @@ impl Replica {
                 }
             }
             ToMember::Vote(vote) => self.agree(ctx, |pbft, ctx| pbft.on_vote(ctx, from, vote)),
+            ToMember::Starved => self.pacemaker.on_starved(ctx.instant(), from),
             ToMember::Complain(view) => {
                 self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_complaint(ctx, from, view))
             }

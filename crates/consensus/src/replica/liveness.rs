@@ -44,7 +44,12 @@ impl Replica {
                 return;
             }
             match effect {
-                Effect::Complain(view) => self.broadcast(ctx, ToMember::Complain(view)),
+                Effect::Complain(view) => {
+                    if self.pool.is_starved(ctx.instant()) {
+                        self.broadcast(ctx, ToMember::Starved);
+                    }
+                    self.broadcast(ctx, ToMember::Complain(view));
+                }
                 Effect::EnterView(view) if view > self.pbft.view() => {
                     self.agree(ctx, |pbft, ctx| pbft.enter_view(ctx, view));
                 }

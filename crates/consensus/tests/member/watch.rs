@@ -468,10 +468,13 @@ fn requests_that_anyone_can_make_up_are_no_hard_work() {
 
 #[test]
 fn a_member_that_is_served_well_joins_f_plus_1_that_go_on_complaining() {
-    for (others, joins) in [(&[1][..], false), (&[1, 2], true)] {
+    for (others, starved, joins) in
+        [(&[1][..], &[1, 2][..], false), (&[1, 2], &[1], false), (&[1, 2], &[1, 2], true)]
+    {
         let (mut stage, mut tip) = settled();
         for round in 0..10 {
-            assert!(round > 4 || stage.complaint().is_none());
+            assert!(round > 2 || stage.complaint().is_none());
+            starved.iter().for_each(|member| stage.hear(*member, ToMember::Starved));
             stage.complain(others, 1);
             if stage.complaint().is_none() {
                 lead(&mut stage, &mut tip, MOMENT);

@@ -135,6 +135,7 @@ fn to_member(member: Sender, message: &ToMember) -> Row {
         ToMember::Propose { .. } => from(member, LARGE),
         ToMember::Vote(_)
         | ToMember::Complain(_)
+        | ToMember::Starved
         | ToMember::ViewChange { .. }
         | ToMember::NewView(_)
         | ToMember::RelayedVotes(_)

@@ -83,6 +83,7 @@ fn to_ring(pins: &mut Pins) {
         ToMember::Wanted(vec![REQUEST]),
         ToMember::FetchRange { above: HEIGHT, up_to: HEIGHT },
         ToMember::Range { above: HEIGHT, full_blocks: vec![full_block()], certificate: Some(certificate()) },
+        ToMember::Starved,
     ]);
 }
 

@@ -126,6 +126,7 @@ kinds! {
         Vote(vote),
         Forward { update, guaranteed },
         Complain(view),
+        Starved,
         ViewChange { signed, lock },
         NewView(new_view),
         Fetch { header, above },
