@@ -231,14 +231,16 @@ fn a_recovery_keeps_what_only_the_members_that_are_named_as_lost_prove() {
     sim.cut_power(ServerId(3));
     let number = save(&mut sim, 0, 100);
     servers([1, 2]).iter().for_each(|server| sim.cut_power(*server));
-    // No follower speaks up, and it can fetch nothing until it is fenced.
+    let job = sim.operate(async |operator| operator.survey().await);
+    let saved = sim.finish(&job, JOB).unwrap().rings[&RING].certificate().unwrap().header.height;
+    // No follower speaks up, and it can fetch nothing until the recovery asks it to fetch that save.
     sim.lose(|_, _, message| matches!(message, Message::Reply(_, keel_wire::reply::Reply::Holdings(_))));
-    let mut is_fenced = false;
+    let mut is_asked = false;
     sim.lose(move |_, to, message| {
         let is_for_it = to == Node::Server(ServerId(3));
-        is_fenced |= is_for_it
-            && matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it)) if it.ring == RING && (it.prepared.is_some()));
-        is_for_it && !is_fenced && between_members(message).is_some()
+        is_asked |= is_for_it
+            && matches!(message, Message::Consensus(ToConsensus::AdminOrder(_, it)) if it.ring == RING && it.prepared.as_ref().is_some_and(|chosen| chosen.header.height >= saved));
+        is_for_it && !is_asked && between_members(message).is_some()
     });
     sim.start(ServerId(3));
     sim.run_for(secs(2));
