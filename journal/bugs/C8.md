@@ -14,6 +14,7 @@ An inventory took its epoch from the newest epoch that the member knew of, and n
 
 An inventory takes its epoch from the certified header (`Snapshot::epoch`), and a new pass begins when that header passes a change of members. `drain` takes a joiner to have all content only by such an inventory.
 A leaver no longer counts an old heartbeat. The simulator now checks, whenever a chunk is deleted, that each save of it is still on 2f+1 disks.
+The storms of `cargo xtask sim --faults handovers` mix such a handover with lags, splits and restarts.
 
 ## Cost
 

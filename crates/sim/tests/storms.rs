@@ -54,3 +54,10 @@ fn every_recovery_from_a_disaster_ends_and_loses_nothing() {
     // If a faulty primary has no seat, every ring may keep its quorum.
     assert!(summary.rare[&RareEvent::WasFenced] >= 16, "{summary}");
 }
+
+#[test]
+fn no_leaver_lets_go_too_soon_or_denies_its_copy() {
+    let summary = batch(0..24, Faults::Handovers, threads(), |_, _| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.rare[&RareEvent::DeletedRingContent] >= 24, "{summary}");
+}

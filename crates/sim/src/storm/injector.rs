@@ -448,4 +448,6 @@ pub enum Faults {
     Forgeries,
     /// As `any`. Then a site is lost with f more members, often in a move or a split, and the operator recovers.
     Disasters,
+    /// A member leaves just after it signed for large files, amid lags, splits and restarts. Then as `any`.
+    Handovers,
 }

@@ -3,6 +3,7 @@
 //! disasters, a loss and its recovery come before the demand for progress.
 
 mod disaster;
+mod handover;
 mod healed;
 mod injector;
 mod load;
@@ -56,6 +57,10 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
             detail,
         );
         maybe_limit_history(&mut sim, &mut SeededRng::new(!seed));
+        if faults == Faults::Handovers {
+            let handed_over = handover::hand_over(&mut sim, &mut rng);
+            sim.check().and(handed_over)?;
+        }
         let (injector, mut load) = run_load_and_faults(&mut sim, faults, &mut rng);
         let ended = if faults == Faults::Disasters {
             survive(Disaster::strike(&mut sim, injector, &mut load, &mut rng), &mut sim, &mut rng)
@@ -102,6 +107,11 @@ fn shape(faults: Faults, rng: &mut SeededRng) -> Shape {
     if rng.percent(25) {
         let sites = rng.shuffled((0..shape.sites() as u16).map(SiteId).collect());
         shape.spares = sites.into_iter().take(rng.pick(&[1, 1, 2])).collect();
+    }
+    if faults == Faults::Handovers {
+        // The handover leaves no fault to spare for a twin.
+        shape.twins.clear();
+        shape.spares = vec![SiteId(rng.below(shape.sites()) as u16)];
     }
     if faults == Faults::Disasters {
         shape.spares = (0..shape.sites() as u16).map(SiteId).collect();
