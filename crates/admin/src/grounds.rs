@@ -224,7 +224,17 @@ impl Check<'_> {
                 chain.committee_at(announced.epoch).is_some_and(|it| **it == *announced)
             })
         };
-        let chain = self.directory.trace(self.verifier, ring, epoch_changes).ok().filter(agrees);
+        // Nothing announces the catalog's own epochs, but the layout's proof has them.
+        let known =
+            self.directory.layouts().last().map(|it| it.catalog()).filter(|_| ring == RingId::CATALOG);
+        let is_no_fork = |chain: &EpochChain| {
+            let mut pairs =
+                (0..).map(Epoch).map_while(|at| chain.committee_at(at).zip(known?.committee_at(at)));
+            pairs.all(|(shown, known)| shown == known)
+        };
+        let chain =
+            self.directory.trace(self.verifier, ring, epoch_changes).ok().filter(agrees).filter(is_no_fork);
+        let chain = chain.filter(|_| self.directory.check_recoveries(epoch_changes).is_ok());
         chain.ok_or_else(|| Objection::Unproven(format!("which members ring {ring} has had")))
     }
 }

@@ -140,8 +140,12 @@ impl<T: Transport> Operator<T> {
                 bytes: *bytes,
                 means: Means::Handover(Box::new(proven_order)),
             };
-            self.drive_to_goals(&Vec::from_iter(due.iter().zip(proven_orders).map(goal)), &mut progress)
-                .await?;
+            self.drive_to_goals(
+                authority,
+                &Vec::from_iter(due.iter().zip(proven_orders).map(goal)),
+                &mut progress,
+            )
+            .await?;
         }
         Ok(())
     }
@@ -163,6 +167,7 @@ impl<T: Transport> Operator<T> {
     /// Drives these rings to their goals.
     pub(crate) async fn drive_to_goals(
         &self,
+        authority: &dyn Authority,
         goals: &[Goal],
         mut show: impl FnMut(&[Progress]),
     ) -> Result<(), Error> {
@@ -196,10 +201,8 @@ impl<T: Transport> Operator<T> {
             let reached = unreached.is_none();
             let catalog = &survey.rings[&RingId::CATALOG];
             if catalog.has_certified() && catalog.has_quorum() {
-                // Users can reach a new server only once the catalog lists it. A refusal means that it does so already,
-                // or that the order has expired, which `keel status` reports.
-                for ProvenOrder { order, .. } in std::mem::take(&mut introductions) {
-                    _ = self.transport.submit(Op::Order(Box::new(order.clone()))).await;
+                for introduction in std::mem::take(&mut introductions) {
+                    self.publish_introduction(authority, introduction).await?;
                 }
             }
             // Announce every ring, including those that an earlier run moved. But skip a ring whose new epoch has
@@ -220,6 +223,20 @@ impl<T: Transport> Operator<T> {
                 return Err(self.stalled(&all, unreached));
             }
             self.transport.pause(POLL).await;
+        }
+    }
+
+    /// Users can reach a new server only once the catalog lists it.
+    async fn publish_introduction(
+        &self,
+        authority: &dyn Authority,
+        introduction: &ProvenOrder,
+    ) -> Result<(), Error> {
+        let order = self.renewed(authority, introduction)?.order;
+        match self.transport.submit(Op::Order(Box::new(order))).await {
+            // The catalog has these records already, or others in their place, which `keel status` reports.
+            Err(keel_client::Error::Refused(_)) => Ok(()),
+            result => Ok(result?),
         }
     }
 

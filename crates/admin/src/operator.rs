@@ -8,6 +8,7 @@ use keel_proof::{Command, Directory, Epoch, Order, ProvenOrder, RingId, SecretKe
 use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
 
+use crate::grounds::CLOCK_SLACK;
 use crate::{Error, Heard, Question, RingSurvey, Transport};
 
 /// How long to wait for a new epoch's first certificate. An idle ring certifies a header about once a second.
@@ -52,6 +53,13 @@ impl<T: Transport> Operator<T> {
         let orders: Vec<_> = commands.into_iter().map(|command| self.directory.order(now, command)).collect();
         let signed = if orders.is_empty() { orders } else { authority.sign(orders)? };
         signed.into_iter().map(|order| self.proven_order(order)).collect()
+    }
+
+    /// This order, or the same command signed again if the order is about to expire.
+    pub(crate) fn renewed(&self, authority: &dyn Authority, old: &ProvenOrder) -> Result<ProvenOrder, Error> {
+        let is_due = old.order.has_expired(self.transport.now() + CLOCK_SLACK);
+        let new = self.proven_orders(authority, is_due.then(|| old.command().clone()))?.pop();
+        Ok(new.unwrap_or_else(|| old.clone()))
     }
 
     pub(crate) fn proven_order(&self, order: Order) -> Result<ProvenOrder, Error> {

@@ -322,7 +322,7 @@ impl<T: Transport> Operator<T> {
         let (mut due, mut results, mut goals) = (plans.to_vec(), Vec::new(), Vec::new());
         // A survivor may have been down when the new servers were introduced. If not, a refusal does no harm.
         for proven_order in self.directory.introductions() {
-            _ = self.send_introduction(proven_order).await;
+            _ = self.send_introduction(&self.renewed(authority, proven_order)?).await;
         }
         while !due.is_empty() {
             let plans = std::mem::take(&mut due);
@@ -343,7 +343,7 @@ impl<T: Transport> Operator<T> {
             }
         }
         if !goals.is_empty() {
-            self.drive_to_goals(&goals, progress).await?;
+            self.drive_to_goals(authority, &goals, progress).await?;
         }
         Ok(results)
     }

@@ -160,6 +160,7 @@ impl<T: Transport> Operator<T> {
             let mut epoch_chain = known.clone();
             let mut own = report.epoch_changes.iter().filter(|epoch_change| epoch_change.ring() == Ok(ring));
             _ = own.try_for_each(|epoch_change| {
+                self.directory.check_recoveries(std::slice::from_ref(epoch_change))?;
                 epoch_chain.extend(verifier, std::slice::from_ref(epoch_change))
             });
             epoch_chain
@@ -331,9 +332,10 @@ impl Seat {
         };
         let committee = epoch_chain.committee();
         let is_signed = |proven_order: &&ProvenOrder| {
-            [directory.appointment(), committee.appointment]
-                .into_iter()
-                .all(|known| verifier.proven_order(directory.cluster, known, proven_order).is_ok())
+            directory.check_administrators(proven_order).is_ok()
+                && [directory.appointment(), committee.appointment]
+                    .into_iter()
+                    .all(|known| verifier.proven_order(directory.cluster, known, proven_order).is_ok())
         };
         let reservations = report.reservations.iter().take(2).filter(is_signed);
         Self {

@@ -12,7 +12,7 @@ impl Execution {
     /// the project's first ring applied it.
     pub(crate) fn set_cap(&mut self, request: &Request, proven_order: &ProvenOrder, time: Time) -> Step {
         let Command::SetCap(SetCap { project, bytes, shares, expires }) =
-            self.verify_proven_order(proven_order)?
+            self.verify_project_order(request.key.project, proven_order)?
         else {
             return Err(Refusal::Invalid.into());
         };
@@ -23,10 +23,13 @@ impl Execution {
             return Ok(());
         }
         require(ledger.cap.order_expires < *expires && time <= *expires, Refusal::Outdated)?;
-        // A ring that has split since the order was made has no share in it.
-        let (_, share) =
-            shares.iter().find(|(range, _)| *range == self.rules.committee.range).ok_or(Refusal::Outdated)?;
-        let reserved = bytes.unwrap_or(0).saturating_sub(*share);
+        // The first ring refuses an order from before its own split. A later ring must follow, so if it has split, its
+        // lower half takes the whole share.
+        let ours = &self.rules.committee.range;
+        let share = shares.iter().find(|(range, _)| range.start == ours.start);
+        let is_later = ours.continued_project() == Some(project.id);
+        require(is_later || share.is_some_and(|(range, _)| range == ours), Refusal::Outdated)?;
+        let reserved = bytes.unwrap_or(0).saturating_sub(share.map_or(0, |(_, share)| *share));
         let cap = Cap { bytes: *bytes, reserved, order_expires: *expires };
         self.ledgers.insert(project.id, Ledger { cap, ..ledger });
         self.has_changed_project = true;

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use keel_proof::balance::Policy;
-use keel_proof::catalog::{Announcement, Record};
+use keel_proof::catalog::{Announcement, LAYOUT, Record};
 use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key};
 use keel_proof::content::Content;
 use keel_proof::limits::METADATA_BYTES;
@@ -18,8 +18,8 @@ use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
 use keel_proof::state::{Changes, Note, State};
 use keel_proof::{Administrators, Command, Condition, Directory, Key, Op, Order, ProjectId, PublicKey};
+use keel_proof::{Committee, ProvenOrder, Server, ServerId, VersionNumber, encode};
 use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Time, Version};
-use keel_proof::{Server, ServerId, VersionNumber, encode};
 
 use crate::balance::Balancer;
 use crate::execution::{Execution, Step, require};
@@ -126,6 +126,9 @@ impl Execution {
         for epoch_change in epoch_changes {
             let next = self.rules.verifier.epoch_change(&known.committee, epoch_change);
             if let Some(next) = next.map_err(|_| Refusal::Invalid)? {
+                if let Some(order) = epoch_change.recovery_order() {
+                    self.require_published(&known.committee, order)?;
+                }
                 // Announce the child ring too, so that a reader who sees the range shrink can find the rest of it.
                 if let Some(committee) = epoch_change.child_ring() {
                     child_rings.push(Announcement { committee, cuts: known.cuts.clone() });
@@ -144,6 +147,13 @@ impl Execution {
         Ok(())
     }
 
+    /// Rule O4: a recovery of the `ended` committee may name later administrators only if they were published.
+    fn require_published(&self, ended: &Committee, recovery: &ProvenOrder) -> Step {
+        let published = self.published_appointment(recovery.rotations.len() as u64)?;
+        let known = [ended.appointment, self.rules.committee.appointment, published];
+        require(known.contains(&recovery.order.appointment), Refusal::Outdated)
+    }
+
     /// The newest epoch of a ring that the catalog knows. Until one is announced, that is the ring's founding
     /// committee.
     pub(crate) fn announcement_of(&self, ring: RingId) -> Step<Option<Announcement>> {
@@ -156,6 +166,9 @@ impl Execution {
 
     pub(crate) fn publish(&mut self, id: RequestId, request: &Request, record: &Record) -> Step {
         put(&mut self.state, record, request.author, id, self.time)?;
+        if record.key().path.starts_with(LAYOUT) {
+            self.amendments.push(record.clone());
+        }
         self.log_news(record)
     }
 
@@ -246,7 +259,8 @@ impl Execution {
     pub(crate) fn published_directory(&self) -> Step<Directory> {
         let mut directory =
             Directory::new((*self.rules.directory.founding).clone()).expect("the founding was checked");
-        self.state.layout()?.into_iter().for_each(|record| directory.amend(record));
+        let records = self.state.layout()?.into_iter().chain(self.amendments.iter().cloned());
+        records.for_each(|record| directory.amend(record));
         Ok(directory)
     }
 

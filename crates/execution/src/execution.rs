@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keel_proof::catalog::Record;
 use keel_proof::limits::{BATCH_BYTES, BATCH_ENTRIES, ENTRY_BYTES, INLINE_BYTES, OUTCOME_RETENTION};
 use keel_proof::map::MissingNode;
 use keel_proof::state::{Changes, Note, State, Timeline};
@@ -36,6 +37,8 @@ pub(crate) struct Execution {
     /// The next epoch's committees, once an entry has ended this epoch.
     pub(crate) successors: Vec<Committee>,
     pub(crate) split: Option<Box<ProvenOrder>>,
+    /// The records of the layout that this batch has published, which [`Changes::layout`] does not list yet.
+    pub(crate) amendments: Vec<Record>,
     /// The ledgers that this batch has changed. They are written to the state at its end.
     pub(crate) ledgers: BTreeMap<ProjectId, Ledger>,
     /// The projects whose place in the queue of sweeps this batch has changed.
@@ -140,6 +143,7 @@ impl Execution {
             state,
             successors: Vec::new(),
             split: None,
+            amendments: Vec::new(),
             ledgers: BTreeMap::new(),
             requeued: BTreeSet::new(),
             released: 0,

@@ -71,12 +71,11 @@ impl Execution {
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
 
-    /// Counts a member's word that this is the catalog's first committee under the ring's own administrators (rule
-    /// W7). A ring that was founded or recovered under them may know only earlier ones.
+    /// Counts a member's word that this is the catalog's first committee under other administrators than the ring
+    /// knows it to have (rule W7). The ring cannot check a recovery by earlier or later ones than its own.
     pub(crate) fn vouch_for_catalog(&mut self, request: &Request, catalog: &Committee) -> Step {
         let (server, known) = (self.member_who_signed(request)?, self.catalog_after(&[], Epoch(0))?);
-        let appointment = self.rules.committee.appointment;
-        require(catalog.appointment == appointment && known.appointment != appointment, Refusal::Outdated)?;
+        require(catalog.appointment != known.appointment, Refusal::Outdated)?;
         require(known.epoch < catalog.epoch, Refusal::Outdated)?;
         let mut vouchers = self.state.note(Note::CatalogVouchers)?.unwrap_or_default();
         if self.count_word(&mut vouchers, server, Hash::of("keel/catalog-committee/1", catalog)) {
@@ -102,6 +101,9 @@ impl Execution {
                         .verifier
                         .proven_order(cluster, appointment, order)
                         .map_err(|_| Refusal::Invalid)?;
+                    // The same goes for later ones, whose appointment may never have been published.
+                    let is_known = [appointment, catalog.appointment].contains(&order.order.appointment);
+                    require(is_known, Refusal::Invalid)?;
                 }
                 catalog = next.map_or(catalog, |next| next.into_inner());
             }

@@ -2,11 +2,26 @@
 //! administrators' policy.
 
 use keel_proof::state::Note;
-use keel_proof::{Command, ProvenOrder, Refusal, RingId};
+use keel_proof::{Command, ProjectId, ProvenOrder, Refusal, RingId};
 
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
+    /// Verifies an order for a project. Only the project's first ring judges whether its signers are in office. Its
+    /// other rings take each appointment at other moments, and must still apply what the first has applied (rule W4).
+    pub(crate) fn verify_project_order<'a>(
+        &self,
+        project: ProjectId,
+        order: &'a ProvenOrder,
+    ) -> Step<&'a Command> {
+        let current = &*self.rules.committee;
+        if current.range.continued_project() != Some(project) {
+            return self.verify_proven_order(order);
+        }
+        let command = self.rules.verifier.proven_order(current.cluster, None, order);
+        Ok(command.map_err(|_| Refusal::Denied)?.into_inner())
+    }
+
     /// Verifies a proven order, and returns its command.
     pub(crate) fn verify_proven_order<'a>(&self, proven_order: &'a ProvenOrder) -> Step<&'a Command> {
         let current = &*self.rules.committee;

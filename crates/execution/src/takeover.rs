@@ -13,7 +13,7 @@ impl Execution {
     /// project's first ring applied it.
     pub(crate) fn set_owner(&mut self, request: &Request, proven_order: &ProvenOrder, time: Time) -> Step {
         let Command::SetOwner(SetOwner { project, owner, expires }) =
-            self.verify_proven_order(proven_order)?
+            self.verify_project_order(request.key.project, proven_order)?
         else {
             return Err(Refusal::Invalid.into());
         };

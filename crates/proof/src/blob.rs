@@ -27,6 +27,8 @@ impl Blob {
         for _ in 0..count {
             lengths.push(append_one(reader, &mut buffer)?);
         }
+        // Otherwise a short list of empty blobs would keep hundreds of times its size.
+        buffer.shrink_to(2 * buffer.len());
         let mut buffer = Bytes::from(buffer);
         Ok(lengths.into_iter().map(|length| Self(buffer.split_to(length))).collect())
     }
@@ -91,6 +93,13 @@ impl BorshDeserialize for Blob {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn many_keep_little_more_memory_than_they_fill() {
+        let blobs = [vec![Blob::default(); 63], vec![Blob::from(vec![1])]].concat();
+        let last = Blob::deserialize_many(&mut &crate::encode(&blobs)[..]).unwrap().pop().unwrap();
+        assert!(last.0.try_into_mut().unwrap().capacity() <= 2);
+    }
 
     #[test]
     fn many_decode_as_they_were_encoded_and_not_if_cut_short() {

@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use keel_execution::{Error, Rules};
 use keel_machine::{Context, Instant, Snapshot};
-use keel_proof::{
-    Block, Certificate, Committee, Epoch, EpochChain, Hash, Header, Height, Invalid, Verified, Verifier,
-};
+use keel_proof::{Block, Certificate, Committee, Epoch, EpochChain, Hash, Header, Height, Invalid, Verified};
 use keel_wire::reads::{Push, Tip};
 
 /// How long blocks are kept: long enough to resend a lost push, or to bring a copied state up to the present.
@@ -170,7 +168,7 @@ impl Chain {
         if skips_epochs(&self.snapshot.epoch_chain, &push.tip) {
             return Ok(Pushed::OutOfReach);
         }
-        let (epoch_chain, certificate) = verify_tip(&context.verifier, &self.snapshot.epoch_chain, push.tip)?;
+        let (epoch_chain, certificate) = verify_tip(context, &self.snapshot.epoch_chain, push.tip)?;
         if builds_on(&blocks, &certificate.header)? != self.header().hash() {
             let elsewhere = Invalid::Malformed("pushed blocks do not follow our header");
             return if later_epoch { Ok(Pushed::OutOfReach) } else { Err(elsewhere.into()) };
@@ -192,10 +190,11 @@ impl Chain {
 /// Verifies a tip, and returns its certificate with the epoch chain that belongs in its [`Snapshot`]. `known` must
 /// not be ahead of the tip.
 pub fn verify_tip(
-    verifier: &Verifier,
+    Context { verifier, directory, .. }: &Context,
     known: &EpochChain,
     tip: Tip,
 ) -> Result<(EpochChain, Verified<Certificate>), Invalid> {
+    directory.check_recoveries(&tip.epoch_changes)?;
     let mut epoch_chain = known.clone();
     epoch_chain.extend(verifier, &tip.epoch_changes)?;
     let certificate =

@@ -27,4 +27,5 @@ mod serve;
 mod state_transfer;
 mod topology;
 
+pub use layout::LAYOUT_PROOF_AGE;
 pub use read_server::ReadServer;

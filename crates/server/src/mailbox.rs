@@ -77,6 +77,8 @@ struct Pool {
     all: Arc<Semaphore>,
     groups: PerKey<Account, Semaphore>,
     for_each_group: usize,
+    /// One message at a time may be larger than a group's part.
+    overdraft: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -113,8 +115,8 @@ pub(crate) struct QueuedMessage {
     pub message: Message,
     /// The rest of a bundle, which is handled in the same turn.
     following: Vec<Message>,
-    /// The message's memory, taken from its group's part and from the whole pool.
-    memory: [Option<OwnedSemaphorePermit>; 2],
+    /// The message's memory, taken from its group's part, the pool's overdraft and the whole pool.
+    memory: [Option<OwnedSemaphorePermit>; 3],
 }
 
 /// How many of a connection's messages are still queued. They may be in several queues, and [`Input::Gone`] must
@@ -298,15 +300,19 @@ impl Pool {
     fn new(bytes: usize) -> Self {
         let bytes = bytes.clamp(2 * FRAME_BYTES, Semaphore::MAX_PERMITS);
         let for_each_group = (bytes / 4).max(FRAME_BYTES + MESSAGE_OVERHEAD_BYTES);
-        Self { all: Arc::new(Semaphore::new(bytes)), groups: PerKey::default(), for_each_group }
+        let [all, overdraft] = [bytes, 1].map(|permits| Arc::new(Semaphore::new(permits)));
+        Self { all, groups: PerKey::default(), for_each_group, overdraft }
     }
 
-    /// A message that is larger than a group's part takes all of that part.
-    async fn take(&self, account: Account, bytes: usize) -> [Option<OwnedSemaphorePermit>; 2] {
-        let bytes = bytes.min(self.for_each_group);
-        let take = async |from: Arc<Semaphore>| from.acquire_many_owned(bytes as u32).await.ok();
+    /// A message that is larger than a group's part takes all of that part, and the overdraft.
+    async fn take(&self, account: Account, bytes: usize) -> [Option<OwnedSemaphorePermit>; 3] {
+        let counted = bytes.min(self.for_each_group);
+        let take =
+            async |from: Arc<Semaphore>, permits: usize| from.acquire_many_owned(permits as u32).await.ok();
         let group = self.groups.get(account.group(), || Semaphore::new(self.for_each_group));
-        [take(group).await, take(Arc::clone(&self.all)).await]
+        let group = take(group, counted).await;
+        let overdraft = if counted < bytes { take(Arc::clone(&self.overdraft), 1).await } else { None };
+        [group, overdraft, take(Arc::clone(&self.all), counted).await]
     }
 }
 
@@ -551,6 +557,22 @@ mod tests {
         // On the wire this is less than a backlog, and in memory it is more.
         assert!(post(BACKLOG_BYTES / size_of::<(Hash, Blob)>() + 1));
         assert!(!post(0));
+    }
+
+    #[test]
+    fn only_one_message_that_outgrows_a_groups_part_waits_at_a_time() {
+        let mailbox = Mailbox::new(8 * FRAME_BYTES);
+        let post = |sender, empty_nodes| {
+            let nodes = vec![(Hash::default(), Blob::default()); empty_nodes];
+            let message = keel_wire::reads::ToMirror::Nodes { root: Hash::default(), nodes };
+            let message = Message::Reads(ToReads::Mirror { ring: RingId(0), message });
+            let posting = pin!(mailbox.post(server(sender), message, 0));
+            posting.poll(&mut Context::from_waker(Waker::noop())).is_ready()
+        };
+        let most = FRAME_BYTES / 36;
+        assert_eq!([post(0, most), post(1, most), post(2, 1000)], [true, false, true]);
+        while !take(&mailbox).is_empty() {}
+        assert!(post(1, most));
     }
 
     #[test]

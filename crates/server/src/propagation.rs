@@ -16,6 +16,7 @@ use keel_machine::{Event, Snapshot};
 use keel_proof::propagation::Watermarks;
 use keel_proof::state::Note;
 use keel_proof::{Committee, Directory, Epoch, EpochChain, Key, Op, RingId, SecretKey, SiteId, Verifier};
+use keel_proof::{EpochChange, Hash};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::time::{Instant, sleep};
@@ -161,15 +162,14 @@ impl Propagation {
         })
     }
 
-    /// The catalog's first committee under the ring's administrators, if the ring knows only earlier ones (rule
-    /// W7). It comes with a key of the ring.
+    /// The catalog's first committee under the ring's administrators, or under later ones who have recovered the
+    /// catalog, if the ring knows only earlier ones (rule W7). It comes with a key of the ring.
     fn catalog_to_vouch_for(&self, ring: RingId) -> Option<(Key, Committee)> {
         let Snapshot { epoch_chain, state, .. } = self.snapshots.lock().get(&ring)?.clone();
         let (ours, catalog) = (epoch_chain.committee(), self.catalog.lock().clone()?);
-        let mut committees = (0..).map(Epoch).map_while(|epoch| catalog.committee_at(epoch));
-        let first = committees.find(|committee| committee.appointment == ours.appointment)?;
         let known = state.note::<Committee>(Note::Catalog).ok()?.map_or(Epoch(0), |known| known.epoch);
-        (known < first.epoch).then(|| (ours.range.start.clone(), (**first).clone()))
+        let first = first_unknown(&catalog, ours.appointment, known)?;
+        Some((ours.range.start.clone(), first.clone()))
     }
 
     /// A user with no floors, since a floor that a recovery has cut off would fail every read. Its client is shown
@@ -191,4 +191,15 @@ impl Propagation {
         };
         result.inspect_err(forget).ok()
     }
+}
+
+/// The first of the catalog's committees under `ours`, or else under the administrators of a later recovery, that comes
+/// after the epoch `known`.
+fn first_unknown(catalog: &EpochChain, ours: Option<Hash>, known: Epoch) -> Option<&Committee> {
+    let recoverers = catalog.since(known).iter().filter_map(EpochChange::recovery_order);
+    [ours].into_iter().chain(recoverers.map(|it| it.order.appointment)).find_map(|appointment| {
+        let mut committees = (0..).map(Epoch).map_while(|epoch| catalog.committee_at(epoch));
+        let first = committees.find(|committee| committee.appointment == appointment)?;
+        (known < first.epoch).then_some(&**first)
+    })
 }

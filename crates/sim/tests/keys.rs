@@ -6,6 +6,9 @@ use keel_client::core::Recency;
 use keel_proof::catalog::Record;
 use keel_proof::*;
 use keel_sim::{Ask, Detail, Shape, Sim, key};
+use keel_wire::admin::Instruction;
+use keel_wire::consensus::ToConsensus;
+use keel_wire::{Message, Tag};
 
 const CATALOG: RingId = RingId::CATALOG;
 const RING: RingId = RingId(1);
@@ -162,5 +165,42 @@ fn a_change_of_administrators_that_the_catalog_never_took_binds_no_ring() {
             submit(&mut sim, ring, Op::Appoint(given_up.clone())),
             Outcome::Refused(Refusal::Outdated)
         );
+    }
+}
+
+#[test]
+fn no_server_obeys_a_change_of_administrators_that_has_expired_unpublished() {
+    let (mut sim, usurper) = (cluster(), key("administrator", 9));
+    let planned = sim.directory.founding.time - limits::ORDER_LIFETIME + Duration::from_secs(60);
+    let given_up = Order { planned, signatures: Vec::new(), ..rotation(&sim, &[], 0, 9) };
+    let given_up = vec![given_up.signed_by(&key("administrator", 0)).signed_by(&usurper)];
+    sim.run_for(keel_reads::LAYOUT_PROOF_AGE + Duration::from_secs(5));
+
+    let told = sim.call(0, Ask::List(sim.projects[0], Recency::Fresh)).told().cloned();
+    let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
+    let (last, appointment) = (found.certificate.header.clone(), Some(given_up[0].digest()));
+    let next = sim.committee(RING).successor(View(0));
+    let next = Committee { recovered_from: Some(last.hash()), appointment, ..next };
+    let prove = |rotations: &[Order], command, signer| {
+        let order = order_after(&sim, rotations, command).signed_by(signer);
+        ProvenOrder::new(sim.directory.founding.founding_summary(), rotations.to_vec(), order)
+    };
+    let (fence, founder) = (|epoch| Command::Fence { ring: RING, epoch }, key("administrator", 0));
+    let recovery = prove(&given_up, Command::Recover { last: last.into(), next: next.into() }, &usurper);
+    let instructions = [
+        (prove(&given_up, fence(Epoch(0)), &usurper), Vec::new()),
+        (recovery.clone(), Vec::new()),
+        // Anyone can attach an epoch change to a true order.
+        (prove(&[], fence(Epoch(99)), &founder), vec![EpochChange::Recovery(recovery.into())]),
+    ];
+    for (proven_order, epoch_changes) in instructions {
+        let instruction = Box::new(Instruction { ring: RING, proven_order, epoch_changes, prepared: None });
+        for member in sim.members(RING) {
+            let order = ToConsensus::AdminOrder(Tag(u64::MAX / 8), instruction.clone());
+            sim.inject_from_user(1, member, Message::Consensus(order));
+        }
+        sim.run_for(Duration::from_secs(1));
+        assert_eq!(self::epoch_changes(&mut sim, RING), []);
+        works(&mut sim);
     }
 }

@@ -1,5 +1,6 @@
 //! Orders that one administrator forges for another to sign, that overtake each other, or that hold a mistake.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::path::Path;
@@ -10,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_admin::Grounds;
 use keel_client::Profile;
 use keel_proof::catalog::Record;
+use keel_proof::{Administrators, Committee, Endorsement, EpochChange, Header, QuorumCert};
 use keel_proof::{
     Command, Document, Epoch, Hash, OfferedKey, Op, Order, ProvenOrder, PublicKey, RingId, VersionNumber,
     encode,
@@ -152,6 +154,77 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
     succeeds(&mut cluster.sign_forged(&file, |_| {}));
     let (succeeded, said) = cluster.finish(job, Some(file));
     assert!(succeeded, "{said}");
+}
+
+impl Installation {
+    /// An order with the signatures of the first two administrators.
+    fn signed(&self, order: Order) -> Order {
+        let key = |person| Profile::key_in(&self.path(person)).unwrap();
+        order.signed_by(&key("ann")).signed_by(&key("bo"))
+    }
+}
+
+/// Retired keys can sign a recovery of the catalog's first epoch, and so a whole epoch chain.
+#[test]
+fn nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows() {
+    let cluster = Installation::running();
+    let founded = Profile::open(cluster.path("ann")).unwrap().directory().clone();
+    let successors = ["ann", "bo", "cy", "di"].map(|person| cluster.key_of(person));
+    let rotate = [&["rotate", "--threshold", "2"][..], &successors.each_ref().map(String::as_str)].concat();
+    succeeds(&mut cluster.order(&rotate));
+    succeeds(&mut cluster.keel("cy", &["admin", "users"]));
+    let file = cluster.begin(&["balance", "set"]).next_file().unwrap();
+    succeeds(&mut cluster.sign_forged(&file, |_| {}));
+
+    type Chains = BTreeMap<RingId, (Vec<EpochChange>, Vec<QuorumCert>)>;
+    let Orders(orders, grounds) = Orders::from_text(&fs::read(&file).unwrap()).unwrap();
+    let (rotations, endorsements, mut chains): (Vec<Order>, Vec<Endorsement>, Chains) =
+        borsh::from_slice(&encode(&grounds)).unwrap();
+    let chain = &mut chains.get_mut(&RingId::CATALOG).unwrap().0;
+    let (last, ended) = (chain[0].last_header().clone(), &founded.rings[&RingId::CATALOG]);
+    let mut next = Committee { recovered_from: Some(last.hash()), ..ended.successor(ended.first_view) };
+    next.members.iter_mut().for_each(|member| member.voting = thiefs_key());
+    let recover = Command::Recover { last: last.into(), next: next.clone().into() };
+    let order = cluster.signed(founded.order(keel_net::now(), recover));
+    let recovery = ProvenOrder::new(founded.founding.founding_summary(), Vec::new(), order);
+    *chain = vec![EpochChange::Recovery(recovery.into())];
+    let grounds = borsh::from_slice(&encode(&(rotations, endorsements, chains))).unwrap();
+    fs::write(&file, Orders(orders, grounds).to_text()).unwrap();
+    let forge = |order: &mut Order| {
+        for (_, record) in records(order) {
+            if let Record::Policy(policy) = record {
+                policy.catalog = next.clone();
+            }
+        }
+    };
+    fails(&mut cluster.sign_forged(&file, forge), 1, "nothing proves which members ring 0 has had");
+}
+
+#[test]
+fn a_client_follows_no_recovery_under_a_change_of_administrators_that_expired_unpublished() {
+    let cluster = Installation::running();
+    let (profile, usurper) = (Profile::open(cluster.path("ann")).unwrap(), keel_net::random_key());
+    let (directory, ring) = (profile.directory(), RingId(1));
+    let administrators = Administrators { keys: [usurper.public()].into(), threshold: 1 };
+    let rotate = Command::Publish(vec![(VersionNumber(1), Record::Administrators(administrators))]);
+    let recovery_under_change_at = |planned| {
+        let rotation = cluster.signed(directory.order(planned, rotate.clone())).signed_by(&usurper);
+        let (ended, appointment) = (&directory.rings[&ring], Some(rotation.digest()));
+        let last = Header { ring, ..BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap() };
+        let next =
+            Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(ended.first_view) };
+        let recover = Command::Recover { last: last.into(), next: next.into() };
+        let order = Order { appointment, ..directory.order(keel_net::now(), recover) }.signed_by(&usurper);
+        let proven_order = ProvenOrder::new(directory.founding.founding_summary(), vec![rotation], order);
+        [EpochChange::Recovery(proven_order.into())]
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let user = profile.connect().unwrap();
+        user.client().refresh_layout().await.unwrap();
+        let follows = |planned| user.client().follow(ring, &recovery_under_change_at(planned)).is_ok();
+        // The second may have been published since the client read the layout.
+        assert_eq!([keel_net::now() - YEAR, keel_net::now()].map(follows), [false, true]);
+    });
 }
 
 #[test]

@@ -32,6 +32,7 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
     let Context { me, verifier, directory, .. } = ctx.context;
     let command =
         verifier.proven_order(directory.cluster, directory.appointment(), &instruction.proven_order)?;
+    directory.check_administrators(&instruction.proven_order)?;
     let (ring, gives_us_a_seat) = match command.into_inner() {
         Command::ChangeMembers(member_change) => (
             member_change.ring,

@@ -292,21 +292,119 @@ fn a_change_of_administrators_that_was_never_published_orders_no_ring() {
     }
 }
 
+/// A recovery of this ring from its tip, which the only key of an abandoned change of administrators has signed. The
+/// new members have the same keys, so the ring's harness can go on as the usurper's.
+pub fn usurpation(ring: &Ring) -> EpochChange {
+    let (directory, ended) = (&ring.rules.directory, &ring.rules.committee);
+    let usurper = Record::Administrators(Administrators { keys: [public(22)].into(), threshold: 1 });
+    let abandoned = signed(directory.order(ring.time, publishing(1, usurper))).signed_by(&key(22));
+    let (last, appointment) = (ring.tip.header.clone(), Some(abandoned.digest()));
+    let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
+    let recover = Command::Recover { last: last.into(), next: next.into() };
+    let order = Order { appointment, ..directory.order(ring.time, recover) }.signed_by(&key(22));
+    let proven_order = ProvenOrder::new(directory.founding.founding_summary(), vec![abandoned], order);
+    EpochChange::Recovery(proven_order.into())
+}
+
+/// Whoever has only the cluster's id cannot tell this from the recovery of a ring that missed a true change.
 // Known issue I3.
 #[test]
 #[should_panic(expected = "an abandoned appointment has recovered the ring")]
 fn a_change_of_administrators_that_was_never_published_recovers_no_ring() {
-    let mut cluster = Cluster::new();
-    let usurper = Record::Administrators(Administrators { keys: [public(22)].into(), threshold: 1 });
-    let abandoned = cluster.sign(cluster.replacing(usurper)).signed_by(&key(22));
-    let (last, ended) = (cluster.ring.tip.header.clone(), &cluster.ring.rules.committee);
-    let appointment = Some(abandoned.digest());
-    let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
-    let recover = Command::Recover { last: last.into(), next: next.into() };
-    let order = Order { appointment, ..Order::new(ended.cluster, recover) }.signed_by(&key(22));
-    let recovery = EpochChange::Recovery(cluster.proven(&[abandoned], &order));
-    let verdict = Verifier::default().epoch_change(ended, &recovery);
+    let ring = Ring::with_project();
+    let verdict = Verifier::default().epoch_change(&ring.rules.committee, &usurpation(&ring));
     assert!(verdict.is_err(), "an abandoned appointment has recovered the ring");
+}
+
+#[test]
+fn the_catalog_announces_a_recovery_only_under_administrators_whom_it_has_published() {
+    let Cluster { mut catalog, ring } = Cluster::new();
+    let (recovery, anywhere) = (usurpation(&ring), Key::new(ProjectId::CATALOG, ""));
+    let announce = Op::Announce { ring: RingId(1), epoch_changes: vec![recovery.clone()] };
+    assert_eq!(catalog.run(GUEST, anywhere.clone(), announce.clone()), OUTDATED);
+    let EpochChange::Recovery(order) = recovery else { unreachable!() };
+    let publish = Op::Order(order.rotations[0].clone().into());
+    assert_eq!([publish, announce].map(|op| catalog.run(GUEST, anywhere.clone(), op)), [DONE; 2]);
+}
+
+#[test]
+fn a_ring_follows_the_catalogs_recovery_under_unknown_administrators_only_on_its_members_word() {
+    let Cluster { mut catalog, mut ring } = Cluster::new();
+    let recovery = usurpation(&catalog);
+    let next = Verifier::default().epoch_change(&catalog.rules.committee, &recovery).unwrap().unwrap();
+    catalog.rules.committee = next.into_inner().into();
+    catalog.epoch_changes.push(recovery);
+    catalog.commit(catalog.draft());
+    let (follow, news) = (Op::FollowCatalog(catalog.epoch_changes.clone()), catalog.news_after(0));
+    assert_eq!([follow, news.clone()].map(|op| ring.run(GUEST, file(""), op)), [INVALID; 2]);
+    for member in 0..2 {
+        let vouch = Op::VouchForCatalog(Committee::clone(&catalog.rules.committee).into());
+        assert_eq!(ring.run(IDENTITY + member, file(""), vouch), DONE);
+    }
+    assert_eq!(ring.run(GUEST, file(""), news), DONE);
+}
+
+/// The leader picks which requests share a block.
+#[test]
+fn an_order_sees_what_the_orders_before_it_in_its_block_have_published() {
+    let twin = |n| Record::Server(Server { identity: public(99), ..server(n) });
+    let pairs = [
+        ((0, twin(10)), (0, twin(11)), INVALID),
+        ((1, administrators(23)), (0, Record::Ring(plan(2))), OUTDATED),
+    ];
+    for (first, second, refusal) in pairs {
+        let mut cluster = Cluster::new();
+        let orders = [first, second].map(|(replaces, record)| cluster.sign(publishing(replaces, record)));
+        let (anywhere, mut draft) = (Key::new(ProjectId::CATALOG, ""), cluster.catalog.draft());
+        let entries = orders.map(|it| cluster.catalog.entry(GUEST, anywhere.clone(), Op::Order(it.into())));
+        assert_eq!(entries.map(|entry| draft.push(entry).unwrap()), [DONE, refusal]);
+        cluster.catalog.commit(draft);
+    }
+}
+
+/// Each ring takes an appointment in its own time.
+#[test]
+fn a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_administrators() {
+    for is_first_ring_ahead in [false, true] {
+        let mut cluster = Cluster::new();
+        assert_eq!(cluster.ring.split(Some("m")), DONE);
+        let mut second = cluster.ring.child_ring();
+        let rotate = |cluster: &mut Cluster| {
+            cluster.apply(cluster.replacing(administrators(23)));
+            cluster.appoint();
+        };
+        if is_first_ring_ahead {
+            rotate(&mut cluster);
+        }
+        cluster.apply(cluster.set_owner(GUEST));
+        cluster.apply(cluster.set_cap(1000));
+        if !is_first_ring_ahead {
+            rotate(&mut cluster);
+            let follow = Op::FollowCatalog(cluster.catalog.epoch_changes.clone());
+            let ops = [follow, Op::Appoint(cluster.rotations())];
+            assert_eq!(ops.map(|op| second.run(GUEST, file("m"), op)), [DONE; 2]);
+        }
+        second.follow_log_of(&cluster.ring);
+        assert_eq!(second.guests_right(), Some(Right::Own));
+        assert_eq!(second.cap_at("m").bytes, Some(1000));
+    }
+}
+
+#[test]
+fn a_projects_later_ring_that_has_split_meanwhile_still_takes_a_cap() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ring.split(Some("m")), DONE);
+    let mut second = cluster.ring.child_ring();
+    let shares =
+        [(&cluster.ring, 3), (&second, 7)].map(|(it, share)| (it.rules.committee.range.clone(), share));
+    let (shares, expires) = (shares.into(), cluster.expires());
+    cluster.apply(Command::SetCap(SetCap { project: project(), bytes: Some(10), shares, expires }));
+    assert_eq!(second.split(Some("t")), DONE);
+    let third = second.child_ring();
+    for (mut ring, path, reserved) in [(second, "m", 3), (third, "t", 10)] {
+        ring.follow_log_of(&cluster.ring);
+        assert_eq!((ring.cap_at(path).bytes, ring.cap_at(path).reserved), (Some(10), reserved));
+    }
 }
 
 #[test]
@@ -316,6 +414,18 @@ fn a_move_that_another_came_before_is_void_though_the_members_are_back() {
     cluster.apply(cluster.move_to(SPARE));
     cluster.apply(cluster.move_to(3));
     cluster.assert_void(&unused);
+}
+
+#[test]
+fn a_joiner_takes_the_same_move_again_from_the_next_administrators() {
+    let mut cluster = Cluster::new();
+    let command = cluster.move_to(SPARE);
+    let old = cluster.sign(command.clone());
+    cluster.apply(cluster.replacing(administrators(23)));
+    cluster.appoint();
+    let new = cluster.sign(command);
+    assert!(cluster.proven(&cluster.rotations(), &new).supersedes(&cluster.proven(&[], &old)));
+    assert_eq!(cluster.submit(&new), DONE);
 }
 
 /// Otherwise a member could defeat each order for its own replacement.

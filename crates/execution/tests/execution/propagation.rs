@@ -13,6 +13,11 @@ impl Ring {
         self.tip.state.prove(&self.tip.header.range, &query).unwrap().0
     }
 
+    pub fn cap_at(&self, path: &str) -> Cap {
+        let Found::Ledger(ledger) = self.found(Query::Ledger(file(path))) else { panic!() };
+        ledger.cap
+    }
+
     fn watermark(&self) -> Watermark {
         self.tip.state.watermarks(project().id).unwrap().project
     }
@@ -29,7 +34,11 @@ impl Ring {
     }
 
     fn vouch(&mut self, author: u32, after: u64, change: &ProjectChange) -> Outcome {
-        self.run(author, file("m"), Op::Vouch { after, change: change.clone() })
+        self.run(
+            author,
+            self.rules.committee.range.start.clone(),
+            Op::Vouch { after, change: change.clone() },
+        )
     }
 
     /// Two members vouch for this change as the next.
@@ -38,7 +47,7 @@ impl Ring {
         assert_eq!([0, 1].map(|member| self.vouch(IDENTITY + member, after, change)), [DONE; 2]);
     }
 
-    fn follow_log_of(&mut self, first: &Self) {
+    pub fn follow_log_of(&mut self, first: &Self) {
         while let Some(change) = first.change_after(self.watermark().number) {
             self.take(&change);
         }

@@ -217,6 +217,13 @@ impl DecisionProof {
         self.catalog_epoch_changes().is_ok_and(|all| all.iter().any(begins_it))
     }
 
+    /// Whether these administrators ordered each of the catalog's recoveries in this proof.
+    pub(crate) fn stays_under(&self, appointment: Option<crate::Hash>) -> bool {
+        self.catalog_epoch_changes().is_ok_and(|all| {
+            all.iter().filter_map(EpochChange::recovery_order).all(|it| it.order.appointment == appointment)
+        })
+    }
+
     /// Decodes the catalog's epoch changes. It refuses a split, or a recovery that carries a decision: the catalog
     /// has neither, and verifying them could recurse without bound.
     fn catalog_epoch_changes(&self) -> Result<Vec<EpochChange>, Invalid> {

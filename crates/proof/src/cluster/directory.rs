@@ -169,6 +169,7 @@ impl Directory {
     /// recovery may need those servers to give it one. The order changes nothing that is listed, or ever was.
     pub fn introduce(&mut self, verifier: &Verifier, proven_order: &ProvenOrder) -> Result<(), Invalid> {
         let command = verifier.proven_order(self.cluster, self.appointment(), proven_order)?.into_inner();
+        self.check_administrators(proven_order)?;
         let is_new = |(replaces, record): &(VersionNumber, Record)| {
             *replaces == VersionNumber(0)
                 && match record {
@@ -226,6 +227,28 @@ impl Directory {
     /// What each ring's [`Committee::appointment`] should be.
     pub fn appointment(&self) -> Option<Hash> {
         self.rotations.values().last().map(Order::digest)
+    }
+
+    /// Rule O4: refuses an order that rests on a change of administrators which expired before the catalog published
+    /// it. A change that is only unknown must pass, since this directory may be old.
+    pub fn check_administrators(&self, proven_order: &ProvenOrder) -> Result<(), Invalid> {
+        let Some(layout) = self.layouts.last() else { return Ok(()) };
+        // A recovery of the catalog may have lost the record of a change that rings have taken.
+        let catalog = (0..).map_while(|epoch| layout.catalog().committee_at(Epoch(epoch))).map(|it| &**it);
+        let committees = catalog.chain(self.announcements.values().map(|known| &known.committee));
+        let taken = committees.filter_map(|committee| committee.appointment);
+        let known = BTreeSet::from_iter(self.rotations.values().map(Order::digest).chain(taken));
+        let mut unknown = proven_order.rotations.iter().rev().take_while(|it| !known.contains(&it.digest()));
+        if unknown.any(|rotation| rotation.has_expired(layout.time())) {
+            return Err(Invalid::Malformed("the catalog never published these administrators"));
+        }
+        Ok(())
+    }
+
+    /// [`Self::check_administrators`], for each recovery among these epoch changes.
+    pub fn check_recoveries(&self, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
+        let mut orders = epoch_changes.iter().filter_map(EpochChange::recovery_order);
+        orders.try_for_each(|order| self.check_administrators(order))
     }
 
     /// An order for the present administrators to sign.

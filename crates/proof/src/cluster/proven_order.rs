@@ -64,7 +64,9 @@ impl ProvenOrder {
         else {
             return true;
         };
-        *known == policy.catalog || decision.passes_through(known)
+        // A policy ends with its administrators, so others who have recovered the catalog decide nothing under it.
+        decision.stays_under(self.order.appointment)
+            && (*known == policy.catalog || decision.passes_through(known))
     }
 
     /// Whether a joiner that holds `held` should use this proven order instead. Anyone can hand out an old decision, which

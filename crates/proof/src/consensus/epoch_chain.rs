@@ -60,6 +60,11 @@ impl EpochChange {
         }
     }
 
+    /// The administrators' order, if this is a recovery.
+    pub fn recovery_order(&self) -> Option<&ProvenOrder> {
+        if let Self::Recovery(proven_order) = self { Some(proven_order) } else { None }
+    }
+
     /// Where a recovery cut the chain. `None` for a handover.
     pub fn cut(&self) -> Option<Cut> {
         let Self::Recovery(proven_order) = self else { return None };

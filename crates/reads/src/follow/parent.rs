@@ -336,7 +336,7 @@ impl Parent {
         if tip.certificate.header.epoch < epoch_chain.committee().epoch || skips_epochs(epoch_chain, &tip) {
             return;
         }
-        match verify_tip(&ctx.topology.context.verifier, epoch_chain, tip) {
+        match verify_tip(&ctx.topology.context, epoch_chain, tip) {
             Ok((newer, _)) => {
                 *epoch_chain = newer;
                 ctx.rare(RareEvent::LeftTrailingParent);

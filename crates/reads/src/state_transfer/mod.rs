@@ -166,7 +166,7 @@ impl Transfer {
                 .verifier
                 .certificate(signers, tip.certificate)
                 .map(|certificate| (self.epoch_chain.clone(), certificate)),
-            None => verify_tip(&context.verifier, &self.epoch_chain, tip),
+            None => verify_tip(context, &self.epoch_chain, tip),
         };
         match verified {
             Ok((epoch_chain, certificate)) => {

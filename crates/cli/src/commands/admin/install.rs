@@ -319,17 +319,24 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
 
 /// Refuses to remove a server that has a seat, or a copy that a ring still needs, unless that copy is `lost`.
 async fn check_removal(admin_ctx: &AdminCtx, leavers: &[ServerId], lost: bool) -> Result<Survey> {
+    let survey = check_no_seats(admin_ctx, leavers).await?;
+    if lost {
+        return Ok(survey);
+    }
+    super::seats::await_release(admin_ctx, leavers, REMOVE_PATIENCE).await.map_err(|error| {
+        anyhow::anyhow!(
+            "{error}. `keel admin drain` waits for this. If the disk is gone for good, add --lost"
+        )
+    })?;
+    // They may have been given seats during that wait.
+    check_no_seats(admin_ctx, leavers).await
+}
+
+async fn check_no_seats(admin_ctx: &AdminCtx, leavers: &[ServerId]) -> Result<Survey> {
     let survey = admin_ctx.operator.survey().await;
     for &server in leavers {
         let (seats, name) = (survey.seats_of(server), admin_ctx.directory().server_name(server));
         ensure!(seats == 0, "{name} still has {seats} seats; run `keel admin replace {name}` first");
-    }
-    if !lost {
-        super::seats::await_release(admin_ctx, leavers, REMOVE_PATIENCE).await.map_err(|error| {
-            anyhow::anyhow!(
-                "{error}. `keel admin drain` waits for this. If the disk is gone for good, add --lost"
-            )
-        })?;
     }
     Ok(survey)
 }
