@@ -27,3 +27,7 @@ changes certificates. A ring that missed a change of administrators takes no ord
 
 `sim/tests/seats/replays.rs`, and in `execution/tests/execution/orders.rs` `no_order_applies_again_at_any_later_state` and `a_move_that_another_came_before_is_void_though_the_members_are_back`.
 The planted bugs are `move-replayed`, `move-outlasts-a-recovery` and `decision-replayed`.
+
+## Attacked
+
+By reading only: a seating does not return through a split, a new key, a change of administrators, or a recovery, and a joiner refuses an order of retired administrators.

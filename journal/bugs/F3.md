@@ -26,3 +26,7 @@ One more lookup when a note is written; not measured. A value under 32 KiB has t
 - `execution/tests/execution/balancing.rs`: `the_balancer_remembers_more_than_one_value_of_the_map_can_hold`, with the planted bug `note-in-one-value`.
 - `execution/tests/execution/takeovers.rs`: `a_project_notes_more_takeovers_than_one_value_of_the_map_can_hold`.
 - `proof/src/state/rights.rs`: `a_user_may_be_in_more_groups_than_one_value_of_the_map_can_hold`.
+
+## Attacked
+
+By reading every write to the map: the timeline has at most 32 spans and is a note, a logged change is held to 62 KiB, a keyring's entry to 48 KiB, and vouchers to one for each member. Reservations are not in the map. Nothing broke.

@@ -33,3 +33,9 @@ to one server, for a minute at a time.
 
 `a_frame_is_counted_at_its_decoded_size` and `all_secondaries_share_a_budget_for_large_frames_and_hold_up_nobody_else` in `net/src/accept/arriving.rs`, `a_message_that_waits_is_counted_at_its_decoded_size` in
 `server/src/mailbox.rs`, and `the_items_that_grow_most_are_counted_in_full` in `wire/src/memory.rs`. The planted bugs are `frame-counted-on-the-wire`, `queued-message-counted-on-the-wire` and `secondaries-budgets-add-up`.
+
+## Attacked
+
+Two things took more than was counted. A mailbox counted a message of 100 MiB as one group's part of its pool, so several could wait in each pool. Now one does
+(`only_one_message_that_outgrows_a_groups_part_waits_at_a_time`, `outsized-messages-add-up`). And a proof of 261 bytes kept a buffer of 64 KiB, which no estimate saw
+(`many_keep_little_more_memory_than_they_fill`, `empty-proof-keeps-its-buffer`). Reading the order in which the budgets are drawn showed no deadlock.

@@ -29,3 +29,11 @@ server is down. The signers then need `--unproven`. A ring obeys no decision unt
 In `cli/tests/cluster/orders.rs`, `nobody_signs_a_policy_or_a_new_ring_with_false_voting_keys` and `nobody_signs_a_recovery_with_a_false_voting_key_or_header`. In `execution/tests/execution/balancing.rs`,
 `a_policy_that_names_other_voting_keys_than_the_catalogs_moves_no_seat` and `no_decision_adds_seats_to_a_ring`. The planted bugs are `policy-brings-its-own-catalog`, `decision-adds-seats`, `false-policy-signed`,
 `false-voting-key-signed`, `false-endorsement-signed` and `false-header-signed`.
+
+## Attacked
+
+Broken: `sign` took any epoch chain of the catalog, since nothing announces the catalog's epochs. One administrator with a threshold of retired keys made a chain with his own voting keys under the true names, and it was signed.
+The chain must now agree with the one in the signer's proof of the layout (`nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows`, `forked-catalog-signed`).
+
+A ring cannot check a recovery's keys any better than its signers, since a threshold may seat any server. `--unproven` lifts the checks only for the signer who gives it.
+The grounds prove that a recovery's header was true, and not that it was the last. That is open, as [H13a](H13a.md).

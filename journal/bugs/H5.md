@@ -25,3 +25,7 @@ No check can cover a move in another ring that ends just as the server is remove
 
 In `cli/tests/cluster/orders.rs`, `a_server_that_gets_seats_meanwhile_is_not_removed` and `a_removed_server_that_has_a_seat_is_reported_and_replaced`. In `execution/tests/execution/`, the two tests that begin with
 `the_catalog_removes_no_server`, and `a_removed_server_takes_no_seat_under_an_order_that_is_still_open`. The planted bugs are `member-removed`, `joiner-removed`, `removal-checked-only-before-it-waits`, `removed-server-joins` and `removed-member-not-reported`.
+
+## Attacked
+
+An announcement in the same block as a removal was not seen: see [H6](H6.md). `remove` now also surveys after its wait for content. That has no test, since the wait itself does not end while the server has a seat.

@@ -22,3 +22,8 @@ The later command must be run again. It does not plan again by itself, since the
 
 `of_two_commands_at_once_the_later_undoes_nothing` in `cli/tests/cluster/orders.rs`, and `only_the_address_of_a_listed_server_changes` in `execution/tests/execution/orders.rs`. The planted bugs are
 `later-command-undoes-the-earlier` and `server-changes-its-key`.
+
+## Attacked
+
+Broken: an order was checked against the layout from before its block. Two orders in one block listed one key twice, and founded a ring under administrators whom the first had just retired. An order now sees the records before it
+(`an_order_sees_what_the_orders_before_it_in_its_block_have_published`, `order-blind-to-its-block`).

@@ -13,14 +13,19 @@ Nothing tried an address before it was published.
 ## Fix
 
 `add` dials each changed address, and checks the server's key there, before it asks and again once it has its signatures. It refuses if a server answers at its old address and not at the new one. It also
-refuses an address that does not answer, unless a quorum of the catalog answers without it.
+refuses any change unless a quorum of the catalog is in touch and keeps its addresses.
 
-Servers do not fall back on the last address that worked, since that would hide the mistake until they restart. The check is made from the administrator's machine, so it passes an address that only that machine can reach.
+Servers do not fall back on the last address that worked, since that would hide the mistake until they restart.
 
 ## Cost
 
-A running server must be moved or stopped before its new address is published.
+A running server must be moved or stopped before its new address is published. At most f of the catalog's members change their addresses at once.
 
 ## Tests
 
 `no_address_is_published_that_would_cut_a_server_off` in `cli/tests/cluster/orders.rs`. The planted bug is `wrong-address-published`.
+
+## Attacked
+
+Broken: addresses that only the administrator's machine can reach passed, however many. Now the catalog's quorum never depends on a new address, or on a member that hears nobody
+(`no_more_addresses_change_at_once_than_the_catalog_can_do_without`, `too-many-addresses-published`). Two commands that pass this check in the same moment are not caught.

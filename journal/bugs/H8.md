@@ -21,3 +21,7 @@ The record's format has changed. The catalog reads its whole layout for each ord
 ## Tests
 
 `a_removed_server_is_not_added_again` in `cli/tests/cluster/orders.rs`, and `a_removed_servers_key_is_never_listed_again` in `execution/tests/execution/orders.rs`. The planted bug is `removed-key-listed-again`.
+
+## Attacked
+
+Two orders in one block could list one key twice: see [H6](H6.md). A removed key stayed refused, by an order and by an introduction.

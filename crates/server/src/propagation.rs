@@ -203,3 +203,44 @@ fn first_unknown(catalog: &EpochChain, ours: Option<Hash>, known: Epoch) -> Opti
         (known < first.epoch).then_some(&**first)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+    use keel_proof::catalog::Record;
+    use keel_proof::{Administrators, Command, FoundingSummary, Header, Member, Order, ProvenOrder};
+    use keel_proof::{ServerId, VersionNumber};
+
+    use super::*;
+
+    fn zeroed<T: BorshDeserialize>() -> T {
+        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+    }
+
+    /// The ring was down while the administrators changed, and the catalog was then recovered.
+    #[test]
+    fn members_vouch_for_a_catalog_that_later_administrators_have_recovered() {
+        let key = |number| SecretKey::from_seed([number; 32]);
+        let administrators = Administrators { keys: [key(9).public()].into(), threshold: 1 };
+        let summary = FoundingSummary { administrators: administrators.clone(), layout: Hash::default() };
+        let (cluster, last) = (summary.cluster(), zeroed::<Header>());
+        let member = |n: u8| Member {
+            server: ServerId(n.into()),
+            site: SiteId(n.into()),
+            voting: key(n).public(),
+            ..zeroed()
+        };
+        let founders = Committee { cluster, members: (0..4).map(member).collect(), ..zeroed() };
+        let rotate = Command::Publish(vec![(VersionNumber(1), Record::Administrators(administrators))]);
+        let rotation = Order::new(cluster, rotate).signed_by(&key(9));
+        let appointment = Some(rotation.digest());
+        let next =
+            Committee { recovered_from: Some(last.hash()), appointment, ..founders.successor(zeroed()) };
+        let recover = Order::new(cluster, Command::Recover { last: last.into(), next: next.clone().into() });
+        let order =
+            ProvenOrder::new(summary, vec![rotation], Order { appointment, ..recover }.signed_by(&key(9)));
+        let mut catalog = EpochChain::new(founders.into());
+        catalog.extend(&Verifier::default(), &[EpochChange::Recovery(order.into())]).unwrap();
+        assert_eq!([0, 1].map(|known| first_unknown(&catalog, None, Epoch(known))), [Some(&next), None]);
+    }
+}

@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -154,6 +155,28 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
     succeeds(&mut cluster.sign_forged(&file, |_| {}));
     let (succeeded, said) = cluster.finish(job, Some(file));
     assert!(succeeded, "{said}");
+}
+
+// Known issue H13a.
+#[test]
+#[should_panic(expected = "a recovery from an old header was signed")]
+fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
+    let mut cluster = Installation::running();
+    cluster.add(&["a-2", "b-2"]);
+    ["a-1", "b-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    let mut job = cluster.begin(&["recover", "--lost", "a-1,b-1"]);
+    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(job.next_file().unwrap()));
+    let directory = Profile::open(cluster.path("ann")).unwrap().directory().clone();
+    let from_the_founding = |order: &mut Order| {
+        if let Command::Recover { last, next } = &mut order.command {
+            let (committee, verifier) = (directory.rings[&next.ring].clone(), Default::default());
+            let rules = keel_execution::Rules { directory: directory.clone().into(), committee, verifier };
+            **last = rules.genesis(Arc::new(keel_proof::map::MemoryNodes::default())).header;
+            next.recovered_from = Some(last.hash());
+        }
+    };
+    let signed = cluster.sign_forged(&job.next_file().unwrap(), from_the_founding).output().unwrap();
+    assert!(!signed.status.success(), "a recovery from an old header was signed");
 }
 
 impl Installation {
@@ -356,4 +379,20 @@ fn no_address_is_published_that_would_cut_a_server_off() {
     cluster.stop("c-1", Signal::KILL);
     let (succeeded, said) = cluster.finish(job, file);
     assert!(!succeeded && said.contains("too few of the catalog's members"), "{said}");
+}
+
+/// The administrator's machine may reach an address that no server can.
+#[test]
+fn no_more_addresses_change_at_once_than_the_catalog_can_do_without() {
+    let cluster = Installation::running();
+    let respell = |count: usize| {
+        fs::write(
+            cluster.path("new.toml"),
+            cluster.file().replacen(":7401", ":07401", 1).replacen(":7403", ":07403", count - 1),
+        )
+    };
+    respell(2).unwrap();
+    fails(&mut cluster.order(&["add", "new.toml"]), 1, "one address at a time");
+    respell(1).unwrap();
+    succeeds(&mut cluster.order(&["add", "new.toml"]));
 }

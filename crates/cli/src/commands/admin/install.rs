@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use keel_admin::Survey;
 use keel_net::random_key;
 use keel_proof::catalog::Record;
@@ -170,7 +170,7 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
 async fn check_addresses(admin_ctx: &AdminCtx, new: &Directory) -> Result<()> {
     let (operator, old) = (&admin_ctx.operator, admin_ctx.directory());
     let changed = old.servers.values().filter(|server| new.servers[&server.id] != **server);
-    let is_silent_there = async |before: &Server| {
+    let check = async |before: &Server| {
         let after = &new.servers[&before.id];
         let (here, there) = tokio::join!(operator.answers_at(before), operator.answers_at(after));
         ensure!(
@@ -180,18 +180,25 @@ async fn check_addresses(admin_ctx: &AdminCtx, new: &Directory) -> Result<()> {
             before.address,
             after.address
         );
-        Ok(!there)
+        Ok(())
     };
-    if !try_join_all(changed.map(is_silent_there)).await?.contains(&true) {
+    if try_join_all(changed.map(check)).await?.is_empty() {
         return Ok(());
     }
+    // An address may answer this machine and no server. So the catalog must be able to do without the new ones, and
+    // without a member that an earlier change has cut off.
     let survey = operator.survey().await;
-    let catalog = survey.rings[&RingId::CATALOG].committee();
-    let members = catalog.servers().filter_map(|server| new.servers.get(&server));
-    let answers = join_all(members.map(|server| operator.answers_at(server))).await;
+    let ring = &survey.rings[&RingId::CATALOG];
+    let catalog = ring.committee();
+    let is_sure = |server: &ServerId| {
+        let is_reached =
+            ring.seats.get(server).is_some_and(|it| it.unheard.len() + 1 < catalog.members.len());
+        is_reached && new.servers.get(server) == old.servers.get(server)
+    };
     ensure!(
-        answers.into_iter().filter(|answers| *answers).count() >= catalog.quorum(),
-        "too few of the catalog's members ({}) answer at the addresses in the file, so nothing was changed",
+        catalog.servers().filter(is_sure).count() >= catalog.quorum(),
+        "too few of the catalog's members ({}) are in touch and keep their addresses, so nothing was changed. Change \
+         one address at a time, and wait until `keel status` shows that all is well",
         old.server_names(catalog.servers())
     );
     Ok(())
