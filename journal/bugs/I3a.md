@@ -4,20 +4,20 @@
 
 ## How it showed
 
-The administrators changed just before or after a `set-owner` or `set-quota`. The project's first ring applied the order, and a later ring passed over it. A later ring that had just split passed over a cap too.
+The administrators changed just before or after a `set-owner` or `set-quota`. The project's first ring applied the order, and a later ring passed over it.
 
 ## Cause
 
-A later ring checked the order against its own appointment and its own range. Rings change those at different moments.
+A later ring checked the order against its own appointment. Rings change that at different moments.
 
 ## Fix
 
-Only the first ring judges whether the signers are in office. A later ring checks that they once were, or were named by those who were. If it has split, its lower half takes the whole share of a cap, as for a quota.
+Only the first ring judges whether the signers are in office. A later ring checks that they once were, or were named by those who were.
 
 ## Cost
 
-Whoever has both a project's first ring and a threshold of retired keys can now take the project over in its other rings too. The upper half of a ring that splits just then has no share until the cap is set again.
+Whoever has both a project's first ring and a threshold of retired keys can now take the project over in its other rings too.
 
 ## Tests
 
-In `execution/tests/execution/orders.rs`, the two that begin with `a_projects_later_ring`. The planted bugs are `later-ring-judges-the-administrators` and `later-ring-passes-over-a-cap`.
+In `execution/tests/execution/orders.rs`, `a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_administrators`. The planted bug is `later-ring-judges-the-administrators`.

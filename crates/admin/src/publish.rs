@@ -177,8 +177,8 @@ impl Operator<Remote> {
             inviter: None,
             appointment,
         };
-        let old = self.user().invitation(name).await?.map(Record::Invitation);
-        self.amend(authority, vec![Amendment { old, new: Record::Invitation(new) }]).await?;
+        let old = self.user().invitation(name).await?.map(|it| Record::Invitation(it.into()));
+        self.amend(authority, vec![Amendment { old, new: Record::Invitation(new.into()) }]).await?;
         Ok(Invite::new(self.user().client(), name, &ticket))
     }
 

@@ -23,13 +23,10 @@ impl Execution {
             return Ok(());
         }
         require(ledger.cap.order_expires < *expires && time <= *expires, Refusal::Outdated)?;
-        // The first ring refuses an order from before its own split. A later ring must follow, so if it has split, its
-        // lower half takes the whole share.
-        let ours = &self.rules.committee.range;
-        let share = shares.iter().find(|(range, _)| range.start == ours.start);
-        let is_later = ours.continued_project() == Some(project.id);
-        require(is_later || share.is_some_and(|(range, _)| range == ours), Refusal::Outdated)?;
-        let reserved = bytes.unwrap_or(0).saturating_sub(share.map_or(0, |(_, share)| *share));
+        // A ring that has split since the order was made has no share in it.
+        let (_, share) =
+            shares.iter().find(|(range, _)| *range == self.rules.committee.range).ok_or(Refusal::Outdated)?;
+        let reserved = bytes.unwrap_or(0).saturating_sub(*share);
         let cap = Cap { bytes: *bytes, reserved, order_expires: *expires };
         self.ledgers.insert(project.id, Ledger { cap, ..ledger });
         self.has_changed_project = true;

@@ -28,11 +28,11 @@ impl Execution {
         }
         if invitation.is_ended() {
             let Some(earlier) = earlier.filter(|earlier| !earlier.is_ended()) else { return Ok(()) };
-            return self.publish(id, request, &Record::Invitation(earlier.ended()));
+            return self.publish(id, request, &Record::Invitation(earlier.ended().into()));
         }
         let invitations = group.invitations.checked_sub(1).ok_or(Refusal::Quota)?;
         self.publish(id, request, &Record::Group(Group { invitations, ..group }))?;
-        self.publish(id, request, &Record::Invitation(invitation.clone()))
+        self.publish(id, request, &Record::Invitation(invitation.clone().into()))
     }
 
     /// Adds a user to a group, or removes one. If the catalog says so already, this succeeds and adds no version.

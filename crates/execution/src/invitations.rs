@@ -40,7 +40,7 @@ impl Execution {
             request,
             &Record::User(User { key, name: invitation.name.clone(), revoked: false }),
         )?;
-        self.publish(id, request, &Record::Invitation(invitation.ended()))
+        self.publish(id, request, &Record::Invitation(invitation.ended().into()))
     }
 
     /// Ends the invitations that could undo this record, which is about to be published.
@@ -67,14 +67,14 @@ impl Execution {
             _ => None,
         };
         match ending.filter(|invitation| !invitation.is_ended()) {
-            Some(invitation) => self.publish(id, request, &Record::Invitation(invitation.ended())),
+            Some(invitation) => self.publish(id, request, &Record::Invitation(invitation.ended().into())),
             None => Ok(()),
         }
     }
 
     pub(crate) fn invitation(&self, name: &str) -> Step<Option<Invitation>> {
         Ok(match self.record(&invitation_key(name))? {
-            Some(Record::Invitation(invitation)) => Some(invitation),
+            Some(Record::Invitation(invitation)) => Some(*invitation),
             _ => None,
         })
     }

@@ -93,7 +93,7 @@ impl User {
     /// The latest invitation for this name, which may have ended.
     pub async fn invitation(&self, name: &str) -> Result<Option<Invitation>, Error> {
         Ok(match self.record(invitation_key(name), Recency::Fresh).await? {
-            Some(Record::Invitation(invitation)) => Some(invitation),
+            Some(Record::Invitation(invitation)) => Some(*invitation),
             _ => None,
         })
     }
@@ -107,7 +107,7 @@ impl User {
         let (now, appointment) = (keel_net::now(), self.client.directory().appointment());
         let mut open = Vec::from_iter(records.all().filter_map(|record| match record {
             Record::Invitation(invitation) if invitation.is_open(now, appointment) => {
-                Some(invitation.clone())
+                Some(*invitation.clone())
             }
             _ => None,
         }));

@@ -161,8 +161,8 @@ mod tests {
             ("quorum", 232),
             ("epoch change", 238),
             ("evidence", 266),
-            ("joining", 93),
-            ("reservation", 93),
+            ("joining", 102),
+            ("reservation", 102),
         ];
         assert_eq!(Vec::from_iter(kinds), pinned);
     }

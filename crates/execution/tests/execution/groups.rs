@@ -197,7 +197,7 @@ fn the_administrators_invitation_is_theirs_alone_and_ends_with_their_office() {
     let successors = Invitation { appointment: Some(Hash::default()), ..theirs.clone() };
     assert_eq!(
         [managers.clone(), successors, theirs.clone()]
-            .map(|it| catalog.publish(&[(0, Record::Invitation(it))])),
+            .map(|it| catalog.publish(&[(0, Record::Invitation(it.into()))])),
         [INVALID, INVALID, DONE]
     );
     assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DENIED);
@@ -207,7 +207,7 @@ fn the_administrators_invitation_is_theirs_alone_and_ends_with_their_office() {
     assert_eq!(catalog.publish(&[(1, Record::Administrators(administrators))]), DONE);
     assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), OUTDATED);
     let renewed = Invitation { appointment: catalog.directory().appointment(), ..theirs };
-    assert_eq!(catalog.order(&ADMINISTRATORS[..1], &[(1, Record::Invitation(renewed))]), DONE);
+    assert_eq!(catalog.order(&ADMINISTRATORS[..1], &[(1, Record::Invitation(renewed.into()))]), DONE);
     assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), DONE);
 }
 

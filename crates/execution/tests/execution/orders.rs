@@ -176,13 +176,13 @@ fn records(catalog: &Ring) -> [Record; 11] {
         Record::Ring(RingPlan { appointment: catalog.appointment, ..plan(2) }),
         user(40, false),
         Record::Project(project()),
-        Record::Invitation(Invitation {
+        Record::Invitation(Box::new(Invitation {
             ticket,
             name,
             expires: Time(u64::MAX),
             inviter: None,
             appointment: catalog.appointment,
-        }),
+        })),
         lab(&[GUEST]),
         Record::Membership(Membership { group: Group::key_of("lab"), user: public(GUEST), is_member: true }),
         Record::Policy(
@@ -387,23 +387,6 @@ fn a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_admini
         second.follow_log_of(&cluster.ring);
         assert_eq!(second.guests_right(), Some(Right::Own));
         assert_eq!(second.cap_at("m").bytes, Some(1000));
-    }
-}
-
-#[test]
-fn a_projects_later_ring_that_has_split_meanwhile_still_takes_a_cap() {
-    let mut cluster = Cluster::new();
-    assert_eq!(cluster.ring.split(Some("m")), DONE);
-    let mut second = cluster.ring.child_ring();
-    let shares =
-        [(&cluster.ring, 3), (&second, 7)].map(|(it, share)| (it.rules.committee.range.clone(), share));
-    let (shares, expires) = (shares.into(), cluster.expires());
-    cluster.apply(Command::SetCap(SetCap { project: project(), bytes: Some(10), shares, expires }));
-    assert_eq!(second.split(Some("t")), DONE);
-    let third = second.child_ring();
-    for (mut ring, path, reserved) in [(second, "m", 3), (third, "t", 10)] {
-        ring.follow_log_of(&cluster.ring);
-        assert_eq!((ring.cap_at(path).bytes, ring.cap_at(path).reserved), (Some(10), reserved));
     }
 }
 

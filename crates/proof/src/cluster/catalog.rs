@@ -44,7 +44,7 @@ pub enum Record {
         generation: u64,
         order: Blob,
     },
-    Invitation(Invitation),
+    Invitation(Box<Invitation>),
     Removal(Removal),
     Group(Group),
     Membership(Membership),

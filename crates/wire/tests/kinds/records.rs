@@ -204,7 +204,7 @@ fn administration(pins: &mut Pins) {
         Record::Departure(server()),
         Record::Announcement(Box::new(Announcement { committee: committee(), cuts })),
         Record::Rotation { generation: 1, order: blob() },
-        Record::Invitation(invitation()),
+        Record::Invitation(invitation().into()),
         Record::Removal(Removal::begin(PROJECT, 1)),
         Record::Group(Group { name: name(), managers: [USER].into(), invitations: 3 }),
         Record::Membership(MEMBERSHIP),

@@ -124,10 +124,10 @@ pub async fn revoke(admin_ctx: &AdminCtx, args: &Revoke) -> Result<()> {
 async fn withdraw(admin_ctx: &AdminCtx, name: &str) -> Result<bool> {
     let latest = admin_ctx.user_ctx.user.invitation(name).await?;
     let Some(old) = latest.filter(|invitation| !invitation.is_ended()) else { return Ok(false) };
-    let new = Record::Invitation(old.clone().ended());
+    let new = Record::Invitation(old.clone().ended().into());
     say!("{}", words::record(admin_ctx.directory(), &new));
     admin_ctx.confirm("Go ahead?")?;
-    let amendment = Amendment { old: Some(Record::Invitation(old)), new };
+    let amendment = Amendment { old: Some(Record::Invitation(old.into())), new };
     admin_ctx.operator.amend(&admin_ctx.keyring, vec![amendment]).await?;
     say!("The invitation for {} no longer works.", printable(name));
     Ok(true)
