@@ -377,7 +377,9 @@ fn a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_admini
             rotate(&mut cluster);
         }
         cluster.apply(cluster.set_owner(GUEST));
-        cluster.apply(cluster.set_cap(1000));
+        let shares = [&cluster.ring, &second].map(|ring| (ring.rules.committee.range.clone(), 500)).into();
+        let expires = cluster.expires();
+        cluster.apply(Command::SetCap(SetCap { project: project(), bytes: Some(1000), shares, expires }));
         if !is_first_ring_ahead {
             rotate(&mut cluster);
             let follow = Op::FollowCatalog(cluster.catalog.epoch_changes.clone());
