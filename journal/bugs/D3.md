@@ -22,3 +22,7 @@ A round trip to the catalog at the first use of a name, or 3 s if it has no quor
 ## Tests
 
 `removal::a_first_use_of_a_name_believes_no_old_record_of_it` in `cli/tests/cluster`, where the old record is a shared client's. Planted: `first-use-of-a-name-takes-the-cache`.
+
+## Attacked
+
+No way round it was found by reading.

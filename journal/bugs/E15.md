@@ -20,4 +20,8 @@ None.
 
 ## Tests
 
-`s3::a_gateway_follows_a_bucket_that_its_user_has_made_anew` in `cli/tests/cluster`.
+`s3::a_gateway_finds_a_project_that_its_profile_has_made_anew_as_private` in `cli/tests/cluster`. Planted: `cached-name-outlasts-a-new-pin`.
+
+## Attacked
+
+Its first test confirmed the name anyway, and so did not rest on this fix. The one above reads with `--max-stale`, which confirms nothing.

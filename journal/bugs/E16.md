@@ -23,3 +23,7 @@ index, and is a conflict if that has expired. Not measured.
 ## Tests
 
 `sync::a_write_through_a_mapping_is_saved_and_never_destroyed` in `cli/tests/cluster`, on a disk and in a tmpfs. Planted: `sync-stamps-dirty-pages`, `sync-trusts-a-stamp-in-memory`.
+
+## Attacked
+
+No way round it was found by reading. It was not attacked further than its tests and `sync_model` go.

@@ -25,3 +25,8 @@ Members must run `keel project forget` after an owner has made a project anew. T
 
 `sync::a_sync_uploads_nothing_to_a_new_project_that_has_taken_the_old_ones_name` and `everyday::a_removed_projects_name_is_free_and_nobody_goes_on_using_the_old_one` in `cli/tests/cluster`.
 Planted: `name-follows-a-strangers-project`.
+
+## Attacked
+
+A stranger's project stayed refused. But a running command followed a name to its user's own new project, with the old one's record and version numbers, and so could delete a file that it had never seen.
+A name now means one project for a whole command. The test is `sync::a_sync_does_nothing_to_a_project_that_is_made_anew_while_it_runs`. Planted: `command-follows-a-name-half-way`.

@@ -17,8 +17,6 @@ Checking the last component is not enough: a shell adds a slash, and `work/data/
 makes, by its name and target, before making it (`folder/links.rs`). `cp` and `sync` resolve the folder that is named, from the shell's `PWD`, and refuse it if
 such a link is on the way. That holds for a source folder too, which would otherwise be uploaded to the co-writer. Any other link as a destination needs a final slash.
 
-The check is made when the command starts. It does not know the links that other profiles or other tools made.
-
 ## Cost
 
 Each downloaded link costs an empty file in the profile, and two syncs of a folder. Not measured.
@@ -26,3 +24,15 @@ Each downloaded link costs an empty file in the profile, and two syncs of a fold
 ## Tests
 
 `folders::no_folder_is_named_through_a_link_that_a_download_made` in `cli/tests/cluster`, and links in `sync_model`. Planted: `download-goes-through-a-downloaded-link`.
+
+## Attacked
+
+There were four more ways through a link, and each is closed.
+
+- A single file that was named as a source is now checked like a folder.
+- The folder was looked up by its path for each file, so a link that another sync made meanwhile was followed. It is now held open from the start, and any part of it that is missing is made without following links.
+- `work/new/../data` passed the check while `new` did not exist. The same change closes that.
+- Another profile's links were unknown. A download now also notes them in an extended attribute of their folder.
+
+A link that another tool made counts as the user's own. So does another profile's, where the folder has no such attribute, or two commands wrote it at the same instant.
+The tests are the one above and `a_link_that_takes_the_place_of_the_top_is_not_followed` in `folder/path.rs`. Planted: `upload-goes-through-a-downloaded-link`, `download-reopens-its-folder`.

@@ -23,3 +23,7 @@ A first sync onto an outdated copy reports conflicts, and needs `--force`. The r
 
 `sync::a_file_that_no_sync_has_copied_is_never_replaced` and `sync::a_first_sync_deletes_nothing` in `cli/tests/cluster`. `sync_model` no longer arranges the times to avoid
 this case. Planted: `sync-replaces-a-stranger`, `sync-deletes-an-addition`.
+
+## Attacked
+
+It held, by reading and in `sync_model`. `sync::everyday_work_on_two_copies_meets_no_conflict` shows that edits, renames, rotated logs, deletes and links pass between two people with no conflict.

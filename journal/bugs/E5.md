@@ -13,10 +13,8 @@ A cached name was used for ever, and only a ring's refusal made the client ask a
 ## Fix
 
 The one fix for reused names is in `client/src/handle/names.rs`, which the commands and both gateways go through. Before a name is used for a save or a fresh read, the project's ring
-or the catalog confirms it, with an answer that is at most 2 s old and then holds for 2 s. Creating a private project under a used name waits 5 s, so no older
+or the catalog confirms it, with an answer that is at most 2 s old and then holds for 2 s. Creating a private project under a used name waits 10 s, so no older
 confirmation outlives it.
-
-If neither answers within 3 s, the cached name is used. So a client that is cut off for just that long can still send a save to the old project.
 
 ## Cost
 
@@ -25,3 +23,12 @@ A small read from the nearest server for each command, and every 2 s for each bu
 ## Tests
 
 `removal::once_a_project_is_made_anew_as_private_no_save_is_meant_for_the_old_one` in `cli/tests/cluster`. Planted: `name-is-never-confirmed`.
+
+## Attacked
+
+Silence for 3 s counted as a confirmation, and an upload that was under way went on. Now each plain chunk needs a confirmation after it has been read, and without one the save fails unsent.
+So no byte that is read after `create --private` has returned goes to the old project. The wait was 5 s, which left no room for a leader's stamp or a client's clock that is 3 s out.
+
+That costs availability: a save to a public project fails while both the catalog and the project's first ring have no quorum, even if it is for another ring.
+The tests are `removal::no_plain_bytes_are_sent_while_nobody_confirms_their_projects_name` and `removal::a_save_that_is_under_way_sends_no_more_to_a_project_that_is_made_anew_as_private`.
+Planted: `silence-confirms-a-name`, `upload-outlives-its-projects-name`.

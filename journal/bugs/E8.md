@@ -22,3 +22,8 @@ One unreadable file holds back all deletes until it is mended or excluded.
 ## Tests
 
 `sync::nothing_is_deleted_if_a_file_cannot_be_copied` in `cli/tests/cluster`. Planted: `sync-deletes-though-a-copy-cannot-be-made`.
+
+## Attacked
+
+A file in a folder's way was still removed before copies that then failed. In Keel it is now deleted last, since Keel can hold both. On a disk it goes only once all other copies
+have worked, and the files that take its place have been read from Keel, so those are fetched twice. The test is `sync::a_file_makes_way_for_a_folder_only_if_every_copy_can_be_made`. Planted: `sync-makes-way-in-keel-first`.

@@ -24,3 +24,8 @@ A tool that sends something unknown, which was ignored, now gets `NotImplemented
 
 `s3::an_operation_takes_only_the_parameters_and_headers_that_it_implements` in `cli/tests/cluster`, and `s3/tests/test_every_operation.py`, which sends every
 operation of botocore's model. Planted: `s3-takes-any-parameter`, `s3-takes-any-header`.
+
+## Attacked
+
+It held against empty and malformed version ids, upload ids and conditions, keys such as `/k` and `d/../k`, and the moves, syncs and clean-ups of `aws` and `rclone` on awkward names.
+`aws s3 mv --recursive s3://b/q s3://b/q/` does delete each large file: it copies the file onto itself in parts, and then sends a plain delete of it. The gateway does what it is asked, and the history keeps the file.

@@ -23,3 +23,7 @@ A copy through a gateway with `--max-stale` takes a round trip to the ring more.
 
 `s3::a_change_of_metadata_undoes_no_save_that_races_with_it` and `s3::a_copy_reads_its_source_fresh_even_if_reads_may_be_stale` in `cli/tests/cluster`.
 Planted: `s3-relabels-unconditionally`, `s3-copies-a-stale-source`.
+
+## Attacked
+
+The same harm came back through a copy in parts, which the tools use for any large object: [F10a](F10a.md).

@@ -27,3 +27,8 @@ A version has lost its field `undone`, which changes the format of certificates 
 
 In `execution/tests/execution/`: `an_erased_version_counts_towards_no_limit`, `a_new_limit_keeps_the_newest_of_the_versions_that_are_left` and
 `a_version_that_is_current_again_counts_towards_no_limit_and_shields_no_other`. The planted bugs are `erased-version-still-counts` and `rollback-evicts-a-version`.
+
+## Attacked
+
+It held through 1,500 random saves, deletes, erasures, rollbacks, moves and changes of the limit, and then a split: `no_mix_of_changes_drops_a_version_that_the_limit_on_versions_has_room_for`.
+That a removal clears the lengths was only read.

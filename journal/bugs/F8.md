@@ -22,3 +22,7 @@ None beyond that of [E5](E5.md).
 ## Tests
 
 `s3::a_gateway_follows_a_bucket_that_its_user_has_made_anew` in `cli/tests/cluster`. Planted: `s3-hides-a-missing-bucket-in-a-success`.
+
+## Attacked
+
+No way round it was found by reading.

@@ -16,8 +16,6 @@ A removal has the project's first ring remember its token, while the project is 
 now answer a recall there. Every attempt first asks the projects that had the name in the last two hours, and removes only the project that it had looked up before
 asking. A retry of a write to an object, or of a change of versioning, asks likewise.
 
-A write to an object that calls itself the first attempt does not ask. A retried `CreateBucket` may still make an empty bucket again.
-
 ## Cost
 
 One more update for each `DeleteBucket`. For two hours after a name is used again, retries need the catalog and the old project's ring. A ring executes `Recall` and
@@ -26,3 +24,11 @@ One more update for each `DeleteBucket`. For two hours after a name is used agai
 ## Tests
 
 `s3::a_retry_does_not_apply_again_in_a_new_bucket_of_the_same_name` in `cli/tests/cluster`. Planted: `s3-removes-a-new-bucket-again`, `s3-retries-in-a-new-bucket`.
+
+## Attacked
+
+A late first attempt still applied in the new bucket. Now every attempt asks, so for two hours after a name is used again each write needs the catalog and an update in the old ring.
+`CreateBucket` has its token remembered too, just after the creation. A `DeleteBucket` retry that fails leaves a mark, for which any other attempt looks while the project is frozen.
+
+The tests are the one above, `s3::a_late_attempt_does_not_create_a_deleted_bucket_again` and `s3::a_bucket_stays_once_a_retry_is_told_that_it_was_not_deleted`.
+Planted: `s3-creates-a-deleted-bucket-again`, `s3-removes-a-bucket-after-saying-no`. What no ring can remember is in [F9a](F9a.md).

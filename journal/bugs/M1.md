@@ -1,6 +1,6 @@
 # M1: `sync` took a restored backup for an edit
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -27,3 +27,15 @@ replaced version. A changed file that has the size of a former one is read once 
 
 `sync::a_folder_that_comes_back_from_a_backup_replaces_nothing` and `..._deletes_nothing` in `cli/tests/cluster`, and backups in `sync_model`.
 Planted: `sync-takes-former-bytes-for-an-edit`, `sync-takes-an-older-time-for-an-edit`, `sync-deletes-what-a-backup-lacks`.
+
+## Attacked
+
+A backup that a sync had reported was forgotten as soon as its signs were: one more edit replaced the newer work, and one new file in the folder let the deletes through.
+The record now keeps such names in doubt until the two sides agree on them again. Only an older time counts for that, since an undone edit has former bytes too, and the next edit should go through.
+The test is `sync::later_work_on_a_backup_does_not_hide_that_it_came_back`. Planted: `sync-forgets-that-a-backup-came-back`.
+
+**Open:** a backup that is restored in place and changed before any sync sees it. The file then has the same inode, bytes and times as if the user had typed that text over the newer one, so no rule
+that lets an edit through can refuse it. A mark in an extended attribute would not help, since most tools restore none. The newer version stays in Keel's history, for as long as the project keeps versions.
+`sync::a_backup_that_is_edited_before_any_sync_sees_it_replaces_nothing` is expected to fail.
+
+A file that goes back to earlier bytes on purpose, as `.git/HEAD` does at a change of branch, is a conflict at each sync until it changes again or is forced. That is the price of this fix.

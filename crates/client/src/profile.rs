@@ -194,7 +194,7 @@ impl Profile {
         Ok(user)
     }
 
-    pub(crate) fn recall(&self, user: &User) -> Result<(), Error> {
+    pub fn recall(&self, user: &User) -> Result<(), Error> {
         raise(user, self.memory()?.floors);
         self.trust().map(|trust| user.recall_trust(trust))
     }

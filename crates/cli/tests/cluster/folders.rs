@@ -195,6 +195,14 @@ fn no_folder_is_named_through_a_link_that_a_download_made() {
         shell.fails(&format!("{command} keel://demo/s own"), 2, "end it with /");
     }
     shell.script("cd work/data; ! keel cp -r keel://demo/s .");
+    shell.script("! keel cp -r keel://demo/s work/new/../data");
+    shell.fails("cp work/data/key keel://demo/leak", 2, "came from Keel");
+    // The folder itself tells other profiles, if its file system has extended attributes.
+    if rustix::fs::setxattr(shell.path("work"), "user.test", b"", rustix::fs::XattrFlags::empty()).is_ok() {
+        let folder = shell.path("work/data/sub");
+        let line = format!("cp -r keel://demo/s {}", folder.display());
+        Shell::elsewhere(&cluster).fails(&line, 2, "came from Keel");
+    }
     assert_eq!(shape(&shell, "outside"), before);
     shell.script("keel cp -r keel://demo/s own/; keel sync keel://demo/s own/new");
 }

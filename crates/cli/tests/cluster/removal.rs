@@ -251,6 +251,31 @@ async fn once_a_project_is_made_anew_as_private_no_save_is_meant_for_the_old_one
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_save_that_is_under_way_sends_no_more_to_a_project_that_is_made_anew_as_private() {
+    let cluster = Cluster::start();
+    let (shell, other) = (Shell::new(&cluster), Shell::elsewhere(&cluster));
+    shell.run("project create trial");
+    let running = other.profile.connect().unwrap().with_patience(PATIENCE);
+    let key = Key::new(running.project("trial", Recency::Fresh).await.unwrap().id, "a");
+    shell.script("keel project rm trial; keel project create trial --private");
+    for size in [6, 4 << 20] {
+        let staged = running.stage(&key, &vec![7; size][..]).await;
+        let error = staged.err().map(|error| error.to_string()).unwrap_or_default();
+        assert!(error.contains("has just been removed"), "{size} bytes: {error}");
+    }
+}
+
+#[test]
+fn no_plain_bytes_are_sent_while_nobody_confirms_their_projects_name() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("echo secret > a; keel ls keel://demo");
+    cluster.kill_all();
+    // An update that has been sent has another error, which says that it may yet apply.
+    shell.fails("cp --timeout 1s a keel://demo/", 5, "no server gave an answer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_first_use_of_a_name_believes_no_old_record_of_it() {
     let cluster = Cluster::start();
     let (shell, client) = (Shell::new(&cluster), cluster.profile().connect().unwrap().client().clone());

@@ -67,6 +67,11 @@ impl Gateway {
     pub fn status(&self, line: &str, headers: &[&str], body: &str) -> u16 {
         self.ask(line, headers, body).0
     }
+
+    /// Sends one attempt of the only call that has this line.
+    fn attempt(&self, line: &str, number: u8) -> u16 {
+        self.status(line, &["amz-sdk-invocation-id:one", &format!("amz-sdk-request:attempt={number}")], "")
+    }
 }
 
 #[test]
@@ -113,6 +118,28 @@ fn a_change_of_metadata_undoes_no_save_that_races_with_it() {
 }
 
 #[test]
+fn a_copy_onto_itself_in_parts_undoes_no_save() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let field = |(_, reply): (u16, String), name: &str| {
+        reply.split_once(&format!("<{name}>")).unwrap().1.split_once('<').unwrap().0.to_owned()
+    };
+    assert_eq!(gateway.status("PUT /demo/a", &[], "old"), 200);
+    for (is_raced, status, text) in [(false, 200, "old"), (true, 409, "new")] {
+        let id = field(gateway.ask("POST /demo/a?uploads=", &[], ""), "UploadId");
+        let copy = format!("PUT /demo/a?partNumber=1&uploadId={id}");
+        let etag = field(gateway.ask(&copy, &["x-amz-copy-source:demo/a"], ""), "ETag");
+        if is_raced {
+            assert_eq!(gateway.status("PUT /demo/a", &[], "new"), 200);
+        }
+        let part = format!("<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>");
+        let parts = format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>");
+        assert_eq!(gateway.status(&format!("POST /demo/a?uploadId={id}"), &[], &parts), status);
+        assert_eq!(gateway.ask("GET /demo/a", &[], "").1, text);
+    }
+}
+
+#[test]
 fn a_copy_reads_its_source_fresh_even_if_reads_may_be_stale() {
     let cluster = Cluster::start();
     let (shell, other) = (Shell::new(&cluster), Shell::stranger(&cluster));
@@ -131,10 +158,7 @@ fn a_retry_does_not_apply_again_in_a_new_bucket_of_the_same_name() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    let attempt = |line: &str, number: u8| {
-        let attempt = format!("amz-sdk-request:attempt={number}");
-        gateway.status(line, &["amz-sdk-invocation-id:one", &attempt], "")
-    };
+    let attempt = |line, number| gateway.attempt(line, number);
     shell.run("project create reef");
     let calls = [("PUT /reef/a", 200), ("DELETE /reef/a", 204), ("DELETE /reef", 204)];
     calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 1), *status, "{line}"));
@@ -142,11 +166,74 @@ fn a_retry_does_not_apply_again_in_a_new_bucket_of_the_same_name() {
 
     shell.script("keel project create reef; echo precious | keel cp - keel://reef/a");
     calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 3), *status, "{line}"));
+    // The first attempt may be the one that comes late.
+    calls.iter().for_each(|(line, status)| assert_eq!(attempt(line, 1), *status, "{line}"));
     assert_eq!(shell.run("cat keel://reef/a"), "precious\n");
     shell.run("rm keel://reef/a");
-    // The first attempt may be the one that comes late.
     assert_eq!(attempt("DELETE /reef", 1), 204);
     assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
+}
+
+#[test]
+fn a_new_bucket_works_although_its_name_was_a_strangers() {
+    let cluster = Cluster::start();
+    let (shell, user) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    shell.script("keel project create reef; keel project rm reef; keel project create reef");
+    shell.run(&format!("share reef {} --right write", user.profile.key().public()));
+    assert_eq!(Gateway::start(&user, "").attempt("PUT /reef/a", 1), 200);
+}
+
+#[test]
+fn a_late_attempt_does_not_create_a_deleted_bucket_again() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.attempt("PUT /reef", 2), 200);
+    shell.run("project rm reef");
+    assert_eq!(gateway.attempt("PUT /reef", 1), 200);
+    assert_eq!(gateway.status("HEAD /reef", &[], ""), 404);
+}
+
+#[test]
+fn a_bucket_stays_once_a_retry_is_told_that_it_was_not_deleted() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let fill = "keel project create reef; echo precious | keel cp - keel://reef/a";
+    shell.script(fill);
+    assert_eq!(gateway.attempt("DELETE /reef", 2), 409);
+    shell.run("rm keel://reef/a");
+    assert_eq!(gateway.attempt("DELETE /reef", 1), 409);
+    assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
+
+    shell.script(&format!("keel project rm --erase-history reef; {fill}; keel rm keel://reef/a"));
+    gateway.attempt("DELETE /reef", 1);
+    assert_eq!(shell.run("cat --version 1 keel://reef/a"), "precious\n");
+}
+
+#[test]
+fn a_retry_whose_body_is_damaged_is_not_told_that_its_call_failed() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let attempt = |number: u8, body| {
+        let (attempt, md5) =
+            (format!("amz-sdk-request:attempt={number}"), "content-md5:jXd/OF09/siBXSD3SWAm3A==");
+        gateway.status("PUT /demo/a", &["amz-sdk-invocation-id:one", &attempt, md5], body)
+    };
+    assert_eq!([attempt(1, "dat?"), attempt(2, "dat?"), attempt(3, "data")], [400, 503, 200]);
+}
+
+// Known issue F9a.
+#[test]
+#[should_panic(expected = "the late attempt applied")]
+fn a_call_that_was_told_that_there_is_no_bucket_does_not_apply_in_a_later_one() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.attempt("DELETE /reef/a", 2), 404);
+    shell.script("keel project create reef; echo precious | keel cp - keel://reef/a");
+    gateway.attempt("DELETE /reef/a", 1);
+    assert_eq!(gateway.status("HEAD /reef/a", &[], ""), 200, "the late attempt applied");
 }
 
 #[test]
@@ -165,4 +252,17 @@ fn a_gateway_follows_a_bucket_that_its_user_has_made_anew() {
     }
     shell.script("keel project rm --erase-history reef; keel project create reef --private");
     assert_eq!(gateway.status("PUT /reef/a", &[], "secret"), 200);
+}
+
+#[test]
+fn a_gateway_finds_a_project_that_its_profile_has_made_anew_as_private() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("project create reef");
+    // Such a gateway confirms no name for a read, so only the profile can tell it of the change.
+    let gateway = Gateway::start(&shell, "--max-stale 1h");
+    assert_eq!(gateway.status("HEAD /reef", &[], ""), 200);
+    shell
+        .script("keel project rm reef; keel project create reef --private; echo a | keel cp - keel://reef/a");
+    assert_eq!(gateway.ask("GET /reef/a", &[], ""), (200, "a\n".into()));
 }

@@ -1,6 +1,7 @@
 //! `keel sync` never destroys newer work, and never takes a new version for an old one.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 use keel_proof::Hash;
@@ -131,6 +132,134 @@ fn a_folder_that_comes_back_from_a_backup_deletes_nothing() {
         shell.fails("sync --delete d keel://demo/d", 4, GONE_BACK);
         assert_eq!(shell.run("cat keel://demo/d/added"), "2\n");
     }
+}
+
+#[test]
+fn later_work_on_a_backup_does_not_hide_that_it_came_back() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir d; echo 1 > d/a; touch -d yesterday d/a d; cp -a d backup; echo 2 | tee d/a > d/added
+         keel sync d keel://demo/d; rm d/added; cp -a backup/. d",
+    );
+    shell.fails("sync d keel://demo/d", 4, GONE_BACK);
+    for work in ["echo 3 >> d/a; echo 3 > d/new", "keel cp keel://demo/d/a d/a"] {
+        shell.script(work);
+        shell.fails("sync --delete d keel://demo/d", 4, GONE_BACK);
+        assert_eq!(shell.run("cat keel://demo/d/a keel://demo/d/added"), "2\n2\n");
+    }
+    // Once the two sides agree again, an edit is an edit.
+    shell.script("keel sync keel://demo/d d; echo 4 > d/a; rm d/added; keel sync --delete d keel://demo/d");
+    assert_eq!(shell.run("ls -r keel://demo/d"), "d/a\nd/new\n");
+}
+
+// Known issue M1.
+#[test]
+#[should_panic(expected = "the edit of the backup replaced the newer work")]
+fn a_backup_that_is_edited_before_any_sync_sees_it_replaces_nothing() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "mkdir d; echo 1 > d/a; cp -a d backup; echo 2 > d/a; keel sync d keel://demo/d
+         cp -a backup/. d; echo 3 >> d/a; keel sync d keel://demo/d || true",
+    );
+    assert_eq!(shell.run("cat keel://demo/d/a"), "2\n", "the edit of the backup replaced the newer work");
+}
+
+#[test]
+fn everyday_work_on_two_copies_meets_no_conflict() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir -p ada/sub; echo 0 | tee ada/a ada/log > ada/sub/b; keel sync ada keel://demo/d");
+    shell.run("sync keel://demo/d bo");
+    let steps = [
+        "echo 1 >> a",
+        "echo 2 > new; mv new a",
+        "sed -i s/0/3/ sub/b; chmod 600 sub/b",
+        "mv log log.1; echo 4 > log",
+        "mv log log.1; echo 5 > log",
+        "mv sub renamed",
+        "rm a; touch log",
+        "echo 2 > a; ln -s a link",
+        "ln -sf log link; mkdir empty",
+        "rm -r renamed empty; echo 6 > renamed",
+        "mv a moved; mkdir a; mv moved a/a",
+    ];
+    for (step, [one, other]) in steps.iter().zip([["ada", "bo"], ["bo", "ada"]].iter().cycle()) {
+        shell.script(&format!(
+            "(cd {one}; {step}); keel sync --delete {one} keel://demo/d; keel sync --delete keel://demo/d {other}
+             keel sync --delete {other} keel://demo/d; diff -r --no-dereference ada bo"
+        ));
+    }
+}
+
+#[test]
+fn a_file_makes_way_for_a_folder_only_if_every_copy_can_be_made() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel project set reef --quota 100000; mkdir up; echo 1 > up/a
+         keel sync up keel://reef/d; keel sync keel://reef/d down
+         mv up/a moved; mkdir up/a; head -c 200000 /dev/zero >> moved; mv moved up/a/a",
+    );
+    shell.fails("sync up keel://reef/d", 6, "quota");
+    assert_eq!(shell.run("cat keel://reef/d/a"), "1\n");
+
+    shell.script("keel mv keel://reef/d/a keel://reef/d/../a; echo 2 | keel cp - keel://reef/d/a/b");
+    shell.fails("sync keel://reef/d down", 1, "not safe as a local path");
+    assert_eq!(text(&shell, "down/a"), "1\n");
+}
+
+#[test]
+fn a_sync_that_is_killed_has_recorded_no_save_that_the_floors_lack() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    // The file is sparse, and keeps the sync busy.
+    shell.script("mkdir d; echo 1 > d/notes; truncate -s 1T d/zeros");
+    let heights = || {
+        let user = shell.profile.connect().unwrap();
+        user.session().floors().values().map(|floor| floor.height.0).sum::<u64>()
+    };
+    let records = shell.profile.folder().join("syncs");
+    let is_recorded = || {
+        let mut files = fs::read_dir(&records).unwrap().flatten().flat_map(|file| fs::read(file.path()));
+        files.any(|bytes| bytes.windows(5).any(|name| name == b"notes"))
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    // The pause may come too late to see the floors from before the save.
+    let has_risen = |at| {
+        _ = fs::remove_dir_all(&records);
+        let sync = paused_after_its_plan(&shell, &format!("d keel://demo/{at}"));
+        let before = heights();
+        sync.signal(Signal::CONT);
+        eventually("the save is recorded", is_recorded);
+        drop(sync);
+        heights() > before
+    };
+    assert!((0..10).any(has_risen));
+}
+
+#[test]
+fn a_sync_does_nothing_to_a_project_that_is_made_anew_while_it_runs() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create reef; mkdir d; echo 1 > d/a; keel sync d keel://reef/d");
+    let records = fs::read_dir(shell.profile.folder().join("syncs")).unwrap().flatten();
+    let lock = records.map(|file| file.path()).find(|path| path.extension() == Some("lock".as_ref()));
+    let lock = fs::File::open(lock.unwrap()).unwrap();
+    lock.lock().unwrap();
+    let mut command = shell.command("sync --delete d keel://reef/d");
+    let mut sync = Process(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(sync.0.stderr.take().unwrap()).lines();
+    assert!(said.next().unwrap().unwrap().contains("waiting for another sync"));
+    shell.script(
+        "keel rm -r keel://reef; keel project rm --erase-history reef; keel project create reef
+         rm d/a; echo 1 | keel cp - keel://reef/d/a",
+    );
+    drop(lock);
+    assert_eq!(sync.0.wait().unwrap().code(), Some(3));
+    assert_eq!(shell.run("cat keel://reef/d/a"), "1\n");
 }
 
 #[test]

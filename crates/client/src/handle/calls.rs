@@ -59,7 +59,7 @@ impl User {
     /// to this key's project.
     pub async fn effect_under_same_name(&self, key: &Key, token: Hash) -> Result<Option<Effect>, Error> {
         let project = self.client.name_of(key.project).and_then(|name| self.client.known_project(&name));
-        // A project's salt is the time of its creation. Retries in an older project need not wait for the catalog.
+        // A project's salt is the time of its creation. Calls in an older project need not wait for the catalog.
         match project.filter(|project| Time(project.salt) >= keel_net::now() - REMEMBERED) {
             Some(project) => self.effect_in_removed(&project.name, &key.path, token).await,
             None => Ok(None),
@@ -67,7 +67,7 @@ impl User {
     }
 
     /// Asks each project of this name that was removed lately for a call's effect. Its rings still remember that.
-    pub(super) async fn effect_in_removed(
+    pub async fn effect_in_removed(
         &self,
         name: &str,
         path: &str,
@@ -101,8 +101,13 @@ impl User {
         }
     }
 
+    /// Whether the ring remembers this token. It answers even while the project is frozen.
+    pub(super) async fn is_used_up(&self, key: Key, token: Hash) -> Result<bool, Error> {
+        Ok(matches!(self.submit_bare(key, token, Action::Recall).await?.value, Outcome::Repeated(_)))
+    }
+
     /// Has the ring remember this token, even while the project is frozen.
-    pub(super) async fn use_up(&self, key: Key, token: Hash) -> Result<(), Error> {
+    pub async fn use_up(&self, key: Key, token: Hash) -> Result<(), Error> {
         match self.submit_bare(key, token, Action::Cancel).await?.value {
             Outcome::Refused(refusal) => Err(Error::Refused(refusal)),
             _ => Ok(()),

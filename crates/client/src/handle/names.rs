@@ -4,24 +4,29 @@
 //! user's first use of a name binds it to that project's id, and any other project of that name is refused until
 //! the user says otherwise, or has created it.
 //!
-//! A ring's refusal comes too late to protect a save, since its members have seen the bytes by then. So a name is
-//! confirmed before it is used, and the creation of a private project waits until older confirmations have lapsed.
+//! A ring's refusal comes too late to protect a save, since its members have seen the bytes by then. So no plain
+//! bytes are staged without a recent confirmation of the name, and the creation of a private project waits until
+//! older confirmations have lapsed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
+use keel_proof::{ProjectId, Time};
+use tokio::sync::Mutex;
 
+use super::updates::UPDATE_PATIENCE;
 use super::{Client, User};
 use crate::{Error, Recency};
 
 /// A confirmation rests on an answer that is at most this old, and then holds for as long again.
 const CONFIRMATION_AGE: Duration = Duration::from_secs(2);
 
-/// How long after a project's removal its name may still count as confirmed, with some slack.
-pub(super) const NAME_LEASE: Duration = Duration::from_secs(5);
+/// How long after a project's removal its name may still count as confirmed. That is twice the age above, and
+/// 3 s each for a leader's stamp that is ahead and a client's clock that is behind.
+pub(super) const NAME_LEASE: Duration = Duration::from_secs(10);
 
-/// How long a project's ring has to confirm its name, before the catalog is asked too.
+/// How long a project's ring has to confirm its name, before it and the catalog are asked for fresh answers.
 const RING_FIRST: Duration = Duration::from_millis(500);
 
 /// The longest wait for a lookup or a confirmation, while there is another way to go on.
@@ -56,20 +61,36 @@ impl Client {
 }
 
 impl User {
-    /// The project that this name means to this user. With [`Recency::Fresh`], which any save needs, the project still
-    /// existed five seconds ago, unless neither its ring nor the catalog answers.
+    /// The project that this name means to this user. With [`Recency::Fresh`] the project still existed a few
+    /// seconds ago, unless neither its ring nor the catalog answers. In any case, bytes are staged for it only while
+    /// that is known.
     pub async fn project(&self, name: &str, recency: Recency) -> Result<Project, Error> {
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let (Some(project), Recency::Fresh) = (meant(), recency) {
-            let patience = self.patience.map_or(NAME_PATIENCE, |patience| patience.min(NAME_PATIENCE));
-            _ = tokio::time::timeout(patience, Box::pin(self.confirm(&project))).await;
+            self.try_to_confirm(project.id, name).await;
         }
         let project = match meant() {
             Some(project) => project,
             None => Box::pin(self.look_up(name, recency)).await?,
         };
         self.bind(&project)?;
+        self.last_confirmation(project.id);
         Ok(project)
+    }
+
+    /// ⚠ Fails unless the project still had its name a moment ago, since the name may now mean a private one. Call
+    /// it after reading plain bytes, and before sending them. It applies only to a project that was found by
+    /// [`Self::project`].
+    pub(super) async fn require_name(&self, project: ProjectId) -> Result<(), Error> {
+        let is_named = !project.is_private() && self.private.confirmed.lock().contains_key(&project);
+        let Some(name) = self.client.name_of(project).filter(|_| is_named) else { return Ok(()) };
+        let has_name = || self.client.known_project(&name).is_some_and(|known| known.id == project);
+        if has_name() && !self.try_to_confirm(project, &name).await {
+            let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
+            Box::pin(patient.confirm_fresh(project, &name)).await?;
+        }
+        let removed = || Error::NotFound(format!("not saved: the project {name:?} has just been removed"));
+        has_name().then_some(()).ok_or_else(removed)
     }
 
     /// Looks a name up afresh. Without the catalog's word, the project's own ring must show that it still exists.
@@ -81,32 +102,54 @@ impl User {
         self.client.look_up_project(name, Recency::Fresh).await?.ok_or_else(|| Error::no_project(name))
     }
 
-    /// Returns once the project is known to have existed just now, or its cached name has been updated. A name is
-    /// not used again until the old project's rings have erased it, so either they or the catalog can tell.
-    async fn confirm(&self, project: &Project) {
-        let last = Arc::clone(self.private.confirmed.lock().entry(project.id).or_default());
+    /// When the last confirmation of this project's name began.
+    fn last_confirmation(&self, project: ProjectId) -> Arc<Mutex<Time>> {
+        Arc::clone(self.private.confirmed.lock().entry(project).or_default())
+    }
+
+    /// Whether the project is known to have existed just now, or its cached name has been updated.
+    async fn try_to_confirm(&self, project: ProjectId, name: &str) -> bool {
+        let patience = self.patience.map_or(NAME_PATIENCE, |patience| patience.min(NAME_PATIENCE));
+        tokio::time::timeout(patience, Box::pin(self.confirm(project, name))).await.unwrap_or(false)
+    }
+
+    async fn confirm(&self, project: ProjectId, name: &str) -> bool {
+        let last = self.last_confirmation(project);
         // Concurrent calls share one request.
         let mut last = last.lock().await;
         let began = keel_net::now();
         if (began - CONFIRMATION_AGE..=began).contains(&*last) {
-            return;
+            return true;
         }
-        let recent = Recency::Within(CONFIRMATION_AGE);
-        let by_catalog = async || self.client.look_up_project(&project.name, recent).await;
         let by_ring = async {
-            match self.right(project.id, recent).await {
-                Ok(Some(_)) => Ok(()),
-                _ => by_catalog().await.map(drop),
+            match self.right(project, Recency::Within(CONFIRMATION_AGE)).await? {
+                Some(_) => Ok(()),
+                None => self.client.look_up_project(name, Recency::Fresh).await.map(drop),
             }
         };
-        let if_the_ring_is_slow = async {
+        let if_that_is_slow = async {
             tokio::time::sleep(RING_FIRST).await;
-            by_catalog().await
+            self.confirm_fresh(project, name).await
         };
         tokio::select! {
-            Ok(()) = by_ring => *last = began,
-            Ok(_) = if_the_ring_is_slow => *last = began,
-            else => {}
+            Ok(()) = by_ring => {}
+            Ok(()) = if_that_is_slow => {}
+            else => return false,
+        }
+        *last = began;
+        true
+    }
+
+    /// A name is not used again until the old project's rings have erased it, so either they or the catalog can
+    /// confirm it. These answers rest on no clock.
+    async fn confirm_fresh(&self, project: ProjectId, name: &str) -> Result<(), Error> {
+        let by_catalog = async || self.client.look_up_project(name, Recency::Fresh).await.map(drop);
+        tokio::select! {
+            right = self.right(project, Recency::Fresh) => match right? {
+                Some(_) => Ok(()),
+                None => by_catalog().await,
+            },
+            Ok(()) = by_catalog() => Ok(()),
         }
     }
 }

@@ -22,6 +22,11 @@ const PROOF_ATTEMPTS: usize = 8;
 /// The pause between two tries to thaw a ring.
 const THAW_PAUSE: Duration = Duration::from_millis(500);
 
+/// The token that marks a removal's call as one whose caller was told that it failed.
+fn given_up(token: Hash) -> Hash {
+    Hash::of("keel/removal/given-up/1", &token)
+}
+
 impl User {
     /// Removes a project that this user owns and that has no live files, and frees its name. After an error
     /// other than an outage, the project is as it was.
@@ -53,10 +58,13 @@ impl User {
         if found.is_none() {
             self.finish_earlier_removal(name).await?;
         }
-        if let Some(token) = token
-            && self.effect_in_removed(name, "", token).await?.is_some()
-        {
-            return Ok(());
+        if let Some(token) = token {
+            if self.effect_in_removed(name, "", token).await?.is_some() {
+                return Ok(());
+            }
+            if self.effect_in_removed(name, "", given_up(token)).await?.is_some() {
+                return Err(Error::Refused(Refusal::Cancelled).into());
+            }
         }
         let project = found.ok_or_else(|| Error::no_project(name))?;
         self.bind(&project)?;
@@ -67,7 +75,11 @@ impl User {
             self.freeze(name, &rings, history).await.map_err(Error::unfinished_if_unknown)?;
             check.await?;
             if let Some(token) = token {
-                self.use_up(Key::new(project.id, ""), token).await.map_err(Error::unfinished_if_unknown)?;
+                let key = Key::new(project.id, "");
+                self.use_up(key.clone(), token).await.map_err(Error::unfinished_if_unknown)?;
+                if self.is_used_up(key, given_up(token)).await? {
+                    return Err(Error::Refused(Refusal::Cancelled).into());
+                }
             }
             Ok(self.commit_removal(name, &removal).await.map_err(Error::unfinished_if_unknown)?)
         };
@@ -82,6 +94,27 @@ impl User {
         // This only updates the client's cache of names.
         _ = self.client.look_up_project(name, Recency::NEVER_BACKWARD).await;
         Ok(())
+    }
+
+    /// Makes sure that no attempt with this token removes the project from now on. Returns whether one has removed
+    /// it already.
+    ///
+    /// An attempt freezes the project, uses up its token, and then looks for the mark. So it either finds the mark,
+    /// or has its freeze cancelled here.
+    pub async fn give_up_removal(&self, name: &str, token: Hash) -> Result<bool, Error> {
+        let Some(project) = self.client.known_project(name) else { return Ok(false) };
+        let key = Key::new(project.id, "");
+        match self.use_up(key.clone(), given_up(token)).await {
+            Ok(()) | Err(Error::Refused(Refusal::NoProject)) => {}
+            // No attempt of this user's can succeed.
+            Err(Error::Refused(_)) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        // An attempt that has not used up its token yet is not past its check either.
+        if !self.is_used_up(key, token).await? {
+            return Ok(false);
+        }
+        Ok(self.cancel_removal(&KeyRange::of(project.id)).await?.is_committed())
     }
 
     /// Fresh evidence of this user's own right in a project, for a [`FreezeProof`].

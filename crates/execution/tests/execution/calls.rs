@@ -376,3 +376,55 @@ fn an_upload_and_a_restoration_go_with_their_file_in_a_split() {
         assert_eq!(half.counted().upload_records, 2);
     }
 }
+
+#[test]
+fn no_mix_of_changes_drops_a_version_that_the_limit_on_versions_has_room_for() {
+    const PATHS: [&str; 3] = ["a", "aa", "b"];
+    let (mut ring, mut limit) = (Ring::with_project(), u64::MAX);
+    // The versions in a file's history, newest first.
+    let history = |ring: &Ring, path| ring.numbers(path).split_off(1);
+    PATHS.iter().for_each(|path| _ = ring.put(path, 1));
+    for step in 0..1500u64 {
+        let [kind, at, pick, ..] = Hash::of("dice", &step).0;
+        let (path, other) = (PATHS[usize::from(at) % 3], PATHS[usize::from(at / 3) % 3]);
+        let (latest, before) = (ring.latest(path), PATHS.map(|path| history(&ring, path)));
+        let old = history(&ring, path).get(usize::from(pick % 4)).copied().unwrap_or(0);
+        match (kind % 12, latest.content) {
+            (0, _) => _ = ring.act(path, Action::Erase(VersionNumber(old))),
+            (1 | 2, _) => _ = ring.act(path, roll_back(latest.number.0, old)),
+            (3, _) => _ = ring.act(path, DELETE),
+            (4, _) => {
+                limit = u64::from(pick % 6);
+                ring.set(Setting::KeepVersions(Some(limit)));
+            }
+            (5, Some(content)) if other != path => {
+                let (from, to, replaces) = (path.into(), other.into(), ring.latest(other).number);
+                let moved = Move { from, version: latest.number, content, to, replaces };
+                assert!(matches!(ring.run(OWNER, file(other), Op::Move(vec![moved])), Outcome::Saved(_)));
+            }
+            _ => _ = ring.put(path, 1),
+        }
+        ring.idle(2);
+        for (path, before) in PATHS.into_iter().zip(before) {
+            let (kept, current) = (history(&ring, path), ring.latest(path).original_number().0);
+            assert_eq!(ring.tip.state.change().history_length(&file(path)).unwrap(), kept.len() as u64);
+            let count = kept.iter().filter(|number| **number != current).count() as u64;
+            assert!(count <= limit, "step {step}: {kept:?}");
+            assert!(
+                ring.latest(path).content.is_none() || ring.numbers(path).contains(&current),
+                "step {step}"
+            );
+            // Only an erasure or a rollback may take a version while there is room.
+            let has_lost = before.iter().any(|number| !kept.contains(number));
+            assert!(!has_lost || count == limit || kind % 12 < 3, "step {step}: {before:?} to {kept:?}");
+        }
+    }
+    assert_eq!(ring.split(Some("aa")), DONE);
+    for (mut half, paths) in [(ring.child_ring(), &PATHS[1..]), (ring, &PATHS[..1])] {
+        half.idle(10);
+        for path in PATHS {
+            let length = if paths.contains(&path) { history(&half, path).len() as u64 } else { 0 };
+            assert_eq!(half.tip.state.change().history_length(&file(path)).unwrap(), length, "{path}");
+        }
+    }
+}

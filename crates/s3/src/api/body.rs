@@ -14,7 +14,7 @@ use s3s::{TrailingHeaders, s3_error};
 use tokio_util::io::StreamReader;
 
 use super::ChunkLimit;
-use crate::bucket::Bucket;
+use crate::bucket::{Attempt, Bucket};
 use crate::checksum::{Algorithm, Checksum, Hasher};
 use crate::failure::{Failure, Result, fail};
 
@@ -46,12 +46,22 @@ impl Body<'_> {
 
     /// Uploads the body to the ring without saving it, and checks its length and digests. `wanted` is a checksum
     /// to compute even if the client sends none.
-    pub async fn stage(
-        mut self,
-        bucket: Bucket<'_>,
-        key: &Key,
-        wanted: Option<Algorithm>,
-    ) -> Result<Received> {
+    ///
+    /// A call's token is made from its body, so without the body a retry can neither find an earlier attempt's
+    /// effect nor cancel one that is in transit. It is told that the outcome is not known.
+    pub async fn stage(self, bucket: Bucket<'_>, key: &Key, wanted: Option<Algorithm>) -> Result<Received> {
+        let is_retry = Attempt::of(self.headers, "").is_retry;
+        match self.receive(bucket, key, wanted).await {
+            Err(failure) if is_retry && failure.is_final() => fail!(
+                ServiceUnavailable,
+                "this attempt failed, and an earlier one may yet apply: {}",
+                failure.0.message().unwrap_or_default()
+            ),
+            received => received,
+        }
+    }
+
+    async fn receive(mut self, bucket: Bucket<'_>, key: &Key, wanted: Option<Algorithm>) -> Result<Received> {
         let (promised_md5, promised) = (self.content_md5()?, self.promised()?);
         if promised.zip(wanted).is_some_and(|(promised, wanted)| promised != wanted) {
             fail!(InvalidRequest, "the checksum is not of the algorithm that was chosen");

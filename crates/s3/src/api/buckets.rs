@@ -4,7 +4,7 @@ use futures_util::{StreamExt, stream};
 use keel_client::{Error, Pick, Recency};
 use keel_proof::catalog::{self, Project};
 use keel_proof::removal::History;
-use keel_proof::{Invalid, Setting, Versioning};
+use keel_proof::{Hash, Invalid, Key, Setting, Versioning};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response};
 
@@ -104,10 +104,30 @@ pub async fn create_bucket(
     }
     let (user, client) = (&account.user, account.user.client());
     let claimed = client.look_up_project(&name, Recency::Fresh).await?;
+    let (attempt, created) = (
+        Attempt::of(&request.headers, "create bucket"),
+        S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }),
+    );
+    if let Some(token) = attempt.token
+        && user.effect_in_removed(&name, "", token).await?.is_some()
+    {
+        return Ok(created);
+    }
+    // The project's ring remembers the call, so that no other attempt makes the bucket again once it is deleted.
+    let remember = async |project: &Project, token: Option<Hash>| match token {
+        Some(token) => match user.use_up(Key::new(project.id, ""), token).await {
+            Err(Error::Refused(_)) => Ok(()),
+            used => used,
+        },
+        None => Ok(()),
+    };
     if let Some(project) = &claimed {
         match user.right(project.id, Recency::Fresh).await? {
-            // Tools create the bucket before they write to it, and treat any error but this one as fatal.
-            Some(_) => fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member"),
+            Some(_) => {
+                remember(project, attempt.token.filter(|_| attempt.is_retry)).await?;
+                // Tools create the bucket before they write to it, and treat any error but this one as fatal.
+                fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member")
+            }
             None if project.owner != user.key() => fail!(BucketAlreadyExists, "the name is taken"),
             // The user owns the name and has no right yet, so an earlier creation was cut short. It is resumed
             // below.
@@ -124,16 +144,17 @@ pub async fn create_bucket(
     // A creation that was cut short keeps its home, which another gateway may have chosen.
     let (home, faults) =
         claimed.map_or((home, directory.usual_faults(home)), |project| (project.home, project.faults));
-    match user.create_project(&name, home, faults).await {
+    let project = match user.create_project(&name, home, faults).await {
         Err(Error::NameTaken(_))
             if client.known_project(&name).is_none_or(|project| project.owner == user.key()) =>
         {
             fail!(OperationAborted, "another of your requests is creating or deleting the bucket; try again")
         }
         Err(Error::Invalid(Invalid::Malformed(flaw))) => fail!(InvalidBucketName, "{flaw}"),
-        created => created?,
+        project => project?,
     };
-    Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }))
+    remember(&project, attempt.token).await?;
+    Ok(created)
 }
 
 /// Removes the project. In a bucket that was never versioned, that also erases the old versions that Keel had
@@ -154,8 +175,15 @@ pub async fn delete_bucket(
         }
         Result::<()>::Ok(())
     };
-    let token = Attempt::of(&request.headers, "delete bucket").token;
-    account.user.remove_project_once(&request.input.bucket, History::Erase, token, shows_no_versions).await?;
+    let (name, attempt) = (&request.input.bucket, Attempt::of(&request.headers, "delete bucket"));
+    let removed = account.user.remove_project_once(name, History::Erase, attempt.token, shows_no_versions);
+    if let Err(failure) = removed.await {
+        // The SDK will report a final failure, so any attempt that is still in transit must be cancelled.
+        match attempt.token.filter(|_| attempt.is_retry && failure.is_final()) {
+            Some(token) if account.user.give_up_removal(name, token).await? => {}
+            _ => return Err(failure),
+        }
+    }
     Ok(S3Response::new(Default::default()))
 }
 

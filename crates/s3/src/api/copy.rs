@@ -97,7 +97,7 @@ pub async fn upload_part_copy(
     let (attempt, mut own) = (Attempt::of(&headers, &what), None);
     // The source is read within the attempt, since it may have changed after an earlier attempt read it.
     let copy = async {
-        let (upload, (source, _)) = tokio::try_join!(
+        let (upload, (source, is_of_a_version)) = tokio::try_join!(
             bucket.upload(&key, &input.upload_id),
             source(account, &input.copy_source, &headers)
         )?;
@@ -107,7 +107,10 @@ pub async fn upload_part_copy(
             digests(account, &source, range, upload.plan.algorithm),
             bucket.user.stage_joined(&source.key, &ranges, &key)
         )?;
-        let labels = Labels::default().with_digests(&hex::encode(md5), checksum.as_ref());
+        let mut labels = Labels::default().with_digests(&hex::encode(md5), checksum.as_ref());
+        if source.key == key && !is_of_a_version {
+            labels = labels.with_copied_over(source.latest.number);
+        }
         own = Some((labels.clone(), source.id));
         bucket.save_part(&upload, number, staged, labels, attempt).await
     };

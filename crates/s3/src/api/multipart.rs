@@ -1,6 +1,6 @@
 //! Writing an object in parts.
 
-use keel_client::WHOLE;
+use keel_client::{Pick, Recency, WHOLE};
 use keel_proof::upload::MOST_PARTS;
 use s3s::dto::{AbortMultipartUploadInput, AbortMultipartUploadOutput, ChecksumType, CompletedPart};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput};
@@ -97,9 +97,21 @@ pub async fn complete_multipart_upload(
         let ranges: Vec<_> = parts.iter().map(|part| (part.content, WHOLE)).collect();
         let staged = bucket.user.stage_joined(&key, &ranges, &key).await?;
         own = Some(labels.clone());
-        bucket
-            .write(&key, Change::Save { staged, labels, completes: Some(upload.id) }, &conditions, attempt)
-            .await
+        let change = Change::Save { staged, labels, completes: Some(upload.id) };
+        let Some(read) = parts.iter().filter_map(|part| part.labels.copied_over()).min() else {
+            return bucket.write(&key, change, &conditions, attempt).await;
+        };
+        // ⚠ Bytes that were copied from the object itself must not replace a save that has come since.
+        let latest = bucket.user.stat(&key, Pick::Latest, Recency::Fresh).await?.value;
+        if let Some(latest) = latest.filter(|latest| latest.number == read)
+            && let Some(applied) = bucket.write_over(&key, latest, change, &conditions, attempt).await?
+        {
+            return Ok(applied);
+        }
+        fail!(
+            ConditionalRequestConflict,
+            "the object has changed since parts were copied from it; begin again"
+        )
     };
     let applied = bucket.once(&key, attempt, complete).await?;
     let written = Written::of(applied)?;

@@ -62,9 +62,10 @@ impl Bucket<'_> {
             .value)
     }
 
-    /// What a retry's call did in a bucket of this name that has been removed since.
+    /// What the call did in a bucket of this name that has been removed since. Even a first attempt asks, since it
+    /// may arrive after its retry.
     pub async fn applied_in_removed(&self, key: &Key, attempt: Attempt) -> Result<Option<Applied>> {
-        let Some(token) = attempt.token.filter(|_| attempt.is_retry) else { return Ok(None) };
+        let Some(token) = attempt.token else { return Ok(None) };
         let effect = self.user.effect_under_same_name(key, token).await?;
         Ok(effect.map(|effect| Applied { effect, is_repeat: true }))
     }

@@ -7,8 +7,8 @@
 use http::header::CONTENT_ENCODING;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use keel_client::ETAG_LABEL;
-use keel_proof::Metadata;
 use keel_proof::content::Content;
+use keel_proof::{Metadata, VersionNumber};
 
 use crate::checksum::{Algorithm, Checksum};
 use crate::failure::{Result, fail};
@@ -17,6 +17,9 @@ const CHECKSUM: &str = "s3.checksum";
 const PARTS: &str = "s3.parts";
 /// The label with the parts' digests, concatenated. They use the algorithm of the object's checksum.
 const PART_CHECKSUMS: &str = "s3.part-checksums";
+/// The label of a part that was copied from the object that its upload will replace, with the number of that file's
+/// latest version at the time.
+const COPIED_OVER: &str = "s3.copied-over";
 
 const USER_METADATA_PREFIX: &str = "x-amz-meta-";
 pub const STANDARD_HEADERS: [&str; 6] = [
@@ -103,6 +106,15 @@ impl Labels {
         if let Some(Checksum { algorithm, value }) = checksum {
             self.set(CHECKSUM, format!("{}:{value}", algorithm.name()));
         }
+        self
+    }
+
+    pub fn copied_over(&self) -> Option<VersionNumber> {
+        self.text(COPIED_OVER)?.parse().ok().map(VersionNumber)
+    }
+
+    pub fn with_copied_over(mut self, latest: VersionNumber) -> Self {
+        self.set(COPIED_OVER, latest.0.to_string());
         self
     }
 

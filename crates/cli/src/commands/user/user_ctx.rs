@@ -3,6 +3,8 @@
 //! Nothing is shown until the headers behind it are durable in the profile. Otherwise a crash could let
 //! the next command show something older.
 
+use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -37,6 +39,8 @@ pub struct UserCtx {
     pub user: User,
     pub recency: Recency,
     pub json: bool,
+    /// The project that each name has meant in this command.
+    projects: Mutex<BTreeMap<String, ProjectId>>,
 }
 
 /// A file's version in Keel that is not a delete.
@@ -82,11 +86,23 @@ impl UserCtx {
         let profile = options.profile()?;
         let user = profile.connect()?;
         let user = options.timeout.map_or(user.clone(), |patience| user.with_patience(patience));
-        Ok(Self { profile, user, recency: options.recency(), json: options.json })
+        Ok(Self { profile, user, recency: options.recency(), json: options.json, projects: Mutex::default() })
     }
 
     pub async fn project(&self, name: &str) -> Result<Project> {
-        Ok(self.user.project(name, self.recency).await?)
+        self.same_project(name, self.recency).await
+    }
+
+    /// ⚠ A name means one project for the whole command. What was planned for a project that has been removed
+    /// meanwhile must not be done to the next, where the same version numbers are other files.
+    async fn same_project(&self, name: &str, recency: Recency) -> Result<Project> {
+        let project = self.user.project(name, recency).await?;
+        let mut projects = self.projects.lock().unwrap_or_else(PoisonError::into_inner);
+        if *projects.entry(name.into()).or_insert(project.id) != project.id {
+            let why = format!("the project {name:?} has just been made anew; run the command again");
+            return Err(Error::NotFound(why).into());
+        }
+        Ok(project)
     }
 
     pub async fn key(&self, address: &Address) -> Result<Key> {
@@ -95,7 +111,7 @@ impl UserCtx {
 
     /// The key to which bytes are about to be sent. `--max-stale` does not apply to its project's name.
     pub async fn key_to_save(&self, address: &Address) -> Result<Key> {
-        Ok(Key::new(self.user.project(&address.project, Recency::Fresh).await?.id, address.path.clone()))
+        Ok(Key::new(self.same_project(&address.project, Recency::Fresh).await?.id, address.path.clone()))
     }
 
     /// The latest version of a file, or the one with this number. A delete is "not found".

@@ -30,7 +30,7 @@ async fn write(user_ctx: &UserCtx, file: &Stored, path: LocalPath, expect: Expec
         let target = link_target(user_ctx, file).await?;
         let links = DownloadedLinks::of(&user_ctx.profile);
         return on_disk(move || {
-            links.note(&path.to_path(), &target).context("cannot write to the profile")?;
+            links.note(&path, &target).context("cannot note the link")?;
             path.write_link(&target, attributes, expect)
         })
         .await;

@@ -72,11 +72,7 @@ impl Plan {
         }
         let from_folder = !sources.folders.is_empty();
         let to_folder = names_a_folder(&args.destination)? || from_folder;
-        if let Place::Local(path) = &args.destination {
-            // A link at the name of one file is replaced, and not followed.
-            let folder = if to_folder { path } else { path.parent().unwrap_or(path) };
-            DownloadedLinks::of(&user_ctx.profile).check(folder)?;
-        }
+        let links = DownloadedLinks::of(&user_ctx.profile);
         if args.sources.len() > 1 && !to_folder {
             return usage("with several sources, the destination is a folder: end it with /");
         }
@@ -87,19 +83,22 @@ impl Plan {
         match &args.destination {
             Place::Keel(to) => {
                 // Look the project up once here, so that a thousand copies do not all do it at once.
-                user_ctx.key(to).await?;
+                user_ctx.key_to_save(to).await?;
                 plan.add_markers(sources.folders, to, args.condition());
                 for (name, source) in sources.files {
                     let to = if to_folder { to.join(&name) } else { to.clone() };
                     plan.copies.push(Copy::Upload(source, to, args.condition()));
                 }
             }
-            Place::Local(top) if to_folder => plan.add_downloads(sources, top),
+            Place::Local(top) if to_folder => plan.add_downloads(sources, &links.open(top)?),
             Place::Local(path) => {
+                // A link at the name of one file is replaced, and not followed.
+                let folder = links.open(path.parent().unwrap_or(path))?;
+                let name = path.file_name().with_context(|| format!("{} names no file", path.display()))?;
                 for file in sources.files.into_values().map(in_keel) {
                     plan.copies.push(match is_stream(path) {
                         true => Copy::Stream(file, path.clone()),
-                        false => Copy::Download(file, LocalPath::typed(path)?),
+                        false => Copy::Download(file, folder.join(name)),
                     });
                 }
             }
@@ -124,11 +123,10 @@ impl Plan {
 
     /// Adds the downloads. If the top folder already exists, it keeps its attributes, since it may be the user's
     /// home.
-    fn add_downloads(&mut self, mut sources: Sources, top: &Path) {
-        if top.exists() || sources.folders.is_empty() {
+    fn add_downloads(&mut self, mut sources: Sources, top: &LocalPath) {
+        if top.to_path().exists() || sources.folders.is_empty() {
             sources.folders.insert(String::new(), Entry::Implied);
         }
-        let top = LocalPath::top(top);
         for (name, folder) in sources.folders {
             match top.below(&name, Kind::Folder) {
                 Ok(path) => self.local_folders.push((path, folder.attributes())),
@@ -160,13 +158,14 @@ impl Sources {
                 self.add_file(address.file_name().into(), Source::Keel(file))
             }
             (Place::Local(path), Place::Keel(to)) if path.is_dir() && args.recursive => {
-                DownloadedLinks::of(&user_ctx.profile).check(path)?;
-                self.add_folder(Listing::of_local(path, to, &args.excludes)?)
+                let top = DownloadedLinks::of(&user_ctx.profile).open(path)?;
+                self.add_folder(Listing::of_local(&top, to, &args.excludes)?)
             }
             (Place::Local(path), _) if path.is_dir() => {
                 usage(format!("{} is a folder; use -r", path.display()))
             }
             (Place::Local(path), _) => {
+                DownloadedLinks::of(&user_ctx.profile).check(path)?;
                 let (source, name) = (typed(path)?, path.file_name().unwrap_or_default());
                 let keeps_name = args.sources.len() > 1 || names_a_folder(&args.destination)?;
                 if keeps_name && name.to_str().is_none() {

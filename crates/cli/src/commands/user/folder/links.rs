@@ -3,20 +3,29 @@
 //!
 //! The profile has an empty file for each such link. It knows a link by its own name and its target, which stay the
 //! same when the folder that holds the link is moved or copied.
+//!
+//! For the sake of other profiles, the folder that holds such links also lists them in an extended attribute, if its
+//! file system has those. The list is a Bloom filter, so no number of links can overflow it.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::{env, io};
 
 use anyhow::Result;
 use keel_client::Profile;
 use keel_proof::Hash;
+use rustix::fs::XattrFlags;
 
 use super::LocalPath;
 use crate::commands::user::exit::usage;
 
 const FOLDER: &str = "links";
+
+const ATTRIBUTE: &str = "user.keel.links";
+/// With 100 downloaded links in a folder, one in a thousand of the user's own links there is taken for one.
+const FILTER_BYTES: usize = 256;
 
 /// The most links that Linux follows in one path.
 const MOST_LINKS: usize = 40;
@@ -29,16 +38,28 @@ impl DownloadedLinks {
     }
 
     /// Notes a link durably. Call it before the link is made.
-    pub fn note(&self, link: &Path, target: &OsStr) -> io::Result<()> {
+    pub fn note(&self, link: &LocalPath, target: &OsStr) -> Result<()> {
+        let (folder, name) = link.open_parent()?;
+        let mark = mark(&name, target);
         fs::create_dir_all(&self.0)?;
-        File::create(self.mark(link, target))?;
+        File::create(self.0.join(mark.to_string()))?;
         File::open(&self.0)?.sync_all()?;
-        File::open(self.0.join(".."))?.sync_all()
+        File::open(self.0.join(".."))?.sync_all()?;
+        // Not every folder can have the attribute.
+        _ = add_to_filter(&folder.into(), mark);
+        Ok(())
     }
 
-    /// ⚠ Refuses a folder that the user named, if a downloaded link is on the way to it or at its end.
-    pub fn check(&self, folder: &Path) -> Result<()> {
-        let (mut reached, mut rest) = (PathBuf::new(), working_folder().join(folder));
+    /// Opens a folder that the user named, which need not exist yet. It is opened before it is checked, so a link
+    /// that another command makes meanwhile is either refused or not followed.
+    pub fn open(&self, folder: &Path) -> Result<LocalPath> {
+        let top = LocalPath::anchored(folder)?;
+        self.check(folder).map(|()| top)
+    }
+
+    /// ⚠ Refuses a path that the user named, if a downloaded link is on the way to it or at its end.
+    pub fn check(&self, named: &Path) -> Result<()> {
+        let (mut reached, mut rest) = (PathBuf::new(), working_folder().join(named));
         let mut followed = 0;
         loop {
             let mut parts = rest.components();
@@ -48,21 +69,42 @@ impl DownloadedLinks {
                 (reached, rest) = (path, after.into());
                 continue;
             };
-            if self.mark(&path, target.as_os_str()).try_exists()? {
+            let mark = mark(part.as_os_str(), target.as_os_str());
+            if self.0.join(mark.to_string()).try_exists()? || is_in_filter(&reached, mark) {
                 let [link, target] = [&path, &target].map(|path| LocalPath::top(path));
                 return usage(format!(
-                    "{link} is a link to {target}, which came from Keel; remove it, or name the folder that you \
+                    "{link} is a link to {target}, which came from Keel; remove it, or name what you \
                      mean by its own path"
                 ));
             }
             (rest, followed) = (target.join(after), followed + 1);
         }
     }
+}
 
-    fn mark(&self, link: &Path, target: &OsStr) -> PathBuf {
-        let name = link.file_name().unwrap_or_default().as_encoded_bytes();
-        self.0.join(Hash::of("downloaded link 1", &(name, target.as_encoded_bytes())).to_string())
-    }
+fn mark(name: &OsStr, target: &OsStr) -> Hash {
+    Hash::of("downloaded link 1", &(name.as_encoded_bytes(), target.as_encoded_bytes()))
+}
+
+/// The four bits that stand for a mark in a filter, each as a byte's index and a mask.
+fn bits(Hash(mark): Hash) -> [(usize, u8); 4] {
+    [0, 2, 4, 6].map(|at| (usize::from(mark[at]), 1 << (mark[at + 1] % 8)))
+}
+
+fn add_to_filter(folder: &File, mark: Hash) -> io::Result<()> {
+    // Many links are downloaded at once.
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    let mut filter = [0; FILTER_BYTES];
+    _ = rustix::fs::fgetxattr(folder, ATTRIBUTE, &mut filter);
+    bits(mark).into_iter().for_each(|(at, mask)| filter[at] |= mask);
+    Ok(rustix::fs::fsetxattr(folder, ATTRIBUTE, &filter, XattrFlags::empty())?)
+}
+
+fn is_in_filter(folder: &Path, mark: Hash) -> bool {
+    let mut filter = [0; FILTER_BYTES];
+    _ = rustix::fs::getxattr(Path::new(".").join(folder), ATTRIBUTE, &mut filter);
+    bits(mark).into_iter().all(|(at, mask)| filter[at] & mask != 0)
 }
 
 /// The working folder as the shell names it, since a `cd` may have gone through a link. It is empty if the shell
@@ -72,8 +114,8 @@ fn working_folder() -> PathBuf {
     env::var_os("PWD").map(PathBuf::from).filter(is_current).unwrap_or_default()
 }
 
-/// Refuses a destination that is a link to a folder, unless it ends in a slash. A download under another profile
-/// may have made that link.
+/// Refuses a destination that is a link to a folder, unless it ends in a slash. Another tool's download may have
+/// made that link.
 pub fn require_slash_on_link(destination: &Path) -> Result<()> {
     // After a slash, this asks about the link's target.
     if destination.is_symlink() && destination.is_dir() {

@@ -5,7 +5,6 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use keel_client::{Draft, Error};
@@ -62,15 +61,15 @@ impl Listing {
         Ok(Self { entries, excluded, ..Self::default() })
     }
 
-    /// Lists a local folder, and follows no link below `top`. `in_keel` is the folder's address in Keel, which
+    /// Lists a local folder, and follows no link below it. `in_keel` is the folder's address in Keel, which
     /// limits the length of its names.
-    pub fn of_local(top: &Path, in_keel: &Address, excludes: &Excludes) -> Result<Self> {
+    pub fn of_local(path: &LocalPath, in_keel: &Address, excludes: &Excludes) -> Result<Self> {
+        let top = path.to_path();
         if !top.try_exists()? {
             return Err(Error::NotFound(format!("{}: there is no such local folder", top.display())).into());
         }
-        let path = LocalPath::top(top);
         let mut walk = Walk { listing: Self::default(), folders: Vec::new(), in_keel, excludes };
-        walk.list("", &path).with_context(|| format!("cannot list {path}"))?;
+        walk.list("", path).with_context(|| format!("cannot list {path}"))?;
         while let Some((name, path)) = walk.folders.pop() {
             if let Err(error) = walk.list(&name, &path) {
                 walk.refuse(name, &path, error);

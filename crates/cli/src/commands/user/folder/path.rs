@@ -21,13 +21,33 @@ const OPEN_FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags
 #[derive(Clone, Debug)]
 pub struct LocalPath {
     top: Arc<Path>,
+    anchor: Option<Arc<Anchor>>,
     /// Plain names only. It is empty for the top itself.
     below: PathBuf,
 }
 
+/// The nearest folder at or above a top that existed when the command began, held open.
+#[derive(Debug)]
+struct Anchor {
+    folder: OwnedFd,
+    /// The way from there to the top.
+    missing: PathBuf,
+}
+
 impl LocalPath {
     pub fn top(top: &Path) -> Self {
-        Self { top: top.into(), below: PathBuf::new() }
+        Self { top: top.into(), anchor: None, below: PathBuf::new() }
+    }
+
+    /// A top that stays where it is now. A link that appears on the way to it later is not followed.
+    pub(super) fn anchored(top: &Path) -> Result<Self> {
+        let anchor = top.ancestors().find_map(|above| {
+            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            let folder = rustix::fs::open(Path::new(".").join(above), flags, Mode::empty()).ok()?;
+            Some(Anchor { folder, missing: top.strip_prefix(above).ok()?.into() })
+        });
+        let anchor = anchor.with_context(|| format!("cannot open {}", top.display()))?;
+        Ok(Self { anchor: Some(anchor.into()), ..Self::top(top) })
     }
 
     /// The path of `name`, a name in a [`Listing`](super::Listing). It is checked, since a hostile writer may have
@@ -48,11 +68,12 @@ impl LocalPath {
     /// A file that the user named. If the file is a link, a download replaces the link.
     pub fn typed(path: &Path) -> Result<Self> {
         let name = path.file_name().with_context(|| format!("{} names no file", path.display()))?;
-        Ok(Self { top: path.parent().unwrap_or(path).into(), below: name.into() })
+        Ok(Self::top(path.parent().unwrap_or(path)).join(name))
     }
 
-    pub(super) fn join(&self, name: &OsStr) -> Self {
-        Self { top: self.top.clone(), below: self.below.join(name) }
+    /// The path of one entry of this folder.
+    pub fn join(&self, name: &OsStr) -> Self {
+        Self { below: self.below.join(name), ..self.clone() }
     }
 
     pub(super) fn is_top(&self) -> bool {
@@ -67,14 +88,31 @@ impl LocalPath {
     /// Opens the folder that holds this path, one component at a time. Returns that folder, and the path's name in
     /// it.
     pub(super) fn open_parent(&self) -> Result<(OwnedFd, OsString)> {
-        let mut folder = rustix::fs::open(Path::new(".").join(&self.top), OPEN_FOLDER, Mode::empty())
-            .map_err(io::Error::from)?;
+        let mut folder = self.open_top(false)?;
         let mut parts = self.below.iter();
         let name = parts.next_back().unwrap_or(OsStr::new("."));
         for part in parts {
             folder = open_subfolder(&folder, part)?;
         }
         Ok((folder, name.to_owned()))
+    }
+
+    /// Opens the top. With `makes`, it first makes any folder on the way that is missing.
+    pub(super) fn open_top(&self, makes: bool) -> Result<OwnedFd> {
+        let Some(Anchor { folder, missing }) = self.anchor.as_deref() else {
+            let top = rustix::fs::open(Path::new(".").join(&self.top), OPEN_FOLDER, Mode::empty());
+            return Ok(top.map_err(io::Error::from)?);
+        };
+        let mut reached = None::<OwnedFd>;
+        for part in missing {
+            let parent = reached.as_ref().unwrap_or(folder);
+            match makes.then(|| rustix::fs::mkdirat(parent, part, Mode::from_raw_mode(0o777))) {
+                None | Some(Ok(()) | Err(Errno::EXIST)) => {}
+                Some(Err(error)) => return Err(io::Error::from(error).into()),
+            }
+            reached = Some(open_subfolder(parent, part)?);
+        }
+        reached.map_or_else(|| open_subfolder(folder, OsStr::new(".")), Ok)
     }
 
     pub(super) fn open_folder(&self) -> Result<OwnedFd> {
@@ -127,5 +165,19 @@ mod tests {
         {
             assert!(open(hostile).is_err(), "{hostile}");
         }
+    }
+
+    #[test]
+    fn a_link_that_takes_the_place_of_the_top_is_not_followed() {
+        let outside = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| outside.path().join(name));
+        std::fs::create_dir(&old).unwrap();
+        let tops = [&old, &new].map(|top| LocalPath::anchored(top).unwrap());
+        std::fs::remove_dir(&old).unwrap();
+        [old, new].iter().for_each(|top| std::os::unix::fs::symlink(outside.path(), top).unwrap());
+        for top in tops {
+            _ = top.open_top(true).map(|folder| rustix::fs::mkdirat(folder, "written", Mode::RWXU));
+        }
+        assert!(!outside.path().join("written").exists());
     }
 }

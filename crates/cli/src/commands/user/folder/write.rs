@@ -78,7 +78,7 @@ impl LocalPath {
     /// right away again if need be. A folder with no stored permissions keeps those that it has.
     pub fn prepare_folder(&self, attributes: Attributes) -> Result<()> {
         if self.is_top() {
-            std::fs::create_dir_all(self.to_path())?;
+            self.open_top(true)?;
         }
         let (parent, name) = self.open_parent()?;
         match rustix::fs::mkdirat(parent, name, mode(attributes.mode.map_or(0o777, |_| OWNER_ALL))) {

@@ -5,12 +5,14 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_client::WHOLE;
 use keel_proof::Condition;
 use keel_proof::content::Content;
 
 use super::Args;
 use super::judge::Action;
-use super::plan::{Plan, Removal, Subtrees, Update};
+use super::plan::{AT_ONCE, Plan, Removal, Subtrees, Update};
 use super::record::{Agreed, Record};
 use crate::commands::user::address::{Address, Place};
 use crate::commands::user::batch::Batch;
@@ -23,39 +25,73 @@ use crate::commands::user::user_ctx::{Stored, UserCtx};
 pub struct Applier<'a> {
     pub user_ctx: &'a UserCtx,
     pub args: &'a Args,
+    /// The side that is local, if one is.
+    pub top: Option<LocalPath>,
     pub record: &'a RefCell<Record>,
 }
 
 impl Applier<'_> {
     pub async fn run(&self, plan: Plan, batch: &mut Batch<'_>) -> Result<()> {
-        let Plan { obstacles, updates, strays, .. } = plan;
-        let (folders, mut updates) = self.split_local_folders(updates, [&obstacles, &strays]);
-        let (mut existing, mut new): (Vec<_>, Vec<_>) =
-            folders.into_iter().partition(|folder| folder.old.is_some());
-        self.prepare_folders(&mut existing, batch);
-
-        let blocked = self.remove(obstacles, batch).await;
-        batch.summarize("deleted")?;
-        new.retain(|folder| !blocked.hold(&folder.name));
-        updates.retain(|update| !blocked.hold(&update.name));
-
-        self.prepare_folders(&mut new, batch);
-        batch
-            .run(updates.into_iter().map(|update| (update.source.size(), self.update(update))).collect())
-            .await;
-        self.report_folders(existing.iter().chain(&new), batch);
-        batch.summarize("copied")?;
+        let Plan { mut obstacles, updates, mut strays, .. } = plan;
+        // Keel can hold a file and a folder of one name, so there nothing has to go first.
+        if matches!(self.args.destination, Place::Keel(_)) {
+            strays.append(&mut obstacles);
+        }
+        let mut obstructed = Subtrees::default();
+        obstacles.iter().for_each(|obstacle| obstructed.insert(&obstacle.name));
+        let (folders, updates) = self.split_local_folders(updates, [&obstacles, &strays]);
+        let is_free = |update: &Update| !obstructed.hold(&update.name);
+        let (mut folders, mut late_folders): (Vec<_>, Vec<_>) = folders.into_iter().partition(is_free);
+        let (updates, mut late_updates): (Vec<_>, Vec<_>) = updates.into_iter().partition(is_free);
+        self.copy(&mut folders, updates, batch).await?;
 
         // Delete only if every copy worked. A file that failed to arrive may be one of these files under a new
         // name.
+        self.try_fetching(&late_updates, batch).await;
+        if !batch.has_failed() {
+            let blocked = self.remove(obstacles, batch).await;
+            batch.summarize("deleted")?;
+            late_folders.retain(|folder| !blocked.hold(&folder.name));
+            late_updates.retain(|update| !blocked.hold(&update.name));
+            self.copy(&mut late_folders, late_updates, batch).await?;
+            folders.append(&mut late_folders);
+        }
         if !batch.has_failed() {
             self.remove(strays, batch).await;
             batch.summarize("deleted")?;
         }
-        for folder in existing.iter().chain(&new).rev() {
+        for folder in folders.iter().rev() {
             self.finish_folder(folder).unwrap_or_else(|error| batch.add_error(error));
         }
         Ok(())
+    }
+
+    async fn copy(
+        &self,
+        folders: &mut Vec<Update>,
+        updates: Vec<Update>,
+        batch: &mut Batch<'_>,
+    ) -> Result<()> {
+        self.prepare_folders(folders, batch);
+        batch
+            .run(updates.into_iter().map(|update| (update.source.size(), self.update(update))).collect())
+            .await;
+        self.report_folders(folders.iter(), batch);
+        batch.summarize("copied")
+    }
+
+    /// Reads the files that cannot be written until something local has made way, and discards their bytes. So that
+    /// is not removed for a file that Keel cannot deliver.
+    async fn try_fetching(&self, updates: &[Update], batch: &mut Batch<'_>) {
+        let fetch = async |file: &Stored| {
+            let fetched =
+                self.user_ctx.user.download(&file.key, file.content, WHOLE, tokio::io::sink()).await;
+            fetched.with_context(|| file.address.to_string())
+        };
+        let files = stream::iter(updates.iter().filter_map(|update| update.source.stored()));
+        if let Err(error) = files.map(fetch).buffer_unordered(AT_ONCE).try_collect::<Vec<_>>().await {
+            batch.add_error(error);
+        }
     }
 
     /// Splits the updates into the local folders that change or contain a change, and the copies.
@@ -217,8 +253,7 @@ impl Applier<'_> {
     }
 
     fn local_path(&self, name: &str, kind: Kind) -> Result<LocalPath> {
-        let Place::Local(top) = &self.args.destination else { unreachable!("the destination is local") };
-        LocalPath::top(top).below(name, kind)
+        self.top.as_ref().expect("the destination is local").below(name, kind)
     }
 }
 

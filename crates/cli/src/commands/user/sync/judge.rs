@@ -12,7 +12,7 @@ use keel_proof::content::Content;
 
 use super::record::{Agreed, Record};
 use crate::commands::user::folder::{
-    Attributes, Conflict, Entry, Kind, LocalEntry, State, Timestamp, folders_above,
+    Attributes, Conflict, Entry, Kind, Listing, LocalEntry, State, Timestamp, folders_above,
 };
 use crate::commands::user::user_ctx::UserCtx;
 
@@ -83,12 +83,33 @@ impl Judge<'_> {
             _ if self.force => Ok(()),
             Some(last) => {
                 self.protect(!self.was_deleted_from_its_folder(name, &last), Conflict::OtherFolder)?;
+                self.protect(self.record.is_doubted(name), Conflict::OtherFolder)?;
                 let is_unchanged =
                     self.is_as_left(name, stray, &last).await? && !has_other_mode(stray, &last.destination);
                 self.protect(!is_unchanged, Conflict::Changed)
             }
             None => Err(Conflict::Added.into()),
         }
+    }
+
+    /// The names whose times show that the source has gone back. The next edit or new file there wipes out that
+    /// sign, and does not bring the newer work back. If any file has gone back, so may all that the source lacks.
+    pub fn dated_back(&self, source: &Listing, destination: &Listing) -> Vec<String> {
+        let (mut older, mut lacking) = (Vec::new(), Vec::new());
+        for name in destination.entries.keys().filter(|_| !self.force) {
+            match (self.record.get(name), source.entries.get(name)) {
+                (Some(last), Some(entry))
+                    if !entry.looks_like(&last.source) && is_dated_back(entry, &last) =>
+                {
+                    older.push(name.clone())
+                }
+                (Some(last), None) => lacking.push((name, self.was_deleted_from_its_folder(name, &last))),
+                _ => {}
+            }
+        }
+        let is_sound = older.is_empty();
+        lacking.retain(|(_, was_deleted)| !(is_sound && *was_deleted));
+        older.into_iter().chain(lacking.into_iter().map(|(name, _)| name.clone())).collect()
     }
 
     /// Whether the destination has the bytes that the last sync left there.
@@ -102,10 +123,7 @@ impl Judge<'_> {
         if source.looks_like(&last.source) {
             return Ok(false);
         }
-        // The earliest of these counts, so that a file which was dated in the future can still be edited.
-        let times = [last.source.attributes.modified, last.source.changed, last.destination.changed];
-        let then = times.into_iter().flatten().min();
-        if source.attributes().modified.zip(then).is_some_and(|(now, then)| now < then) {
+        if is_dated_back(source, last) || self.record.is_doubted(name) {
             return Ok(true);
         }
         if !self.record.had_size(name, source.size()) {
@@ -130,6 +148,14 @@ impl Judge<'_> {
     fn protect(&self, holds_work: bool, why: Conflict) -> Result<()> {
         if holds_work && !self.force { Err(why.into()) } else { Ok(()) }
     }
+}
+
+/// Whether the source has a time before the last sync's.
+fn is_dated_back(source: &Entry, last: &Agreed) -> bool {
+    // The earliest of these counts, so that a file which was dated in the future can still be edited.
+    let times = [last.source.attributes.modified, last.source.changed, last.destination.changed];
+    let then = times.into_iter().flatten().min();
+    source.attributes().modified.zip(then).is_some_and(|(now, then)| now < then)
 }
 
 /// What to record for two entries with the same bytes. `None` if the destination needs the source's attributes.

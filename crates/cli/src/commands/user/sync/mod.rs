@@ -15,7 +15,7 @@ use serde_json::json;
 use super::address::Place;
 use super::batch::Batch;
 use super::exit::usage;
-use super::folder::{DownloadedLinks, Excludes, require_slash_on_link};
+use super::folder::{DownloadedLinks, Excludes, LocalPath, require_slash_on_link};
 use super::show::{Line, printable};
 use super::user_ctx::UserCtx;
 use apply::Applier;
@@ -67,15 +67,18 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         _ => return usage("a sync is between two folders, of which one is a keel://project/folder"),
     }
     let record = Record::open(user_ctx, &args.source, &args.destination).await?;
-    for place in [&args.source, &args.destination] {
-        if let Place::Local(top) = place {
-            DownloadedLinks::of(&user_ctx.profile).check(top)?;
+    // The sync that this one waited for may have recorded saves, which no listing may be older than.
+    user_ctx.profile.recall(&user_ctx.user)?;
+    let top = match (&args.source, &args.destination) {
+        (Place::Local(top), _) | (_, Place::Local(top)) => {
+            Some(DownloadedLinks::of(&user_ctx.profile).open(top)?)
         }
-    }
+        _ => None,
+    };
     if let Place::Local(top) = &args.destination {
         require_slash_on_link(top)?;
     }
-    let mut plan = Plan::make(user_ctx, args, &record).await?;
+    let mut plan = Plan::make(user_ctx, args, top.as_ref(), &record).await?;
     let (errors, is_idle) = (std::mem::take(&mut plan.errors), plan.is_idle(&record));
     if is_idle && errors.is_empty() {
         let unchanged = plan.updates.iter().filter(|update| !update.source.is_folder()).count();
@@ -84,7 +87,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     let mut batch = Batch::new(user_ctx);
     if !args.dry_run {
-        carry_out(user_ctx, args, plan, record, &mut batch)
+        carry_out(user_ctx, args, top, plan, record, &mut batch)
             .await
             .unwrap_or_else(|error| batch.add_error(error));
     } else if !is_idle {
@@ -97,12 +100,14 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
 async fn carry_out(
     user_ctx: &UserCtx,
     args: &Args,
+    top: Option<LocalPath>,
     plan: Plan,
     mut record: Record,
     batch: &mut Batch<'_>,
 ) -> Result<()> {
     let is_idle = plan.is_idle(&record);
     plan.forgotten.iter().for_each(|name| record.note(name, None));
+    plan.doubted.iter().for_each(|name| record.doubt(name));
     for Update { name, action, .. } in &plan.updates {
         if let Action::Keep(agreed) = action {
             record.note(name, Some(**agreed));
@@ -110,22 +115,29 @@ async fn carry_out(
     }
     // A draft that cannot be removed is in use, or harmless.
     plan.abandoned_drafts.iter().for_each(|draft| _ = draft.remove_abandoned_draft());
-    record.flush()?;
+    flush(user_ctx, &mut record)?;
     if is_idle {
         return Ok(());
     }
     let record = RefCell::new(record);
-    let applier = Applier { user_ctx, args, record: &record };
+    let applier = Applier { user_ctx, args, top, record: &record };
     let keep_flushing = async {
         loop {
             tokio::time::sleep(FLUSH_EVERY).await;
             // On failure, the final flush tries again and reports the error.
-            _ = record.borrow_mut().flush();
+            _ = flush(user_ctx, &mut record.borrow_mut());
         }
     };
     let applied =
         tokio::select! { applied = applier.run(plan, batch) => applied, never = keep_flushing => never };
-    record.into_inner().flush().and(applied)
+    flush(user_ctx, &mut record.into_inner()).and(applied)
+}
+
+/// ⚠ The floors are written first. If the record knew of a save that they lack, a later sync could be shown Keel as
+/// it was before that save, and would take the file for deleted.
+fn flush(user_ctx: &UserCtx, record: &mut Record) -> Result<()> {
+    user_ctx.remember()?;
+    record.flush()
 }
 
 fn intentions(plan: &Plan) -> impl Iterator<Item = Line> {

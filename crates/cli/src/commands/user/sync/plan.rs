@@ -16,12 +16,12 @@ use crate::commands::user::folder::{
 use crate::commands::user::show::printable;
 use crate::commands::user::user_ctx::UserCtx;
 
-const AT_ONCE: usize = 64;
+pub const AT_ONCE: usize = 64;
 
 /// Each list is in the order of the names, so a folder comes before all that it holds.
 #[derive(Default)]
 pub struct Plan {
-    /// What must be removed before the copies: a file where the source has a folder, or the reverse.
+    /// What is in the way of a copy: a file where the source has a folder, or the reverse.
     pub obstacles: Vec<Removal>,
     /// The source's names, less those that are left alone.
     pub updates: Vec<Update>,
@@ -31,6 +31,8 @@ pub struct Plan {
     pub abandoned_drafts: Vec<LocalPath>,
     /// The names that the record no longer needs.
     pub forgotten: Vec<String>,
+    /// The names in which the source is seen to have gone back, which the record must keep in doubt.
+    pub doubted: Vec<String>,
     /// The conflicts, and what cannot be stored or compared.
     pub errors: Vec<anyhow::Error>,
 }
@@ -53,9 +55,15 @@ pub struct Removal {
 pub struct Subtrees(BTreeSet<String>);
 
 impl Plan {
-    pub async fn make(user_ctx: &UserCtx, args: &Args, record: &Record) -> Result<Self> {
+    /// `top` is the side that is local, if one is.
+    pub async fn make(
+        user_ctx: &UserCtx,
+        args: &Args,
+        top: Option<&LocalPath>,
+        record: &Record,
+    ) -> Result<Self> {
         let (source, destination) =
-            tokio::join!(list(user_ctx, args, &args.source), list_destination(user_ctx, args));
+            tokio::join!(list(user_ctx, args, top, &args.source), list_destination(user_ctx, args, top));
         // A source that is missing is an error, never a reason to delete everything.
         let (mut source, destination) = (source?, destination?);
         let ((Place::Keel(in_keel), _) | (_, Place::Keel(in_keel))) = (&args.source, &args.destination)
@@ -78,7 +86,8 @@ impl Plan {
         let mut destination = destination.unwrap_or_default();
         leave_top_alone(args, &mut source, &mut destination);
 
-        let mut plan = Self { forgotten, ..Self::default() };
+        let doubted = judge.dated_back(&source, &destination);
+        let mut plan = Self { forgotten, doubted, ..Self::default() };
         if matches!(args.destination, Place::Local(_)) {
             plan.keep_one_kind(&mut source, &destination);
         }
@@ -237,10 +246,10 @@ impl Subtrees {
     }
 }
 
-async fn list(user_ctx: &UserCtx, args: &Args, place: &Place) -> Result<Listing> {
-    match (place, &args.source, &args.destination) {
+async fn list(user_ctx: &UserCtx, args: &Args, top: Option<&LocalPath>, place: &Place) -> Result<Listing> {
+    match (place, top, &args.source, &args.destination) {
         (Place::Keel(folder), ..) => Listing::of_keel(user_ctx, folder, &args.excludes).await,
-        (Place::Local(top), Place::Keel(other), _) | (Place::Local(top), _, Place::Keel(other)) => {
+        (_, Some(top), Place::Keel(other), _) | (_, Some(top), _, Place::Keel(other)) => {
             Listing::of_local(top, other, &args.excludes)
         }
         _ => unreachable!("a sync is between folders, of which one is in Keel"),
@@ -249,13 +258,17 @@ async fn list(user_ctx: &UserCtx, args: &Args, place: &Place) -> Result<Listing>
 
 /// `None` if the folder is missing. A project that was removed is an error instead, since its name may now
 /// mean someone else's project.
-async fn list_destination(user_ctx: &UserCtx, args: &Args) -> Result<Option<Listing>> {
+async fn list_destination(
+    user_ctx: &UserCtx,
+    args: &Args,
+    top: Option<&LocalPath>,
+) -> Result<Option<Listing>> {
     let project = async || match &args.destination {
         Place::Keel(folder) => user_ctx.key(folder).await.map(|key| Some(key.project)),
         _ => Ok(None),
     };
     let known = project().await?;
-    match list(user_ctx, args, &args.destination).await {
+    match list(user_ctx, args, top, &args.destination).await {
         Err(error)
             if matches!(error.downcast_ref(), Some(Error::NotFound(_))) && project().await? == known =>
         {

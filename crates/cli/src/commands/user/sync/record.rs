@@ -43,7 +43,7 @@ struct Changes {
     /// Names with the states of the two sides, or `None` for a name that is forgotten.
     names: BTreeMap<String, Option<[State; 2]>>,
     /// Every content that a name has had before its present one, as digests of the name with the size, and of the
-    /// content. They outlive the name, since a backup may be of any age.
+    /// content. They outlive the name, since a backup may be of any age. The marks of [`Record::doubt`] are here too.
     former: BTreeSet<(u64, u64)>,
 }
 
@@ -113,6 +113,20 @@ impl Record {
         self.written.former.contains(&former(name, content))
     }
 
+    /// Notes that the source has gone back in this name. That holds until the two sides agree on it anew.
+    pub fn doubt(&mut self, name: &str) {
+        let mark = self.mark_of_doubt(name).filter(|mark| !self.written.former.contains(mark));
+        self.unwritten.former.extend(mark);
+    }
+
+    pub fn is_doubted(&self, name: &str) -> bool {
+        self.mark_of_doubt(name).is_some_and(|mark| self.written.former.contains(&mark))
+    }
+
+    fn mark_of_doubt(&self, name: &str) -> Option<(u64, u64)> {
+        Some((digest(&(name, self.is_reversed)), digest(self.written.names.get(name)?)))
+    }
+
     pub fn get(&self, name: &str) -> Option<Agreed> {
         let [source, destination] = self.orient((*self.written.names.get(name)?)?);
         Some(Agreed { source, destination })
@@ -161,7 +175,7 @@ impl Record {
             append(File::create(&draft)?, &self.written)?;
             fs::rename(draft, &self.path)?;
             File::open(self.path.with_file_name(""))?.sync_all()?;
-        } else if !self.unwritten.names.is_empty() {
+        } else if !(self.unwritten.names.is_empty() && self.unwritten.former.is_empty()) {
             append(File::options().append(true).open(&self.path)?, &self.unwritten)?;
         }
         self.needs_rewrite = false;

@@ -66,7 +66,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     let unsaved = match (&args.local, &listing) {
         (Some(top), Some(saved)) => {
-            local::check_folder(user_ctx, Listing::of_local(top, address, &args.excludes)?, saved).await?
+            let listing = Listing::of_local(&super::folder::LocalPath::top(top), address, &args.excludes)?;
+            local::check_folder(user_ctx, listing, saved).await?
         }
         (Some(path), None) => Vec::from_iter(local::check_file(user_ctx, path, &files[0]).await?),
         (None, _) => Vec::new(),
