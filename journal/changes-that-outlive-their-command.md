@@ -37,7 +37,8 @@ None of this was measured under load.
 
 ## What is left
 
-- A recovery that is told of too many lost members may drop a change that later rings have applied. Later changes still reach them, and
-  `project show` and `project members` show the difference, but `keel status` does not. Making the lost change again ends it.
+- A recovery that is told of too many lost members may drop a change that later rings have applied. Later changes still reach them.
+  `keel status` and those changes' commands report the difference until the owners have ended it, but nothing ends it for them.
+- An owner can fill the log faster than later rings apply it ([H20a](bugs/H20a.md)).
 - A cap that was ordered just before a later ring split is refused there, and a quota that was divided just then gives the new ring no room.
   The command fails in the first case, and divides again in the second. If it has been killed, someone must run it again.

@@ -32,3 +32,8 @@ What remains is the limit that guarantees.md names. Someone with retired keys of
 
 The three `profile::a_founding_file_...` tests in `client/tests/core`, and `a_directory_keeps_its_proof_of_records_that_a_recovery_lost`. `operations::a_cluster_grows_and_shrinks_until_no_founder_is_left` logs in after every founder has gone.
 Planted: `founding-file-believed`, `founding-file-takes-a-profile-back`, `founding-file-from-a-retired-epoch`, `founding-file-from-a-fork`.
+
+## Attacked
+
+By reading only; no break was found. An introduction needs the administrators' signatures, and changes no server that is or was listed. `login` copies none into a profile, so a file cannot add a server that way.
+A server's check that its copy of the catalog is not older than its file only saves work: `Directory::adopt` refuses an older listing too, and that is tested.

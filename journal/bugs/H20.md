@@ -24,3 +24,14 @@ A change to a split project takes about a second more. A later ring's members re
 
 The two tests of [H9](H9.md), `a_change_that_was_cut_short_is_finished_by_the_servers`, and `execution/tests/execution/propagation.rs`.
 Planted bugs: `propagation-`, `stolen-first-ring-`, `delayed-copy-replaces-a-newer`.
+
+## Attacked
+
+**Broken, and mended.** A recovery of the first ring lost a change that a later ring had applied, such as a limit on versions, or an owner's removal. `status` said nothing. The later ring passed that owner's changes over,
+and forgot that with the next entry, so a command could say "done" while the ring went on dropping versions. Now each entry has a digest of its result, and a ring says that it differs for as long as it does.
+`status` also reports a ring that is ahead of the log. The cost is 32 bytes an entry, and that until the rings agree, every change reports an error although it applies, and S3 cannot read the state of versioning.
+
+Tests: `a_ring_says_that_it_differs_from_a_recovered_first_ring_for_as_long_as_it_does` and `a_change_that_only_the_first_ring_has_lost_is_reported_until_the_rings_agree`.
+Planted: `propagation-forgets-a-difference`, `propagation-status-ignores-a-lost-change`.
+
+**Open:** [H20a](H20a.md). **Held:** a split of the first ring in the middle of the log. By reading, so did a recovery of a later ring, and f members who vouch falsely. A ring follows one project's log at most, so the polling grows with rings and not with projects.

@@ -24,3 +24,13 @@ New sections of the state, a new request and two new queries. `status` makes a f
 
 In `cli/tests/cluster/propagation.rs`: `the_rings_come_to_agree_wherever_a_command_is_killed` and `a_ring_that_was_down_gets_every_change_and_until_then_nobody_says_that_it_has`.
 The rules are in `execution/tests/execution/propagation.rs`. Planted bugs: `propagation-news-`, `propagation-status-`.
+
+## Attacked
+
+**Broken, and mended.** After a recovery of the catalog had lost changes of a membership, `group remove` succeeded and the user stayed. Either the rings had seen a higher version of the record, or the catalog thought her removed
+already and logged nothing. Now a decision from a later epoch counts whatever its version, and every request of a manager is logged. A ring stores the epoch with each membership.
+
+By reading, anyone could also keep all members but the first from importing, by importing one entry a second. A member now waits its turn once for all that was in the log when it began to wait.
+
+Tests: `a_change_of_membership_reaches_a_ring_that_has_applied_changes_which_the_catalog_lost`, the test after it, and `a_trickle_of_news_does_not_keep_a_member_from_its_turn`.
+Planted: `propagation-lost-membership-`, `propagation-held-off-by-a-trickle`.

@@ -27,3 +27,10 @@ The record has a new field and a new path, and the invitation file holds the nam
 
 In `execution/tests/execution/groups.rs`: `a_new_invitation_ends_the_names_earlier_one` and the four tests after it. `groups::invitations_are_listed_and_withdrawn_and_none_is_left_over` in `cli/tests/cluster`.
 Planted: `invitation-outlives-` with `its-replacement`, `a-revocation`, `a-removal`, `a-dismissal` and `a-rotation`, and `invitation-in-the-successors-name`.
+
+## Attacked
+
+**Broken, and mended.** An invitation that was made while the clocks were ahead outlived its manager's dismissal, once he was appointed again. A dismissal at such a time would have ended his later invitations. Both now go by the ring's steady time.
+Test: `a_jump_of_the_clocks_neither_revives_a_dismissed_managers_invitation_nor_ends_a_later_one`. Planted: `invitation-outlives-a-jump-of-the-clocks`.
+
+By reading, a manager cannot defeat a revocation by changing the invitation in that name, since the order does not hold that record.

@@ -20,7 +20,7 @@ const STOPPED_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) enum Lack {
     News,
     ProjectChange,
-    Refused,
+    Differs,
     /// The ring's watermarks, or the end of a log, could not be read.
     Unknown,
 }
@@ -30,8 +30,9 @@ impl Lack {
         match self {
             Self::News => "it has yet to apply a revocation, a change of a group or a removal",
             Self::ProjectChange => "it has yet to apply a change of a split project's rights or settings",
-            Self::Refused => {
-                "it refused the last change of a split project's rights, settings or cap; make that change again"
+            Self::Differs => {
+                "it differs from a split project's first ring in rights, settings or cap, or refused the last change \
+                 to them; see `keel project members` and `keel project show`, and set again what differs"
             }
             Self::Unknown => "could not check whether it has every change that other rings have decided",
         }
@@ -67,13 +68,26 @@ impl Checker<'_> {
         let Some(reached) = self.watermarks(&committee.range.start, has_all).await else {
             return vec![Lack::Unknown];
         };
+        let is_ahead = Some(reached.project.number) > changes && self.is_ahead(committee, reached).await;
         let lacks = [
             (Lack::News, Some(reached.news) < news),
             (Lack::ProjectChange, Some(reached.project.number) < changes),
-            (Lack::Refused, reached.project.refused),
+            (Lack::Differs, reached.project.differs || is_ahead),
             (Lack::Unknown, news.and(changes).is_none()),
         ];
         lacks.into_iter().filter_map(|(lack, holds)| holds.then_some(lack)).collect()
+    }
+
+    /// Whether the ring has applied a change that a recovery of the project's first ring has lost. The log's end is
+    /// read again, since it may have moved on. A ring that has stopped may show an old end.
+    async fn is_ahead(&self, committee: &Committee, reached: Watermarks) -> bool {
+        let Some(project) = committee.range.continued_project() else { return false };
+        !self.has_stopped(&Key::new(project, ""))
+            && self.end_of_log(project).await.is_some_and(|end| end < reached.project.number)
+    }
+
+    fn has_stopped(&self, key: &Key) -> bool {
+        self.committees().any(|it| it.range.contains(key) && self.watched.stopped.contains_key(&it.ring))
     }
 
     async fn end_of_log(&self, project: ProjectId) -> Option<u64> {
@@ -83,8 +97,8 @@ impl Checker<'_> {
     /// The watermarks of the ring that holds this key, once they are as wanted or its time is up. A ring that has
     /// stopped gives no fresh read, and will not change.
     async fn watermarks(&self, key: &Key, is_wanted: impl Fn(&Watermarks) -> bool) -> Option<Watermarks> {
-        let ring = self.committees().find(|committee| committee.range.contains(key))?.ring;
-        let read = if self.watched.stopped.contains_key(&ring) {
+        self.committees().find(|committee| committee.range.contains(key))?;
+        let read = if self.has_stopped(key) {
             self.user.with_patience(STOPPED_PATIENCE).watermarks(key, Recency::NEVER_BACKWARD).await
         } else {
             self.user.with_patience(GRACE).await_watermarks(key, GRACE, is_wanted).await

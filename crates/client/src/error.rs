@@ -23,6 +23,10 @@ pub enum Error {
     Unfinished(Box<Error>),
     #[error("ring {0} has not applied a change that another ring has decided; see `keel status`")]
     RingLacksChange(keel_proof::RingId),
+    #[error(
+        "ring {0} differs from the project's first ring; see `keel project members` and `keel project show`, and set again what differs"
+    )]
+    RingDiffers(keel_proof::RingId),
     /// The update was refused and will never apply. The inner error is about the attempt to cancel the removal.
     #[error("not saved: someone began to remove the project, and cancelling that failed; try again: {0}")]
     StillFrozen(Box<Error>),
@@ -135,6 +139,7 @@ impl Error {
             | Self::Expired
             | Self::Unfinished(_)
             | Self::RingLacksChange(_)
+            | Self::RingDiffers(_)
             | Self::StillFrozen(_)
             | Self::Refused(Refusal::Frozen)
             | Self::NotStored(_)

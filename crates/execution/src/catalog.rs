@@ -172,8 +172,8 @@ impl Execution {
         self.log_news(record)
     }
 
-    /// Adds a record that has just been published to the catalog's log, if the other rings must apply it.
-    fn log_news(&mut self, record: &Record) -> Step {
+    /// Adds a record that is the latest to the catalog's log, if the other rings must apply it.
+    pub(crate) fn log_news(&mut self, record: &Record) -> Step {
         let news = match record {
             Record::User(user) if user.revoked => News::Revoked(user.key),
             Record::Departure(server) => News::Revoked(server.identity),

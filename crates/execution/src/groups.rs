@@ -43,7 +43,8 @@ impl Execution {
         let record = Record::Membership(membership);
         self.end_invitations_against(id, request, &record)?;
         if self.record(&record.key())?.as_ref() == Some(&record) {
-            return Ok(());
+            // The other rings may have applied the opposite, in a change that a recovery of the catalog has lost.
+            return self.log_news(&record);
         }
         self.publish(id, request, &record)
     }

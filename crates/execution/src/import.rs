@@ -34,7 +34,7 @@ impl Execution {
             }
             Some(Record::User(user)) if user.revoked => self.state.revoke(&user.key)?,
             Some(Record::Membership(membership)) => {
-                self.state.learn_membership(membership, version.number)?
+                self.state.learn_membership(membership, version.number, None, catalog.epoch)?
             }
             _ => return Err(Refusal::Invalid.into()),
         }
@@ -52,7 +52,10 @@ impl Execution {
         for (number, news) in page.into_iter().filter(|(number, _)| *number > reached) {
             match news {
                 News::Revoked(user) => self.state.revoke(&user)?,
-                News::Membership(membership, version) => self.state.learn_membership(membership, version)?,
+                News::Membership(membership, version) => {
+                    let decided_in = Some(Watermark::epoch_of(number));
+                    self.state.learn_membership(membership, version, decided_in, catalog.epoch)?
+                }
                 // A removal that the ring refuses must not hold up the rest of the log.
                 News::Removal(removal) if self.rules.committee.range.meets(removal.project) => {
                     if let Err(Stop::Missing(node)) = self.follow_removal(&removal) {
@@ -61,7 +64,7 @@ impl Execution {
                 }
                 News::Removal(_) => {}
             }
-            self.state.set_watermark(ProjectId::CATALOG, Watermark { number, refused: false })?;
+            self.state.set_watermark(ProjectId::CATALOG, Watermark { number, differs: false })?;
         }
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }

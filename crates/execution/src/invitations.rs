@@ -31,7 +31,10 @@ impl Execution {
         if let Some(inviter) = invitation.inviter {
             self.managed_group(inviter)?;
             let dismissed: Option<Time> = self.state.note(Note::Dismissal(inviter))?;
-            require(dismissed.is_none_or(|time| time < version.time), Refusal::Outdated)?;
+            require(
+                dismissed.is_none_or(|time| time < self.timeline.steady(version.time)),
+                Refusal::Outdated,
+            )?;
             let membership = Membership { group: inviter.group, user: key, is_member: true };
             self.publish(id, request, &Record::Membership(membership))?;
         }
@@ -60,7 +63,7 @@ impl Execution {
                 // A manager may have any number of invitations, so they are ended by a note, and not one by one.
                 for manager in old.managers.difference(&new.managers) {
                     let inviter = Inviter { group: new.key(), manager: *manager };
-                    self.state.set_note(Note::Dismissal(inviter), &self.time)?;
+                    self.state.set_note(Note::Dismissal(inviter), &self.steady_time())?;
                 }
                 None
             }

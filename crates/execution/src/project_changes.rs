@@ -7,12 +7,16 @@
 //!   client verifies a read. So neither f liars nor an owner can put the rings out of step.
 //! - The request must pass the ring's own checks: an owner or the administrators signed it, and it has not applied
 //!   before. So whoever has stolen the first ring cannot make a change up, or bring an old one back.
+//!
+//! A recovery of the first ring may lose entries that another ring has applied. So each entry also has a digest of its
+//! result, and a ring's watermark says for as long as the ring comes to another.
 
 use keel_proof::call::{Action, Call};
 use keel_proof::limits::PROJECT_CHANGE_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::{ProjectChange, Watermark};
-use keel_proof::{Hash, Key, Op, ProjectId, Refusal, Request, RequestId, Right, SignedRequest, encode};
+use keel_proof::{Hash, Key, Ledger, Op, ProjectId, Refusal, Request, RequestId, Right};
+use keel_proof::{Settings, SignedRequest, encode};
 
 use crate::execution::{Execution, Step, Stop, require};
 
@@ -37,8 +41,8 @@ impl Execution {
         let project = signed.request.key.project;
         if self.goes_on_elsewhere(project) {
             let end = self.state.watermark(project)?.next(self.rules.committee.epoch);
-            let change =
-                ProjectChange { number: end.number, time: self.time, request: encode(signed).into() };
+            let (request, result) = (encode(signed).into(), self.digest_of_shared_state(project)?);
+            let change = ProjectChange { number: end.number, time: self.time, request, result };
             self.state.add_project_change(project, &change)?;
             self.state.set_watermark(project, end)?;
         }
@@ -47,6 +51,17 @@ impl Execution {
 
     fn goes_on_elsewhere(&self, project: ProjectId) -> bool {
         self.rules.committee.range.end.project == project
+    }
+
+    pub(crate) fn has_split(&self, project: ProjectId) -> bool {
+        self.goes_on_elsewhere(project) || self.rules.committee.range.continued_project() == Some(project)
+    }
+
+    /// A digest of what all the rings of a split project should have alike.
+    fn digest_of_shared_state(&self, project: ProjectId) -> Result<Hash, MissingNode> {
+        let (Ledger { settings, cap, .. }, rights) =
+            (self.ledger(project)?, self.state.rights_checksum(project)?);
+        Ok(Hash::of("keel/shared-state/1", &(rights, Settings { reserved: 0, ..settings }, cap.bytes)))
     }
 }
 
@@ -68,7 +83,8 @@ impl Execution {
                 Err(missing) => return Err(missing),
             };
             self.has_changed_project = false;
-            self.state.set_watermark(project, Watermark { number: change.number, refused })?;
+            let differs = refused || self.digest_of_shared_state(project)? != change.result;
+            self.state.set_watermark(project, Watermark { number: change.number, differs })?;
         }
         Ok(self.state.set_vouchers(project, &vouchers)?)
     }

@@ -64,7 +64,14 @@ impl Execution {
         grants: &[(PublicKey, Option<Right>)],
     ) -> Step {
         self.refuse_revoked(project, grants)?;
-        self.set_grants(project, &grants.iter().copied().collect())?;
+        let (grants, mut changed) = (BTreeMap::from_iter(grants.iter().copied()), Vec::new());
+        for (user, right) in &grants {
+            changed.extend(self.state.grant(project, user)?.into_iter().chain(*right).map(|it| (*user, it)));
+        }
+        self.set_grants(project, &grants)?;
+        if self.has_split(project) {
+            self.state.toggle_in_checksum(project, &changed)?;
+        }
         self.has_changed_project = true;
         Ok(())
     }

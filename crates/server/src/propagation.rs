@@ -53,6 +53,26 @@ struct Seat {
     continues_a_project: bool,
 }
 
+/// How long a ring has been behind the catalog's log.
+#[derive(Default)]
+struct Wait {
+    /// The log's end when the wait began.
+    goal: u64,
+    periods: usize,
+}
+
+impl Wait {
+    /// Counts one more period. Progress short of the goal does not end the wait, or anyone could hold the members off
+    /// by importing one entry in each period.
+    fn count(&mut self, reached: u64, end: u64) -> usize {
+        if reached >= self.goal || end < self.goal {
+            *self = Self { goal: end, periods: 0 };
+        }
+        self.periods += 1;
+        self.periods
+    }
+}
+
 impl Propagation {
     pub fn new(identity: SecretKey, site: SiteId, directory: Arc<Directory>) -> Arc<Self> {
         let (snapshots, news, catalog, client) = Default::default();
@@ -102,9 +122,9 @@ impl Propagation {
     }
 
     /// One import is enough, so the members take turns: each waits one period more than the member before it, and
-    /// acts only if the watermark has not moved meanwhile.
+    /// acts only if the ring is still behind then.
     async fn follow_catalog(self: Arc<Self>, ring: RingId) {
-        let mut stuck = (0, 0);
+        let mut wait = Wait::default();
         loop {
             sleep(PERIOD).await;
             if let Some((key, catalog)) = self.catalog_to_vouch_for(ring) {
@@ -114,8 +134,8 @@ impl Propagation {
             let end = self.news.load(Ordering::Relaxed);
             let Some(seat) = self.seat(ring).filter(|seat| seat.watermarks.news < end) else { continue };
             let mut after = seat.watermarks.news;
-            stuck = (after, if stuck.0 == after { stuck.1 + 1 } else { 1 });
-            while stuck.1 > seat.place && after < end {
+            let is_my_turn = wait.count(after, end) > seat.place;
+            while is_my_turn && after < end {
                 match self.note(ring, self.user().import_news(&seat.first_key, after).await).flatten() {
                     Some(last) => after = last.value,
                     None => break,
@@ -242,5 +262,12 @@ mod tests {
         let mut catalog = EpochChain::new(founders.into());
         catalog.extend(&Verifier::default(), &[EpochChange::Recovery(order.into())]).unwrap();
         assert_eq!([0, 1].map(|known| first_unknown(&catalog, None, Epoch(known))), [Some(&next), None]);
+    }
+
+    #[test]
+    fn a_trickle_of_news_does_not_keep_a_member_from_its_turn() {
+        let mut wait = Wait::default();
+        let seen = [(0, 900), (1, 901), (2, 902), (902, 903)];
+        assert_eq!(seen.map(|(reached, end)| wait.count(reached, end)), [1, 2, 3, 1]);
     }
 }

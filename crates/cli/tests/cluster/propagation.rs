@@ -303,6 +303,31 @@ async fn a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_ma
     assert!(!status().contains("refused the last change"));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_only_the_first_ring_has_lost_is_reported_until_the_rings_agree() {
+    let Scene { mut cluster, owner, project, .. } = Scene::new().await;
+    cluster.prepare("d-2", &[]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("d-2");
+    cluster.await_all_well();
+    // Of the first ring's members, only one that has missed the change survives.
+    cluster.stop("a-1", Signal::TERM);
+    owner.configure(project.id, vec![Setting::KeepVersions(Some(1))]).await.unwrap().saved().unwrap();
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("a-1");
+    succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
+
+    let status = || String::from_utf8(cluster.keel("ann", &["status"]).output().unwrap().stdout).unwrap();
+    let differs = "differs from a split project's first ring";
+    eventually("status reports the difference", || status().contains(differs));
+    let other_change = cluster.keel("una", &["share", "reef", "ada"]).output().unwrap();
+    let said = String::from_utf8(other_change.stderr).unwrap();
+    assert!(!other_change.status.success() && said.contains("set again what differs"), "{said}");
+    assert!(status().contains(differs));
+    succeeds(&mut cluster.keel("una", &["project", "set", "reef", "--keep-versions", "9"]));
+    assert!(!status().contains(differs));
+}
+
 #[test]
 fn a_ring_that_is_founded_after_a_rotation_follows_a_catalog_that_the_retired_keys_had_recovered() {
     let mut cluster = Installation::running();

@@ -53,8 +53,11 @@ impl User {
         while let Some(key) = next {
             let reached =
                 self.await_watermarks(&key, self.patience.unwrap_or(UPDATE_PATIENCE), has_all).await?;
-            if !has_all(&reached) || reached.project.refused {
+            if !has_all(&reached) {
                 return Err(Error::RingLacksChange(reached.certificate.header.ring));
+            }
+            if reached.project.differs {
+                return Err(Error::RingDiffers(reached.certificate.header.ring));
             }
             next = reached.next_part(project);
         }

@@ -251,3 +251,74 @@ fn a_group_makes_nobody_an_owner_and_gives_a_revoked_member_nothing() {
     );
     assert_eq!(ring.right_of(GUEST), None);
 }
+
+/// Two catalogs with one past. The second stands for the first after a recovery that lost its later changes.
+fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
+    let [catalog, mut recovered] = [(); 2].map(|()| {
+        let mut catalog = Ring::with_lab();
+        past.iter().for_each(|is_member| _ = catalog.guest_in_lab(*is_member));
+        catalog
+    });
+    assert_eq!(recovered.rekey(60), DONE);
+    recovered.wait(Duration::from_secs(1));
+    [catalog, recovered]
+}
+
+#[test]
+fn a_change_of_membership_reaches_a_ring_that_has_applied_changes_which_the_catalog_lost() {
+    let cases: [(&[bool], &[bool]); 4] =
+        [(&[], &[true]), (&[true], &[false, true]), (&[true, false], &[true]), (&[true], &[false])];
+    for (past, lost) in cases {
+        let ([mut catalog, mut recovered], mut ring) = (catalog_and_recovered(past), Ring::with_project());
+        ring.share_with_lab(Right::Write);
+        lost.iter().for_each(|is_member| _ = catalog.guest_in_lab(*is_member));
+        assert_eq!(ring.run(GUEST, file(""), catalog.news_after(0)), DONE);
+
+        let is_member = lost.last() == Some(&false);
+        recovered.guest_in_lab(is_member);
+        assert_eq!(ring.run(GUEST, file(""), recovered.news_after(0)), DONE);
+        assert_eq!(ring.right_of(GUEST).is_some(), is_member, "after {past:?}, and the lost {lost:?}");
+    }
+}
+
+#[test]
+fn a_removal_from_a_group_that_the_catalog_lost_holds_until_a_manager_decides_otherwise() {
+    let ([mut catalog, mut recovered], mut ring) = (catalog_and_recovered(&[true]), Ring::with_project());
+    ring.share_with_lab(Right::Write);
+    assert_eq!(ring.import(catalog.guest_in_lab(false)), DONE);
+    assert_eq!(recovered.publish(&[(0, user(NEWCOMER, true))]), DONE);
+    assert_eq!(ring.import(recovered.fact(&Record::Membership(membership(GUEST, true)))), DONE);
+    assert_eq!(ring.run(GUEST, file(""), recovered.news_after(0)), DONE);
+    assert_eq!(ring.right_of(GUEST), None);
+}
+
+#[test]
+fn a_jump_of_the_clocks_neither_revives_a_dismissed_managers_invitation_nor_ends_a_later_one() {
+    for invites_during_the_jump in [true, false] {
+        let mut catalog = Ring::with_lab();
+        let (true_time, second) = (catalog.time, Duration::from_secs(1));
+        let dismiss = |catalog: &mut Ring| {
+            let version = catalog.tip.state.latest(&lab(&[], 0).key()).unwrap().unwrap().number.0;
+            let changes = [(version, lab(&[], 1)), (version + 1, lab(&[MANAGER], 1))];
+            assert_eq!(changes.map(|change| catalog.publish(&[change])), [DONE; 2]);
+        };
+        let invite = |catalog: &mut Ring| assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
+
+        catalog.time = true_time + Duration::from_secs(365 * 24 * 3600);
+        if invites_during_the_jump {
+            invite(&mut catalog)
+        } else {
+            dismiss(&mut catalog)
+        }
+        catalog.time = true_time + 60 * second;
+        assert_eq!(catalog.publish(&[(0, user(60, false))]), DONE);
+        catalog.wait(second);
+        if invites_during_the_jump {
+            dismiss(&mut catalog)
+        } else {
+            invite(&mut catalog)
+        }
+        let expected = if invites_during_the_jump { OUTDATED } else { DONE };
+        assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), expected);
+    }
+}

@@ -151,8 +151,9 @@ fn a_stolen_first_ring_can_neither_make_up_a_change_nor_repeat_one() {
     let elsewhere = first.entry(OWNER, Key::new(ProjectId(project().id.0 + 2), ""), share()).signed;
     for signed in [before_the_split.signed, after_it.signed, by_the_thief, forged, elsewhere] {
         let number = second.watermark().number + 1;
-        second.take(&ProjectChange { number, time: first.time, request: encode(&signed).into() });
-        assert_eq!((second.guests_right(), second.watermark()), (None, Watermark { number, refused: true }));
+        let last = first.change_after(first.watermark().number - 1).unwrap();
+        second.take(&ProjectChange { number, request: encode(&signed).into(), ..last });
+        assert_eq!((second.guests_right(), second.watermark()), (None, Watermark { number, differs: true }));
     }
 }
 
@@ -178,6 +179,63 @@ fn a_change_after_a_recovery_reaches_a_ring_that_has_applied_changes_which_were_
     recovered.share_with_guest(None);
     second.follow_log_of(&recovered);
     assert_eq!(second.guests_right(), None);
+}
+
+// Known issue H20a.
+#[test]
+#[should_panic(expected = "her removal waits behind")]
+fn an_owner_cannot_put_off_her_removal_from_the_later_rings() {
+    let [mut first, mut second] = halves();
+    first.share_with_guest(Some(Right::Own));
+    (0..200).for_each(|_| _ = first.run(GUEST, file(""), Op::Configure(Vec::new())));
+    first.share_with_guest(None);
+    // Each round takes the members a read and a request, and all of her changes took the first ring no time.
+    for _ in 0..100 {
+        first.change_after(second.watermark().number).inspect(|change| second.take(change));
+    }
+    assert_eq!(second.guests_right(), None, "her removal waits behind her own changes");
+}
+
+#[test]
+fn a_ring_says_that_it_differs_from_a_recovered_first_ring_for_as_long_as_it_does() {
+    let ([mut first, mut second], [mut recovered, _]) = (halves(), halves());
+    [&mut first, &mut recovered].into_iter().for_each(|ring| ring.share_with_guest(Some(Right::Own)));
+    // The recovery loses the guest's removal, so she is an owner again, but only in the first ring.
+    first.share_with_guest(None);
+    second.follow_log_of(&first);
+    assert_eq!(recovered.rekey(50), DONE);
+    recovered.wait(std::time::Duration::from_secs(1));
+
+    let lift = || Op::Configure(vec![Setting::KeepSeconds(None)]);
+    let share = |user, right| Op::Share { grants: vec![(public(user), right)] };
+    let steps = [
+        (OWNER, share(32, Some(Right::Read)), true),
+        (GUEST, lift(), true),
+        // The rights are alike now, but the second ring still drops old versions.
+        (OWNER, share(GUEST, None), true),
+        (OWNER, lift(), false),
+    ];
+    for (step, (author, op, differs)) in steps.into_iter().enumerate() {
+        assert_eq!(recovered.run(author, file(""), op), DONE);
+        second.follow_log_of(&recovered);
+        assert_eq!(second.watermark(), Watermark { differs, ..recovered.watermark() }, "step {step}");
+    }
+}
+
+#[test]
+fn rings_that_split_off_at_any_point_of_the_log_come_to_the_first_rings_result() {
+    let [mut first, mut last] = halves();
+    first.share_with_guest(Some(Right::Write));
+    assert_eq!(first.split(Some("f")), DONE);
+    let mut middle = first.child_ring();
+    first.share_with_guest(Some(Right::Read));
+    for (ring, path) in [(&mut middle, "f"), (&mut last, "m")] {
+        while let Some(change) = first.change_after(ring.watermark().number) {
+            let op = Op::Vouch { after: ring.watermark().number, change };
+            assert_eq!([0, 1].map(|member| ring.run(IDENTITY + member, file(path), op.clone())), [DONE; 2]);
+        }
+        assert_eq!(ring.watermark(), first.watermark());
+    }
 }
 
 #[test]

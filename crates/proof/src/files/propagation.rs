@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::group::Membership;
 use crate::removal::Removal;
-use crate::{Blob, Epoch, KeyRange, ProjectId, PublicKey, Time, VersionNumber};
+use crate::{Blob, Epoch, Hash, KeyRange, ProjectId, PublicKey, Time, VersionNumber};
 
 /// An entry of the catalog's log. A later entry on the same record takes its place.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,14 +32,16 @@ pub struct ProjectChange {
     /// The [`crate::SignedRequest`] that asked for it. It is kept encoded, since a request may hold a change, and
     /// decoding must not nest without bound.
     pub request: Blob,
+    /// A digest of the first ring's rights, settings and cap after the change.
+    pub result: Hash,
 }
 
 /// How far a ring has got in one log. In the ring that writes the log, it is the log's end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Watermark {
     pub number: u64,
-    /// Whether the ring had to pass over that entry, because its own checks refused the request in it.
-    pub refused: bool,
+    /// Whether the ring had to pass over that entry, or came to another result than the first ring.
+    pub differs: bool,
 }
 
 /// A ring's watermarks in the catalog's log, and in the log of one project.
@@ -62,7 +64,12 @@ impl Watermark {
     /// The number of the log's next entry. Its upper half is the epoch, so that an entry which a recovery has lost,
     /// and which another ring may have applied, never shares its number with a later one.
     pub fn next(self, epoch: Epoch) -> Self {
-        Self { number: self.number.saturating_add(1).max(epoch.0 << 32), refused: false }
+        Self { number: self.number.saturating_add(1).max(epoch.0 << 32), differs: false }
+    }
+
+    /// The epoch in which the entry with this number was decided.
+    pub fn epoch_of(number: u64) -> Epoch {
+        Epoch(number >> 32)
     }
 }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 
-use super::schema::{NEWS, NEWS_BY_RECORD, Part, VOUCHERS, WATERMARKS, section};
+use super::schema::{NEWS, NEWS_BY_RECORD, Part, RIGHTS_CHECKSUM, VOUCHERS, WATERMARKS, section};
 use super::{Changes, State};
 use crate::limits::PAGE_NEWS;
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::propagation::{News, ProjectChange, Watermark, Watermarks};
-use crate::{Epoch, Found, Hash, ProjectId, RequestId, ServerId};
+use crate::{Epoch, Found, Hash, ProjectId, PublicKey, RequestId, Right, ServerId};
 
 type Lookup<T> = Result<T, MissingNode>;
 
@@ -56,6 +56,21 @@ impl Changes {
 
     pub fn note_applied(&mut self, project: ProjectId, request: RequestId) -> Lookup<()> {
         self.map.insert(&section(project, Part::AppliedChanges), &request.0.0, &())
+    }
+
+    /// Rings that have split from one ring have the same checksum if, and barring forgery only if, they have the same
+    /// grants.
+    pub fn rights_checksum(&self, project: ProjectId) -> Lookup<Hash> {
+        Ok(self.map.get(&section(project, Part::Ledger), RIGHTS_CHECKSUM)?.unwrap_or_default())
+    }
+
+    /// Adds grants to the checksum, or takes out those that are in it.
+    pub fn toggle_in_checksum(&mut self, project: ProjectId, grants: &[(PublicKey, Right)]) -> Lookup<()> {
+        let mut checksum = self.rights_checksum(project)?;
+        for grant in grants {
+            checksum.0.iter_mut().zip(Hash::of("keel/grant/1", grant).0).for_each(|(sum, byte)| *sum ^= byte);
+        }
+        self.map.insert(&section(project, Part::Ledger), RIGHTS_CHECKSUM, &checksum)
     }
 
     /// For each member, the digest of the change that it says is the project's next.

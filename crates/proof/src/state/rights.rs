@@ -2,16 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::schema::{MEMBERSHIPS, Part, REVOKED, section};
 use super::{Changes, long_values};
 use crate::group::Membership;
 use crate::map::{Editor, Fetch, MissingNode, Reader};
-use crate::{ProjectId, PublicKey, Right, VersionNumber};
+use crate::{Epoch, ProjectId, PublicKey, Right, VersionNumber};
 
-/// For each group that a user is in or has left: the version of the catalog's record, and whether the user is in.
-type Groups = BTreeMap<PublicKey, (VersionNumber, bool)>;
+/// The groups that a user is in or has left.
+type Groups = BTreeMap<PublicKey, KnownMembership>;
+
+/// The catalog's record of one membership, as a ring knows it.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct KnownMembership {
+    version: VersionNumber,
+    /// The catalog's epoch that certified this version to the ring.
+    shown_in: Epoch,
+    is_member: bool,
+}
 
 /// Reading one entry, from a proof or from a batch's changes, so that both use the same [`right`].
 pub(super) trait Entries {
@@ -47,7 +56,7 @@ pub(super) fn right(
     let mut right = map.entry(&grants, &user.0)?;
     if right < Some(Right::Write) {
         let groups: Groups = long_values::get(map, MEMBERSHIPS, &user.0)?.unwrap_or_default();
-        for (group, _) in groups.iter().filter(|(_, (_, is_member))| *is_member) {
+        for (group, _) in groups.iter().filter(|(_, known)| known.is_member) {
             right = right.max(map.entry(&grants, &group.0)?.min(Some(Right::Write)));
         }
     }
@@ -61,14 +70,25 @@ impl Changes {
         right(&mut &self.map, project, user)
     }
 
-    /// Takes in this version of the catalog's record, unless the ring has seen a later version.
-    pub fn learn_membership(&mut self, news: Membership, version: VersionNumber) -> Result<(), MissingNode> {
+    /// Takes in this version of the catalog's record, unless the ring has seen a later one.
+    ///
+    /// A recovery of the catalog may lose versions, and use their numbers again. So what the catalog has decided in a
+    /// later epoch than the ring last heard from counts whatever its number. Only an entry of the log says when it was
+    /// decided.
+    pub fn learn_membership(
+        &mut self,
+        news: Membership,
+        version: VersionNumber,
+        decided_in: Option<Epoch>,
+        shown_in: Epoch,
+    ) -> Result<(), MissingNode> {
         let mut groups: Groups =
             long_values::get(&mut &self.map, MEMBERSHIPS, &news.user.0)?.unwrap_or_default();
-        if groups.get(&news.group).is_some_and(|(known, _)| *known >= version) {
+        let is_later = |known: &KnownMembership| known.version < version || Some(known.shown_in) < decided_in;
+        if !groups.get(&news.group).is_none_or(is_later) {
             return Ok(());
         }
-        groups.insert(news.group, (version, news.is_member));
+        groups.insert(news.group, KnownMembership { version, shown_in, is_member: news.is_member });
         self.insert_long(MEMBERSHIPS, &news.user.0, &groups)
     }
 }
@@ -88,7 +108,8 @@ mod tests {
         let (project, user) = (ProjectId(9), PublicKey([1; 32]));
         let groups = Vec::from_iter((0..1700).map(|number: u32| PublicKey(Hash::of("group", &number).0)));
         for group in groups.iter().copied() {
-            changes.learn_membership(Membership { group, user, is_member: true }, VersionNumber(1)).unwrap();
+            let membership = Membership { group, user, is_member: true };
+            changes.learn_membership(membership, VersionNumber(1), None, Epoch(0)).unwrap();
         }
         changes.set_grant(project, groups.iter().max().unwrap(), Some(Right::Read)).unwrap();
         assert_eq!(changes.finish().unwrap().right(project, &user), Ok(Some(Right::Read)));

@@ -16,6 +16,7 @@
 //! | a project's upload parts | path, upload id, part number | a `Version` with the part's number |
 //! | a project's keyring | position | an entry, as opaque bytes |
 //! | a project's ledger | `vouchers` | for each member, the digest of the change that it vouches for |
+//! | a project's ledger | `rights` | a checksum of the changes to its rights since it first split |
 //! | a project's changes | number | `ProjectChange` |
 //! | a project's applied changes | request id | nothing |
 //! | sweeps | when it is due, project | `Sweep` |
@@ -46,6 +47,7 @@ pub(super) const NEWS_BY_RECORD: &[u8] = &[9];
 
 /// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
+pub(super) const RIGHTS_CHECKSUM: &[u8] = b"rights";
 pub(super) const VOUCHERS: &[u8] = b"vouchers";
 
 /// A key above every key in a project's sections: a user's key is shorter, and no path has the byte 255.
@@ -98,7 +100,7 @@ pub enum Note {
     Timeline,
     /// For each member, the digest of the catalog's committee that it vouches for.
     CatalogVouchers,
-    /// In the catalog: when this manager was last dismissed from this group.
+    /// In the catalog: the steady time at which this manager was last dismissed from this group.
     Dismissal(Inviter),
 }
 

@@ -48,7 +48,10 @@ fn requests(pins: &mut Pins) {
             vec![Setting::Quota(Some(2))],
             QuotaShares { quota: 2, shares: vec![("m".into(), 1)] },
         ),
-        Op::Vouch { after: 1, change: ProjectChange { number: 2, time: TIME, request: blob() } },
+        Op::Vouch {
+            after: 1,
+            change: ProjectChange { number: 2, time: TIME, request: blob(), result: Hash([7; 32]) },
+        },
         Op::Remove(freeze_proof()),
         Op::CancelRemoval(freeze_proof()),
         Op::SetOwner(proven_order()),
@@ -72,7 +75,7 @@ fn requests(pins: &mut Pins) {
         News::Membership(MEMBERSHIP, NUMBER),
         News::Removal(Removal::begin(PROJECT, 1)),
     ]);
-    pins.structure(Watermark { number: 1, refused: true });
+    pins.structure(Watermark { number: 1, differs: true });
     pins.variants([History::MustBeEmpty, History::Erase]);
     pins.variants([Progress::FrozenBelow("path".into()), Progress::Committed]);
     pins.variants([
