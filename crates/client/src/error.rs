@@ -180,6 +180,7 @@ impl PrivacyError {
                 Class::Denied
             }
             Self::Undecryptable
+            | Self::Malformed
             | Self::KeyringRolledBack
             | Self::Forgotten
             | Self::NoSuchFingerprint(_)

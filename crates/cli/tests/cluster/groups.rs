@@ -2,10 +2,10 @@
 
 use keel_client::{Error, Profile, Recency};
 use keel_proof::group::{Group, Membership};
-use keel_proof::{Key, Op, ProjectId};
+use keel_proof::{Key, Op, ProjectId, Right};
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, eventually, succeeds};
+use crate::harness::{Cluster, PATIENCE, eventually, succeeds};
 use crate::projects::Shell;
 use crate::site_by_site::Installation;
 
@@ -35,6 +35,20 @@ fn a_managers_invitee_uses_every_ring_of_the_groups_project_until_removed() {
     for path in ["hello.txt", "z"] {
         assert!(fails(&format!("ada cat keel://demo/{path}")).contains("may not read"));
     }
+}
+
+/// Every program shares through the library, so that is where the rule is.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_program_makes_a_group_an_owner() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let (user, lab) = (cluster.profile().connect().unwrap().with_patience(PATIENCE), Group::key_of("lab"));
+    shell.run(&format!("admin group lab --manager {} --yes", user.key()));
+    let project = user.client().project("demo").await.unwrap().id;
+    let shared = user.share(project, vec![(lab, Some(Right::Own))]).await;
+    assert!(shared.is_err_and(|error| error.to_string().contains("only a person")));
+    user.share(project, vec![(lab, Some(Right::Write))]).await.unwrap().saved().unwrap();
+    assert!(user.share(project, vec![(user.key(), None)]).await.unwrap().saved().is_err());
 }
 
 #[tokio::test(flavor = "multi_thread")]

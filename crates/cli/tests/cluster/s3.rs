@@ -103,6 +103,43 @@ fn an_operation_takes_only_the_parameters_and_headers_that_it_implements() {
 }
 
 #[test]
+fn a_reply_keeps_a_names_carriage_return_and_an_objects_bytes() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    assert_eq!(gateway.status("PUT /demo/Icon%0D", &["content-type:application/xml"], "<a>\r</a>"), 200);
+    assert_eq!(gateway.ask("GET /demo/Icon%0D", &[], ""), (200, "<a>\r</a>".into()));
+    let delete = "<Delete><Object><Key>Icon&#13;</Key></Object></Delete>";
+    for (line, body) in [("GET /demo", ""), ("GET /demo?versions=", ""), ("POST /demo?delete=", delete)] {
+        let reply = gateway.ask(line, &[], body).1;
+        assert!(reply.contains("<Key>Icon&#13;</Key>"), "{line}: {reply:?}");
+    }
+}
+
+#[test]
+fn a_bulk_delete_with_a_cdata_section_deletes_nothing() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let delete = "<Delete><Object><Key>hello.txt<![CDATA[&notes]]></Key></Object></Delete>";
+    assert_eq!(gateway.status("POST /demo?delete=", &[], delete), 400);
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 200);
+}
+
+#[test]
+fn a_bulk_delete_that_does_not_match_its_checksum_deletes_nothing() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let delete = |key| format!("<Delete><Object><Key>{key}</Key></Object></Delete>");
+    for digest_for_a1 in ["content-md5:js39ho9dbf4V48e8UAlVjw==", "x-amz-checksum-crc32:t4xTOg=="] {
+        for line in ["POST /demo?delete=", "POST /demo/?delete="] {
+            let reply = gateway.ask(line, &[digest_for_a1], &delete("hello.txt")).1;
+            assert!(reply.contains("BadDigest"), "{reply}");
+            assert!(gateway.ask(line, &[digest_for_a1], &delete("a1")).1.contains("<Deleted>"));
+        }
+    }
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 200);
+}
+
+#[test]
 fn a_change_of_metadata_undoes_no_save_that_races_with_it() {
     let cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "");

@@ -113,12 +113,6 @@ impl Client {
         }
     }
 
-    pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
-        let records = self.visitor().records_under(catalog::project_key("").path, recency).await?;
-        self.note_names(&records);
-        Ok(records.projects().cloned().collect())
-    }
-
     /// Whether the project that has this name, or had it last, is known not to be the first of that name.
     pub(super) fn is_reused(&self, name: &str) -> bool {
         lock(&self.0.records).0.get(&catalog::project_key(name).path).is_some_and(|(number, _)| number.0 > 1)
@@ -210,6 +204,15 @@ impl Client {
 }
 
 impl User {
+    /// All projects. It is read with this user's floor, so it lacks no change that the user has made or seen listed.
+    pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
+        // Names are looked up anonymously.
+        self.session.raise(RingId::CATALOG, self.client.0.visitor.floor(RingId::CATALOG));
+        let records = self.records_under(catalog::project_key("").path, recency).await?;
+        self.client.note_names(&records);
+        Ok(records.projects().cloned().collect())
+    }
+
     /// This user's enrolment, if the administrators have made one.
     pub async fn enrolment(&self, recency: Recency) -> Result<Option<catalog::User>, Error> {
         Ok(match self.record(catalog::user_key(&self.key()), recency).await? {

@@ -5,10 +5,13 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::future::try_join_all;
 use keel_proof::propagation::QuotaShares;
-use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting};
+use keel_proof::{
+    Found, Invalid, Key, Ledger, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting,
+};
 
-use super::User;
+use super::{IdentityKind, User};
 use crate::{Certified, Error, Recency, Role};
 
 /// The outcome of a conditional change when another change came first.
@@ -62,6 +65,13 @@ impl User {
     /// takes a few seconds. ⚠ In a private project, get each user's public key from that user, and not from the
     /// catalog.
     pub async fn share(&self, project: ProjectId, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
+        // A ring cannot tell a group's key from a person's, and would count an owner who can never sign.
+        let owners = grants.iter().filter(|(_, right)| *right == Some(Right::Own));
+        let owners = try_join_all(Vec::from_iter(owners.map(|(key, _)| self.identify(*key)))).await?;
+        if owners.iter().any(|owner| matches!(owner, IdentityKind::Group { .. })) {
+            let why = "a group may read or write, but only a person may be an owner";
+            return Err(Error::Invalid(Invalid::Malformed(why)));
+        }
         if project.is_private() {
             return Box::pin(self.change_holders(project, &grants, Role::Owner)).await;
         }

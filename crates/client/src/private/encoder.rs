@@ -199,7 +199,7 @@ fn add_private_chunk(trees: &mut Trees, encoder: &Encoder, plain: &[u8], out: &m
 }
 
 /// A data chunk of a readers' tree, as the stored tree lists it.
-fn stored_leaf(chunk: Content) -> Content {
+pub(super) fn stored_leaf(chunk: Content) -> Content {
     Content { size: stored_size(chunk.size), ..chunk }
 }
 

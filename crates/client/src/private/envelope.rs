@@ -11,7 +11,7 @@ use keel_proof::{Hash, Invalid, Metadata, Version, encode};
 
 use super::PrivacyError;
 use super::cipher::{Keys, Kind, LEAST_PADDING_BYTES, ProjectKey, generation_of};
-use super::encoder::{Roots, UNREADABLE_ROOT};
+use super::encoder::{Roots, UNREADABLE_ROOT, stored_leaf};
 
 const LABEL: &str = "envelope";
 
@@ -64,6 +64,10 @@ pub(crate) fn open(
         Plain::deserialize(&mut &plain[..]).map_err(|_| PrivacyError::Undecryptable)?;
     if content.is_some() != stored.is_some() {
         return Err(PrivacyError::Undecryptable);
+    }
+    // Servers keep only the stored content, so readers must not be sent to another chunk.
+    if content.is_some_and(|readers| readers.depth == 0 && stored != Some(stored_leaf(readers))) {
+        return Err(PrivacyError::Malformed);
     }
     Ok((content, metadata))
 }

@@ -20,6 +20,11 @@ pub enum PrivacyError {
     )]
     Undecryptable,
     #[error(
+        "this version is malformed: its writer described other bytes than those that were saved; \
+         `keel log` shows who that was, and the earlier versions"
+    )]
+    Malformed,
+    #[error(
         "before you change this private project, run the `keel project accept` command that its owner got from \
          `keel share`; any member's `keel project show` prints it too"
     )]

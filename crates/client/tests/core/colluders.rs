@@ -114,6 +114,11 @@ impl Colluders {
         to.0.iter().for_each(|(ring, state)| self.world.lock().set_state(*ring, state.clone()));
     }
 
+    /// Numbers a ring's next blocks from this height on.
+    pub fn set_height(&self, ring: RingId, height: u64) {
+        self.world.lock().rings.get_mut(&ring).unwrap().1.header.height = Height(height);
+    }
+
     pub fn keyring(&self, project: ProjectId) -> Vec<Blob> {
         let tip = &self.world.lock().rings[&project.born_in()].1;
         match tip.state.prove(&tip.header.range, &Query::Keyring { project, from: 0 }).unwrap().0 {

@@ -24,7 +24,7 @@ pub async fn list_buckets(
     request: S3Request<ListBucketsInput>,
 ) -> Reply<ListBucketsOutput> {
     let ListBucketsInput { prefix, continuation_token, max_buckets, bucket_region } = request.input;
-    let mut projects = account.user.client().projects(account.recency).await?;
+    let mut projects = account.user.projects(account.recency).await?;
     projects.retain(|project| project.name.starts_with(prefix.as_deref().unwrap_or_default()));
     projects.retain(|project| continuation_token.as_ref().is_none_or(|after| project.name > *after));
     projects.retain(|project| bucket_region.is_none() || bucket_region == home_of(account, project));

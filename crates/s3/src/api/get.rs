@@ -68,7 +68,10 @@ pub async fn get_object(account: &Account, request: S3Request<GetObjectInput>) -
         }
         None => streamed(bucket, key, content, range),
     };
-    Ok(S3Response::with_headers(GetObjectOutput { body: Some(body), ..Default::default() }, headers))
+    let mut reply =
+        S3Response::with_headers(GetObjectOutput { body: Some(body), ..Default::default() }, headers);
+    reply.extensions.insert(super::xml::ObjectBody);
+    Ok(reply)
 }
 
 pub async fn head_object(account: &Account, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {

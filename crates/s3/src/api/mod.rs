@@ -14,6 +14,7 @@ mod put;
 mod render;
 mod unfinished;
 mod versions;
+mod xml;
 
 use std::collections::BTreeMap;
 
@@ -25,6 +26,7 @@ pub use attributes::BareETag;
 pub use body::UnknownLength;
 pub use chunk_limit::ChunkLimit;
 use named::NamedBuckets;
+pub use xml::{XmlBody, escape_returns};
 
 /// The accounts, by their access key's id.
 pub struct Api(BTreeMap<String, Account>);
@@ -45,6 +47,7 @@ macro_rules! operations {
         #[async_trait::async_trait]
         impl S3 for Api {
             $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
+                XmlBody::check(&request).map_err(|failure| failure.0)?;
                 let (account, names) = (self.account(&request)?, NamedBuckets::by(&request));
                 let answer = names.recheck_if_denied(account, $module::$name(account, request));
                 account.serve(answer).await.map_err(|failure| failure.0)

@@ -19,7 +19,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::Runtime;
 
-use crate::api::{Api, ChunkLimit};
+use crate::api::{Api, ChunkLimit, XmlBody, escape_returns};
 use crate::bucket::Account;
 pub use keys::AccessKey;
 pub use keys::REGION;
@@ -135,11 +135,12 @@ async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpRe
     let response = response.or_else(|| s3_error!(InternalError).to_http_response().ok());
     let mut response = response.expect("an error with no details can be written");
     quirks.mend(&mut response);
+    escape_returns(&mut response);
     errors::complete(&mut response, &resource);
     Ok(response)
 }
 
 async fn admit(request: HttpRequest) -> S3Result<HttpRequest> {
     signed::check(request.method(), request.uri(), request.headers())?;
-    Ok(ChunkLimit::watch(length::supply(request).await?))
+    Ok(XmlBody::watch(ChunkLimit::watch(length::supply(request).await?)))
 }

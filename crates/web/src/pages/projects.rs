@@ -102,10 +102,9 @@ pub async fn projects(State(account): State<Arc<Account>>, Query(search): Query<
 /// All projects, and whether the list is as recent as was wanted. Projects still work while the catalog has no
 /// quorum, so a stale list is shown rather than an error.
 async fn list(account: &Account) -> Result<(Vec<Project>, bool), Error> {
-    let client = account.user.client();
-    match timeout(PATIENCE, client.projects(account.recency)).await {
+    match timeout(PATIENCE, account.user.projects(account.recency)).await {
         Ok(Ok(projects)) => Ok((projects, true)),
-        _ => Ok((client.projects(Recency::NEVER_BACKWARD).await?, false)),
+        _ => Ok((account.user.projects(Recency::NEVER_BACKWARD).await?, false)),
     }
 }
 

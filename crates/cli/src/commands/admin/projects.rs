@@ -36,7 +36,7 @@ pub struct SetQuota {
 /// If a project's ring does not answer, that is an error, but the other projects are still listed.
 pub async fn list(admin_ctx: &AdminCtx) -> Result<()> {
     let (administrator, recency) = (&administrator(admin_ctx)?, admin_ctx.user_ctx.recency);
-    let projects = administrator.client().projects(recency).await?;
+    let projects = administrator.projects(recency).await?;
     let founders = admin_ctx.user_ctx.user.identities(projects.iter().map(|project| project.owner)).await;
     let read = async |project: &Project| {
         let ledger = administrator

@@ -69,8 +69,7 @@ async fn plan(admin_ctx: &AdminCtx, args: &Args) -> Result<Vec<Split>> {
 }
 
 async fn name(admin_ctx: &AdminCtx, key: &Key) -> String {
-    let projects =
-        admin_ctx.user_ctx.user.client().projects(Recency::NEVER_BACKWARD).await.unwrap_or_default();
+    let projects = admin_ctx.user_ctx.user.projects(Recency::NEVER_BACKWARD).await.unwrap_or_default();
     let project = projects.into_iter().find(|project| project.id == key.project);
     let project = project.map_or_else(|| key.project.to_string(), |project| project.name);
     format!("{project}/{}", key.path.escape_debug())

@@ -83,18 +83,14 @@ pub async fn new_recovery_key(
 /// Makes this profile's user an owner, by the authority of a recovery key.
 pub async fn recover(user_ctx: &UserCtx, file: &Path) -> Result<()> {
     let RecoveryKey { cluster, name, fingerprint, seed } = files::read(file)?;
-    let (client, project) = (user_ctx.user.client(), fingerprint.project);
+    let client = user_ctx.user.client();
     ensure!(cluster == client.directory().cluster, "{} is for another cluster", file.display());
-    let rescuer = client.user(SecretKey::from_seed(seed));
-    match rescuer.accept_project(&name, &fingerprint).await {
-        Err(Error::Denied) => {
-            return Err(Error::Denied).context("this recovery key has been removed from the project");
+    let shared = match user_ctx.user.recover_project(&name, &fingerprint, SecretKey::from_seed(seed)).await {
+        Err(error @ (Error::Denied | Error::Privacy(PrivacyError::NoKey))) => {
+            return Err(error).context("this recovery key has been removed from the project");
         }
-        accepted => accepted?,
-    }
-    rescuer.share(project, vec![(user_ctx.user.key(), Some(Right::Own))]).await?.saved()?;
-    let shared = rescuer.key_holders(project).await?;
-    user_ctx.user.accept_project(&name, &fingerprint_in(&shared)?).await?;
+        shared => shared?,
+    };
     let text = format!(
         "keel://{name} is yours. Remove each key that was lost with `keel unshare {name} KEY`. These hold its key:\n{}",
         holder_lines(user_ctx, &shared)

@@ -119,7 +119,7 @@ async fn create(
 }
 
 pub async fn list(user_ctx: &UserCtx) -> Result<()> {
-    let projects = user_ctx.user.client().projects(user_ctx.recency).await?;
+    let projects = user_ctx.user.projects(user_ctx.recency).await?;
     let founders = user_ctx.user.identities(projects.iter().map(|project| project.owner)).await;
     let founder = |key| if key == user_ctx.user.key() { "you".into() } else { founders[&key].to_string() };
     user_ctx.show(projects.iter().map(|project| line(user_ctx, project, &founder(project.owner))))

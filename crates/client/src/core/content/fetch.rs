@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::content::{ChunkId, Need, Slice};
+use keel_proof::content::{ChunkId, Need, Piece, Slice};
 use keel_proof::{Blob, Hash, Invalid, Key, ProjectId, PublicKey, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reads::{Span, ToReads};
@@ -12,7 +12,7 @@ use crate::core::operation::Done;
 use crate::core::read::hedged_request::{HedgedRequest, Question};
 use crate::core::session::Session;
 use crate::core::task::Ctx;
-use crate::{Error, ServerError};
+use crate::{Error, PrivacyError, ServerError};
 
 /// A hedged fetch moves the bytes twice, so the hedge waits longer than for a small read. The server gets
 /// `DIAL_TIME` to connect to its source, and `BYTE_NANOS` for each byte that is queued ahead (2 MB a second).
@@ -41,6 +41,27 @@ impl Fetch {
         Ok(HedgedRequest::new(fetch, ring, false).allowing(allowance.min(LONGEST_ALLOWANCE)))
     }
 
+    /// Such a piece is asked for with no end, so that an honest server's answer has the chunk's hash.
+    fn is_whole_and_private(&self, piece: &Piece) -> bool {
+        self.project.is_private() && piece.range == (0..piece.size)
+    }
+
+    /// The inner error blames no server. In a private project a chunk's size is only its writer's word, and an
+    /// honest slice does not verify against a false size.
+    fn judge_slice(&self, slice: Slice) -> Result<Result<Blob, Error>, Invalid> {
+        match (self.verify(slice.clone()), &self.need) {
+            (Err(why), Need::Data(piece)) if self.is_whole_and_private(piece) => {
+                if Hash::of_bytes(&slice.0) == piece.hash {
+                    Ok(Err(PrivacyError::Malformed.into()))
+                } else {
+                    Err(why)
+                }
+            }
+            (Err(_), Need::Data(_)) if self.project.is_private() => Ok(Err(Error::Invalid(Invalid::Content))),
+            (verified, _) => verified.map(Ok),
+        }
+    }
+
     fn verify(&self, slice: Slice) -> Result<Blob, Invalid> {
         match &self.need {
             Need::Index(hash) if Hash::of_bytes(&slice.0) == *hash => Ok(slice.0),
@@ -58,6 +79,9 @@ impl Question for Fetch {
     fn message(&self, ctx: &Ctx, _: Duration) -> Message {
         let (hash, span) = match &self.need {
             Need::Index(hash) => (*hash, Span { start: 0, end: u64::MAX }),
+            Need::Data(piece) if self.is_whole_and_private(piece) => {
+                (piece.hash, Span { start: 0, end: u64::MAX })
+            }
             Need::Data(piece) => (piece.hash, Span { start: piece.range.start, end: piece.range.end }),
         };
         let (tag, delegation, chunk) =
@@ -67,7 +91,7 @@ impl Question for Fetch {
 
     fn judge(&self, ctx: &mut Ctx, _: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError> {
         match reply {
-            Reply::Slice(slice) => Ok(Ok(Done::Fetched(self.verify(slice)?))),
+            Reply::Slice(slice) => Ok(self.judge_slice(slice)?.map(Done::Fetched)),
             Reply::Declined(declined) => Err(ctx.declined(self.ring, declined)),
             // The right was proved when the version was read. This server may not have heard of it.
             Reply::Denied { .. } => Err(ServerError::Declined(Declined::NoContent)),

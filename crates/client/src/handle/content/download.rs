@@ -1,5 +1,6 @@
 //! Reading content of any size. No byte reaches the caller before it is verified.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
 use std::ops::Range;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use keel_proof::content::{CHUNK_BYTES, Content, Need, Piece, Walk};
-use keel_proof::{Blob, Hash, Key};
+use keel_proof::{Blob, Hash, Invalid, Key, VersionNumber};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
@@ -19,7 +20,7 @@ use crate::core::{Done, Operation};
 use crate::handle::private::stored_piece;
 use crate::handle::reads::READ_PATIENCE;
 use crate::private::encoder::Encoder;
-use crate::{Draft, Error, User, WHOLE};
+use crate::{Draft, Error, Pick, Recency, User, WHOLE};
 
 /// How many pieces the walk of the chunk tree may run ahead, so that the transfer never waits for an index.
 const PIECES_AHEAD: usize = 512;
@@ -65,6 +66,44 @@ impl User {
         } else {
             Ok(self.sound_length(key, content, &File::open(path).map_err(failed())?).await? == content.size)
         }
+    }
+
+    /// Whether the servers keep every chunk of `content`, which was read from this version.
+    ///
+    /// Servers keep a private version's stored tree, and cannot see whether its readers' tree names other chunks. For
+    /// a file of one chunk that is checked when the version is opened. For a larger one, this fetches both trees'
+    /// indexes.
+    pub async fn is_kept(&self, key: &Key, number: VersionNumber, content: Content) -> Result<bool, Error> {
+        if !key.project.is_private() || content.depth == 0 {
+            return Ok(true);
+        }
+        self.require_readable(key.project, content)?;
+        let version = self.stat_stored(key, Pick::Version(number), Recency::NEVER_BACKWARD).await?.value;
+        let Some(stored) = version.and_then(|version| version.content) else { return Ok(false) };
+        let (mut kept, mut walk) = (HashSet::new(), Walk::range(stored, WHOLE).map_err(Error::Invalid)?);
+        while let Some(need) = walk.need() {
+            match need {
+                Need::Data(piece) => _ = kept.insert(piece.hash),
+                Need::Index(_) => {
+                    walk.open(&self.fetch_chunk(key, need, 0).await?.0).map_err(Error::Invalid)?
+                }
+            }
+        }
+        let mut walk = Walk::range(content, WHOLE).map_err(Error::Invalid)?;
+        while let Some(need) = walk.need() {
+            let (Need::Index(hash) | Need::Data(Piece { hash, .. })) = need;
+            if !kept.contains(&hash) {
+                return Ok(false);
+            }
+            if let Need::Index(_) = need {
+                let index = self.fetch_chunk(key, need, 0).await?.0;
+                walk.open_decrypted(&self.decrypt_index(key.project, &index).await?)
+                    .map_err(Error::Invalid)?;
+            }
+            // A tree may name one chunk any number of times, and the caller must be able to give up.
+            tokio::task::consume_budget().await;
+        }
+        Ok(true)
     }
 
     /// Whether two files' contents are known to be the same bytes. Equal bytes encrypt differently under different
@@ -158,8 +197,17 @@ impl User {
     }
 
     async fn fetch_piece(&self, key: &Key, piece: Piece, queued: u64) -> Result<(Bytes, Duration), Error> {
-        let (stored, took) =
-            self.fetch_chunk(key, Need::Data(stored_piece(key.project, &piece)), queued).await?;
+        let wanted = stored_piece(key.project, &piece);
+        let (stored, took) = match self.fetch_chunk(key, Need::Data(wanted.clone()), queued).await {
+            // Either the server or the writer has lied about a range of a private chunk. The whole chunk settles it.
+            Err(Error::Invalid(Invalid::Content)) => {
+                let whole = Need::Data(Piece { range: 0..wanted.size, ..wanted });
+                let (chunk, took) = self.fetch_chunk(key, whole, queued).await?;
+                let Range { start, end } = wanted.range;
+                (chunk.0.slice(start.min(end) as usize..end as usize).into(), took)
+            }
+            fetched => fetched?,
+        };
         Ok((self.decrypt_data(key.project, piece.size, piece.range, stored).await?, took))
     }
 

@@ -4,6 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{File, TryLockError};
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 
 use keel_proof::Hash;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags};
@@ -23,19 +24,46 @@ pub struct Draft {
 
 impl Draft {
     /// Opens or creates the draft for `name`. A new draft has `mode`, less the umask.
+    ///
+    /// Anyone can work out the hidden name. So a draft that is another user's, or that allows more than `mode`, is
+    /// replaced and not resumed: someone else may have it open.
     pub fn open(folder: OwnedFd, name: &OsStr, mode: u32) -> io::Result<Self> {
         let hidden = Self::hidden_name(name);
-        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let open = || rustix::fs::openat(&folder, &hidden, flags, Mode::from_raw_mode(mode as _));
-        let file = File::from(match open() {
-            // A download that was killed just before its rename may have left the draft read-only.
-            Err(Errno::ACCESS) => {
-                let writable = Mode::RUSR | Mode::WUSR;
-                rustix::fs::chmodat(&folder, &hidden, writable, AtFlags::empty()).or(Err(Errno::ACCESS))?;
-                open()?
+        let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let open = |more| rustix::fs::openat(&folder, &hidden, flags | more, Mode::from_raw_mode(mode as _));
+        let create = || open(OFlags::CREATE | OFlags::EXCL);
+        let old = match create() {
+            Err(Errno::EXIST) => match open(OFlags::empty()) {
+                // A download that was killed just before its rename may have left the draft read-only.
+                Err(Errno::ACCESS) => {
+                    let writable = Mode::RUSR | Mode::WUSR;
+                    rustix::fs::chmodat(&folder, &hidden, writable, AtFlags::empty())
+                        .or(Err(Errno::ACCESS))?;
+                    open(OFlags::empty())?
+                }
+                opened => opened?,
+            },
+            created => return Self::lock(folder.try_clone()?, name, created?.into()),
+        };
+        let old = Self::lock(folder.try_clone()?, name, old.into())?;
+        let found = old.file.metadata()?;
+        let (is_own, is_narrow) =
+            (found.uid() == rustix::process::geteuid().as_raw(), found.mode() & 0o077 & !mode == 0);
+        if is_own && is_narrow {
+            return Ok(old);
+        }
+        old.discard();
+        match create() {
+            Err(Errno::EXIST) => {
+                Err(io::Error::other(format!("{hidden} beside it is not yours; have that file removed")))
             }
-            opened => opened?,
-        });
+            created => Self::lock(folder.try_clone()?, name, created?.into()),
+        }
+    }
+
+    /// Takes the lock of a file that was opened by the hidden name for `name`.
+    fn lock(folder: OwnedFd, name: &OsStr, file: File) -> io::Result<Self> {
+        let hidden = Self::hidden_name(name);
         let in_use = || io::Error::other("another download is writing to it");
         file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => in_use(),
@@ -94,5 +122,37 @@ impl Draft {
         let name = name.to_ascii_lowercase();
         let hash = name.strip_prefix(PREFIX).and_then(|rest| rest.strip_suffix(SUFFIX));
         hash.is_some_and(|hash| hash.len() == HASH_DIGITS && hash.bytes().all(|it| it.is_ascii_hexdigit()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, Permissions};
+    use std::io::Write;
+    use std::os::unix::fs::{PermissionsExt, fchown};
+
+    use super::*;
+
+    /// Whether a download's bytes reach a draft that was there before it, and that `prepare` has changed.
+    fn is_resumed(prepare: impl FnOnce(&File)) -> bool {
+        let (folder, name) = (tempfile::tempdir().unwrap(), OsStr::new("file"));
+        let old = File::create(folder.path().join(Draft::hidden_name(name))).unwrap();
+        old.set_permissions(Permissions::from_mode(0o600)).unwrap();
+        prepare(&old);
+        let draft = Draft::open(File::open(folder.path()).unwrap().into(), name, 0o600).unwrap();
+        draft.file().write_all(b"secret").unwrap();
+        draft.publish().unwrap();
+        assert_eq!(fs::read(folder.path().join(name)).unwrap(), b"secret");
+        old.metadata().unwrap().len() > 0
+    }
+
+    #[test]
+    fn a_draft_that_another_user_could_have_open_is_not_resumed() {
+        assert!(is_resumed(|_| {}));
+        assert!(!is_resumed(|old| old.set_permissions(Permissions::from_mode(0o640)).unwrap()));
+        // Only root can give a file away.
+        if rustix::process::geteuid().is_root() {
+            assert!(!is_resumed(|old| fchown(old, Some(5002), None).unwrap()));
+        }
     }
 }

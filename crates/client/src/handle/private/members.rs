@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
-use keel_proof::{Blob, Op, Outcome, ProjectId, PublicKey, Refusal, Right, Time};
+use keel_proof::{Blob, Op, Outcome, ProjectId, PublicKey, Refusal, Right, SecretKey, Time};
 
 use super::keys::{LEASE, Log};
 use crate::handle::settings::{Grant, OVERTAKEN};
@@ -68,6 +68,33 @@ impl User {
         keyring.fingerprint().ok_or(PrivacyError::NoKeyring)?;
         self.learn_keyring(&keyring, Some(keel_net::now()));
         Ok(())
+    }
+
+    /// Makes this user an owner, by the authority of a recovery key that was made at `fingerprint`.
+    ///
+    /// Nobody checks the fingerprint that results. So the recovery key signs only on top of all that this user has
+    /// verified, and servers cannot use it to move the user to a former owner's branch of the keyring.
+    pub async fn recover_project(
+        &self,
+        name: &str,
+        fingerprint: &Fingerprint,
+        recovery_key: SecretKey,
+    ) -> Result<KeyHolders, Error> {
+        let project = fingerprint.project;
+        let (rescuer, known) = (self.client.user(recovery_key), self.known_keyring(project));
+        let rescuer = User { patience: self.patience, ..rescuer };
+        if known.includes(fingerprint) {
+            rescuer.learn_keyring(&known, Some(keel_net::now()));
+        } else {
+            rescuer.accept_project(name, fingerprint).await?;
+            if !rescuer.known_keyring(project).extends(&known) {
+                return Err(PrivacyError::KeyringRolledBack.into());
+            }
+        }
+        rescuer.share(project, vec![(self.key(), Some(Right::Own))]).await?.saved()?;
+        let shared = rescuer.key_holders(project).await?;
+        self.accept_project(name, &shared.fingerprint.ok_or(PrivacyError::NotAccepted)?).await?;
+        Ok(shared)
     }
 
     /// Adds a recovery key: an owner that lasts only while this user is an owner. Write its secret to disk first.

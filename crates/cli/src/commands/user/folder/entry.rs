@@ -159,7 +159,7 @@ impl Entry {
         if self.attributes().kind != other.attributes().kind {
             return Ok(None);
         }
-        Ok(match (self, other) {
+        let shared = match (self, other) {
             _ if self.is_folder() => Some(Content::of_chunk(&[])),
             (Self::Keel(a), Self::Keel(b)) => user_ctx
                 .user
@@ -170,11 +170,22 @@ impl Entry {
                 local.has_bytes_of(file, user_ctx).await?.then_some(file.content)
             }
             _ => unreachable!("one side is in Keel"),
-        })
+        };
+        for file in [self, other].into_iter().filter_map(Self::stored) {
+            if shared.is_some() && !file.is_kept(user_ctx).await? {
+                return Ok(None);
+            }
+        }
+        Ok(shared)
     }
 }
 
 impl Stored {
+    /// Whether the servers keep the bytes that this version names. A private project's writer can name others.
+    pub async fn is_kept(&self, user_ctx: &UserCtx) -> Result<bool> {
+        Ok(user_ctx.user.is_kept(&self.key, self.number, self.content).await?)
+    }
+
     pub fn attributes(&self) -> Attributes {
         Attributes::of_labels(&self.address.path, self.content.size, &self.metadata)
     }

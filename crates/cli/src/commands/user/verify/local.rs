@@ -25,7 +25,7 @@ pub async fn check_file(user_ctx: &UserCtx, path: &Path, saved: &Stored) -> Resu
             None => false,
         }
     } else {
-        user_ctx.user.matches_file(&saved.key, saved.content, path).await?
+        user_ctx.user.matches_file(&saved.key, saved.content, path).await? && saved.is_kept(user_ctx).await?
     };
     Ok((!is_same).then(|| Unsaved { path: LocalPath::top(path), why: "Keel holds something else".into() }))
 }

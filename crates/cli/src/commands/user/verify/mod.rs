@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_client::{Certified, Pick, Recency, WHOLE};
+use keel_client::{Certified, Error, Pick, PrivacyError, Recency, WHOLE};
 use keel_proof::Version;
 use serde_json::json;
 
@@ -88,6 +88,9 @@ async fn evidence(user_ctx: &UserCtx, files: &[Stored]) -> Result<Vec<Certified<
 }
 
 async fn read(user_ctx: &UserCtx, file: &Stored) -> Result<()> {
+    if !file.is_kept(user_ctx).await.with_context(|| file.address.to_string())? {
+        return Err(Error::from(PrivacyError::Malformed)).with_context(|| file.address.to_string());
+    }
     let read = user_ctx.user.download(&file.key, file.content, WHOLE, tokio::io::sink()).await;
     read.with_context(|| file.address.to_string())
 }

@@ -1,0 +1,87 @@
+//! Keeps names whole on their way through XML, where s3s does not.
+//!
+//! s3s parses a request's XML without comparing it with its digests, and skips CDATA sections. Either could make a
+//! bulk delete name another object. In a reply it leaves a carriage return raw, which parsers read as a line feed.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::TryStreamExt;
+use http::Method;
+use http::header::CONTENT_LENGTH;
+use percent_encoding::percent_decode_str;
+use s3s::dto::StreamingBlob;
+use s3s::{HttpRequest, HttpResponse, S3Request};
+
+use crate::checksum::{Algorithm, Hasher};
+use crate::failure::{Result, fail};
+
+/// A copy of as much of a request's XML as s3s has read. s3s limits that.
+#[derive(Clone, Default)]
+pub struct XmlBody(Arc<Mutex<Vec<u8>>>);
+
+/// Marks a reply whose body is an object's bytes. Every other body is XML.
+#[derive(Clone, Copy)]
+pub struct ObjectBody;
+
+impl XmlBody {
+    /// If the request has a body that is not an object's, has it copied into the request's extensions.
+    pub fn watch(mut request: HttpRequest) -> HttpRequest {
+        let path = percent_decode_str(request.uri().path()).decode_utf8_lossy();
+        let names_an_object = path.splitn(3, '/').nth(2).is_some_and(|key| !key.is_empty());
+        let has_body = request.headers().get(CONTENT_LENGTH).is_some_and(|length| length != "0");
+        if !has_body || (names_an_object && request.method() != Method::POST) {
+            return request;
+        }
+        let copy = Self::default();
+        request.extensions_mut().insert(copy.clone());
+        let keep = move |bytes: &bytes::Bytes| {
+            copy.0.lock().unwrap_or_else(PoisonError::into_inner).extend_from_slice(bytes)
+        };
+        request.map(|body| StreamingBlob::wrap(body.map_err(std::io::Error::other).inspect_ok(keep)).into())
+    }
+
+    /// Refuses XML that was changed on its way, or that s3s has misread.
+    pub(super) fn check<T>(request: &S3Request<T>) -> Result<()> {
+        let Some(Self(xml)) = request.extensions.get() else { return Ok(()) };
+        let xml = xml.lock().unwrap_or_else(PoisonError::into_inner);
+        let differs = |header: &str, digest: &str| {
+            request
+                .headers
+                .get_all(header)
+                .iter()
+                .any(|sent| sent.as_bytes().trim_ascii() != digest.as_bytes())
+        };
+        let digests = |algorithm| {
+            let mut hasher = Hasher::new(algorithm);
+            hasher.update(&xml);
+            hasher.finish()
+        };
+        if differs("content-md5", &BASE64_STANDARD.encode(digests(None).0)) {
+            fail!(BadDigest, "the body does not match its Content-MD5");
+        }
+        // The checksum that completes an upload is the object's, and not the list's.
+        let query = form_urlencoded::parse(request.uri.query().unwrap_or_default().as_bytes());
+        let is_of_the_body = query.into_iter().all(|(name, _)| name != "uploadId");
+        for algorithm in Algorithm::ALL {
+            if is_of_the_body
+                && request.headers.contains_key(algorithm.header())
+                && digests(Some(algorithm)).1.is_none_or(|sum| differs(algorithm.header(), &sum.value))
+            {
+                fail!(BadDigest, "the body does not match its {}", algorithm.header());
+            }
+        }
+        if xml.windows(3).any(|bytes| bytes == b"<![") {
+            fail!(MalformedXML, "CDATA sections are not supported; escape the text instead");
+        }
+        Ok(())
+    }
+}
+
+/// Escapes each carriage return in a reply's XML.
+pub fn escape_returns(response: &mut HttpResponse) {
+    let is_xml = response.extensions().get::<ObjectBody>().is_none();
+    if let Some(xml) = response.body().bytes().filter(|xml| is_xml && xml.contains(&b'\r')) {
+        *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+    }
+}

@@ -1,0 +1,23 @@
+# D2: the list of projects went backward
+
+**State:** fixed
+
+## How it showed
+
+With `--max-stale` and a secondary that replayed old answers, `keel project ls` lacked a project that the user had created and seen listed.
+
+## Cause
+
+The list was read in an anonymous session, whose floor began at zero in each process and was not raised by the user's writes.
+
+## Fix
+
+`projects` is now a method of `User`, and reads with the user's floor, which the profile keeps. Lookups of single names are still anonymous. Their records never go backward, but a later command's stale list can lack a project that the user has only looked up.
+
+## Cost
+
+None.
+
+## Tests
+
+`private_projects::the_list_of_projects_does_not_go_backward` in `client/tests/core`. Planted: `projects-listed-without-a-floor`.

@@ -1,0 +1,26 @@
+# E7: `verify --local` vouched for a private file whose bytes no server held
+
+**State:** fixed
+
+## How it showed
+
+A writer saved junk, with an envelope that named the right bytes. `verify --local` said that the file was in Keel, `sync --checksum` sent nothing, and `cat` failed.
+
+## Cause
+
+Servers keep the stored tree, and readers follow the tree in the envelope. Nothing checked that the two belong together.
+
+## Fix
+
+An envelope that names one chunk opens only if that is the stored chunk. For a larger file, `User::is_kept` checks that every chunk of the readers' tree is a leaf of the stored tree. `verify --local`, `verify --read` and each comparison of bytes by `sync` ask it.
+
+A `sync` without `--checksum` still goes by its record, and does not notice such a version of a large file that it has synced before.
+
+## Cost
+
+Comparing a large private file takes one more lookup, and fetches the indexes of both trees. Not measured.
+
+## Tests
+
+`private_projects::verify_does_not_vouch_for_a_private_file_whose_bytes_no_server_holds` and `private_projects::verify_does_not_vouch_for_a_large_private_file_whose_version_keeps_other_chunks` in `cli/tests/cluster`.
+Planted: `envelope-names-another-chunk`, `envelope-names-another-tree`.

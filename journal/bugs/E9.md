@@ -1,0 +1,23 @@
+# E9: a download wrote into another local user's draft
+
+**State:** fixed
+
+## How it showed
+
+Another user made the hidden draft in a shared folder, with mode 666. A download of a file with mode 600 filled it and renamed it, and that user owned the result.
+
+## Cause
+
+The draft's name is a public hash, and any regular file of that name was resumed.
+
+## Fix
+
+A draft is created exclusively. An existing one is resumed only if it is this user's, and gives others no more than a new one would. Any other is removed and made anew. If it cannot be removed, the download fails before it writes.
+
+## Cost
+
+Downloads start again, and do not resume, on a file system that shows another owner or a wide mode for every file. In a sticky folder, another user can make a download fail.
+
+## Tests
+
+`a_draft_that_another_user_could_have_open_is_not_resumed` in `client/src/handle/content/draft.rs`. Its case of another owner runs only as root. Planted: `draft-of-another-user`.
