@@ -1,4 +1,4 @@
-//! What an administrator checks before signing an order that someone else has made.
+//! What an administrator checks before signing an order that someone else has made (rule O3).
 //!
 //! ⚠ Whoever made the order may be dishonest, and nobody can tell a true voting key or header from a false one by
 //! looking at it. So orders travel with their *grounds*: proofs that the signer can verify with no network.

@@ -42,7 +42,7 @@ impl Execution {
     }
 
     /// Applies a page of the catalog's log. The page may begin before the watermark, but must leave no gap after it
-    /// (rule W2).
+    /// (rule W2). It needs the catalog's certificate, so anyone may submit it (rule W3).
     pub(crate) fn import_news(&mut self, after: u64, answer: &Answer) -> Step {
         let reached = self.state.watermark(ProjectId::CATALOG)?.number;
         require(after <= reached, Refusal::Outdated)?;

@@ -1,7 +1,7 @@
 //! What the administrators may order. An order needs a threshold of their keys.
 //!
 //! ⚠ Whoever has seen a signed order can submit it, at a moment of their choice. So an order names the administrators
-//! under whom it applies, the state that it was planned on, and when it was planned. `docs/protocol.md` has a table.
+//! under whom it applies, the state that it was planned on, and when it was planned (rules O1 and O2).
 
 use std::collections::BTreeSet;
 
