@@ -24,10 +24,24 @@ A recovery order that sets the time back was rejected. It needs all of H5's care
 - A ring that has certified a wrong time pauses when the true time gets there, for as long as the clocks were wrong and 14 minutes more. After an error of under 7 minutes it waits for that long instead.
 - If all of a ring's members are suspended together for over 20 s, they refuse requests for 2 minutes after they wake.
 - An outage of over 7 minutes lengthens the life of old versions and of calls' tokens by as much.
-- What was saved under wrong clocks keeps its wrong date, and a lying server can show a header of that time as recent to a plain read that has no higher floor.
+- What was saved under wrong clocks keeps its wrong date, which is the open bug [B7a](B7a.md).
 - Each block reads one more note of the state, which was not measured. The note is a new format.
 
 ## Tests
 
 In `sim/tests/retention.rs`: `a_jump_of_the_running_members_clocks_is_not_certified`, `a_ring_that_has_certified_a_wrong_time_goes_on_once_the_clocks_are_right` and
 `members_that_a_ring_needs_soon_believe_a_jump_to_the_right_time`. Also `execution/tests/execution/leaps.rs`, and the random walk in `proof/src/state/timeline.rs`. The planted bugs are `h5-` and `h6-`.
+
+## Attacked
+
+Code that still took time to rise was broken by a fall. Each of these has a test that failed, and a planted bug under `h5-`.
+
+- A member whose copy of a state spanned a fall skipped the content of the versions saved since, and voted without it. A copy now ignores dates if the timeline has changed.
+- Clocks that jumped back into an old outage revived expired orders and invitations, and let a held-back order undo a later one. They are now judged by the latest time since they were made.
+  So a leap that is taken back ends those that were open. A decision of the policy is still judged by the header's time, and is bound to the seating that it was made for.
+- A manager's dismissal was compared with her invitations by date. It is now counted.
+- The balancer waited for the wrong date before it replaced a server that had fallen silent. A fall now ends its waits.
+- A plain read took a header of the wrong time for recent: see [B7a](B7a.md).
+
+By reading, these held: no request applies twice or after a proof that it never will, leases outlast a fall, a leader's 3 s allow no fall, and the timeline has at most 32 spans.
+A pin that is made under wrong clocks stays until that date or a restart, which only delays collection.

@@ -31,3 +31,8 @@ A leader can still keep its place while it answers every save within about 2 s, 
 ## Tests
 
 `sim/tests/censorship.rs`, and `Attack::CrowdOut` among the storms' liars. Each rule has a test in `consensus/tests/member/watch.rs`, and a planted bug under `liveness-` or `recovery-`.
+
+## Attacked
+
+A follower's flood of junk, light or heavy, signed by a stranger or by itself, and on links down to 20 Mbit/s, got no honest leader deposed: see `junk_gets_no_honest_leader_deposed`.
+The fix had weakened the attacks `ImitateCongestion` and `FillOwnLink`, whose load no longer counted as work. A colluding writer now signs it.

@@ -25,3 +25,8 @@ A survey takes one more round trip for each page. A liar that answers each page 
 ## Tests
 
 In `sim/tests/splits.rs`: `a_report_has_each_epoch_change_once`, `a_report_on_many_rings_comes_in_pages` and `a_liar_that_always_has_another_page_does_not_hold_up_a_survey`. The planted bugs are `survey-`.
+
+## Attacked
+
+A liar's page could have any number of items, and the operator's work can grow with the product of its seats and its changes. Such a page is now no answer: see `a_page_with_too_many_items_is_no_answer`.
+The refusal to split has its test now, `a_ring_whose_epoch_chain_fills_half_of_a_frame_is_not_split`. One ring's own chain can still outgrow a frame, which is the open bug [G3a](G3a.md).

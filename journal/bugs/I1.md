@@ -30,7 +30,7 @@ Planted: `invitation-outlives-` with `its-replacement`, `a-revocation`, `a-remov
 
 ## Attacked
 
-**Broken, and mended.** An invitation that was made while the clocks were ahead outlived its manager's dismissal, once he was appointed again. A dismissal at such a time would have ended his later invitations. Both now go by the ring's steady time.
+**Broken, and mended.** An invitation that was made while the clocks were ahead outlived its manager's dismissal, once he was appointed again. A dismissal at such a time would have ended his later invitations. The catalog now counts dismissals, and notes the count with each invitation.
 Test: `a_jump_of_the_clocks_neither_revives_a_dismissed_managers_invitation_nor_ends_a_later_one`. Planted: `invitation-outlives-a-jump-of-the-clocks`.
 
 By reading, a manager cannot defeat a revocation by changing the invitation in that name, since the order does not hold that record.

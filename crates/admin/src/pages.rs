@@ -31,7 +31,7 @@ impl<T: Transport> Operator<T> {
     /// A primary's whole report. `None` if some page does not come, or if the server sends more than it can prove.
     pub(crate) async fn report_of(&self, server: ServerId) -> Option<Report> {
         let ask = async |question| match self.ask_each(&[server], &question).await.pop()?.1.reply {
-            Reply::Report(page) => Some(*page),
+            Reply::Report(page) if page.seats.len() + page.epoch_changes.len() <= PAGE_ITEMS => Some(*page),
             _ => None,
         };
         let (mut whole, mut proven) = (ask(Question::Seats).await?, Proven::default());

@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use keel_machine::{Context, Machine, Part};
-use keel_proof::{PublicKey, SecretKey, ServerId, Time};
+use keel_proof::{ProjectId, PublicKey, SecretKey, ServerId, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attack {
@@ -66,13 +66,15 @@ pub enum Attack {
 }
 
 /// One attack by one server.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Campaign {
     pub attack: Attack,
     /// When the attack runs, by the server's own clock.
     pub window: Range<Time>,
     /// The servers that collude in the attack. Each needs a campaign of its own with the same list.
     pub accomplices: BTreeSet<ServerId>,
+    /// The users who collude, each with a project that the user may write to.
+    pub writers: Vec<(ProjectId, SecretKey)>,
 }
 
 /// Counts how often a campaign did what an honest server would not.

@@ -113,6 +113,8 @@ pub enum ServerError {
     Declined(Declined),
     #[error("holds only what is {:.1} s old", .0.as_secs_f64())]
     Stale(Duration),
+    #[error("answered with a date in the future; check this machine's clock and the servers'")]
+    Ahead,
     #[error("answered for members that have since been replaced")]
     Retired,
     /// No honest server would have sent this reply.
@@ -203,8 +205,9 @@ impl FailureReport {
     pub(crate) fn into_failed_read(self) -> Error {
         let server_errors = || self.servers.iter().map(|entry| &entry.server_error);
         let lied = server_errors().any(|server_error| matches!(server_error, ServerError::Lied(_)));
-        let explained = server_errors()
-            .any(|server_error| matches!(server_error, ServerError::Declined(_) | ServerError::Stale(_)));
+        let explained = server_errors().any(|server_error| {
+            matches!(server_error, ServerError::Declined(_) | ServerError::Stale(_) | ServerError::Ahead)
+        });
         if lied && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }
     }
 }

@@ -8,8 +8,8 @@ use keel_proof::{Cap, Command, Ledger, ProvenOrder, Refusal, Request, SetCap, Ti
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// If this is the last such order that the ring applied, this succeeds and changes nothing. `time` is when
-    /// the project's first ring applied it.
+    /// If this is the last such order that the ring applied, this succeeds and changes nothing. The order is
+    /// judged by `time`.
     pub(crate) fn set_cap(&mut self, request: &Request, proven_order: &ProvenOrder, time: Time) -> Step {
         let Command::SetCap(SetCap { project, bytes, shares, expires }) =
             self.verify_project_order(request.key.project, proven_order)?

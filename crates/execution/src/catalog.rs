@@ -84,11 +84,12 @@ impl Execution {
         // The catalog's own committee takes an appointment only later, so the records decide.
         let mut directory = self.published_directory()?;
         require(order.appointment == directory.appointment(), Refusal::Outdated)?;
-        require(!order.has_expired(self.time), Refusal::Outdated)?;
+        let time = self.timeline.latest_since(order.planned, self.time);
+        require(!order.has_expired(time), Refusal::Outdated)?;
         let keys: BTreeSet<Key> = records.iter().map(|(_, record)| record.key()).collect();
         require(keys.len() == records.len(), Refusal::Invalid)?;
         for (replaces, record) in records {
-            self.check_publication(order, *replaces, record)?;
+            self.check_publication(order, time, *replaces, record)?;
             require(self.fits_layout(&directory, record)?, Refusal::Invalid)?;
             directory.amend(record.clone());
         }
@@ -197,7 +198,7 @@ impl Execution {
     }
 
     /// Checks one record of an order. `replaces` is the version of the record that the order was signed against.
-    fn check_publication(&self, order: &Order, replaces: VersionNumber, record: &Record) -> Step {
+    fn check_publication(&self, order: &Order, time: Time, replaces: VersionNumber, record: &Record) -> Step {
         // Version numbers never restart, so an order applies only once, whatever request carries it.
         let latest = self.state.latest(&record.key())?.map(|it| (it.number, it.time)).unwrap_or_default();
         // A manager's invitations also make new versions of a group's record. Those must not make an order
@@ -209,7 +210,7 @@ impl Execution {
         require((last_ordered..=latest.0).contains(&replaces), Refusal::Outdated)?;
         // A number can be guessed ahead, so the version must also be older than the order. Otherwise an order could be
         // kept until it undoes a later one.
-        require(!order.predates(written, self.time), Refusal::Outdated)?;
+        require(!order.predates(written, time), Refusal::Outdated)?;
         self.check_record(record)?;
         if let Record::Invitation(invitation) = record {
             // Otherwise the signers could issue one that outlasts them, in their successors' name or a manager's.

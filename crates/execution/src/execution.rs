@@ -231,11 +231,11 @@ impl Execution {
             Op::ConfigureRings(changes, shares) => self.configure(request, changes, Some(shares))?,
             Op::SetOwner(proven_order) => {
                 self.require_first_ring(request)?;
-                self.set_owner(request, proven_order, self.time)?
+                self.set_owner(request, proven_order, self.time_for(proven_order), self.time)?
             }
             Op::SetCap(proven_order) => {
                 self.require_first_ring(request)?;
-                self.set_cap(request, proven_order, self.time)?
+                self.set_cap(request, proven_order, self.time_for(proven_order))?
             }
             Op::Vouch { after, change } => self.vouch(request, *after, change)?,
             Op::Freeze(history) => self.freeze(request, *history)?,

@@ -7,6 +7,7 @@
 
 use keel_proof::catalog::{Invitation, Record, group_key, user_key};
 use keel_proof::group::{Group, INVITATION_LIFETIME, Inviter, Membership};
+use keel_proof::state::Note;
 use keel_proof::{ProjectId, PublicKey, Refusal, Request, RequestId};
 
 use crate::execution::{Execution, Step, require};
@@ -31,6 +32,8 @@ impl Execution {
             return self.publish(id, request, &Record::Invitation(earlier.ended().into()));
         }
         let invitations = group.invitations.checked_sub(1).ok_or(Refusal::Quota)?;
+        let dismissals = self.dismissals(inviter)?;
+        self.state.set_note(Note::invited(&invitation.name), &dismissals)?;
         self.publish(id, request, &Record::Group(Group { invitations, ..group }))?;
         self.publish(id, request, &Record::Invitation(invitation.clone().into()))
     }

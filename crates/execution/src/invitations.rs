@@ -10,7 +10,7 @@
 use keel_proof::catalog::{Invitation, Record, User, administrators_key, invitation_key, user_key};
 use keel_proof::group::{Inviter, Membership};
 use keel_proof::state::Note;
-use keel_proof::{OfferedKey, ProjectId, PublicKey, Refusal, Request, RequestId, Time};
+use keel_proof::{OfferedKey, ProjectId, PublicKey, Refusal, Request, RequestId};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::number_of;
@@ -30,11 +30,8 @@ impl Execution {
         require(self.record(&user_key(&key))?.is_none(), Refusal::Denied)?;
         if let Some(inviter) = invitation.inviter {
             self.managed_group(inviter)?;
-            let dismissed: Option<Time> = self.state.note(Note::Dismissal(inviter))?;
-            require(
-                dismissed.is_none_or(|time| time < self.timeline.steady(version.time)),
-                Refusal::Outdated,
-            )?;
+            let then = self.state.note(Note::invited(&invitation.name))?;
+            require(then == Some(self.dismissals(inviter)?), Refusal::Outdated)?;
             let membership = Membership { group: inviter.group, user: key, is_member: true };
             self.publish(id, request, &Record::Membership(membership))?;
         }
@@ -63,7 +60,8 @@ impl Execution {
                 // A manager may have any number of invitations, so they are ended by a note, and not one by one.
                 for manager in old.managers.difference(&new.managers) {
                     let inviter = Inviter { group: new.key(), manager: *manager };
-                    self.state.set_note(Note::Dismissal(inviter), &self.steady_time())?;
+                    let dismissals = self.dismissals(inviter)? + 1;
+                    self.state.set_note(Note::Dismissals(inviter), &dismissals)?;
                 }
                 None
             }
@@ -82,10 +80,18 @@ impl Execution {
         })
     }
 
+    /// How often this manager has been dismissed. Dates would not show what came first, since a ring's time can fall.
+    pub(crate) fn dismissals(&self, inviter: Inviter) -> Step<u64> {
+        Ok(self.state.note(Note::Dismissals(inviter))?.unwrap_or(0))
+    }
+
+    /// Whether this invitation, which is its name's latest, can be used.
     pub(crate) fn is_open(&self, invitation: &Invitation) -> Step<bool> {
         // The founders are version 1 of the administrators' record.
         let rotations = number_of(self.state.latest(&administrators_key())?.as_ref()).0.saturating_sub(1);
-        Ok(invitation.is_open(self.time, self.published_appointment(rotations)?))
+        let made = self.state.latest(&invitation_key(&invitation.name))?.map_or(self.time, |it| it.time);
+        let time = self.timeline.latest_since(made, self.time);
+        Ok(invitation.is_open(time, self.published_appointment(rotations)?))
     }
 
     fn invitation_in_name_of(&self, user: &PublicKey) -> Step<Option<Invitation>> {

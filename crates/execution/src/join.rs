@@ -42,7 +42,8 @@ impl Execution {
         let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?);
         // A server that has been removed may have been stolen, with an order for it still open.
         require(!self.state.is_revoked(&joiner.identity)?, Refusal::Denied)?;
-        require(epoch == current.epoch && member_change.applies_to(current, self.time), Refusal::Outdated)?;
+        let time = self.time_for(proven_order);
+        require(epoch == current.epoch && member_change.applies_to(current, time), Refusal::Outdated)?;
         require(member_change.leavers().count() <= current.faults(), Refusal::Invalid)?;
         // A policy lets the catalog move seats, and not add enough of them to outvote the members.
         let keeps_size = member_change.to.len() == current.members.len();

@@ -98,7 +98,7 @@ impl Execution {
         require(request.key.project == project && !self.state.has_applied(project, id)?, Refusal::Outdated)?;
         let is_owner = self.state.grant(project, &request.author)? == Some(Right::Own);
         match &request.op {
-            Op::SetOwner(proven_order) => self.set_owner(request, proven_order, change.time)?,
+            Op::SetOwner(proven_order) => self.set_owner(request, proven_order, change.time, change.time)?,
             Op::SetCap(proven_order) => self.set_cap(request, proven_order, change.time)?,
             _ if !is_owner => return Err(Refusal::Denied.into()),
             Op::Share { grants } | Op::AppendToKeyring { grants, .. } => {

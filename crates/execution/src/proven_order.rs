@@ -2,7 +2,7 @@
 //! administrators' policy.
 
 use keel_proof::state::Note;
-use keel_proof::{Command, ProjectId, ProvenOrder, Refusal, RingId};
+use keel_proof::{Command, ProjectId, ProvenOrder, Refusal, RingId, Time};
 
 use crate::execution::{Execution, Step, require};
 
@@ -40,5 +40,13 @@ impl Execution {
             require(proven_order.agrees_with(&known), Refusal::Outdated)?;
         }
         Ok(command)
+    }
+
+    /// The time by which an order is judged, which never falls (rule H5). A decision bears only its policy's date.
+    pub(crate) fn time_for(&self, proven_order: &ProvenOrder) -> Time {
+        match proven_order.decision {
+            Some(_) => self.time,
+            None => self.timeline.latest_since(proven_order.order.planned, self.time),
+        }
     }
 }

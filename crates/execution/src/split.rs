@@ -19,7 +19,7 @@ impl Execution {
             return Err(Refusal::Invalid.into());
         };
         require(current.ring != RingId::CATALOG, Refusal::Invalid)?;
-        require(split.applies_to(current, self.time), Refusal::Outdated)?;
+        require(split.applies_to(current, self.time_for(proven_order)), Refusal::Outdated)?;
         let at = match &split.at {
             Some(at) => at.clone(),
             None => self.state.middle(&current.range)?.ok_or(Refusal::Outdated)?,

@@ -9,9 +9,15 @@ use keel_proof::{Command, ProvenOrder, Refusal, Request, Right, SetOwner, Takeov
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// If the ring has applied this order before, this succeeds and changes nothing. `time` is when the
-    /// project's first ring applied it.
-    pub(crate) fn set_owner(&mut self, request: &Request, proven_order: &ProvenOrder, time: Time) -> Step {
+    /// If the ring has applied this order before, this succeeds and changes nothing. The order is judged by `time`, and
+    /// `applied` is when the project's first ring applied it.
+    pub(crate) fn set_owner(
+        &mut self,
+        request: &Request,
+        proven_order: &ProvenOrder,
+        time: Time,
+        applied: Time,
+    ) -> Step {
         let Command::SetOwner(SetOwner { project, owner, expires }) =
             self.verify_project_order(request.key.project, proven_order)?
         else {
@@ -32,6 +38,6 @@ impl Execution {
             Refusal::Outdated,
         )?;
         self.change_rights(project.id, &[(*owner, Some(Right::Own))])?;
-        Ok(self.state.add_takeover(project.id, Takeover { order, owner: *owner, time })?)
+        Ok(self.state.add_takeover(project.id, Takeover { order, owner: *owner, time: applied })?)
     }
 }

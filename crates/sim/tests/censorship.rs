@@ -9,7 +9,7 @@ use keel_machine::RareEvent;
 use keel_proof::catalog::{Fact, Record, User};
 use keel_proof::{Answer, Command, Condition, Op, Order, Outcome, Refusal, RingId, VersionNumber};
 use keel_proof::{Entry, Epoch, PublicKey, Request, SecretKey, ServerId, SiteId};
-use keel_sim::{Ask, Detail, Job, Node, START_TIME, Shape, Sim, Told, key};
+use keel_sim::{Ask, Capacity, Detail, Job, Node, START_TIME, Shape, Sim, Told, key};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember, Update};
 
@@ -204,6 +204,50 @@ fn a_leader_that_crowds_out_the_users_with_its_own_junk_is_replaced() {
         assert!(calls.into_iter().all(|call| sim.wait(call).outcome().is_some()));
         assert_ne!(sim.leader(RING), LIAR);
         assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+/// Junk is no work, so it must not be able to keep an honest leader busy either.
+#[test]
+fn junk_gets_no_honest_leader_deposed() {
+    let follower = ServerId(3);
+    for (author, mbit_s, grants, is_guaranteed) in [
+        (stranger(), None, 1900, false),
+        (stranger(), None, 1, false),
+        (stranger(), Some(20), 1, false),
+        (stranger(), Some(20), 60, false),
+        (stranger(), Some(20), 1900, false),
+        (key("identity", follower.0), Some(20), 1, true),
+        (key("identity", follower.0), Some(20), 1900, true),
+    ] {
+        let links = mbit_s.map(|mbit_s| Capacity { primary_mbit_s: Some(mbit_s), ..Capacity::campus() });
+        let mut sim = Sim::new(1, Shape { links, ..Shape::tolerating(1) }, Detail::Nothing);
+        sim.run_for(secs(3));
+        let (leader, mut calls) = (sim.leader(RING), Vec::new());
+        for tick in 0..800 {
+            for nth in 0..if grants < 60 { 10 } else { usize::from(tick % (1 + grants / 300) == 0) } {
+                let request = Request {
+                    cluster: sim.directory.cluster,
+                    author: author.public(),
+                    expires: START_TIME + sim.now() + secs(60),
+                    nonce: nth as u64,
+                    key: sim.file(""),
+                    op: Op::Share { grants: vec![(PublicKey([1; 32]), None); grants] },
+                };
+                let entry = Entry { signed: request.sign(&author), receipts: Vec::new() };
+                let update = Update { entry, content: Default::default() };
+                let message = ToMember::Forward { update, guaranteed: is_guaranteed };
+                let junk = Message::Consensus(ToConsensus::Member { ring: RING, epoch: Epoch(0), message });
+                sim.forge(follower, Node::Server(ServerId(((tick + nth) % 3) as u32)), junk);
+            }
+            if tick % 10 == 0 {
+                calls.push(sim.ask(tick % 3, Ask::Save(sim.file("file"), vec![1].into(), Condition::Always)));
+            }
+            sim.run_for(Duration::from_millis(10));
+        }
+        assert!(calls.into_iter().all(|call| sim.wait(call).outcome().is_some()));
+        let deposed = sim.rare.get(&RareEvent::DeposedLeader);
+        assert_eq!((sim.leader(RING), deposed), (leader, None), "{mbit_s:?} Mbit/s, {grants} grants");
     }
 }
 

@@ -313,3 +313,78 @@ fn members_that_a_ring_needs_soon_believe_a_jump_to_the_right_time() {
     set_clocks(&mut sim, 0);
     still_saves_and_has_its_history(sim);
 }
+
+fn restart_with_clocks(sim: &mut Sim, servers: &[ServerId], ahead_ms: i64) {
+    servers.iter().for_each(|server| sim.kill(*server));
+    set_clocks(sim, ahead_ms);
+    servers.iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(5));
+}
+
+/// A cluster whose secondaries hear nothing after a header that is stamped too far ahead, and which then saves "a" again.
+fn with_secondaries_left_ahead(ahead_ms: i64) -> Sim {
+    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Nothing);
+    let primaries = sim.shape.primaries();
+    save(&mut sim, "a", b"old");
+    restart_with_clocks(&mut sim, &primaries, ahead_ms);
+    let nodes = Vec::from_iter(primaries.iter().copied().map(Node::Server));
+    sim.cut(&[Node::User(0)], &nodes);
+    let ahead = START_TIME + secs(400);
+    assert!((0..5).any(|_| {
+        let read = sim.call(0, Ask::read(sim.file("a"), Recency::Within(Duration::MAX)));
+        matches!(read.told(), Some(Told::Found(found, _)) if found.certificate.header.time > ahead)
+    }));
+    let secondaries = sim.shape.servers().into_iter().filter(|server| !primaries.contains(server));
+    sim.cut(&nodes, &Vec::from_iter(secondaries.map(Node::Server)));
+    restart_with_clocks(&mut sim, &primaries, 0);
+    save(&mut sim, "a", b"new");
+    sim
+}
+
+#[track_caller]
+fn plain_read_is_recent(mut sim: Sim) {
+    let read = sim.call(0, Ask::read(sim.file("a"), Recency::Within(secs(10))));
+    let is_old = matches!(read.told(), Some(Told::Found(_, bytes)) if bytes[..] == *b"old");
+    assert!(!is_old, "an old header passed for recent");
+}
+
+#[test]
+fn a_header_that_was_stamped_far_ahead_does_not_pass_for_recent() {
+    let mut sim = with_secondaries_left_ahead(YEAR_MS);
+    sim.run_for(secs(20));
+    plain_read_is_recent(sim);
+}
+
+// Known issue B7a.
+#[test]
+#[should_panic(expected = "an old header passed for recent")]
+fn a_header_that_was_stamped_far_ahead_does_not_pass_for_recent_when_its_date_is_near() {
+    let mut sim = with_secondaries_left_ahead(480_000);
+    sim.run_for(secs(90));
+    plain_read_is_recent(sim);
+}
+
+#[test]
+fn a_copy_during_which_the_time_falls_back_misses_no_content() {
+    let mut sim = cluster(1, secs(3600), Setting::KeepVersions(None));
+    let (copier, others) = (ServerId(3), [0, 1, 2].map(ServerId));
+    sim.kill(copier);
+    save(&mut sim, "a", b"old");
+    restart_with_clocks(&mut sim, &others, YEAR_MS);
+    sim.run_for(secs(160));
+
+    // The copy's first round lasts until the clocks are right again.
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Reads(ToReads::Mirror { message: ToMirror::Chunks(Purpose::Copy, _), .. }))
+    });
+    sim.start(copier);
+    sim.run_for(secs(5));
+    set_clocks(&mut sim, 0);
+    sim.run_for(secs(5));
+    save(&mut sim, "b", b"new");
+    sim.reconnect();
+    let began = sim.now();
+    assert!(sim.run_until(secs(30), |sim| sim.has_voted_since(copier, began)));
+    assert!(sim.rare.contains_key(&RareEvent::CopiedState));
+    assert_eq!([holders(&sim, b"old"), holders(&sim, b"new")], [4, 4]);
+}

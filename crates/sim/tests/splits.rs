@@ -8,6 +8,7 @@ use keel_admin::{Error as JobError, Halves, Limits, Survey};
 use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
+use keel_proof::{BatchSignature, Certificate, Claim, Committee, EpochChange, Header, QuorumCert, Verifier};
 use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteId, VersionNumber};
 use keel_proof::{Epoch, Hash, Op, Phase, Setting, encode};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
@@ -336,6 +337,60 @@ fn a_liar_that_always_has_another_page_does_not_hold_up_a_survey() {
             let again =
                 Report { next: Some(Cursor::Seat(RING)), ..*first.get_or_insert(page.clone()).clone() };
             unsent.borrow_mut().push((to, Message::Reply(*tag, Reply::Report(again.into()))));
+            true
+        }
+        _ => false,
+    });
+    let job = sim.operate(async |operator| operator.survey().await.voting.len());
+    let answered = (0..500).find_map(|_| {
+        lies.take().into_iter().for_each(|(to, lie)| sim.forge(liar, to, lie));
+        sim.finish(&job, Duration::from_millis(10))
+    });
+    assert_eq!(answered, Some(3));
+}
+
+#[test]
+fn a_ring_whose_epoch_chain_fills_half_of_a_frame_is_not_split() {
+    let mut sim = cluster(1, []);
+    let ring = split(&mut sim, RING, &"m".repeat(1000));
+    let job = sim.operate(async move |operator| {
+        let mut survey = operator.survey().await;
+        assert!(operator.plan_split(&survey, ring, None).is_ok());
+        let mut bytes = 0;
+        while bytes <= FRAME_BYTES / 2 {
+            let surveyed = survey.rings.get_mut(&ring).unwrap();
+            let handover = handover_of(surveyed.committee(), &surveyed.certificate().unwrap().header);
+            bytes += encode(&handover).len();
+            surveyed.epoch_chain.extend(&Verifier::default(), &[handover]).unwrap();
+        }
+        operator.plan_split(&survey, ring, None).map(drop)
+    });
+    let refusal = sim.finish(&job, JOB).unwrap().unwrap_err();
+    assert!(refusal.to_string().contains("so many epochs"), "{refusal}");
+}
+
+/// A certified header like this one, which hands the ring over to the same members.
+fn handover_of(committee: &Committee, like: &Header) -> EpochChange {
+    let (view, phase) = (committee.first_view, Phase::Commit);
+    let successors = vec![committee.successor(view)];
+    let handover = Some(Header::digest_of_successors(&successors));
+    let header = Header { epoch: committee.epoch, handover, ..like.clone() };
+    let vote = committee.statement(Claim::Vote(phase, header.vote_target(view)));
+    let signed = |server: ServerId| (server, BatchSignature::alone(&key("voting", server.0), &vote));
+    let votes = committee.servers().take(3).map(signed).collect();
+    let certificate = Certificate(QuorumCert { phase, view, header, votes }.into());
+    EpochChange::Handover { certificate, successors, split: None }
+}
+
+/// The operator looks for each seat's epoch chain among all of a report's changes, so their number must be bounded.
+#[test]
+fn a_page_with_too_many_items_is_no_answer() {
+    let (mut sim, liar, lies) = (cluster(1, []), ServerId(3), Rc::new(RefCell::new(Vec::new())));
+    let unsent = Rc::clone(&lies);
+    sim.lose(move |from, to, message| match message {
+        Message::Reply(tag, Reply::Report(page)) if from == Node::Server(liar) && page.seats.len() < 9 => {
+            let padded = Report { seats: vec![page.seats[0].clone(); PAGE_ITEMS + 1], ..*page.clone() };
+            unsent.borrow_mut().push((to, Message::Reply(*tag, Reply::Report(padded.into()))));
             true
         }
         _ => false,

@@ -1,14 +1,14 @@
 //! Leaders that use a full link as an excuse for delay.
 //!
 //! Both attacks report that the leader is busy and that its link is full. Both fill their blocks with requests of
-//! their own, so that the members measure a high load. `ImitateCongestion` then delays its rings as a searching
+//! a user who colludes, so that the members measure a high load. `ImitateCongestion` then delays its rings as a searching
 //! [`SlowLeader`] does. `FillOwnLink` sends its accomplices junk as fast as its link will take it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::{Instant, Link, Peer};
-use keel_proof::{Batch, Blob, Block, Condition, Entry, Op, Request, RingId, View};
+use keel_proof::{Batch, Blob, Block, Condition, Entry, Key, Op, Request, RingId, VersionNumber, View};
 use keel_wire::consensus::{FullBlock, Intent, ReplyTo, ToConsensus, ToMember, Update};
 use keel_wire::{Message, Tag};
 
@@ -83,20 +83,21 @@ impl Congestion {
         Self { slow, junk: Some(junk), next: None, nonce: 0 }
     }
 
-    /// The request is refused, since a server may not write, but it takes its place in a block.
+    /// The request is refused, since the file has no such version, but it counts as work, since its author may write.
     fn submit_own_request(&mut self, ctx: &mut Ctx, ring: RingId) -> Option<()> {
         let (context, committee) = (&ctx.observer.context, ctx.observer.committee(ring)?);
+        let (project, writer) = ctx.campaign.writers.iter().find(|(id, _)| committee.range.meets(*id))?;
         self.nonce += 1;
         let request = Request {
             cluster: context.directory.cluster,
-            author: context.identity.public(),
+            author: writer.public(),
             expires: ctx.now.time + Duration::from_secs(30),
             nonce: self.nonce,
-            key: committee.range.start.clone(),
-            op: Op::Delete { condition: Condition::Always },
+            key: Key::new(*project, "load").max(committee.range.start.clone()),
+            op: Op::Delete { condition: Condition::Version(VersionNumber(u64::MAX)) },
         };
         let from = Peer::Client(Link { number: OWN_LINK, key: request.author });
-        let entry = Entry { signed: request.sign(&context.identity), receipts: Vec::new() };
+        let entry = Entry { signed: request.sign(writer), receipts: Vec::new() };
         let (reply_to, update) = (
             ReplyTo { tag: Tag(0), ring, epoch: committee.epoch },
             Update { entry, content: Blob::default() },

@@ -113,6 +113,9 @@ impl Balancer {
         let Some(agreed) = Agreed::of(catalog, recent.map(|(_, report)| report).collect()) else {
             return Vec::new();
         };
+        if now < self.last_step {
+            self.end_waits();
+        }
         let elapsed = now.since(std::mem::replace(&mut self.last_step, now));
         if elapsed > lifetime {
             // There were no reports for a while, so nobody knows whether the silent servers stayed silent.
@@ -138,6 +141,16 @@ impl Balancer {
             }
         }
         decisions
+    }
+
+    /// The catalog's time has fallen (rule H5), so these waits could last until a time that it has taken back.
+    fn end_waits(&mut self) {
+        for server in self.servers.values_mut() {
+            (server.silent_since, server.is_dead, server.failures.until) = (None, false, Time(0));
+        }
+        for ring in self.rings.values_mut() {
+            (ring.resting, ring.splits.until) = Default::default();
+        }
     }
 
     fn track_silence(&mut self, server: ServerId, agreed: &Agreed, limits: &Limits, now: Time) {

@@ -190,6 +190,35 @@ fn a_manager_who_is_appointed_again_gets_no_invitation_back() {
 }
 
 #[test]
+fn a_dismissal_ends_only_the_earlier_invitations_whatever_the_clocks_showed() {
+    for is_invited_under_wrong_clocks in [true, false] {
+        let mut catalog = Ring::with_lab();
+        let right = catalog.time;
+        assert!(catalog.set_clocks(right + INVITATION_LIFETIME * 12));
+        assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
+        assert!(!is_invited_under_wrong_clocks || catalog.set_clocks(right));
+        assert_eq!([(2, lab(&[], 1)), (3, lab(&[MANAGER], 1))].map(|it| catalog.publish(&[it])), [DONE; 2]);
+        assert!(catalog.set_clocks(right + Duration::from_secs(1)));
+        assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), OUTDATED);
+        assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DONE);
+        assert_eq!(catalog.enrol(TICKETS[1], offer(NEWCOMER, TICKETS[1])), DONE);
+    }
+}
+
+#[test]
+fn an_expired_invitation_does_not_revive_when_the_clocks_fall_back() {
+    let mut catalog = Ring::with_lab();
+    let during = catalog.time + INVITATION_LIFETIME * 2;
+    assert!(catalog.set_clocks(during + INVITATION_LIFETIME));
+    assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
+    catalog.wait(INVITATION_LIFETIME + Duration::from_secs(2));
+    assert!(catalog.set_clocks(during));
+    assert_eq!(catalog.enrol(TICKETS[0], offer(NEWCOMER, TICKETS[0])), OUTDATED);
+    assert_eq!(catalog.invite(MANAGER, TICKETS[1]), DONE);
+    assert_eq!(catalog.enrol(TICKETS[1], offer(NEWCOMER, TICKETS[1])), DONE);
+}
+
+#[test]
 fn the_administrators_invitation_is_theirs_alone_and_ends_with_their_office() {
     let mut catalog = Ring::with_lab();
     let managers = catalog.invitation(MANAGER, TICKETS[0]);

@@ -260,6 +260,42 @@ fn no_order_that_is_held_back_applies_after_a_day() {
     held_back(|cluster| cluster.wait(ORDER_LIFETIME + SECOND));
 }
 
+impl Cluster {
+    fn set_clocks(&mut self, time: Time) {
+        assert!(self.catalog.set_clocks(time) && self.ring.set_clocks(time));
+    }
+
+    /// A cluster that has been off for a month, and the middle of that month.
+    fn after_an_outage() -> (Self, Time) {
+        let mut cluster = Self::new();
+        let during = cluster.ring.time + ORDER_LIFETIME * 15;
+        cluster.set_clocks(during + ORDER_LIFETIME * 15);
+        (cluster, during)
+    }
+}
+
+#[test]
+fn no_expired_order_revives_when_the_clocks_fall_back() {
+    for kind in 0..commands(&Cluster::new()).len() {
+        let (mut cluster, during) = Cluster::after_an_outage();
+        let order = cluster.sign(commands(&cluster).remove(kind));
+        cluster.wait(ORDER_LIFETIME + SECOND * 2);
+        cluster.set_clocks(during);
+        cluster.assert_void(&order);
+        cluster.apply(commands(&cluster).remove(kind));
+    }
+}
+
+#[test]
+fn an_order_does_not_undo_a_later_one_when_the_clocks_fall_back() {
+    let (mut cluster, during) = Cluster::after_an_outage();
+    let kept = [cluster.sign(publishing(2, lab(&[GUEST]))), cluster.sign(cluster.set_owner(GUEST))];
+    cluster.apply(cluster.replacing(lab(&[OWNER])));
+    cluster.apply(cluster.set_owner(40));
+    cluster.set_clocks(during);
+    kept.iter().for_each(|order| cluster.assert_void(order));
+}
+
 #[test]
 fn an_order_cannot_be_kept_for_a_version_that_is_yet_to_be_written() {
     let mut cluster = Cluster::new();

@@ -112,3 +112,16 @@ fn each_server_backs_off_up_to_a_cap_and_is_forgiven_in_time() {
     ring.wait(Duration::from_secs(2));
     assert_eq!(ring.rekey(82), DONE);
 }
+
+// Known issue G3a.
+#[test]
+#[should_panic(expected = "the epoch chain has outgrown a frame")]
+fn a_liar_that_is_never_replaced_cannot_take_a_rings_epoch_chain_past_a_frame() {
+    let (mut ring, mut bytes) = (Ring::with_project(), 0);
+    for voting in 100..20_000 {
+        ring.wait(Duration::from_secs(7 * 24 * 3600));
+        ring.rekey(voting);
+        bytes += ring.epoch_changes.drain(..).map(|change| encode(&change).len()).sum::<usize>();
+        assert!(bytes <= 8 << 20, "the epoch chain has outgrown a frame after {} weeks", voting - 100);
+    }
+}

@@ -20,6 +20,8 @@ pub(super) struct ServerSetup {
     pub attacks: Vec<PlannedFault>,
     /// Every server that makes the same kind of attack as this server, under any of the faults.
     pub accomplices: BTreeSet<u32>,
+    /// For a server that attacks: each project's id, and the seed of its owner's key.
+    pub writers: Vec<([u8; 16], [u8; 32])>,
     pub start_unix_us: Option<i64>,
     pub drop_page_cache_ms: Option<u64>,
     pub record_messages: bool,

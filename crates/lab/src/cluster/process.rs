@@ -116,7 +116,9 @@ impl Process {
         let attacks: Vec<PlannedFault> =
             self.faults().filter(|fault| fault.kind.is_attack()).cloned().collect();
         let alike = self.plan.faults.iter().filter(|fault| attacks.iter().any(|own| own.kind == fault.kind));
+        let projects = self.plan.population.projects.iter().filter(|_| !attacks.is_empty());
         ServerSetup {
+            writers: projects.map(|project| (project.id.0.to_be_bytes(), project.owner.seed())).collect(),
             folder: self.folder.path().into(),
             namespace: wan::namespace(self.server.node(&self.plan.setup)),
             queues: self.queues.clone(),

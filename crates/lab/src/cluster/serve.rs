@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keel_adversary::{Adversary, Attack, Campaign, Tally};
 use keel_machine::{Notice, Peer};
-use keel_proof::{ServerId, Time};
+use keel_proof::{ProjectId, SecretKey, ServerId, Time};
 use keel_server::{Folder, Hooks, Metrics, Server};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -37,6 +37,7 @@ struct Instrumentation {
     adversary: Adversary,
     attacks: Vec<PlannedFault>,
     accomplices: BTreeSet<u32>,
+    writers: Vec<(ProjectId, SecretKey)>,
     /// For each attack: its fault's index, its counter of actions, and the count that was last reported.
     tallies: Mutex<Vec<(usize, Tally, u64)>>,
     caught: Mutex<BTreeMap<u32, u64>>,
@@ -52,13 +53,17 @@ pub fn command() -> Result<()> {
         reach,
         attacks,
         accomplices,
+        writers,
         start_unix_us,
         drop_page_cache_ms,
         record_messages,
     } = read_line()?;
     namespace.as_deref().map_or(Ok(()), wan::enter)?;
 
-    let instrumentation = Arc::new(Instrumentation { attacks, accomplices, ..Instrumentation::default() });
+    let writer = |(project, seed)| (ProjectId(u128::from_be_bytes(project)), SecretKey::from_seed(seed));
+    let writers = writers.into_iter().map(writer).collect();
+    let instrumentation =
+        Arc::new(Instrumentation { attacks, accomplices, writers, ..Instrumentation::default() });
     if let Some(start) = start_unix_us {
         instrumentation.begin(start);
     }
@@ -132,6 +137,7 @@ impl Instrumentation {
                 attack: attack(fault),
                 window: time(fault.at)..fault.until.map_or(Time(u64::MAX), time),
                 accomplices: self.accomplices.iter().copied().map(ServerId).collect(),
+                writers: self.writers.clone(),
             });
             self.tallies.lock().push((fault.index, tally, 0));
         }

@@ -32,7 +32,7 @@
 
 use crate::group::Inviter;
 use crate::upload::UploadId;
-use crate::{ProjectId, PublicKey, RequestKey, ServerId, Time, VersionNumber};
+use crate::{Hash, ProjectId, PublicKey, RequestKey, ServerId, Time, VersionNumber};
 
 pub(super) const RING: &[u8] = &[0];
 pub(super) const OUTCOMES: &[u8] = &[1];
@@ -100,8 +100,16 @@ pub enum Note {
     Timeline,
     /// For each member, the digest of the catalog's committee that it vouches for.
     CatalogVouchers,
-    /// In the catalog: the steady time at which this manager was last dismissed from this group.
-    Dismissal(Inviter),
+    /// In the catalog: how often this manager has been dismissed from this group.
+    Dismissals(Inviter),
+    /// In the catalog: that count, as it was when the manager invited the name with this hash.
+    Invited(Hash),
+}
+
+impl Note {
+    pub fn invited(name: &str) -> Self {
+        Self::Invited(Hash::of("keel/invited/1", &name))
+    }
 }
 
 pub(super) fn section(project: ProjectId, part: Part) -> [u8; 18] {
@@ -195,7 +203,8 @@ mod tests {
             GroupOrder(PublicKey([9; 32])),
             Timeline,
             CatalogVouchers,
-            Dismissal(Inviter { group: PublicKey([9; 32]), manager: PublicKey([9; 32]) }),
+            Dismissals(Inviter { group: PublicKey([9; 32]), manager: PublicKey([9; 32]) }),
+            Invited(Hash([9; 32])),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -210,7 +219,8 @@ mod tests {
                 GroupOrder(_) => [&[9][..], &[9; 32]].concat(),
                 Timeline => vec![10],
                 CatalogVouchers => vec![11],
-                Dismissal(_) => [&[12][..], &[9; 64]].concat(),
+                Dismissals(_) => [&[12][..], &[9; 64]].concat(),
+                Invited(_) => [&[13][..], &[9; 32]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }

@@ -96,6 +96,13 @@ impl Timeline {
         recent.map(|span| span.end + span.age(steady)).fold(time, Time::min)
     }
 
+    /// The latest time that the ring has had since the time `made`, under a header at `time`. An order or an invitation of
+    /// that date is judged by this, so a fall does not revive it.
+    pub fn latest_since(&self, made: Time, time: Time) -> Time {
+        let made = self.steady(made);
+        self.past.iter().filter(|span| span.steady_end > made).map(|span| span.end).fold(time, Time::max)
+    }
+
     /// Where the next span begins that the ring has lived through already, if its time has fallen.
     pub fn revoked_from(&self) -> Option<Time> {
         self.past.iter().map(|span| span.start.time).find(|start| *start > self.present.time)

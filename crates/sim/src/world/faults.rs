@@ -279,7 +279,9 @@ impl Sim {
     /// actions.
     pub fn attack(&mut self, servers: &[ServerId], attack: Attack) -> Vec<Tally> {
         let accomplices: BTreeSet<_> = servers.iter().copied().collect();
-        let campaign = Campaign { attack, window: Time(0)..Time(u64::MAX), accomplices };
+        let writer = key("user", self.auditor() as u32);
+        let writers = self.projects.iter().map(|project| (*project, writer.clone())).collect();
+        let campaign = Campaign { attack, window: Time(0)..Time(u64::MAX), accomplices, writers };
         let mut tallies = Vec::new();
         for &server in servers {
             self.trace_fault(format_args!("s{server} attacks: {attack:?}"));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::content::Slice;
-use keel_proof::limits::OUTCOME_RETENTION;
+use keel_proof::limits::{LEAP, OUTCOME_RETENTION};
 use keel_proof::map::Node;
 use keel_proof::{Answer, Blob, Epoch, Found, Freshness, Hash, Invalid, Key, PublicKey, Query};
 use keel_proof::{Proof, RingId, ServerId, Time, Version};
@@ -33,6 +33,8 @@ pub(crate) struct Read {
     known: Epoch,
     floor: Floor,
     not_before: Time,
+    /// A header that is stamped later than this comes from wrong clocks, so nothing shows how old it is (rule H5).
+    not_after: Time,
     /// Set for a fresh read.
     nonce: Option<Hash>,
     /// The certificate and the nodes that the client holds, and that the answer may leave out.
@@ -55,9 +57,11 @@ impl Read {
         let saw_unknown_ring = session
             .saw_child_ring(|child| child.founded() == ring.founded() && !ctx.cluster_view.knows(child));
         let recency = if saw_unknown_ring { Recency::Fresh } else { recency };
-        let (not_before, nonce) = match recency {
-            Recency::Fresh => (Time(0), Some(ctx.cluster_view.draw())),
-            Recency::Within(max_stale) => (ctx.now.time - max_stale, None),
+        let (not_before, not_after, nonce) = match recency {
+            Recency::Fresh => (Time(0), Time(u64::MAX), Some(ctx.cluster_view.draw())),
+            Recency::Within(max_stale) => {
+                (ctx.now.time - max_stale, ctx.now.time + max_stale.max(LEAP), None)
+            }
         };
         let floor = session.floor(ring);
         let known = ctx.cluster_view.committee(ring).epoch;
@@ -66,7 +70,8 @@ impl Read {
         } else {
             CachedParts::default()
         };
-        let read = Self { session, ring, key, query, span, known, floor, not_before, nonce, cached };
+        let read =
+            Self { session, ring, key, query, span, known, floor, not_before, not_after, nonce, cached };
         Ok(HedgedRequest::new(read, ring, nonce.is_some()))
     }
 
@@ -88,6 +93,9 @@ impl Read {
         }
         if header.time < self.not_before {
             return Err(Invalid::Malformed("it is older than you allow").into());
+        }
+        if header.time > self.not_after {
+            return Err(ServerError::Ahead);
         }
         let committee = ctx.cluster_view.committee(self.ring);
         if header.epoch < self.floor.epoch || (self.nonce.is_some() && header.epoch < committee.epoch) {

@@ -1,0 +1,26 @@
+# B7a: a header that was certified under wrong clocks passes for recent
+
+**State:** narrowed
+
+## How it showed
+
+In the simulator, a ring certified a time a year ahead, and then fell back. Secondaries that heard nothing more answered a read with `--max-stale 10s` from that header, with a version that had long been replaced.
+
+## Cause
+
+A plain read checked only that a header was not too old. Since the fix of [B7](B7.md) a ring goes on saving after such a header, where it used to stop.
+
+## Fix
+
+A client refuses a header that is ahead of its clock by over 7 minutes and by more than `--max-stale`, and accuses nobody of it.
+
+Once the wrong date is that near, the header passes again, until `--max-stale` after the last wrong date. Nothing in the header tells it from a true one, so only a fresh read or the user's floor can.
+By reading, `restore --at` also takes a version that was saved under wrong clocks to be of its wrong date. That was not mended, and has no test.
+
+## Cost
+
+A machine whose clock is over 7 minutes slow gets no plain reads. It could not save before either.
+
+## Tests
+
+In `sim/tests/retention.rs`: `a_header_that_was_stamped_far_ahead_does_not_pass_for_recent`, with the planted bug `h5-future-header-is-recent`. The test of the same name with `_when_its_date_is_near` is expected to fail.
