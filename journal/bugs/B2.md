@@ -19,7 +19,7 @@ An epoch that the catalog knows to have ended is not given another successor. Th
 
 ## Cost
 
-A recovery in the middle of a move takes four rounds of signatures, where it took two. A recovery order may now complete any handover, which those who check certificates must know.
+A recovery in the middle of a move takes twice as many rounds of signatures as another. A recovery order may now complete any handover, which those who check certificates must know.
 
 ## Tests
 

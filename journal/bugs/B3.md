@@ -16,7 +16,8 @@ Members fetched blocks, states and content only from the present committee, and 
 Rule M6, as for [B6](B6.md). A member that holds no certified header of its epoch asks the former members for blocks, once each live member has failed it. A state transfer asks
 them for their states and for content (`EpochChain::former_members`). A leaver that has restarted offers its state although it cannot finish R1.
 
-`keel admin recover` still signs without checking that a survivor holds a certified handover. If the leaver is down too, the command times out, and the new members should get the data once it is back.
+`keel admin recover` proposes no successor until f+1 survivors hold that handover. If the leaver is down too, the command times out, and can be run again once it is back.
+The test of that is `no_successor_is_proposed_until_the_survivors_hold_the_handover_that_their_epoch_builds_on` in `sim/tests/seats/successors.rs`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # H2: a recovery used an old order, and dropped every save since
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -12,19 +12,30 @@ Rule F4 was kept by files in one profile, which say that an order was signed, bu
 
 ## Fix
 
-The profile's files no longer decide anything. The fenced members agree on the successor, by one round of Paxos, after the signatures and before the order is sent (rule F4). An order that was signed and not sent
-leaves nothing behind. A reservation that a certificate has overtaken is void. The members' headers are checked again after the signatures, and the command chooses again if they show later saves.
+The profile's files no longer decide anything. The fenced members agree on the successor, by one round of Paxos, before the order is sent (rule F4).
+A reservation that a certificate has overtaken is void. The members' headers are checked again after the signatures, and the command chooses again if they show later saves.
 
-A reservation *before* the signatures was considered. It needs a third round of signatures, and makes an order binding that nobody has seen. So was a rank in the fence, with which a second administrator would cancel the first one's days of signatures.
-
-What remains: an order must verify for ever, so someone who obtains the signed file can still hand it to servers until its epoch ends. To close that, an order would have to carry the members' consent, which changes
-every verifier. That was not tried.
+A rank in the fence was considered, with which a second administrator would cancel the first one's days of signatures.
 
 ## Cost
 
-Three orders for each ring in the second file, where there was one, and two more exchanges with the members. One of them waits up to 3 s for members that are gone. A new order, a field in reports, and a record in the vote log.
+Four files to sign, where there were two, and three more exchanges with the members, each of which may wait 3 s for those that are gone. A new order, a field in reports, and a record in the vote log.
 
 ## Tests
 
 In `sim/tests/seats/successors.rs`: `an_order_that_was_signed_before_later_saves_is_not_used_again` and `a_recovery_keeps_what_members_save_that_come_back_while_its_order_is_signed`.
 Planted bugs: `recovery-uses-an-outdated-order`, `recovery-outdated-while-signed`. `python3 spec/model.py F4-no-files` finds the bug under the old rule.
+
+## Attacked
+
+The first fix had the order signed together with its reservations. Whoever had that file could hand it out after the ring had resumed, and two saves were dropped. Two changes close most of that:
+
+- Each order is signed only once the step before it is done. So no order exists until the survivors have chosen it, and no firm reservation until they have taken the tentative one.
+- That alone is too little, since one fenced survivor does not stop three members that come back. So a member passes its firm reservation on in its answers to SYNC, and those are fenced before they vote.
+  Such a ring no longer resumes by itself, and waits until `recover` is run again. `SyncInfo` has a new field.
+
+Tests: `nothing_that_is_signed_before_a_successor_is_reserved_can_drop_later_saves`, `members_that_come_back_save_nothing_that_a_signed_order_would_drop`, `an_order_is_not_sent_if_saves_have_turned_up_while_it_was_signed`,
+and `f4_an_answer_to_a_sync_…` in `consensus/tests/member/restart.rs`. Planted bugs: `recovery-signed-before-it-is-chosen`, `recovery-outdated-by-its-last-signature`, `reservation-not-relayed`, `reservation-relayed-unsigned`.
+
+**What remains** takes more than f faults and a site: the missing members resume while they hear from no honest survivor, and the order is handed out later. Having members refuse an order below their certificates was considered, and not built. The order's committee
+needs none of them, so that would turn a loss into a lasting fork. "What F4 cannot give" in `docs/protocol.md` has the argument. The expected failure is `a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach`.

@@ -23,3 +23,10 @@ Up to 3 s of waiting for members that are gone, and 30 s once for a named liar t
 
 In `sim/tests/seats/successors.rs`: `members_that_are_named_as_lost_and_answer_are_fenced` and `a_recovery_keeps_what_only_the_members_that_are_named_as_lost_prove`.
 Planted bugs: `fence-spares-the-named`, `recovery-ignores-the-named`.
+
+## Attacked
+
+Survivors were counted when the plan was made. Two that lost their disks before the fence still counted towards its quorum, and an order was signed without the one member that had the last save. A member now counts only if it still shows its key.
+Test: `a_survivor_that_has_lost_its_disk_since_the_plan_does_not_count_for_the_fence`. Planted bug: `fence-counts-a-wiped-survivor`.
+
+A named liar that shows a certificate and withholds its state still stops the command. Within f faults and a site an honest signer supplies that state, and beyond that, going on would knowingly drop a save.

@@ -4,8 +4,10 @@
 //! 2. Choose the highest header that anyone proves (rule F3). A saved update has 2f+1 signers, and each of them
 //!    holds the update's header or a later one. So if one honest signer survives, nothing saved is lost.
 //! 3. Wait until f+1 survivors hold the chosen header, since the one that showed it may be a liar.
-//! 4. Only then sign the order that names that header and the next members.
-//! 5. Have the survivors agree that this is the epoch's one successor (rule F4), and only then send the order.
+//! 4. Have the survivors agree on the epoch's one successor, which is that header and the next members (rule F4).
+//! 5. Only then sign the order that names them, and send it.
+//!
+//! ⚠ Whoever has seen a signed order can send it. So each order is signed only once the step before it is done.
 //!
 //! A member that has lost its key may still hold the highest header, so it takes part in every step. But it may
 //! have forgotten a vote, so it does not count as a surviving signer.
@@ -62,19 +64,22 @@ pub struct Recovered {
     pub last: Header,
 }
 
-/// The orders that end one epoch, in the sequence in which they are sent.
-struct Orders {
-    tentative: ProvenOrder,
-    firm: ProvenOrder,
-    recovery: ProvenOrder,
+/// The successor that one run proposes for an epoch.
+struct Proposal {
+    reservation: Reservation,
+    /// The highest firm reservation that was known when it was chosen. Those up to this one have been allowed for.
+    seen: Option<Reservation>,
 }
+
+/// A proposal, with the order for its next step.
+type Signed = (Proposal, ProvenOrder);
 
 /// Why a ring's recovery did not go straight on to its next step.
 enum Detour {
     Failed(Error),
     /// The fenced epoch has ended, as this epoch chain proves.
     Ended(EpochChain),
-    /// A server has shown saves above the chosen header while the order was being signed.
+    /// A server has shown saves above the chosen header while an order was being signed.
     Outdated,
 }
 
@@ -135,6 +140,23 @@ impl Recovery {
         self.holders().iter().all(|server| done.contains(server))
             || done.iter().filter(|server| self.survivors.contains(server)).count()
                 >= self.found.committee().quorum()
+    }
+
+    /// Rule F1: whether the fence may stop at these members. A survivor that has lost its key since the plan was
+    /// made may have forgotten a vote or a reservation, so it is no part of a quorum.
+    fn are_enough_to_fence(&self, now: &RingSurvey, done: &[ServerId]) -> bool {
+        let has_its_key = |server: &ServerId| {
+            let named = now.committee().member(*server).map(|member| member.voting);
+            now.seats.get(server).is_none_or(|seat| named == Ok(seat.voting))
+        };
+        // Of those that answer and do not obey, only f can be liars. So the others are worth waiting for.
+        let unfenced = now
+            .committee()
+            .servers()
+            .filter(|server| now.seats.contains_key(server) && !done.contains(server));
+        unfenced.count() <= now.committee().faults()
+            && (self.holders().iter().all(|server| done.contains(server))
+                || self.are_enough(&Vec::from_iter(done.iter().copied().filter(has_its_key))))
     }
 
     /// Rule F4: the reservation whose order may have been sent, so that its successor must be used again.
@@ -348,7 +370,7 @@ impl<T: Transport> Operator<T> {
         Ok(results)
     }
 
-    /// Steps 1 to 5, for all the rings at once, so that the administrators sign only twice.
+    /// Steps 1 to 5, for all the rings at once, so that the administrators sign one file for each step.
     async fn end_epochs(
         &self,
         authority: &dyn Authority,
@@ -357,23 +379,31 @@ impl<T: Transport> Operator<T> {
         let fence =
             |plan: &Recovery| Command::Fence { ring: plan.next.ring, epoch: plan.found.committee().epoch };
         let fences = self.proven_orders(authority, plans.iter().map(fence))?;
-        let chosen =
+        let mut proposals =
             join_all(plans.iter().zip(&fences).map(|(plan, fence)| self.choose_successor(plan, fence))).await;
+        for is_firm in [false, true] {
+            let signed = self.sign_each(authority, proposals, |reservation| {
+                Command::Reserve(Box::new(Reservation { is_firm, ..reservation.clone() }))
+            })?;
+            let reserved = plans.iter().zip(signed).map(async |(plan, signed)| {
+                let (proposal, proven_order) = signed?;
+                self.reserve(plan, &proposal, proven_order).await.map(|()| proposal)
+            });
+            proposals = join_all(reserved).await;
+        }
+        let signed = self.sign_each(authority, proposals, Reservation::recovery)?;
 
-        let commands = chosen.iter().flatten().flat_map(|chosen| {
-            let reserve = |is_firm| Command::Reserve(Box::new(Reservation { is_firm, ..chosen.clone() }));
-            [reserve(false), reserve(true), chosen.recovery()]
-        });
-        let mut signed = self.proven_orders(authority, commands)?.into_iter();
-        let mut next = || signed.next().expect("each command has been signed");
-        let signed = Vec::from_iter(chosen.into_iter().map(|chosen| {
-            chosen.map(|chosen| (chosen, Orders { tentative: next(), firm: next(), recovery: next() }))
-        }));
-
-        let end = async |plan: &Recovery, signed: Result<(Reservation, Orders), Detour>| {
-            let (chosen, Orders { tentative, firm, recovery }) = signed?;
-            self.reserve(plan, &chosen, tentative, firm).await?;
-            self.begin_epoch(plan, chosen, recovery).await
+        // The reservations may have expired while that was signed, so a survey takes the last look.
+        let survey = self.survey().await;
+        let end = async |plan: &Recovery, signed: Result<Signed, Detour>| {
+            let (Proposal { reservation, .. }, proven_order) = signed?;
+            match survey.rings.get(&plan.next.ring) {
+                Some(now) if now.committee().epoch >= plan.next.epoch => {
+                    Err(Detour::Ended(now.epoch_chain.clone()))
+                }
+                Some(now) if plan.outdates(now, &reservation) => Err(Detour::Outdated),
+                _ => self.begin_epoch(plan, reservation, proven_order).await,
+            }
         };
         let ended = plans.iter().zip(signed).zip(fences).map(async |((plan, signed), fence)| {
             let ended = end(plan, signed).await;
@@ -385,17 +415,30 @@ impl<T: Transport> Operator<T> {
         Ok(join_all(ended).await)
     }
 
-    /// Steps 1 to 3. Returns the reservation to ask for.
-    async fn choose_successor(&self, plan: &Recovery, fence: &ProvenOrder) -> Result<Reservation, Detour> {
+    /// Has one order signed for each ring whose recovery is still going on.
+    fn sign_each(
+        &self,
+        authority: &dyn Authority,
+        proposals: Vec<Result<Proposal, Detour>>,
+        command: impl Fn(&Reservation) -> Command,
+    ) -> Result<Vec<Result<Signed, Detour>>, Error> {
+        let commands = proposals.iter().flatten().map(|proposal| command(&proposal.reservation));
+        let mut signed = self.proven_orders(authority, commands)?.into_iter();
+        let mut with_order = |proposal| (proposal, signed.next().expect("each command has been signed"));
+        Ok(proposals.into_iter().map(|proposal| proposal.map(&mut with_order)).collect())
+    }
+
+    /// Steps 1 to 3.
+    async fn choose_successor(&self, plan: &Recovery, fence: &ProvenOrder) -> Result<Proposal, Detour> {
         let (found, committee) = (&plan.found, plan.found.committee());
-        let fenced = self.fence(plan, plan.instruction(fence.clone()), |_| false).await?;
+        let fenced = self.fence(plan, plan.instruction(fence.clone()), |_, _| false).await?;
         let highest = highest_proven(&[found, &fenced], |_| true);
         let (highest, now) = match self.fetch_header(plan, fence, &fenced, highest.as_ref()).await {
             Ok(now) => (highest, now),
             // A liar that is named as lost may show a header and withhold its block. If no holder has that header
             // and nobody has its certificate, we go on without it.
             Err(Detour::Failed(stuck @ Error::Stuck { .. })) => {
-                let fenced = self.fence(plan, plan.instruction(fence.clone()), |_| false).await?;
+                let fenced = self.fence(plan, plan.instruction(fence.clone()), |_, _| false).await?;
                 let held = highest_proven(&[found, &fenced], |server| plan.holders().contains(&server));
                 if held.as_ref().map(|it| it.position()) >= highest.map(|it| it.position()) {
                     return Err(stuck.into());
@@ -434,35 +477,38 @@ impl<T: Transport> Operator<T> {
         {
             return Err(Error::BehindTheCatalog(committee.ring).into());
         }
-        Ok(chosen)
+        Ok(Proposal { reservation: chosen, seen: highest_firm(&now).cloned() })
     }
 
-    /// Rule F1. Sends an order that fences to every member, since one that is named as lost may be running. It ends
-    /// early if `is_futile`.
+    /// Rule F1. Sends an order that fences to every member, since one that is named as lost may be running. A member
+    /// that `has_rival` does not count, and the step fails if it cannot do without those.
     async fn fence(
         &self,
         plan: &Recovery,
         instruction: Instruction,
-        is_futile: impl Fn(&RingSurvey) -> bool,
+        has_rival: impl Fn(&RingSurvey, ServerId) -> bool,
     ) -> Result<RingSurvey, Detour> {
         let (committee, holders) = (plan.found.committee(), plan.holders());
         let (members, asked) = (Vec::from_iter(committee.servers()), instruction.proven_order.clone());
         let has_obeyed = |now: &RingSurvey, server| {
             now.is(server, Activity::Fenced)
+                && !has_rival(now, server)
                 && asked.reservation().is_none_or(|ours| {
                     let mut taken = now.seats[&server].reservations.iter();
                     taken.any(|it| it.rank() == ours.rank() && it.is_firm >= ours.is_firm)
                 })
         };
-        // Of those that answer and do not obey, only f can be liars. So the others are worth waiting for.
-        let is_enough = |now: &RingSurvey, done: &[ServerId]| {
-            let unfenced =
-                members.iter().filter(|server| now.seats.contains_key(server) && !done.contains(server));
-            is_futile(now) || plan.are_enough(done) && unfenced.count() <= committee.faults()
+        let is_futile = |now: &RingSurvey| {
+            let (rivals, rest): (Vec<_>, Vec<_>) =
+                members.iter().partition(|server| has_rival(now, **server));
+            rivals.len() > committee.faults() || !plan.are_enough(&rest)
         };
+        let is_over =
+            |now: &RingSurvey, done: &[ServerId]| is_futile(now) || plan.are_enough_to_fence(now, done);
         let what = "to be fenced (name with --lost any that is faulty)";
         let step = Step { instruction, awaited: &holders, others: &members, what };
-        self.repeat_in_epoch(plan, step, has_obeyed, is_enough).await
+        let now = self.repeat_in_epoch(plan, step, has_obeyed, is_over).await?;
+        if is_futile(&now) { Err(Error::Rival(committee.ring).into()) } else { Ok(now) }
     }
 
     /// Step 3. Returns the holders' latest reports.
@@ -537,30 +583,28 @@ impl<T: Transport> Operator<T> {
             .map(drop)
     }
 
-    /// Rule F4: the two phases of Paxos. Signatures may have taken days, so the members' reports are judged anew.
+    /// Rule F4: one phase of Paxos. Its order may have taken hours to sign, so the members' reports are judged anew.
+    ///
+    /// ⚠ Any set of enough members will do. If one member's report could stop the step, a liar could hide a
+    /// reservation whenever we choose, and show it here.
     async fn reserve(
         &self,
         plan: &Recovery,
-        chosen: &Reservation,
-        tentative: ProvenOrder,
-        firm: ProvenOrder,
+        Proposal { reservation: ours, seen }: &Proposal,
+        proven_order: ProvenOrder,
     ) -> Result<(), Detour> {
-        let has_rival = |now: &RingSurvey| {
-            reservations(now).any(|taken| taken.rank() > chosen.rank())
-                || plan.binding(now).is_some_and(|firm| firm.successor() != chosen.successor())
+        let has_rival = |now: &RingSurvey, server| {
+            let binds = |firm: &Reservation| {
+                firm.is_firm
+                    && firm.successor() != ours.successor()
+                    && Some(firm.rank()) > seen.as_ref().map(Reservation::rank)
+                    && !plan.outdates(now, firm)
+            };
+            let mut taken = now.seats.get(&server).into_iter().flat_map(|seat| &seat.reservations);
+            taken.any(|taken| taken.rank() > ours.rank() || binds(taken))
         };
-        let promised = self.fence(plan, plan.instruction(tentative), has_rival).await?;
-        if has_rival(&promised) {
-            return Err(Error::Rival(plan.next.ring).into());
-        }
-        if plan.outdates(&promised, chosen) {
-            return Err(Detour::Outdated);
-        }
-        let is_shut_out = |now: &RingSurvey| reservations(now).any(|taken| taken.rank() > chosen.rank());
-        if is_shut_out(&self.fence(plan, plan.instruction(firm), is_shut_out).await?) {
-            return Err(Error::Rival(plan.next.ring).into());
-        }
-        Ok(())
+        let reserved = self.fence(plan, plan.instruction(proven_order), has_rival).await?;
+        if plan.outdates(&reserved, ours) { Err(Detour::Outdated) } else { Ok(()) }
     }
 
     /// Sends the recovery order, until a quorum of the next committee has entered its epoch. If the order only

@@ -64,6 +64,11 @@ impl Reservations {
         self.firm.iter().chain(&self.tentative)
     }
 
+    /// The firm one, if it is for the successor of this epoch.
+    pub fn firm_after(&self, epoch: Epoch) -> Option<&ProvenOrder> {
+        self.after(epoch).find(|it| it.reservation().is_some_and(|it| it.is_firm))
+    }
+
     /// Those for the successor of this epoch.
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &ProvenOrder> {
         self.all().filter(move |it| it.reservation().is_some_and(|it| it.next.epoch == epoch.next()))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{BatchSignature, EpochChange, Evidence, PublicKey, ServerId, SiteId, View};
+use keel_proof::{BatchSignature, EpochChange, Evidence, ProvenOrder, PublicKey, ServerId, SiteId, View};
 use keel_proof::{
     Blob, Block, Certificate, Entry, Epoch, Hash, Height, Phase, QuorumCert, RequestKey, RingId, VoteTarget,
 };
@@ -169,6 +169,9 @@ pub struct SyncInfo {
     /// Whether the sender has had enough answers to its own SYNC since it started (rule R1). If not, it shows only what is on
     /// its disk, which may be old.
     pub is_in_touch: bool,
+    /// The firm reservation that the sender has taken for its epoch's successor, which fences the requester too (rule
+    /// F4).
+    pub reservation: Option<Box<ProvenOrder>>,
 }
 
 /// A member's progress in one ring, as its heartbeat states it. Nothing here is proven, so it affects only

@@ -136,8 +136,10 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
     succeeds(&mut cluster.keel("cy", &["admin", "users"]));
     ["a-1", "b-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     let mut job = cluster.begin(&["recover", "--lost", "a-1,b-1"]);
-    let fences = job.next_file().unwrap();
-    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(fences));
+    // The fence and the two reservations come first.
+    for _ in 0..3 {
+        succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(job.next_file().unwrap()));
+    }
     let file = job.next_file().unwrap();
     let with_a_false_key = |order: &mut Order| {
         if let Command::Recover { next, .. } = &mut order.command {
@@ -165,7 +167,10 @@ fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
     cluster.add(&["a-2", "b-2"]);
     ["a-1", "b-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     let mut job = cluster.begin(&["recover", "--lost", "a-1,b-1"]);
-    succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(job.next_file().unwrap()));
+    // The fence and the two reservations come first.
+    for _ in 0..3 {
+        succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(job.next_file().unwrap()));
+    }
     let directory = Profile::open(cluster.path("ann")).unwrap().directory().clone();
     let from_the_founding = |order: &mut Order| {
         if let Command::Recover { last, next } = &mut order.command {

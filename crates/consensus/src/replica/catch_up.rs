@@ -286,6 +286,7 @@ impl Replica {
             your_votes: self.pbft.highest_votes_of(from),
             your_view_change: self.pbft.view_change_of(from),
             is_in_touch: self.is_in_touch(),
+            reservation: self.reservations.firm_after(self.pbft.committee().epoch).cloned().map(Box::new),
         };
         self.send(ctx, from, ToMember::SyncInfo(Box::new(sync_info)));
     }
@@ -311,6 +312,9 @@ impl Replica {
         }
         if let Some(certificate) = sync_info.certificate.filter(|quorum| quorum.phase == Phase::Commit) {
             self.consider_departing(ctx, &certificate.header);
+        }
+        if let Some(proven_order) = sync_info.reservation {
+            self.take_relayed_reservation(ctx, *proven_order);
         }
         self.restart.answered(from, sync_info.nonce, sync_info.is_in_touch);
         self.tick_restart(ctx);

@@ -129,6 +129,21 @@ impl Replica {
         }
     }
 
+    /// Rule F4: takes the firm reservation that another member has taken, however old. Its recovery order may have
+    /// been signed, and never expires, so whatever this epoch saved from now on could be dropped.
+    pub(super) fn take_relayed_reservation(&mut self, ctx: &mut Ctx, proven_order: ProvenOrder) {
+        let Context { verifier, directory, .. } = ctx.context;
+        let is_new = |it: &&Reservation| {
+            it.is_firm && it.next.ring == self.ring() && self.is_member() && self.reservations.are_below(it)
+        };
+        let Some(reservation) = proven_order.reservation().filter(is_new).cloned() else { return };
+        // An honest sender may not have heard of new administrators yet, so it is not blamed.
+        let is_signed = |known| verifier.proven_order(directory.cluster, known, &proven_order).is_ok();
+        if is_signed(directory.appointment()) && is_signed(self.pbft.committee().appointment) {
+            self.reserve(ctx, &reservation, proven_order);
+        }
+    }
+
     /// This replica's report for an operator.
     pub fn report(&self, ctx: &Ctx) -> SeatReport {
         let is_fenced =

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use keel_machine::RareEvent;
 use keel_proof::Phase::{Commit, Prepare};
-use keel_proof::{Certificate, Hash, View};
+use keel_proof::{Certificate, Command, Hash, Order, ProvenOrder, Reservation, View};
 use keel_wire::consensus::SyncInfo;
 
+use crate::peers::key;
 use crate::stage::{MOMENT, Stage};
 
 const ROLLED_BACK: RareEvent = RareEvent::FoundDiskRolledBack;
@@ -175,4 +176,26 @@ fn r2_a_late_answer_shows_a_lost_vote_too_and_a_new_vote_does_not_look_lost() {
     assert!(!stage.noticed(ROLLED_BACK));
     stage.answer(&[2], SyncInfo { your_votes, ..empty });
     assert!(stage.noticed(ROLLED_BACK) && stage.attestation().is_none());
+}
+
+#[test]
+fn f4_an_answer_to_a_sync_fences_a_member_only_with_a_firm_reservation_that_the_administrators_signed() {
+    for (signer, is_firm, votes) in
+        [("administrator", true, false), ("administrator", false, true), ("thief", true, true)]
+    {
+        let mut stage = Stage::new(3);
+        let [a] = stage.chain(0);
+        let (last, next) = (a.clone(), stage.peers.rules.committee.successor(View(0)));
+        let reserved = Reservation { attempt: 0, is_firm, last, next, position: None, may_lose_saves: true };
+        let directory = &stage.peers.rules.directory;
+        let order =
+            Order::new(directory.cluster, Command::Reserve(reserved.into())).signed_by(&key(signer, 0));
+        let reservation =
+            Some(ProvenOrder::new(directory.founding.founding_summary(), Vec::new(), order).into());
+        stage.restart();
+        stage.answer(&[0, 1, 2], SyncInfo { reservation, ..stage.sync_info() });
+        stage.propose(0, &a);
+        stage.run_for(Duration::from_secs(1));
+        assert_eq!(stage.prepared(0, &a), votes);
+    }
 }

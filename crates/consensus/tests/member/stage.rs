@@ -318,6 +318,7 @@ impl Stage {
             your_votes: Vec::new(),
             your_view_change: None,
             is_in_touch: true,
+            reservation: None,
         }
     }
 

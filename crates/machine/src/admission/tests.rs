@@ -49,8 +49,16 @@ fn to_member(epoch: u64, message: ToMember) -> Message {
 
 fn sync_info() -> Message {
     let (nonce, epoch_changes, certificate, lock, your_votes, your_view_change) = Default::default();
-    let sync_info =
-        SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change, is_in_touch: true };
+    let sync_info = SyncInfo {
+        nonce,
+        epoch_changes,
+        certificate,
+        lock,
+        your_votes,
+        your_view_change,
+        is_in_touch: true,
+        reservation: None,
+    };
     to_member(0, ToMember::SyncInfo(Box::new(sync_info)))
 }
 

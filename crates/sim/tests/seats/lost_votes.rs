@@ -48,6 +48,7 @@ fn show_parents_vote(child_ring: RingId, epoch_changes: Vec<EpochChange>, vote: 
         your_votes: vec![vote],
         your_view_change: None,
         is_in_touch: true,
+        reservation: None,
     };
     let message = ToMember::SyncInfo(Box::new(sync_info));
     Message::Consensus(ToConsensus::Member { ring: child_ring, epoch: Epoch(0), message })

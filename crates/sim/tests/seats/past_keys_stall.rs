@@ -71,6 +71,7 @@ fn after_a_forged_past(forges: bool) -> Sim {
         your_votes: Vec::new(),
         your_view_change: None,
         is_in_touch: true,
+        reservation: None,
     };
     let answer = ToConsensus::Member { ring: RING, epoch, message: ToMember::SyncInfo(sync_info.into()) };
     for message in [ToConsensus::Heartbeat(vec![progress], Echo::default()), answer] {

@@ -1,19 +1,23 @@
 //! An epoch has one successor, which keeps every save, however recoveries are interrupted, repeated or misdirected.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use keel_admin::Error as JobError;
 use keel_client::core::Recency;
-use keel_proof::{Command, Condition, Hash, Outcome, Phase, ServerId, SiteId, VersionNumber};
+use keel_proof::catalog::Record;
+use keel_proof::{Command, Condition, Hash, Order, Outcome, Phase, ProvenOrder, Reservation};
+use keel_proof::{ServerId, SiteId, VersionNumber};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
-use keel_wire::Message;
-use keel_wire::admin::Activity;
+use keel_wire::admin::{Activity, Instruction};
 use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reply::Reply;
+use keel_wire::{Message, Tag};
 
 use crate::recoveries::{Archive, begin_recovering_all, lose_recovery_orders, recover};
 use crate::{JOB, RING, audit, between_members, cluster, save, secs, servers};
@@ -150,7 +154,8 @@ fn activities(sim: &mut Sim, server: ServerId) -> Vec<Activity> {
 }
 
 /// Three members are down. A recovery fences the fourth and has its orders signed, and is then interrupted, before
-/// or after the survivor has taken its reservation. The three come back, and save. Returns the latest version.
+/// or after the survivor has taken its reservation. The three come back, and save. If the survivor has a reservation,
+/// they can do so only while it is out of their reach. Returns the latest version.
 fn save_after_an_interrupted_recovery(sim: &mut Sim, archive: &Archive, is_reserved: bool) -> VersionNumber {
     let lost = servers(1..4);
     save(sim, 0, 100);
@@ -161,15 +166,19 @@ fn save_after_an_interrupted_recovery(sim: &mut Sim, archive: &Archive, is_reser
             if !is_reserved && matches!(it.proven_order.order.command, Command::Reserve(_)))
     });
     begin_recovering_all(sim, archive, &lost);
-    assert!(
-        sim.run_until(JOB, |_| archive.recoveries().len() == 2 && (!is_reserved || sent.borrow().len() == 2))
-    );
+    assert!(sim.run_until(JOB, |_| archive.proposals() == 2 && (!is_reserved || sent.borrow().len() == 2)));
     sim.operate(async |_| {});
     sim.run_for(secs(1));
     sim.reconnect();
     lost.iter().for_each(|server| sim.start(*server));
+    if is_reserved {
+        sim.isolate(&[Node::Server(ServerId(0))]);
+        sim.run_for(keel_consensus::LONG_GRACE + secs(1));
+    }
     save(sim, 1, 100);
-    save(sim, 1, 100)
+    let latest = save(sim, 1, 100);
+    sim.reconnect();
+    latest
 }
 
 #[test]
@@ -213,7 +222,7 @@ fn members_that_are_named_as_lost_and_answer_are_fenced() {
     let number = save(&mut sim, 0, 100);
     let is_signed = sign_slowly(&mut sim);
     let job = begin_recovering_all(&mut sim, &archive, &servers(1..4));
-    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    assert!(sim.run_until(JOB, |_| archive.proposals() == 2));
     let during = crate::begin_save(&mut sim, 1, 100);
     sim.run_for(secs(5));
     assert_eq!(sim.history.call(during).outcome(), None, "the ring saves after the fence");
@@ -234,7 +243,7 @@ fn a_recovery_keeps_what_only_the_members_that_are_named_as_lost_prove() {
     let job = sim.operate(async |operator| operator.survey().await);
     let saved = sim.finish(&job, JOB).unwrap().rings[&RING].certificate().unwrap().header.height;
     // No follower speaks up, and it can fetch nothing until the recovery asks it to fetch that save.
-    sim.lose(|_, _, message| matches!(message, Message::Reply(_, keel_wire::reply::Reply::Holdings(_))));
+    sim.lose(|_, _, message| matches!(message, Message::Reply(_, Reply::Holdings(_))));
     let mut is_asked = false;
     sim.lose(move |_, to, message| {
         let is_for_it = to == Node::Server(ServerId(3));
@@ -263,7 +272,7 @@ fn a_recovery_keeps_what_members_save_that_come_back_while_its_order_is_signed()
         let mut recovery = pin!(operator.recover(&signer, &plans, |_| {}));
         poll_fn(|context| {
             assert!(recovery.as_mut().poll(context).is_pending());
-            if signer.recoveries().is_empty() { Poll::Pending } else { Poll::Ready(()) }
+            if signer.proposals() == 0 { Poll::Pending } else { Poll::Ready(()) }
         })
         .await;
         while !signed.get() {
@@ -271,12 +280,13 @@ fn a_recovery_keeps_what_members_save_that_come_back_while_its_order_is_signed()
         }
         recovery.await?.into_iter().collect::<Result<Vec<_>, _>>()
     });
-    assert!(sim.run_until(JOB, |_| !archive.recoveries().is_empty()));
+    assert!(sim.run_until(JOB, |_| archive.proposals() > 0));
     lost.iter().for_each(|server| sim.start(*server));
     let number = save(&mut sim, 1, 100);
     sim.run_for(secs(1));
     is_signed.set(true);
     sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(archive.recoveries().len(), 2, "an order was signed that would drop the save");
     assert_eq!(save(&mut sim, 2, 100), number.next());
     audit(&mut sim, number.next());
 }
@@ -318,7 +328,7 @@ fn of_two_recoveries_at_once_only_one_sends_its_order() {
             let mut second = pin!(operator.recover(&archives[1], &plans[1], |_| {}));
             poll_fn(|context| {
                 assert!(second.as_mut().poll(context).is_pending());
-                if archives[1].recoveries().is_empty() { Poll::Pending } else { Poll::Ready(()) }
+                if archives[1].proposals() == 0 { Poll::Pending } else { Poll::Ready(()) }
             })
             .await;
             operator.survey().await;
@@ -368,4 +378,254 @@ fn a_recovery_goes_on_from_what_only_followers_prove() {
         assert!(matches!(&order.command, Command::Recover { last, .. } if last.height >= saved));
     }
     assert_eq!(save(&mut sim, 1, 100), number.next());
+}
+
+/// Hands each of these orders for the ring to every primary, as anyone can who has seen their file.
+fn hand_out(sim: &mut Sim, orders: Vec<Order>) {
+    for order in orders {
+        let proven_order = ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order);
+        let instruction = Instruction { ring: RING, proven_order, epoch_changes: Vec::new(), prepared: None };
+        for server in Vec::from_iter(sim.directory.primaries().map(|server| server.id)) {
+            let order = ToConsensus::AdminOrder(Tag(0), Box::new(instruction.clone()));
+            sim.inject_from_user(0, server, Message::Consensus(order));
+        }
+        sim.run_for(secs(1));
+    }
+}
+
+/// Someone hands out all that an interrupted recovery has had signed. The ring must then be recoverable, with
+/// every save up to `latest`.
+fn survive_the_orders_of(sim: &mut Sim, archive: &Archive, latest: VersionNumber) {
+    hand_out(sim, archive.orders());
+    sim.run_for(secs(10));
+    recover(sim, &[]).unwrap();
+    assert_eq!(save(sim, 2, 100), latest.next(), "a save is lost");
+    audit(sim, latest.next());
+}
+
+#[test]
+fn nothing_that_is_signed_before_a_successor_is_reserved_can_drop_later_saves() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    let latest = save_after_an_interrupted_recovery(&mut sim, &archive, false);
+    survive_the_orders_of(&mut sim, &archive, latest);
+}
+
+/// The order is signed, and its command is interrupted. Then the three that were given up for lost come back.
+#[test]
+fn members_that_come_back_save_nothing_that_a_signed_order_would_drop() {
+    let (mut sim, archive, lost) = (cluster(1, 1..4), Archive::default(), servers(1..4));
+    let number = save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    lose_recovery_orders(&mut sim);
+    begin_recovering_all(&mut sim, &archive, &lost);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    sim.operate(async |_| {});
+    sim.run_for(secs(1));
+    sim.reconnect();
+    lost.iter().for_each(|server| sim.start(*server));
+    let during = crate::begin_save(&mut sim, 1, 100);
+    sim.run_for(secs(10));
+    assert_eq!(sim.history.call(during).outcome(), None, "the order would drop this save");
+    recover(&mut sim, &[]).unwrap();
+    assert_eq!(crate::saved(&mut sim, during), number.next());
+    audit(&mut sim, number.next());
+}
+
+// Known issue H2.
+#[test]
+#[should_panic(expected = "a save is lost")]
+fn a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
+    hand_out(&mut sim, archive.orders());
+    sim.run_for(secs(10));
+    recover(&mut sim, &[]).unwrap();
+    assert_eq!(save(&mut sim, 2, 100), latest.next(), "a save is lost");
+}
+
+// Known issue H19a.
+#[test]
+#[should_panic(expected = "the epoch has two successors")]
+fn nobody_follows_an_order_whose_reservation_later_saves_have_voided() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    save_after_an_interrupted_recovery(&mut sim, &archive, true);
+    sim.run_for(secs(5));
+    recover(&mut sim, &[]).unwrap();
+    let spare = sim.shape.spare(0);
+    let before = activities(&mut sim, spare);
+    hand_out(&mut sim, archive.recoveries());
+    sim.run_for(secs(10));
+    assert_eq!(activities(&mut sim, spare), before, "the epoch has two successors");
+}
+
+/// The three that are named as lost run on, out of the reach of the survivor, and of the operator until she has
+/// her order signed.
+#[test]
+fn an_order_is_not_sent_if_saves_have_turned_up_while_it_was_signed() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    save(&mut sim, 0, 100);
+    let (signer, survivor) = (archive.clone(), Node::Server(ServerId(0)));
+    let is_named = |node| matches!(node, Node::Server(ServerId(1..4)));
+    sim.lose(move |from, to, message| {
+        let is_operators =
+            matches!(message, Message::Consensus(ToConsensus::AdminOrder(..) | ToConsensus::GetStatus(_)));
+        let is_cut = (is_operators || from == survivor) && is_named(to) || is_named(from) && to == survivor;
+        is_cut && signer.recoveries().is_empty()
+    });
+    save(&mut sim, 1, 100);
+    let job = begin_recovering_all(&mut sim, &archive, &servers(1..4));
+    assert!(sim.run_until(JOB, |_| archive.proposals() > 0));
+    let number = save(&mut sim, 1, 100);
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(save(&mut sim, 2, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+/// The reservation reaches no member, so another administrator's recovery could choose another successor.
+#[test]
+fn a_recovery_that_was_not_chosen_leaves_no_order_that_could_be_followed() {
+    let (mut sim, archive) = (cluster(1, [1, 1, 2, 2]), Archive::default());
+    save(&mut sim, 0, 100);
+    servers([1, 2]).iter().for_each(|server| sim.cut_power(*server));
+    sign_slowly(&mut sim);
+    begin_recovering_all(&mut sim, &archive, &servers([1, 2]));
+    assert!(sim.run_until(JOB, |_| archive.proposals() == 2));
+    sim.run_for(secs(10));
+    let binds = |order: &Order| match &order.command {
+        Command::Reserve(reservation) => reservation.is_firm,
+        other => matches!(other, Command::Recover { .. }),
+    };
+    assert!(
+        !archive.orders().iter().any(binds),
+        "whoever has the file could give the epoch another successor"
+    );
+}
+
+/// Server 3 is named as a liar. It alone has a reservation of an abandoned run. It hides that whenever the operator
+/// chooses, and shows it whenever the operator reserves.
+#[test]
+fn a_liar_that_alone_has_another_reservation_cannot_hold_up_a_recovery() {
+    for is_firm in [false, true] {
+        let (mut sim, liar) = (cluster(1, [2, 3]), ServerId(3));
+        let (number, lost) = (save(&mut sim, 0, 100), servers([2, 3]));
+        sim.cut_power(ServerId(2));
+        sim.lose(move |from, _, message| from == Node::Server(liar) && between_members(message).is_some());
+        let named = lost.clone();
+        let job = sim.operate(async move |operator| {
+            operator.plan_recovery(&operator.survey().await, &named).await.remove(&RING).unwrap().unwrap()
+        });
+        let plan = sim.finish(&job, JOB).unwrap();
+        let (last, next) = (plan.highest().unwrap(), plan.next.clone());
+        let other = Reservation { attempt: 1, is_firm, last, next, position: None, may_lose_saves: true };
+        let other = *crate::proven_order(&sim, Command::Reserve(Box::new(other)));
+
+        let (lies, mut asked) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
+        let unsent = Rc::clone(&lies);
+        sim.lose(move |from, to, message| match message {
+            Message::Consensus(ToConsensus::AdminOrder(tag, it))
+                if it.proven_order.reservation().is_some() =>
+            {
+                asked.extend((to == Node::Server(liar)).then_some(*tag));
+                false
+            }
+            Message::Reply(tag, Reply::Report(report))
+                if from == Node::Server(liar) && asked.contains(tag) =>
+            {
+                asked.retain(|it| it != tag);
+                let mut lie = report.clone();
+                lie.seats.iter_mut().for_each(|seat| seat.reservations = vec![other.clone()]);
+                unsent.borrow_mut().push((to, Message::Reply(*tag, Reply::Report(lie))));
+                true
+            }
+            _ => false,
+        });
+        let job = sim.operate(async move |operator| {
+            operator.recover(&vec![key("administrator", 0)], &[plan], |_| {}).await?.remove(0)
+        });
+        let (began, mut told) = (sim.now(), 0);
+        let ended = loop {
+            assert!(sim.now() < began + JOB);
+            for (to, lie) in lies.take() {
+                sim.forge(liar, to, lie);
+                told += 1;
+            }
+            if let Some(ended) = sim.finish(&job, Duration::from_millis(10)) {
+                break ended;
+            }
+        };
+        assert!(told > 0 && ended.is_ok(), "{ended:?}");
+        assert_eq!(save(&mut sim, 0, 100), number.next());
+    }
+}
+
+/// The ring is only stalled when the plan is made. While the fence is signed it saves without server 3. Then two of
+/// the signers lose their disks, and the third is cut off for a while.
+#[test]
+fn a_survivor_that_has_lost_its_disk_since_the_plan_does_not_count_for_the_fence() {
+    let (mut sim, archive) = (cluster(1, []), Archive::default());
+    save(&mut sim, 0, 100);
+    sim.lose(|_, _, message| between_members(message).is_some());
+    let job = sim.operate(async |operator| operator.plan_recovery(&operator.survey().await, &[]).await);
+    let plan = sim.finish(&job, JOB).unwrap().remove(&RING).unwrap().unwrap();
+    sim.cut_power(ServerId(3));
+    sim.reconnect();
+    let number = save(&mut sim, 0, 100);
+    sim.isolate(&[Node::Server(ServerId(2))]);
+    servers([0, 1]).iter().for_each(|server| sim.wipe(*server));
+    servers([0, 1, 3]).iter().for_each(|server| sim.start(*server));
+    sim.run_for(secs(2));
+    let signer = archive.clone();
+    let job = sim.operate(async move |operator| operator.recover(&signer, &[plan], |_| {}).await?.remove(0));
+    let ended = sim.finish(&job, JOB);
+    assert!(archive.recoveries().is_empty(), "the order drops a save");
+    assert!(matches!(ended, Some(Err(JobError::Stuck { .. }))), "{ended:?}");
+    sim.reconnect();
+    sim.run_for(secs(5));
+    recover(&mut sim, &[]).unwrap();
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+#[test]
+fn a_member_that_was_removed_from_the_cluster_need_not_be_named_as_lost() {
+    let mut sim = cluster(1, [2, 3]);
+    let number = save(&mut sim, 0, 100);
+    servers([2, 3]).iter().for_each(|server| sim.cut_power(*server));
+    let listed = Arc::clone(&sim.directory);
+    Arc::make_mut(&mut sim.directory).amend(Record::Departure(listed.servers[&ServerId(3)].clone()));
+    recover(&mut sim, &servers([2])).unwrap();
+    sim.directory = listed;
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+}
+
+/// Server 3 is replaced while server 0 is down, and servers 1 and 2 are lost as the handover is certified. No other
+/// member can fetch that handover, until the network heals.
+#[test]
+fn no_successor_is_proposed_until_the_survivors_hold_the_handover_that_their_epoch_builds_on() {
+    let (mut sim, archive) = (cluster(1, [3, 1, 2]), Archive::default());
+    let (behind, lost, leaver) = (ServerId(0), servers([1, 2]), ServerId(3));
+    sim.kill(behind);
+    let number = save(&mut sim, 1, 100);
+    sim.operate(async move |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &[leaver])?;
+        moves.retain(|planned| planned.member_change.ring == RING);
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    assert!(sim.run_until(JOB, |sim| !sim.members(RING).contains(&leaver)));
+    sim.operate(async |_| {});
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.lose(move |from, to, _| matches!(from, Node::Server(_)) && to == Node::Server(behind));
+    sim.start(behind);
+    sim.run_for(secs(5));
+    let (signer, named) = (archive.clone(), lost.clone());
+    let job = sim.operate(async move |operator| {
+        let plan = operator.plan_recovery(&operator.survey().await, &named).await.remove(&RING).unwrap()?;
+        operator.recover(&signer, &[plan], |_| {}).await?.remove(0)
+    });
+    let ended = sim.finish(&job, JOB);
+    assert!(archive.proposals() == 0 && matches!(ended, Some(Err(JobError::Stuck { .. }))), "{ended:?}");
+    sim.reconnect();
+    recover(&mut sim, &lost).unwrap();
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
 }

@@ -223,6 +223,7 @@ pub fn sync_info() -> SyncInfo {
         your_votes: vec![vote()],
         your_view_change: Some(view_change()),
         is_in_touch: true,
+        reservation: None,
     }
 }
 

@@ -185,6 +185,7 @@ impl Messages {
                     your_votes,
                     your_view_change,
                     is_in_touch: true,
+                    reservation: None,
                 };
                 to_member(ring, ToMember::SyncInfo(Box::new(sync_info)))
             }

@@ -201,7 +201,7 @@ structures! {
     Push { blocks, tip, more }
     Read { tag, delegation, ring, epoch, floor, not_before, nonce, query, span, patience_ms, held }
     Relay { from, to }
-    SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change, is_in_touch }
+    SyncInfo { nonce, epoch_changes, certificate, lock, your_votes, your_view_change, is_in_touch, reservation }
     Tip { epoch_changes, certificate }
     Update { entry, content }
     Uploader { tag, delegation, ring, epoch, project }

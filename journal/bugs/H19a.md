@@ -1,0 +1,25 @@
+# H19a: an order whose reservation was voided can still be followed
+
+**State:** open
+
+## How it showed
+
+A recovery with one survivor had its order signed, and was interrupted. The three missing members resumed out of that survivor's reach, and saved. A second recovery kept those saves, and so chose another successor.
+The first order was then handed out, and the servers that only it names followed it. This takes more than f faults and a site.
+
+## Cause
+
+An order verifies for ever, and the servers that it names hear nothing of the order that took its place.
+
+## Fix
+
+None yet. The second recovery cannot take up the first order, which would drop the saves. It could have the first order's members promise never to enter that epoch. That needs a record for a ring of which a server has no replica,
+and does not stop a client from following the first order. It was not built. Since [H2](H2.md)'s second fix, the ring resumes only if it hears from no honest survivor.
+
+## Cost
+
+None.
+
+## Tests
+
+`nobody_follows_an_order_whose_reservation_later_saves_have_voided` in `sim/tests/seats/successors.rs`, which is expected to fail.
