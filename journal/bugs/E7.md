@@ -12,9 +12,7 @@ Servers keep the stored tree, and readers follow the tree in the envelope. Nothi
 
 ## Fix
 
-An envelope that names one chunk opens only if that is the stored chunk. For a larger file, `User::is_kept` checks that every chunk of the readers' tree is a leaf of the stored tree. `verify --local`, `verify --read` and each comparison of bytes by `sync` ask it.
-
-A `sync` without `--checksum` still goes by its record, and does not notice such a version of a large file that it has synced before.
+An envelope that names one chunk opens only if that is the stored chunk. For a larger file, `User::is_kept` checks that every chunk of the readers' tree is a leaf of the stored tree. `verify --local`, `verify --read` and each comparison of bytes by `sync` ask it. So does a `sync` that finds a later version with the content that it has recorded, and it saves the file again.
 
 ## Cost
 
@@ -23,4 +21,4 @@ Comparing a large private file takes one more lookup, and fetches the indexes of
 ## Tests
 
 `private_projects::verify_does_not_vouch_for_a_private_file_whose_bytes_no_server_holds` and `private_projects::verify_does_not_vouch_for_a_large_private_file_whose_version_keeps_other_chunks` in `cli/tests/cluster`.
-Planted: `envelope-names-another-chunk`, `envelope-names-another-tree`.
+Planted: `envelope-names-another-chunk`, `envelope-names-another-tree`, `sync-believes-a-known-envelope`.

@@ -55,7 +55,12 @@ impl Judge<'_> {
             return Ok(Action::Copy);
         };
         let shared = match last {
-            Some(last) if source.looks_like(&last.source) && old.looks_like(&last.destination) => {
+            Some(last)
+                if source.looks_like(&last.source)
+                    && old.looks_like(&last.destination)
+                    && self.is_still_kept(source, &last.source).await?
+                    && self.is_still_kept(old, &last.destination).await? =>
+            {
                 Some(if source.stored().is_some() { last.source.content } else { last.destination.content })
             }
             _ => source.shared_content(old, self.user_ctx).await?,
@@ -110,6 +115,14 @@ impl Judge<'_> {
         let is_sound = older.is_empty();
         lacking.retain(|(_, was_deleted)| !(is_sound && *was_deleted));
         older.into_iter().chain(lacking.into_iter().map(|(name, _)| name.clone())).collect()
+    }
+
+    /// A later version of a private file may name the recorded content, and have the servers keep other bytes.
+    async fn is_still_kept(&self, entry: &Entry, recorded: &State) -> Result<bool> {
+        match entry.stored() {
+            Some(file) if file.state().changed != recorded.changed => file.is_kept(self.user_ctx).await,
+            _ => Ok(true),
+        }
     }
 
     /// Whether the destination has the bytes that the last sync left there.
