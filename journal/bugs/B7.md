@@ -41,6 +41,8 @@ Code that still took time to rise was broken by a fall. Each of these has a test
   So a leap that is taken back ends those that were open. A decision of the policy is still judged by the header's time, and is bound to the seating that it was made for.
 - A manager's dismissal was compared with her invitations by date. It is now counted.
 - The balancer waited for the wrong date before it replaced a server that had fallen silent. A fall now ends its waits.
+- A receipt from a time that was taken back got its request refused for good, so an unconditional save ended as a conflict. By reading, one liar's receipt with a far date did the same to any large save after a fall.
+  Such a receipt now makes the entry invalid, and a client takes none. A client whose clock is over a minute slow gets no receipts, and could not save anyway.
 - A plain read took a header of the wrong time for recent: see [B7a](B7a.md).
 
 By reading, these held: no request applies twice or after a proof that it never will, leases outlast a fall, a leader's 3 s allow no fall, and the timeline has at most 32 spans.

@@ -1,6 +1,6 @@
 //! The checks on an entry that need no state: its signature (rule H2), its expiry (rule X1) and its receipts (rule X2).
 
-use keel_proof::limits::{ENTRY_BYTES, REQUEST_LIFETIME};
+use keel_proof::limits::{ENTRY_BYTES, LEAP, REQUEST_LIFETIME};
 use keel_proof::{Entry, Invalid, RequestKey, Time};
 
 use crate::Rules;
@@ -43,6 +43,11 @@ impl Rules {
             Some(content) => {
                 content.check_shape()?;
                 self.committee.check_signers(receipts.iter().map(|receipt| receipt.server))?;
+                // Rule H5. A receipt from a time that was taken back is at least this far ahead, and its lease may have
+                // ended.
+                if receipts.iter().any(|receipt| receipt.expires > time + LEAP) {
+                    return Err(Invalid::Malformed("a receipt ends too far in the future"));
+                }
                 let project = signed.request.key.project;
                 let check = |receipt| self.verifier.receipt(&self.committee, project, content, time, receipt);
                 receipts.iter().try_for_each(check)

@@ -179,7 +179,7 @@ impl Execution {
             return Err(Invalid::Malformed("a request has an outcome already").into());
         }
         let request = &entry.signed.request;
-        let outcome = match self.check_leases(entry).and_then(|()| self.operate(key.id, request)) {
+        let outcome = match self.operate(key.id, request) {
             Ok(outcome) => outcome,
             Err(Stop::Refused(refusal)) => Outcome::Refused(refusal),
             Err(Stop::Missing(node)) => return Err(node.into()),
@@ -194,12 +194,6 @@ impl Execution {
         self.bytes +=
             encoded_size(entry) + request.inline_content().map_or(0, |content| content.size as usize);
         Ok(outcome)
-    }
-
-    /// Rule X2, after a fall. A receipt from a time that was taken back looks valid, but its lease may have ended.
-    fn check_leases(&self, entry: &Entry) -> Step {
-        let is_revoked = |expires| self.timeline.revoked_from().is_some_and(|from| expires >= from);
-        require(!entry.receipts.iter().any(|receipt| is_revoked(receipt.expires)), Refusal::Outdated)
     }
 
     /// Runs one request, and returns whether it changed the state or ended the epoch.

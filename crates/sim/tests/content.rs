@@ -11,6 +11,7 @@ use keel_client::Error;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
 use keel_proof::content::{Chunk, Content, split};
+use keel_proof::{BatchSignature, Claim, Time};
 use keel_proof::{
     Blob, Condition, Delegation, Epoch, Hash, Key, Metadata, Op, Outcome, Receipt, RingId, ServerId, Setting,
     SiteId, encode,
@@ -18,6 +19,7 @@ use keel_proof::{
 use keel_sim::{Ask, CallId, Damage, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::chunks::{Step, ToChunks, Transfer, Uploader};
 use keel_wire::consensus::ToConsensus;
+use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 
 const ONE_CHUNK: usize = 900_000;
@@ -232,6 +234,51 @@ fn a_receipts_chunks_outlast_a_leap_that_is_taken_back() {
     }
     sim.run_for(secs(200));
     assert!(holders(&sim, &bytes).len() >= 3);
+}
+
+#[test]
+fn a_save_that_begins_under_wrong_clocks_is_saved_once_they_are_right() {
+    let mut sim = cluster(Shape::tolerating(1));
+    for server in sim.shape.primaries() {
+        sim.kill(server);
+        sim.set_clock(server, 40 * 24 * 3600 * 1000);
+        sim.start(server);
+    }
+    sim.run_for(secs(5));
+    sim.lose(|_, _, message| matches!(message, Message::Consensus(ToConsensus::Submit { .. })));
+    let call = begin_save(&mut sim, &noise(0, ONE_CHUNK));
+    sim.run_for(secs(2));
+    sim.shape.primaries().into_iter().for_each(|server| sim.set_clock(server, 0));
+    sim.run_for(secs(3));
+    sim.reconnect();
+    saved(&mut sim, call);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_liars_receipt_that_lasts_too_long_spoils_no_save() {
+    let (mut sim, bytes) = (cluster(Shape::tolerating(1)), noise(0, ONE_CHUNK));
+    let (project, content, expires) = (sim.projects[0], Content::of_chunk(&bytes), Time(u64::MAX));
+    let statement = sim.committee(RingId(1)).statement(Claim::Receipt { project, content, expires });
+    let batch_signature = BatchSignature::alone(&key("voting", HOME.0), &statement);
+    let lie = Receipt { server: HOME, epoch: Epoch(0), expires, batch_signature };
+    let tags = Rc::new(RefCell::new(Vec::new()));
+    let withheld = Rc::clone(&tags);
+    sim.lose(move |from, _, message| match message {
+        Message::Reply(tag, Reply::Receipt(it)) if from == Node::Server(HOME) && it.expires != expires => {
+            withheld.borrow_mut().push(*tag);
+            true
+        }
+        _ => false,
+    });
+    let call = begin_save(&mut sim, &bytes);
+    while sim.history.call(call).ended.is_none() {
+        for tag in tags.take() {
+            sim.forge(HOME, Node::User(USER), Message::Reply(tag, Reply::Receipt(lie.clone())));
+        }
+        sim.run_for(Duration::from_millis(1));
+    }
+    saved(&mut sim, call);
 }
 
 #[test]

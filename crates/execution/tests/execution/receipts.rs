@@ -84,7 +84,10 @@ fn a_receipt_from_a_time_that_was_taken_back_is_refused() {
     let receipts = receipts(&ring, project().id, LARGE, &[0, 1, 2]);
     assert!(ring.set_clocks(right));
     let entry = upload(&mut ring, &[0, 1, 2]);
-    assert_eq!(ring.submit(Entry { receipts, ..entry }), OUTDATED);
+    assert_eq!(
+        ring.rejection(Entry { receipts, ..entry }),
+        Invalid::Malformed("a receipt ends too far in the future")
+    );
     let entry = upload(&mut ring, &[0, 1, 2]);
     assert_eq!(ring.submit(entry), saved(1));
 }

@@ -103,11 +103,6 @@ impl Timeline {
         self.past.iter().filter(|span| span.steady_end > made).map(|span| span.end).fold(time, Time::max)
     }
 
-    /// Where the next span begins that the ring has lived through already, if its time has fallen.
-    pub fn revoked_from(&self) -> Option<Time> {
-        self.past.iter().map(|span| span.start.time).find(|start| *start > self.present.time)
-    }
-
     /// Joins two neighbours among the past spans, but not across the present.
     fn close_narrowest_gap(&mut self) {
         let Self { present, past } = self;

@@ -98,7 +98,7 @@ fn pretend_to_store(ctx: &Ctx, uploader: &Uploader, step: &Step) -> Option<Reply
 
 fn empty_receipt(ctx: &Ctx, uploader: &Uploader, content: Content) -> Option<Reply> {
     let Uploader { ring, project, .. } = *uploader;
-    let expires = ctx.now.time + Duration::from_secs(3600);
+    let expires = ctx.now.time + Duration::from_secs(300);
     let batch_signature = ctx.observer.sign(ring, Claim::Receipt { project, content, expires })?;
     let epoch = ctx.observer.committee(ring)?.epoch;
     Some(Reply::Receipt(Receipt { server: ctx.observer.me(), epoch, expires, batch_signature }))

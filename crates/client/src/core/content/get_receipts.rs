@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::content::Content;
-use keel_proof::limits::REQUEST_LIFETIME;
+use keel_proof::limits::{LEAP, REQUEST_LIFETIME};
 use keel_proof::{Blob, Key, Receipt, ServerId, Time};
 use keel_wire::chunks;
 use keel_wire::reply::{Declined, Reply};
@@ -65,13 +65,17 @@ impl GetReceipts {
     }
 
     /// Verifies a receipt, and checks that it lasts longer than any request. The ring refuses a whole update if one
-    /// of its receipts is invalid or has expired.
+    /// of its receipts is invalid, has expired, or ends too late.
     fn check(&self, ctx: &Ctx, from: ServerId, receipt: &Receipt) -> Result<(), ServerError> {
         let QuorumCall { committee, project, .. } = &self.quorum_call;
         if receipt.server != from || receipt.epoch != committee.epoch {
             return Err(ServerError::Retired);
         }
         ctx.cluster_view.verifier().receipt(committee, *project, self.content, Time(0), receipt)?;
+        // This leaves the same room for this machine's clock as a request's expiry does.
+        if receipt.expires > ctx.now.time + (LEAP - REQUEST_LIFETIME / 2) {
+            return Err(ServerError::Ahead);
+        }
         match (ctx.now.time + REQUEST_LIFETIME).since(receipt.expires) {
             Duration::ZERO => Ok(()),
             short => Err(ServerError::Stale(short)),
