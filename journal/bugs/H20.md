@@ -30,6 +30,7 @@ Planted bugs: `propagation-`, `stolen-first-ring-`, `delayed-copy-replaces-a-new
 **Broken, and mended.** A recovery of the first ring lost a change that a later ring had applied, such as a limit on versions, or an owner's removal. `status` said nothing. The later ring passed that owner's changes over,
 and forgot that with the next entry, so a command could say "done" while the ring went on dropping versions. Now each entry has a digest of its result, and a ring says that it differs for as long as it does.
 `status` also reports a ring that is ahead of the log. The cost is 32 bytes an entry, and that until the rings agree, every change reports an error although it applies, and S3 cannot read the state of versioning.
+If the recovered ring applies the lost request again, a later ring passes the repeat over, and is reported until the next change although it agrees.
 
 Tests: `a_ring_says_that_it_differs_from_a_recovered_first_ring_for_as_long_as_it_does` and `a_change_that_only_the_first_ring_has_lost_is_reported_until_the_rings_agree`.
 Planted: `propagation-forgets-a-difference`, `propagation-status-ignores-a-lost-change`.

@@ -303,16 +303,20 @@ async fn a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_ma
     assert!(!status().contains("refused the last change"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_change_that_only_the_first_ring_has_lost_is_reported_until_the_rings_agree() {
-    let Scene { mut cluster, owner, project, .. } = Scene::new().await;
+#[test]
+fn a_change_that_only_the_first_ring_has_lost_is_reported_until_the_rings_agree() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let Scene { mut cluster, owner, project, .. } = runtime.block_on(Scene::new());
     cluster.prepare("d-2", &[]);
     succeeds(&mut cluster.order(&["add", "cluster.toml"]));
     cluster.install("d-2");
     cluster.await_all_well();
     // Of the first ring's members, only one that has missed the change survives.
     cluster.stop("a-1", Signal::TERM);
-    owner.configure(project.id, vec![Setting::KeepVersions(Some(1))]).await.unwrap().saved().unwrap();
+    let limit = owner.configure(project.id, vec![Setting::KeepVersions(Some(1))]);
+    runtime.block_on(limit).unwrap().saved().unwrap();
+    // The client's links must end, or they would hand the request to that member when it is back.
+    drop((owner, runtime));
     ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     cluster.start("a-1");
     succeeds(&mut cluster.order(&["recover", "--lost", "b-1,c-1,d-1"]));
