@@ -29,6 +29,8 @@ A small read from the nearest server for each command, and every 2 s for each bu
 Silence for 3 s counted as a confirmation, and an upload that was under way went on. Now each plain chunk needs a confirmation after it has been read, and without one the save fails unsent.
 So no byte that is read after `create --private` has returned goes to the old project. The wait was 5 s, which left no room for a leader's stamp or a client's clock that is 3 s out.
 
-That costs availability: a save to a public project fails while both the catalog and the project's first ring have no quorum, even if it is for another ring.
 The tests are `removal::no_plain_bytes_are_sent_while_nobody_confirms_their_projects_name` and `removal::a_save_that_is_under_way_sends_no_more_to_a_project_that_is_made_anew_as_private`.
 Planted: `silence-confirms-a-name`, `upload-outlives-its-projects-name`.
+
+That made a save to a later ring fail while the catalog and the project's first ring had no quorum, against P37. Now the file's own ring may confirm the name, by showing that the project still has members.
+Such a save takes up to 3 s longer. The test is `propagation::a_later_ring_saves_while_the_catalog_and_the_first_ring_have_no_quorum`. Planted: `only-the-first-ring-confirms-a-name`.

@@ -27,8 +27,11 @@ One more update for each `DeleteBucket`. For two hours after a name is used agai
 
 ## Attacked
 
-A late first attempt still applied in the new bucket. Now every attempt asks, so for two hours after a name is used again each write needs the catalog and an update in the old ring.
+A late first attempt still applied in the new bucket. Now every attempt asks, so for two hours after a name is used again each write needs two reads of the catalog and an update in the old ring.
 `CreateBucket` has its token remembered too, just after the creation. A `DeleteBucket` retry that fails leaves a mark, for which any other attempt looks while the project is frozen.
 
 The tests are the one above, `s3::a_late_attempt_does_not_create_a_deleted_bucket_again` and `s3::a_bucket_stays_once_a_retry_is_told_that_it_was_not_deleted`.
 Planted: `s3-creates-a-deleted-bucket-again`, `s3-removes-a-bucket-after-saying-no`. What no ring can remember is in [F9a](F9a.md).
+
+That read of the catalog was fresh, so every write to such a bucket got 503 while the catalog had no quorum, against P37. Now any copy will do that shows the present project. The old project's ring must still have a quorum,
+since only it knows whether the call has applied. The test is `s3::a_bucket_whose_name_was_used_before_takes_writes_while_the_catalog_has_no_quorum`. Planted: `s3-new-bucket-needs-the-catalog`.

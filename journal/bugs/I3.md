@@ -39,7 +39,8 @@ With no server, the abandoned keys could fence any ring, have the catalog announ
 `a_client_follows_no_recovery_under_a_change_of_administrators_that_expired_unpublished`. The planted bugs begin with `unpublished-`. The same check in a secondary, a survey and an introduction has no test of its own.
 
 That costs each server one write of its `founding.keel` every ten minutes. A ring that missed a change of administrators follows their recovery of the catalog a second or two later. A profile that last read the layout while
-the clocks were over a day ahead refuses a recovery of the catalog under a change that it has missed, until it is given a newer `founding.keel`.
+the clocks were over a day ahead refuses a recovery of the catalog under a change that it has missed, until it is given a newer `founding.keel` ([I3c](I3c.md)).
+Rule O4 also kept a server from starting: see [I3b](I3b.md). By reading only: the write of `founding.keel` is atomic, and its failure is logged and not fatal.
 
 The fix caused two bugs: see [I3a](I3a.md), and an introduction of servers, which expired after a day so that a later recovery left them unpublished and said nothing. The job now has it signed again
 (`a_recovery_publishes_what_was_introduced_more_than_a_day_before`, `expired-introduction-dropped`).

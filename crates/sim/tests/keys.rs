@@ -204,3 +204,78 @@ fn no_server_obeys_a_change_of_administrators_that_has_expired_unpublished() {
         works(&mut sim);
     }
 }
+
+fn list(sim: &mut Sim, project: ProjectId) -> keel_client::Certified<Found> {
+    let told = sim.call(0, Ask::List(project, Recency::Fresh)).told().cloned();
+    let Some(keel_sim::Told::Found(found, _)) = told else { panic!("the ring is read") };
+    found
+}
+
+/// The directory with a new proof of the layout.
+fn proven_directory(sim: &mut Sim) -> Directory {
+    let (listing, mut directory) = (list(sim, ProjectId::CATALOG), (*sim.directory).clone());
+    let pages = vec![(listing.certificate, listing.proof)];
+    directory.adopt(ProvenLayout::from_pages(directory.epoch_chain(CATALOG).unwrap(), pages).unwrap().into());
+    directory
+}
+
+#[test]
+fn a_member_restarts_though_it_has_followed_administrators_who_were_never_published() {
+    let (mut sim, usurper, member) = (cluster(), key("administrator", 9), ServerId(0));
+    let planned = sim.directory.founding.time - limits::ORDER_LIFETIME + Duration::from_secs(60);
+    let given_up = Order { planned, signatures: Vec::new(), ..rotation(&sim, &[], 0, 9) };
+    let given_up = vec![given_up.signed_by(&key("administrator", 0)).signed_by(&usurper)];
+
+    // Nobody has the new voting keys of the other members, so the epoch gets no checkpoint.
+    let (project, appointment) = (sim.projects[0], Some(given_up[0].digest()));
+    let last = list(&mut sim, project).certificate.header.clone();
+    let next = sim.committee(RING).successor(View(0));
+    let mut next = Committee { recovered_from: Some(last.hash()), appointment, ..next };
+    for other in next.members.iter_mut().filter(|it| it.server != member) {
+        other.voting = key("nobody", other.server.0).public();
+    }
+    let recover = Command::Recover { last: last.into(), next: next.into() };
+    for command in [recover, Command::Fence { ring: RING, epoch: Epoch(1) }] {
+        let order = order_after(&sim, &given_up, command).signed_by(&usurper);
+        let proven_order =
+            ProvenOrder::new(sim.directory.founding.founding_summary(), given_up.clone(), order);
+        let instruction = Instruction { ring: RING, proven_order, epoch_changes: Vec::new(), prepared: None };
+        let order = ToConsensus::AdminOrder(Tag(u64::MAX / 8), instruction.into());
+        sim.inject_from_user(1, member, Message::Consensus(order));
+        sim.run_for(Duration::from_secs(1));
+    }
+    sim.kill(member);
+    sim.run_for(Duration::from_secs(60));
+
+    // A simulated server keeps no proof of the layout, so it is given one.
+    sim.directory = proven_directory(&mut sim).into();
+    sim.start(member);
+    sim.run_for(Duration::from_secs(10));
+
+    // The catalog now needs that member.
+    sim.kill(ServerId(1));
+    list(&mut sim, ProjectId::CATALOG);
+}
+
+// Known issue I3c.
+#[test]
+#[should_panic(expected = "the catalog never published these administrators")]
+fn a_proof_from_while_the_clocks_were_ahead_refuses_no_later_administrators() {
+    let (mut sim, ahead) = (cluster(), 40 * limits::ORDER_LIFETIME);
+    for server in sim.members(CATALOG) {
+        sim.kill(server);
+        sim.set_clock(server, ahead.as_millis() as i64);
+        sim.start(server);
+    }
+    sim.run_for(Duration::from_secs(60));
+    let directory = proven_directory(&mut sim);
+
+    // The holder of that directory is away while the clocks are put right and the administrators change.
+    let planned = directory.founding.time + limits::ORDER_LIFETIME;
+    let change = Order { planned, signatures: Vec::new(), ..rotation(&sim, &[], 0, 1) };
+    let rotations = vec![change.signed_by(&key("administrator", 0)).signed_by(&key("administrator", 1))];
+    let order = order_after(&sim, &rotations, Command::Fence { ring: CATALOG, epoch: Epoch(0) });
+    let order = order.signed_by(&key("administrator", 1));
+    let proven_order = ProvenOrder::new(directory.founding.founding_summary(), rotations, order);
+    directory.check_administrators(&proven_order).unwrap();
+}

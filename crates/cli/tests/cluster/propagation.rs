@@ -229,6 +229,19 @@ async fn a_ring_that_was_down_gets_every_change_and_until_then_nobody_says_that_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_later_ring_saves_while_the_catalog_and_the_first_ring_have_no_quorum() {
+    let mut scene = Scene::new().await;
+    succeeds(&mut scene.cluster.keel("una", &["cp", "cluster.toml", "keel://reef/y"]));
+    ["b-1", "c-1"].iter().for_each(|name| _ = scene.cluster.stop(name, Signal::KILL));
+    let (brief, recent) = (scene.owner.with_patience(Duration::from_secs(1)), Duration::from_secs(4));
+    until("the first ring's last header is old", async || {
+        brief.right(scene.project.id, Recency::Within(recent)).await.is_err()
+    })
+    .await;
+    succeeds(&mut scene.cluster.keel("una", &["cp", "cluster.toml", "keel://reef/z"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_project_is_whole_or_erased_in_every_ring_wherever_its_removal_is_killed() {
     let cluster = Cluster::start();
     let (shell, owner) = (Shell::new(&cluster), cluster.profile().connect().unwrap());

@@ -303,3 +303,14 @@ fn a_gateway_finds_a_project_that_its_profile_has_made_anew_as_private() {
         .script("keel project rm reef; keel project create reef --private; echo a | keel cp - keel://reef/a");
     assert_eq!(gateway.ask("GET /reef/a", &[], ""), (200, "a\n".into()));
 }
+
+#[test]
+fn a_bucket_whose_name_was_used_before_takes_writes_while_the_catalog_has_no_quorum() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel rm -r keel://demo/; keel project rm --erase-history demo; keel project create demo");
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.attempt("PUT /demo/a", 1), 200);
+    cluster.kill(&["tokyo-primary", "miami-primary", "seattle-primary"]);
+    assert_eq!(gateway.attempt("PUT /demo/b", 1), 200);
+}

@@ -60,10 +60,15 @@ impl User {
     pub async fn effect_under_same_name(&self, key: &Key, token: Hash) -> Result<Option<Effect>, Error> {
         let project = self.client.name_of(key.project).and_then(|name| self.client.known_project(&name));
         // A project's salt is the time of its creation. Calls in an older project need not wait for the catalog.
-        match project.filter(|project| Time(project.salt) >= keel_net::now() - REMEMBERED) {
-            Some(project) => self.effect_in_removed(&project.name, &key.path, token).await,
-            None => Ok(None),
-        }
+        let project = project.filter(|project| Time(project.salt) >= keel_net::now() - REMEMBERED);
+        let Some(project) = project.filter(|project| self.client.is_reused(&project.name)) else {
+            return Ok(None);
+        };
+        // Any copy of the catalog that shows this project has all the earlier ones, so it needs no quorum.
+        let shown = self.record(project_key(&project.name), Recency::NEVER_BACKWARD).await?;
+        let is_shown = matches!(shown, Some(Record::Project(it)) if it.id == project.id);
+        let recency = if is_shown { Recency::NEVER_BACKWARD } else { Recency::Fresh };
+        self.effect_in_removed_as_of(&project.name, &key.path, token, recency).await
     }
 
     /// Asks each project of this name that was removed lately for a call's effect. Its rings still remember that.
@@ -73,6 +78,16 @@ impl User {
         path: &str,
         token: Hash,
     ) -> Result<Option<Effect>, Error> {
+        self.effect_in_removed_as_of(name, path, token, Recency::Fresh).await
+    }
+
+    async fn effect_in_removed_as_of(
+        &self,
+        name: &str,
+        path: &str,
+        token: Hash,
+        recency: Recency,
+    ) -> Result<Option<Effect>, Error> {
         if !self.client.is_reused(name) {
             return Ok(None);
         }
@@ -80,7 +95,7 @@ impl User {
         let unpinned = Self { private: Arc::default(), ..self.clone() };
         let (record, mut before, mut is_removed) = (project_key(name), None, false);
         loop {
-            let versions = self.history(&record, before, PAGE_ITEMS, Recency::Fresh).await?.value;
+            let versions = self.history(&record, before, PAGE_ITEMS, recency).await?.value;
             let Some(oldest) = versions.last() else { return Ok(None) };
             before = Some(oldest.number);
             for version in &versions {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_proof::catalog::Project;
-use keel_proof::{ProjectId, Time};
+use keel_proof::{Found, Key, ProjectId, PublicKey, Query, Time};
 use tokio::sync::Mutex;
 
 use super::updates::UPDATE_PATIENCE;
@@ -67,7 +67,7 @@ impl User {
     pub async fn project(&self, name: &str, recency: Recency) -> Result<Project, Error> {
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let (Some(project), Recency::Fresh) = (meant(), recency) {
-            self.try_to_confirm(project.id, name).await;
+            self.try_to_confirm(&Key::new(project.id, ""), name).await;
         }
         let project = match meant() {
             Some(project) => project,
@@ -81,13 +81,14 @@ impl User {
     /// ⚠ Fails unless the project still had its name a moment ago, since the name may now mean a private one. Call
     /// it after reading plain bytes, and before sending them. It applies only to a project that was found by
     /// [`Self::project`].
-    pub(super) async fn require_name(&self, project: ProjectId) -> Result<(), Error> {
+    pub(super) async fn require_name(&self, key: &Key) -> Result<(), Error> {
+        let project = key.project;
         let is_named = !project.is_private() && self.private.confirmed.lock().contains_key(&project);
         let Some(name) = self.client.name_of(project).filter(|_| is_named) else { return Ok(()) };
         let has_name = || self.client.known_project(&name).is_some_and(|known| known.id == project);
-        if has_name() && !self.try_to_confirm(project, &name).await {
+        if has_name() && !self.try_to_confirm(key, &name).await {
             let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
-            Box::pin(patient.confirm_fresh(project, &name)).await?;
+            Box::pin(patient.confirm_fresh(key, &name)).await?;
         }
         let removed = || Error::NotFound(format!("not saved: the project {name:?} has just been removed"));
         has_name().then_some(()).ok_or_else(removed)
@@ -108,13 +109,13 @@ impl User {
     }
 
     /// Whether the project is known to have existed just now, or its cached name has been updated.
-    async fn try_to_confirm(&self, project: ProjectId, name: &str) -> bool {
+    async fn try_to_confirm(&self, key: &Key, name: &str) -> bool {
         let patience = self.patience.map_or(NAME_PATIENCE, |patience| patience.min(NAME_PATIENCE));
-        tokio::time::timeout(patience, Box::pin(self.confirm(project, name))).await.unwrap_or(false)
+        tokio::time::timeout(patience, Box::pin(self.confirm(key, name))).await.unwrap_or(false)
     }
 
-    async fn confirm(&self, project: ProjectId, name: &str) -> bool {
-        let last = self.last_confirmation(project);
+    async fn confirm(&self, key: &Key, name: &str) -> bool {
+        let last = self.last_confirmation(key.project);
         // Concurrent calls share one request.
         let mut last = last.lock().await;
         let began = keel_net::now();
@@ -122,14 +123,14 @@ impl User {
             return true;
         }
         let by_ring = async {
-            match self.right(project, Recency::Within(CONFIRMATION_AGE)).await? {
+            match self.right(key.project, Recency::Within(CONFIRMATION_AGE)).await? {
                 Some(_) => Ok(()),
                 None => self.client.look_up_project(name, Recency::Fresh).await.map(drop),
             }
         };
         let if_that_is_slow = async {
             tokio::time::sleep(RING_FIRST).await;
-            self.confirm_fresh(project, name).await
+            self.confirm_fresh(key, name).await
         };
         tokio::select! {
             Ok(()) = by_ring => {}
@@ -140,14 +141,16 @@ impl User {
         true
     }
 
-    /// A name is not used again until the old project's rings have erased it, so either they or the catalog can
-    /// confirm it. These answers rest on no clock.
-    async fn confirm_fresh(&self, project: ProjectId, name: &str) -> Result<(), Error> {
+    /// A name is not used again until the old project's rings have all erased it, so any of them or the catalog can
+    /// confirm it. The key's own ring is asked, since a save needs no other. These answers rest on no clock.
+    async fn confirm_fresh(&self, key: &Key, name: &str) -> Result<(), Error> {
         let by_catalog = async || self.client.look_up_project(name, Recency::Fresh).await.map(drop);
+        let members = Query::Members { key: key.clone(), from: PublicKey([0; 32]) };
         tokio::select! {
-            right = self.right(project, Recency::Fresh) => match right? {
-                Some(_) => Ok(()),
-                None => by_catalog().await,
+            answer = self.ask(key, members, None, Recency::Fresh) => match answer.map(|(it, _)| it.found) {
+                Ok(Found::Members { members, .. }) if !members.is_empty() => Ok(()),
+                Ok(_) | Err(Error::Denied) => by_catalog().await,
+                Err(error) => Err(error),
             },
             Ok(()) = by_catalog() => Ok(()),
         }

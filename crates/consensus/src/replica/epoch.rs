@@ -21,7 +21,6 @@ impl Replica {
         ctx: &mut Ctx,
         epoch_changes: &[EpochChange],
     ) -> Result<(), Invalid> {
-        ctx.context.directory.check_recoveries(epoch_changes)?;
         let old = self.pbft.committee().epoch;
         let verdict = self.epoch_chain.extend(&ctx.context.verifier, epoch_changes);
         let new = self.epoch_chain.since(old).to_vec();

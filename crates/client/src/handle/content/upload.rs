@@ -120,7 +120,7 @@ impl User {
 
     /// Stages a file of one chunk. Nothing is uploaded until the save.
     async fn stage_chunk(&self, key: &Key, bytes: Bytes) -> Result<Staged, Error> {
-        self.require_name(key.project).await?;
+        self.require_name(key).await?;
         let (roots, chunk) = self.encoder(key.project).await?.chunk(bytes);
         Ok(Staged::new(key.project, roots, chunk.into_chunk().bytes, Vec::new()))
     }
@@ -205,7 +205,7 @@ impl User {
 
     /// Stores one chunk on a quorum. Returns the chunk's size, and the time that it took.
     pub(super) async fn put_chunk(&self, key: &Key, chunk: Outgoing) -> Result<(u64, Duration), Error> {
-        self.require_name(key.project).await?;
+        self.require_name(key).await?;
         let (bytes, chunk, began) = (chunk.size(), chunk.into_chunk(), Instant::now());
         self.persist(key, Operation::PutChunk { key: key.clone(), chunk }, 2 * UPDATE_PATIENCE).await?;
         Ok((bytes, began.elapsed()))
