@@ -24,3 +24,8 @@ A former member has an idle replica for each later split of its rings, and lists
 ## Tests
 
 In `sim/tests/seats/leavers.rs`: `the_leaver_keeps_its_copy_though_the_ring_splits` and `a_leaver_that_missed_the_splits_serves_their_rings_and_then_deletes_everything`. The planted bugs are `leaver-deletes-what-split-off` and `leaver-deletes-on-the-word-of-one-half`.
+
+## Attacked
+
+It held when a former member came back after three splits and left again after three more, and when its child rings were recovered while it was down. Each time the operator was released, and the leaver's disk was emptied.
+Both are tests in `sim/tests/seats/leavers.rs` now.

@@ -1,6 +1,6 @@
 # C5: a leaver kept for ever the projects that had split off
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -14,8 +14,6 @@ The purge took its range from the ring's newest committee, and the server had no
 
 With the fix of [B17](B17.md), it has one, which purges the child's range. A purge that left chunks to another ring is repeated if the server leaves that ring too.
 
-One case is left, known only by reading: a joiner that never became a member, and whose ring split while it copied, keeps what it had copied of the upper half.
-
 ## Cost
 
 That of B17.
@@ -23,3 +21,9 @@ That of B17.
 ## Tests
 
 In `sim/tests/seats/leavers.rs`: `a_leaver_deletes_the_projects_of_a_ring_that_split_off`. The planted bug is `leaver-keeps-what-split-off`.
+
+## Attacked
+
+A joiner whose ring split before it had its seat kept what it had copied of the upper half. It now opens a replica of the child ring too, which purges that range. That was not enough: the purge left the chunks to the parent, whose state
+had not reached the split yet. So a purge is also repeated when the ring to which it left chunks splits.
+The test is `a_joiner_whose_ring_splits_deletes_what_it_had_copied`, and the planted bugs are `joiner-keeps-what-split-off` and `purge-is-left-to-a-ring-that-has-split`.

@@ -25,3 +25,10 @@ A joiner whose disk is full still takes its seat after three searches. That cost
 ## Tests
 
 `a_drained_server_is_not_let_go_while_a_ring_needs_its_copy` in `cli/tests/cluster/operations.rs`, and `an_operator_is_not_told_that_a_leaver_can_go_while_any_ring_needs_its_copy` in `sim/tests/seats/leavers.rs`. The planted bug is `leaver-is-let-go-by-the-operator`.
+
+## Attacked
+
+`remove --lost` removed a running server whose copy was needed, and the refusal of a plain `remove` suggested that flag. The members could then never fetch from it. `--lost` now skips the rule only for servers that do not answer.
+A stolen server may answer, so `--stolen` skips it for all. The cluster's test covers this, and the planted bug is `live-leaver-is-removed-as-lost`.
+
+By reading, a nearly full joiner that takes its seat reports what it lacks, and so is not among the 2f+1 on whose word a leaver goes.

@@ -42,7 +42,12 @@ impl Ctx {
     }
 
     pub fn upload_lease(&self, ring: RingId) -> Lease {
-        Lease::Upload(self.seats.time(ring).unwrap_or_default() + self.lease)
+        Lease::Upload(self.upload_end(ring))
+    }
+
+    /// When an upload's lease ends, if it is given now.
+    pub fn upload_end(&self, ring: RingId) -> Time {
+        self.seats.time(ring).unwrap_or_default() + self.lease
     }
 
     /// When a receipt ends, if it is given now.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Instant, Lease};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
-use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId};
+use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId, Time};
 
 use crate::ctx::Ctx;
 use crate::read_back::{Asker, Reading};
@@ -47,8 +47,9 @@ pub struct Options {
 pub enum Trust {
     #[default]
     Listed,
-    /// Those of an unfinished upload. A chunk gets an upload's lease only when it is written or read back.
-    Uploaded,
+    /// Those with an upload's lease that ends after this time. A chunk gets such a lease when it is written or read
+    /// back, so the lease's end tells when that was.
+    LeasedPast(Time),
     Nothing,
 }
 
@@ -160,11 +161,12 @@ impl Gathering {
 
     fn trusts(&self, hash: Hash, ctx: &Ctx) -> bool {
         let (id, chunks) = (self.id(hash), &ctx.local_chunks);
-        let beyond_receipts = Some(ctx.receipt_end(self.ring) + LEASE_MARGIN);
+        let beyond_receipts = ctx.receipt_end(self.ring) + LEASE_MARGIN;
+        let lease = || chunks.kept(&id)?.lease;
         match self.options.trust {
             Trust::Listed => true,
-            Trust::Uploaded if chunks.kept(&id).is_some_and(|kept| kept.lease > beyond_receipts) => true,
-            Trust::Uploaded | Trust::Nothing => chunks.is_recent(&id),
+            Trust::LeasedPast(time) if lease() > Some(time.max(beyond_receipts)) => true,
+            Trust::LeasedPast(_) | Trust::Nothing => chunks.is_recent(&id),
         }
     }
 

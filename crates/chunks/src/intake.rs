@@ -23,8 +23,8 @@ const WATCHES: Quota = Quota { each: 2048, all: 16 * 1024 };
 /// The hashes in the offers that wait for chunks to be read back.
 const OFFERED: Quota = Quota { each: 2048, all: 16 * 1024 };
 
-/// A receipt for content up to this size reads back all of it. For more, it leaves out what its upload has written or
-/// read back, or a large file would wait for its receipt as long again as its upload took.
+/// A receipt for content up to this size reads back all of it. For more, it leaves out what was written or
+/// read back since its upload began, or a large file would wait for its receipt as long again as its upload took.
 const READ_BACK_BYTES: u64 = 32 << 20;
 
 /// The gathering steps for all receipt requests in one poll. The users who have requests get equal shares.
@@ -119,7 +119,9 @@ impl Intake {
             match step {
                 Step::Offer { hashes, source } => self.offer(now, upload, hashes, source, ctx, out),
                 Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, ctx, out),
-                Step::GetReceipt { content, source } => self.get_receipt(now, &upload, content, source, ctx),
+                Step::GetReceipt { content, source, age_ms } => {
+                    self.get_receipt(now, &upload, content, source, Duration::from_millis(age_ms), ctx)
+                }
             }
         });
         out.extend(result.err().map(|why| client.reply(Reply::Declined(why))));
@@ -195,6 +197,7 @@ impl Intake {
         upload: &Upload,
         content: Content,
         source: Option<ServerId>,
+        age: Duration,
         ctx: &Ctx,
     ) -> Result<(), Declined> {
         if self.receipt_requests.contains_key(&upload.client) {
@@ -209,7 +212,11 @@ impl Intake {
         let Uploader { tag, ring, project, .. } = upload.uploader;
         let expires = ctx.receipt_end(ring);
         let fetch_from = if content.depth == 0 { now + PUSH_TIME } else { now };
-        let trust = if content.size <= READ_BACK_BYTES { Trust::Nothing } else { Trust::Uploaded };
+        let trust = if content.size <= READ_BACK_BYTES {
+            Trust::Nothing
+        } else {
+            Trust::LeasedPast(ctx.upload_end(ring) - age)
+        };
         let gathering = Gathering::new(
             ring,
             project,

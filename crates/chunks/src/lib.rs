@@ -83,6 +83,10 @@ impl ChunkServer {
                 let ring = snapshot.ring();
                 let queued = self.backfill.queue(&snapshot, &blocks);
                 self.reconciler.take_in(&snapshot, &blocks);
+                let range = &snapshot.epoch_chain.committee().range;
+                if self.ctx.seats.get(ring).is_some_and(|last| last.epoch_chain.committee().range != *range) {
+                    self.purge.take_back_from(ring);
+                }
                 let unbroken = self.ctx.seats.advance(snapshot, &blocks);
                 if !(queued && unbroken) {
                     self.purge.cancel(ring);

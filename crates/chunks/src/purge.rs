@@ -24,8 +24,8 @@ const RESCAN_PAUSE: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Purge {
     rings: BTreeMap<RingId, LeftRing>,
-    /// The rings whose purge left chunks to another ring, by the ids of both. If we leave that one too, the purge is
-    /// repeated, since that ring may have split and no longer cover them.
+    /// The rings whose purge left chunks to another ring, by the ids of both. If that one splits, or we leave it
+    /// too, the purge is repeated.
     put_off: BTreeMap<(RingId, RingId), Arc<Committee>>,
     /// The ring that was polled last, so that the rings take turns.
     polled_last: RingId,
@@ -48,8 +48,13 @@ struct LeftRing {
 
 impl Purge {
     pub fn begin(&mut self, committee: &Arc<Committee>) {
-        let put_off = self.put_off.extract_if(.., |(_, collector), _| *collector == committee.ring);
-        for committee in put_off.map(|(_, committee)| committee).chain([Arc::clone(committee)]) {
+        self.take_back_from(committee.ring);
+        self.rings.insert(committee.ring, LeftRing::new(Arc::clone(committee), 0, Instant::default()));
+    }
+
+    /// Repeats the purges that left chunks to this ring, which may no longer cover them.
+    pub fn take_back_from(&mut self, ring: RingId) {
+        for (_, committee) in self.put_off.extract_if(.., |(_, collector), _| *collector == ring) {
             self.rings.insert(committee.ring, LeftRing::new(committee, 0, Instant::default()));
         }
     }

@@ -584,7 +584,11 @@ fn ask_for_a_receipt_after_a_walk(parts: usize) {
         false
     });
     let content = Content { size, root, depth: 3 };
-    sim.inject_from_user(USER, ServerId(2), message(Step::GetReceipt { content, source: Some(HOME) }));
+    sim.inject_from_user(
+        USER,
+        ServerId(2),
+        message(Step::GetReceipt { content, source: Some(HOME), age_ms: 0 }),
+    );
     assert!(sim.run_until(secs(500), |_| expires.borrow().is_some()), "no receipt came");
     let left = expires.take().unwrap().since(keel_sim::START_TIME + sim.now());
     assert!(left >= keel_proof::limits::REQUEST_LIFETIME, "no client takes a receipt with {left:?} left");
@@ -681,4 +685,63 @@ fn a_receipt_reads_back_what_an_unfinished_upload_left() {
     sim.run_for(secs(5));
     assert_eq!(sim.check_servers(), Ok(()));
     assert!(holders(&sim, &bytes).contains(&HOME));
+}
+
+fn save_without_an_upload(sim: &mut Sim, bytes: &Blob) -> CallId {
+    let op =
+        Op::Save { condition: Condition::Always, content: split(bytes.clone()).0, metadata: Metadata::new() };
+    sim.ask(USER, Ask::Administer(sim.file("copy"), op))
+}
+
+#[test]
+fn a_receipt_for_a_large_file_does_not_trust_an_earlier_upload() {
+    let mut shape = Shape::tolerating(1);
+    shape.periods.rest = secs(3600);
+    let (mut sim, bytes) = (cluster(shape), noise(0, VERY_MANY_CHUNKS));
+    sim.run_for(secs(10));
+    let call = begin_save(&mut sim, &bytes);
+    hold_back_updates(&mut sim);
+    sim.wait(call);
+    sim.reconnect();
+    assert!(holders(&sim, &bytes).contains(&HOME));
+    let leaves = split(bytes.clone()).1.into_iter().filter(|chunk| chunk.bytes.len() > 100_000);
+    let leaves = Vec::from_iter(leaves.map(|chunk| chunk.hash));
+    while leaves.iter().all(|leaf| sim.holds(HOME, sim.projects[0], *leaf)) {
+        sim.rot_chunks(HOME);
+    }
+    sim.trust_disk_again(HOME);
+    let call = save_without_an_upload(&mut sim, &bytes);
+    saved(&mut sim, call);
+    sim.run_for(secs(10));
+    assert_eq!(sim.check_servers(), Ok(()));
+    assert!(holders(&sim, &bytes).contains(&HOME));
+}
+
+/// Reading the file back outlasts its receipts, so the second round must not read all of it again.
+#[test]
+fn receipts_that_were_too_slow_are_quicker_the_next_time() {
+    let mut shape = Shape::tolerating(1);
+    shape.periods.rest = secs(3600);
+    let (mut sim, bytes) = (cluster(shape), noise(0, VERY_MANY_CHUNKS));
+    save(&mut sim, &bytes);
+    sim.run_for(secs(10));
+    let delegation =
+        Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
+    let (project, content, began) = (sim.projects[0], split(bytes.clone()).0, sim.now());
+    let receipts = Rc::<RefCell<usize>>::default();
+    let seen = Rc::clone(&receipts);
+    sim.lose(move |_, _, message| {
+        *seen.borrow_mut() += usize::from(matches!(message, Message::Reply(_, Reply::Receipt(_))));
+        false
+    });
+    sim.slow_prefetches(HOME, secs(150));
+    let [first, second] = [1, 2].map(|round| {
+        let uploader = Uploader { tag: Tag(1 << 40), delegation, ring: RingId(1), epoch: Epoch(0), project };
+        let (asked, source) = (sim.now(), None);
+        let step = Step::GetReceipt { content, source, age_ms: (asked - began).as_millis() as u64 };
+        sim.inject_from_user(USER, HOME, Message::Chunks(ToChunks::Upload(uploader, step)));
+        assert!(sim.run_until(secs(1000), |_| *receipts.borrow() == round));
+        sim.now() - asked
+    });
+    assert!(first > secs(180) && second < secs(120), "{first:?}, and then {second:?}");
 }

@@ -48,7 +48,7 @@ mod tests {
         assert_eq!(group, [&[24, 0, 0, 0][..], &[0; 13], &[1, 0, 0, 0, 3, 0, 0, 0, 7, 7, 7]].concat());
         assert_eq!(
             Hash::of_bytes(&bytes[..4096 + 32]).to_string(),
-            "b994f3e7b3361c939c3d23173fb9c2dc56355bf1c230dd978dafa8c0c3f6e5ab"
+            "e0f01ec4bbe653ee00c91fbf97953d31cb8ab68234d6558b0f7300bc96a9e285"
         );
     }
 }

@@ -65,9 +65,7 @@ impl Index {
         let folder = Arc::new(folder);
         let attempt = || Self::open_as_is(Arc::clone(&folder), device, memory_bytes).map_err(to_io);
         let why = match panic::catch_unwind(AssertUnwindSafe(attempt)) {
-            Ok(Err(error)) if error.raw_os_error().is_none() || device::is_damage(&error) => {
-                error.to_string()
-            }
+            Ok(Err(error)) if is_damage(&error) => error.to_string(),
             Ok(opened) => return opened,
             Err(_) => "opening it panicked".into(),
         };
@@ -181,6 +179,14 @@ impl Batch<'_> {
     pub fn commit(self) -> io::Result<()> {
         self.index.written(self.changes.commit())
     }
+}
+
+/// Whether the library failed to open the index because of what its files hold. If one is missing, it may try to make
+/// the others again, and if one is empty, it seeks to before its start.
+fn is_damage(error: &io::Error) -> bool {
+    error.raw_os_error().is_none()
+        || device::is_damage(error)
+        || matches!(error.kind(), io::ErrorKind::AlreadyExists | io::ErrorKind::InvalidInput)
 }
 
 /// Cuts the newest journal short at its first unreadable page. That is what a failed sync may leave, and the library

@@ -92,7 +92,7 @@ pub struct Store {
 pub fn found(folder: &Path, identity: PublicKey, first_record: Blob) -> Result<(), Error> {
     let at = |error| Error::at(folder, error);
     let _lock = lock(folder, &[Owner::server(identity)])?;
-    let (mut log, contents) = open_log(folder, Device::default()).map_err(at)?;
+    let (mut log, contents) = open_log(folder, identity, Device::default()).map_err(at)?;
     if !contents.records.is_empty() {
         return Err(Error::Founded(folder.into()));
     }
@@ -120,7 +120,7 @@ impl Store {
         let (index, nodes) = (shared.index.clone(), Arc::clone(&shared.nodes));
         let (to_collect, collections) = mpsc::sync_channel(COLLECTOR_LAG);
         let (checkpointer, snapshots) = Checkpointer::open(index, nodes, to_collect, directory, verifier);
-        let log = (config.role == Role::Primary).then(|| open_log(folder, shared.device));
+        let log = (config.role == Role::Primary).then(|| open_log(folder, identity, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
         let [consensus_readers, other_readers, bulk_readers] =
@@ -330,6 +330,6 @@ fn lock(folder: &Path, owners: &[Owner]) -> Result<Lock, Error> {
     Ok(lock)
 }
 
-fn open_log(folder: &Path, device: Device) -> io::Result<(Log<Folder>, Contents)> {
-    Log::open(Folder::open(folder.join("log"), device)?, SEGMENT_BYTES)
+fn open_log(folder: &Path, owner: PublicKey, device: Device) -> io::Result<(Log<Folder>, Contents)> {
+    Log::open(Folder::open(folder.join("log"), owner, device)?, SEGMENT_BYTES)
 }

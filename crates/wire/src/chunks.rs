@@ -41,8 +41,9 @@ pub enum Step {
     Offer { hashes: Vec<Hash>, source: Option<ServerId> },
     /// Keep this chunk, and push it along these relays. Answered by `HeldChunks`.
     Put { relays: Vec<Relay>, bytes: Blob },
-    /// Answered by a receipt, once every chunk has arrived and is synced.
-    GetReceipt { content: Content, source: Option<ServerId> },
+    /// Answered by a receipt, once every chunk has arrived and is synced. The upload began `age_ms` ago, and the
+    /// receiver reads back the chunks that it has neither written nor read back since.
+    GetReceipt { content: Content, source: Option<ServerId>, age_ms: u64 },
 }
 
 /// One hop of the route that the client chose for its chunks.

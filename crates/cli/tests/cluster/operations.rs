@@ -132,6 +132,16 @@ fn a_drained_server_is_not_let_go_while_a_ring_needs_its_copy() {
     assert!(said.any(|line| line.unwrap().contains("waiting until enough members")), "`drain` did not wait");
     again.kill().and_then(|()| again.wait()).unwrap();
     fails(&mut cluster.admin(&["remove", "a-1"]), 1, "still needs the copy on a-1");
+
+    // The leaver is back, and cannot give the file either. But it answers, so its disk is not gone.
+    fs::remove_dir_all(cluster.path("a-1/data")).unwrap();
+    cluster.start("a-1");
+    eventually("the leaver answers", || {
+        let said = cluster.keel("una", &["status", "--full", "100"]).output().unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("2 of 2")
+    });
+    fails(&mut cluster.order(&["remove", "a-1", "--lost"]), 1, "still answers");
+    cluster.stop("a-1", Signal::KILL);
     assert!(!succeeds(&mut cluster.order(&["remove", "a-1", "--lost"])).contains("wipe"));
 }
 

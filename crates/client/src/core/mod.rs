@@ -170,8 +170,8 @@ impl Core {
                 }
             },
             Operation::PutChunk { key, chunk } => Box::new(PutChunk::new(ctx, session, &key, chunk)?),
-            Operation::GetReceipts { key, content } => {
-                Box::new(GetReceipts::new(ctx, session, &key, content, None)?)
+            Operation::GetReceipts { key, content, began } => {
+                Box::new(GetReceipts::new(ctx, session, &key, content, began, None)?)
             }
             Operation::Fetch { key, need, queued } => {
                 Box::new(Fetch::hedged_request(ctx, session, &key, need, queued)?)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_machine::Instant;
 use keel_proof::content::{Chunk, Content, Need};
-use keel_proof::{Blob, Found, Key, Outcome, Query, Receipt, RequestKey, ServerId};
+use keel_proof::{Blob, Found, Key, Outcome, Query, Receipt, RequestKey, ServerId, Time};
 use keel_wire::reads::Span;
 use keel_wire::{Message, Tag};
 
@@ -35,6 +35,8 @@ pub enum Operation {
     GetReceipts {
         key: Key,
         content: Content,
+        /// When its upload began, or its copy. The members read back whatever they have had for longer.
+        began: Time,
     },
     /// Reads an index or a piece of this file's content. `queued` bytes of the same transfer are in flight.
     Fetch {

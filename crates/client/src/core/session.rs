@@ -52,6 +52,8 @@ struct Signed {
     bytes: Blob,
     /// The latest receipts for the update's large content, so that a retry need not gather them again.
     receipts: Mutex<Vec<Receipt>>,
+    /// When the upload of that content began, or else when the update was signed.
+    upload_began: Mutex<Time>,
 }
 
 impl Session {
@@ -97,7 +99,8 @@ impl Session {
             return Err(Error::Invalid(Invalid::Content));
         }
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
-        Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::default() }) })
+        let (receipts, upload_began) = (Mutex::default(), Mutex::new(time));
+        Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) })
     }
 
     /// A new request for the same update as `refused`. Its nonce comes from the refused request's id, so every call
@@ -107,7 +110,8 @@ impl Session {
         let request = Request { nonce, ..refused.request().clone() };
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (bytes, receipts) = (refused.shared.bytes.clone(), refused.shared.receipts.lock().clone());
-        SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts: Mutex::new(receipts) }) }
+        let (receipts, upload_began) = (Mutex::new(receipts), Mutex::new(refused.upload_began()));
+        SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) }
     }
 
     pub fn floor(&self, ring: RingId) -> Floor {
@@ -161,6 +165,14 @@ impl SignedUpdate {
     /// The receipts must be sorted by server.
     pub fn set_receipts(&self, receipts: Vec<Receipt>) {
         *self.shared.receipts.lock() = receipts;
+    }
+
+    pub(crate) fn upload_began(&self) -> Time {
+        *self.shared.upload_began.lock()
+    }
+
+    pub(crate) fn set_upload_began(&self, time: Time) {
+        *self.shared.upload_began.lock() = time;
     }
 
     pub(crate) fn has_receipts(&self) -> bool {

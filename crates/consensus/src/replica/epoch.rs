@@ -63,11 +63,14 @@ impl Replica {
     }
 
     /// Rule S1, for the splits that ended this epoch or a later one. A former member follows the child rings too,
-    /// since it may be keeping content for them (rule M3).
+    /// since it may be keeping content for them (rule M3). So does a joiner, to delete what it had copied for them.
     pub(super) fn announce_child_rings(&mut self, since: Epoch) {
         let in_touch = self.restart.is_done() && self.was_member_in(since);
-        let ours =
-            self.epoch_chain.child_rings(since).filter(|child| child.last_epoch_with(self.me).is_some());
+        let has_copied = self.blocks.certificate().is_some() || self.catch_up.is_copying();
+        let ours = self
+            .epoch_chain
+            .child_rings(since)
+            .filter(|child| has_copied || child.last_epoch_with(self.me).is_some());
         self.child_starts.extend(ours.map(|epoch_chain| {
             let in_touch = in_touch && epoch_chain.committee().member(self.me).is_ok();
             ChildStart::EpochChain { epoch_chain, in_touch }

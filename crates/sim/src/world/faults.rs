@@ -101,6 +101,11 @@ impl Sim {
         self.change(server, |host| host.process.iter_mut().for_each(|process| process.storage.lag = lag));
     }
 
+    /// Makes each of the server's prefetches take up to this long, until the server is next started.
+    pub fn slow_prefetches(&mut self, server: ServerId, time: Duration) {
+        self.change(server, |host| host.process.iter_mut().for_each(|process| process.prefetch_time = time));
+    }
+
     /// Makes every sync take exactly the shape's `sync_time`, until a server is next started. By default a sync
     /// takes between half and all of that time.
     pub fn make_syncs_exact(&mut self) {

@@ -51,7 +51,7 @@ pub struct Process {
     signer_free: Instant,
     /// How long an event takes from one part of the server to another.
     inter_part_delay: Duration,
-    prefetch_time: Duration,
+    pub prefetch_time: Duration,
     rng: SeededRng,
     actions: Vec<Action>,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_admin::Error as JobError;
 use keel_machine::RareEvent;
-use keel_proof::{Blob, Condition, Hash, ServerId, SiteId};
+use keel_proof::{Blob, Condition, Hash, Key, ProjectId, ServerId, SiteId};
 use keel_sim::{Ask, Detail, Job, Node, Shape, Sim, key};
 use keel_wire::consensus::ToMember;
 use keel_wire::{Lane, Message};
@@ -116,7 +116,10 @@ fn move_just_after_a_save() -> (Sim, Blob) {
 
 /// Splits the ring that has this path, there.
 fn split_at(sim: &mut Sim, path: &str) {
-    let at = sim.file(path);
+    split_at_key(sim, sim.file(path));
+}
+
+fn split_at_key(sim: &mut Sim, at: Key) {
     let ring = sim.rings().into_iter().find(|ring| sim.range(*ring).contains(&at)).unwrap();
     let job = sim.operate(async move |operator| {
         let split = operator.plan_split(&operator.survey().await, ring, Some(at))?;
@@ -251,4 +254,77 @@ fn a_member_reads_a_ring_back_once_for_a_leaver_and_not_after_each_start() {
     });
     let first = sim.finish(&job, JOB).expect("the job ends");
     assert_eq!(first.has_content_before(), Some(sim.committee(RING).epoch));
+}
+
+fn assert_is_released(sim: &mut Sim, leaver: ServerId) {
+    let job = await_release(sim, leaver);
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert!(
+        sim.run_until(JOB, |sim| sim.holds_nothing_of(leaver, sim.projects[0])),
+        "s{leaver} keeps chunks"
+    );
+    assert_eq!(sim.check(), Ok(()));
+}
+
+fn save_at(sim: &mut Sim, paths: &[&str]) {
+    for path in paths {
+        let bytes = sim.rng.bytes(LARGE).into();
+        assert!(sim.call(1, Ask::Save(sim.file(path), bytes, Condition::Always)).outcome().is_some());
+    }
+}
+
+#[test]
+fn a_former_member_comes_back_after_many_splits_and_leaves_again() {
+    let (mut sim, first) = (cluster(1, [0]), ServerId(0));
+    let second = sim.shape.spare(0);
+    save_at(&mut sim, &["a", "g", "n", "u"]);
+    replace(&mut sim, vec![first]);
+    ["m", "t", "f"].iter().for_each(|at| split_at(&mut sim, at));
+    assert_is_released(&mut sim, first);
+
+    replace(&mut sim, vec![second]);
+    save_at(&mut sim, &["b", "h", "o", "v"]);
+    ["c", "w"].iter().for_each(|at| split_at(&mut sim, at));
+    assert_is_released(&mut sim, second);
+    assert!(sim.holds_all(first));
+
+    sim.kill(first);
+    replace(&mut sim, vec![first]);
+    split_at(&mut sim, "p");
+    sim.start(first);
+    assert_is_released(&mut sim, first);
+}
+
+#[test]
+fn a_former_member_lets_go_of_child_rings_that_were_recovered_while_it_was_away() {
+    let (mut sim, leaver) = (cluster(1, [0, 1, 2]), ServerId(0));
+    save_at(&mut sim, &["a", "n", "u"]);
+    sim.kill(leaver);
+    replace(&mut sim, vec![leaver]);
+    ["m", "t"].iter().for_each(|at| split_at(&mut sim, at));
+    sim.run_for(secs(10));
+    let lost = servers([1, 2]);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.run_for(secs(3));
+    crate::recoveries::recover(&mut sim, &lost).unwrap();
+    sim.start(leaver);
+    assert_is_released(&mut sim, leaver);
+}
+
+#[test]
+fn a_joiner_whose_ring_splits_deletes_what_it_had_copied() {
+    let mut sim = cluster(1, [0]);
+    let joiner = sim.shape.spare(0);
+    save_at(&mut sim, &["a", "n"]);
+    sim.lose(move |from, _, message| {
+        from == Node::Server(joiner) && matches!(between_members(message), Some(ToMember::Forward { .. }))
+    });
+    let job = begin_replacing(&mut sim, servers([0]));
+    assert!(sim.run_until(JOB, |sim| !sim.holds_nothing_of(joiner, sim.projects[0])));
+    sim.finish(&job, secs(1000)).expect("the job ends").expect_err("the joiner was to get no seat");
+    // The parent's range ends before the project.
+    let at = Key::new(ProjectId(sim.projects[0].0 - 1), "");
+    split_at_key(&mut sim, at);
+    let is_empty = sim.run_until(secs(600), |sim| sim.holds_nothing_of(joiner, sim.projects[0]));
+    assert!(is_empty, "the joiner keeps what it had copied");
 }

@@ -5,19 +5,32 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
 
+use keel_proof::PublicKey;
+
 use crate::device::{self, Device};
 
 /// A folder of files that are named by numbers. A crash may undo any part of any change that has not been synced.
 pub trait Files {
+    /// The server whose log this is meant to be, if that matters.
+    fn owner(&self) -> Option<PublicKey> {
+        None
+    }
+
     fn list(&self) -> io::Result<Vec<u64>>;
 
-    /// `None` if there is no such file. Whatever the disk cannot read back comes out as zeros.
+    /// `None` if there is no such file, or the disk cannot read all of it.
+    ///
+    /// ⚠ An unreadable page must not pass for a torn write. After a power cut, the last group that was synced lies
+    /// beyond the point that its header knows of.
     fn read(&self, file: u64) -> io::Result<Option<Vec<u8>>>;
 
     /// Creates the file if need be.
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     fn sync(&mut self, file: u64) -> io::Result<()>;
+
+    /// Drops a file's bytes from this offset on.
+    fn truncate(&mut self, file: u64, offset: u64) -> io::Result<()>;
 
     fn rename(&mut self, from: u64, to: u64) -> io::Result<()>;
 
@@ -32,18 +45,19 @@ pub trait Files {
 
 pub struct Folder {
     path: PathBuf,
+    owner: PublicKey,
     device: Device,
     /// The file last used, which is nearly always the next one too.
     open: Option<(u64, File)>,
 }
 
 impl Folder {
-    pub fn open(path: PathBuf, device: Device) -> io::Result<Self> {
+    pub fn open(path: PathBuf, owner: PublicKey, device: Device) -> io::Result<Self> {
         // The log holds the voting key.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         device.sync_name(&path)?;
         device.keep_only_stored(&path)?;
-        Ok(Self { path, device, open: None })
+        Ok(Self { path, owner, device, open: None })
     }
 
     fn file(&mut self, name: u64) -> io::Result<&File> {
@@ -60,6 +74,10 @@ impl Folder {
 }
 
 impl Files for Folder {
+    fn owner(&self) -> Option<PublicKey> {
+        Some(self.owner)
+    }
+
     fn list(&self) -> io::Result<Vec<u64>> {
         device::numbers_in(&self.path)
     }
@@ -67,7 +85,7 @@ impl Files for Folder {
     fn read(&self, file: u64) -> io::Result<Option<Vec<u8>>> {
         match File::open(self.path_of(file)).and_then(|file| device::read_around_damage(&file, 0..u64::MAX)) {
             Err(error) if device::is_damage(&error) => Ok(None),
-            read => read.map(|(bytes, _)| Some(bytes)),
+            read => read.map(|(bytes, first_bad)| first_bad.is_none().then_some(bytes)),
         }
     }
 
@@ -78,6 +96,10 @@ impl Files for Folder {
     fn sync(&mut self, file: u64) -> io::Result<()> {
         let device = self.device;
         device.sync(self.file(file)?)
+    }
+
+    fn truncate(&mut self, file: u64, offset: u64) -> io::Result<()> {
+        self.file(file)?.set_len(offset)
     }
 
     fn rename(&mut self, from: u64, to: u64) -> io::Result<()> {
@@ -95,7 +117,7 @@ impl Files for Folder {
 
     fn set_aside(&mut self) -> io::Result<()> {
         device::set_aside(&self.path)?;
-        *self = Self::open(self.path.clone(), self.device)?;
+        *self = Self::open(self.path.clone(), self.owner, self.device)?;
         Ok(())
     }
 }

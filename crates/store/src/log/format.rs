@@ -7,7 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::ChunkId;
-use keel_proof::{Blob, Hash, encode};
+use keel_proof::{Blob, Hash, PublicKey, encode};
 
 pub const SECTOR: usize = 512;
 pub const PAGE: u64 = 4096;
@@ -28,6 +28,8 @@ pub struct Header {
     pub synced: u64,
     /// Whether a later segment is known to exist.
     pub continued: bool,
+    /// The server that wrote the segment.
+    pub owner: Option<PublicKey>,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]

@@ -123,6 +123,11 @@ impl Files for MemoryFiles {
         self.change(|memory| memory.file(file).undo.clear())
     }
 
+    fn truncate(&mut self, file: u64, offset: u64) -> io::Result<()> {
+        let length = self.read(file)?.unwrap_or_default().len();
+        self.write(file, offset, &vec![0; length.saturating_sub(offset as usize)])
+    }
+
     fn rename(&mut self, from: u64, to: u64) -> io::Result<()> {
         self.change(|memory| {
             let names = memory.names_mut();

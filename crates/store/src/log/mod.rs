@@ -6,7 +6,7 @@
 //!
 //! - Only one group at a time is written and not yet synced, so only the last group can be torn.
 //! - A segment's header says how far the segment was synced. Anything unreadable before that point is damage, and
-//!   not a torn write.
+//!   not a torn write. So is a read error anywhere in the segment.
 //! - A group also carries the chunks that were written with its records. Recovery returns those chunks until they
 //!   have been *flushed*, which means synced in a pack.
 //! - A segment gets its file name only once its header and its first group are synced.
@@ -77,7 +77,8 @@ struct UnsyncedGroup {
 
 impl<F: Files> Log<F> {
     /// Recovers the log's records, and syncs them so that a later crash cannot lose them. A damaged log is set
-    /// aside, and opens empty. A log of another format is an error of kind [`io::ErrorKind::Unsupported`].
+    /// aside, and opens empty. A log of another format or server is an error of kind
+    /// [`io::ErrorKind::Unsupported`].
     pub fn open(mut files: F, segment_bytes: u64) -> io::Result<(Self, Contents)> {
         let found = match recovery::scan(&files)? {
             Ok(found) => found,
@@ -183,8 +184,13 @@ impl<F: Files> Log<F> {
     /// Makes the group in flight durable.
     pub fn sync(&mut self) -> io::Result<()> {
         let Some(UnsyncedGroup { file, end, needed_from }) = self.in_flight.take() else { return Ok(()) };
-        self.files.sync(file)?;
         let last = self.segments.back_mut().expect("a group is written to a segment");
+        if let Err(error) = self.files.sync(file) {
+            // The pages that were lost may be unreadable from now on, and the next start would take that for damage.
+            // Only we know that nothing rests on them.
+            self.files.truncate(file, if file == last.number { last.synced } else { 0 }).ok();
+            return Err(error);
+        }
         last.synced = end;
         let (number, header) = (last.number, last.encode());
         if file != number {
@@ -232,6 +238,7 @@ impl<F: Files> Log<F> {
             chain: self.chain,
             synced: FIRST_GROUP,
             continued: false,
+            owner: self.files.owner(),
         };
         let file = self.spares.pop().unwrap_or(SCRATCH);
         self.files.write(file, 0, &header.encode())?;

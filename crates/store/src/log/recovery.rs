@@ -87,6 +87,13 @@ impl Segment {
         let Some(header) = Header::decode(&bytes)?.filter(|header| header.number == number) else {
             return Ok(Err(Damage::Header(number)));
         };
+        if let Some(theirs) = header.owner.filter(|owner| Some(*owner) != files.owner()) {
+            let why = format!(
+                "its vote log was written by the server {theirs}, and has that server's voting key. Delete the copied \
+                 folder `log` there, and this server makes a new key"
+            );
+            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
+        }
         let (mut groups, mut chain, mut end) = (Vec::new(), header.chain, FIRST_GROUP);
         while let Some((group, checksum, size)) =
             bytes.get(end as usize..).and_then(|rest| Group::decode(rest, chain))

@@ -1,9 +1,10 @@
 //! A sync really fails, and the fault passes. After a restart, the store must not take the lost bytes, which are
 //! still in the page cache, for stored. Nor must it take bytes that have rotted beneath that cache.
 //!
-//! These tests mount a file system, and so do nothing where that is not allowed.
+//! These tests mount a file system, and where that is not allowed they only say so.
 
 use std::fs;
+use std::io::Write as _;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
@@ -13,6 +14,8 @@ use keel_proof::{Blob, Role, Time};
 use keel_store::Completion;
 
 use crate::fixture::{RING, Running, Server, chunk, key, saved};
+
+const SEGMENT: &str = "log/0000000001";
 
 /// A thinly provisioned volume under one of the store's folders. Writes to it fail while its pool is full.
 struct Volume {
@@ -29,7 +32,10 @@ impl Volume {
              fallocate -l 32M $POOL/volume && mount -o loop $POOL/volume $FOLDER && fstrim $FOLDER",
         );
         if !is_made {
-            eprintln!("skipped: cannot mount a loop device");
+            // Unlike `eprintln!`, this is shown for a test that passes.
+            let test = std::thread::current().name().unwrap_or_default().to_owned();
+            let line = format!("NOT RUN, since no loop device can be mounted: {test}\n");
+            std::io::stderr().write_all(line.as_bytes()).unwrap();
         }
         is_made.then_some(volume)
     }
@@ -38,6 +44,12 @@ impl Volume {
         let mut command = Command::new("sh");
         command.args(["-c", script]).env("POOL", self.pool.path()).env("FOLDER", &self.folder);
         command.status().is_ok_and(|status| status.success())
+    }
+
+    /// Where on the device these bytes begin.
+    fn offset_of(&self, bytes: &[u8]) -> u64 {
+        let stored = fs::read(self.pool.path().join("volume")).unwrap();
+        stored.windows(32).position(|window| *window == bytes[..32]).unwrap() as u64
     }
 }
 
@@ -157,4 +169,43 @@ fn a_chunk_is_sound_only_if_the_device_has_it() {
     assert!(!running.store.disk().is_sound(&chunks[0].0));
     write(&running, &chunks[1]);
     assert!(running.store.disk().is_sound(&chunks[1].0));
+}
+
+/// A stopped primary with two synced votes, and its log's header as it was after the first.
+fn with_two_votes() -> Option<(Server, Volume, [Blob; 2], Vec<u8>)> {
+    let server = Server::new(Role::Primary);
+    drop(server.start());
+    fs::remove_dir_all(server.path("log")).unwrap();
+    let volume = Volume::under(&server, "log")?;
+    let (running, votes) = (server.start(), [chunk(0, 100).1, chunk(1, 100_000).1]);
+    let [header, _] = votes.clone().map(|vote| {
+        running.store.write(Part::Consensus, Write::Record(vote));
+        running.sync(Part::Consensus);
+        fs::read(server.path(SEGMENT)).unwrap()[..512].to_vec()
+    });
+    Some((server, volume, votes, header))
+}
+
+#[test]
+fn a_read_error_in_the_last_vote_does_not_pass_for_a_torn_write() {
+    let Some((server, volume, votes, header)) = with_two_votes() else { return };
+    // A header is written after its group's sync, so a power cut may leave it one group behind.
+    fs::File::options().write(true).open(server.path(SEGMENT)).unwrap().write_all_at(&header, 0).unwrap();
+    // The device now ends within the last vote.
+    let end = volume.offset_of(&votes[1][50_000..]).next_multiple_of(4096);
+    let shrink = "losetup -c $(findmnt -n -o SOURCE $FOLDER)";
+    assert!(volume.run(&format!("sync -f $FOLDER && truncate -s {end} $POOL/volume && {shrink}")));
+
+    // A log that is a mount point cannot be set aside, so the start may fail.
+    let kept = server.try_start().map_or(0, |running| running.recovered.records.len());
+    assert_eq!(kept, 0, "the last vote is forgotten, and its key is kept");
+}
+
+#[test]
+fn the_log_is_read_from_the_device() {
+    let Some((server, volume, votes, _)) = with_two_votes() else { return };
+    let device = fs::File::options().write(true).open(volume.pool.path().join("volume")).unwrap();
+    device.write_all_at(&[0; 32], volume.offset_of(&votes[1])).unwrap();
+    let kept = server.try_start().map_or(0, |running| running.recovered.records.len());
+    assert_eq!(kept, 0, "the votes came from the page cache");
 }

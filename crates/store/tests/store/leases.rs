@@ -53,6 +53,16 @@ fn a_lease_outlives_a_restart_and_spares_its_chunk_and_the_rest_give_their_space
     }
 }
 
+/// The index's journal ends at a bad sector. The packs are then ahead of the index, which has lost leases too.
+#[test]
+fn chunks_that_the_index_has_forgotten_are_not_taken_for_unleased() {
+    let (server, later) = (leased(1), leased(2));
+    drop(server.start());
+    std::fs::copy(&files_in(&later.path("packs"))[0], &files_in(&server.path("packs"))[0]).unwrap();
+    let kept = server.start().store.disk().kept(&chunk(1, SIZE as usize).0).unwrap();
+    assert_eq!(kept.lease, Some(Kept::LOST_LEASE));
+}
+
 #[test]
 fn a_synced_lease_vouches_for_a_chunk_that_another_part_has_not_written_out() {
     let server = Server::new(Role::Primary);

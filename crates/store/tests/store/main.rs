@@ -175,6 +175,37 @@ fn damage_to_any_one_file_does_not_stop_a_start() {
     }
 }
 
+/// A kill while the index is being made leaves some of its files missing or empty, and so may a repair of the file
+/// system.
+#[test]
+fn a_missing_or_empty_file_of_the_index_does_not_stop_a_start() {
+    let files = files_in(&used_primary().path("index")).len();
+    for (nth, is_missing) in (0..files).flat_map(|nth| [(nth, false), (nth, true)]) {
+        let server = used_primary();
+        let mut files = files_in(&server.path("index"));
+        files.sort();
+        if is_missing { fs::remove_file(&files[nth]) } else { fs::write(&files[nth], "") }.unwrap();
+        let running = server.try_start().unwrap_or_else(|error| panic!("{:?}: {error}", files[nth]));
+        assert_eq!(running.recovered.records, [record("vote")]);
+        assert!(running.store.disk().keeps(&chunk(0, 1000).0));
+    }
+}
+
+#[test]
+fn another_servers_log_is_refused_and_untouched() {
+    let (ours, theirs) = (used_primary(), tempfile::tempdir().unwrap());
+    keel_store::found(theirs.path(), keel_proof::PublicKey([9; 32]), record("their key")).unwrap();
+    let segment = &files_in(&ours.path("log"))[0];
+    fs::copy(&files_in(&theirs.path().join("log"))[0], segment).unwrap();
+    let before = fs::read(segment).unwrap();
+    let refusal = ours.try_start().err().expect("the store has another server's voting key");
+    assert!(refusal.to_string().contains("Delete the copied folder `log`"), "{refusal}");
+    assert!(fs::read(segment).unwrap() == before);
+
+    fs::remove_dir_all(ours.path("log")).unwrap();
+    assert_eq!(ours.start().recovered.records, []);
+}
+
 #[test]
 fn a_damaged_log_is_set_aside() {
     let server = used_primary();

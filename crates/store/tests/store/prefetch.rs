@@ -52,7 +52,7 @@ fn a_read_that_will_not_wait_takes_nothing_for_damaged() {
     while !is_tmpfs && !disk.is_cold() {
         assert!(began.elapsed() < Duration::from_secs(60), "the disk never became cold");
         drop_page_cache();
-        assert!(disk.is_sound(&kept.0));
+        assert!(disk.chunk(&kept.0).is_some());
     }
     assert_eq!(disk.is_cold(), !is_tmpfs);
 }

@@ -129,7 +129,7 @@ fn to_tree(pins: &mut Pins) {
 fn to_chunks(pins: &mut Pins) {
     let uploader = Uploader { tag: TAG, delegation: DELEGATION, ring: RING, epoch: EPOCH, project: PROJECT };
     let (claim, relay) = (
-        Step::GetReceipt { content: CONTENT, source: Some(SERVER) },
+        Step::GetReceipt { content: CONTENT, source: Some(SERVER), age_ms: 7 },
         Relay { from: SERVER, to: ServerId(1) },
     );
     pins.variants([

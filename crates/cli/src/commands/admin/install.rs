@@ -52,6 +52,9 @@ pub struct Remove {
     /// Their disks are gone for good, so do not wait until the rings can do without their copies.
     #[arg(long)]
     lost: bool,
+    /// With --lost: they still answer, but are in other hands.
+    #[arg(long, requires = "lost")]
+    stolen: bool,
 }
 
 pub fn prepare(args: &Prepare) -> Result<()> {
@@ -302,7 +305,7 @@ fn missing_rings(old: &Directory, wanted: &Numbered, survey: &Survey) -> Vec<Rin
 pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
     let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let mut leavers = admin_ctx.servers(&args.names)?;
-    check_removal(admin_ctx, &leavers, args.lost).await?;
+    check_removal(admin_ctx, &leavers, args).await?;
     leavers.retain(|server| directory.servers.contains_key(server));
     if !leavers.is_empty() {
         admin_ctx
@@ -310,7 +313,7 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
         let records = leavers.iter().map(|id| Record::Departure(directory.servers[id].clone())).collect();
         let orders = operator.sign_publication(&admin_ctx.keyring, operator.amending(records)).await?;
         // They may have been given seats while this waited for its answer and its signatures.
-        let survey = check_removal(admin_ctx, &leavers, args.lost).await?;
+        let survey = check_removal(admin_ctx, &leavers, args).await?;
         // The catalog checks too, by the members that it has been told of.
         for ring in survey.rings.values().filter(|ring| ring.has_certified()) {
             operator.announce(ring).await?;
@@ -324,17 +327,22 @@ pub async fn remove(admin_ctx: &AdminCtx, args: &Remove) -> Result<()> {
     admin_ctx.user_ctx.remember()
 }
 
-/// Refuses to remove a server that has a seat, or a copy that a ring still needs, unless that copy is `lost`.
-async fn check_removal(admin_ctx: &AdminCtx, leavers: &[ServerId], lost: bool) -> Result<Survey> {
+/// Refuses to remove a server that has a seat, or a copy that a ring still needs, unless that copy is lost. A server
+/// that answers has not lost its copy, and once it is removed the members can never fetch from it again.
+async fn check_removal(admin_ctx: &AdminCtx, leavers: &[ServerId], args: &Remove) -> Result<Survey> {
     let survey = check_no_seats(admin_ctx, leavers).await?;
-    if lost {
+    let is_lost = |server: &ServerId| args.stolen || args.lost && !survey.voting.contains_key(server);
+    let holders = Vec::from_iter(leavers.iter().copied().filter(|server| !is_lost(server)));
+    if holders.is_empty() {
         return Ok(survey);
     }
-    super::seats::await_release(admin_ctx, leavers, REMOVE_PATIENCE).await.map_err(|error| {
-        anyhow::anyhow!(
-            "{error}. `keel admin drain` waits for this. If the disk is gone for good, add --lost"
-        )
-    })?;
+    let advice = match args.lost {
+        true => "That server still answers, so it is not lost. If it is in other hands, add --stolen",
+        false => "If the disk is gone for good, add --lost",
+    };
+    super::seats::await_release(admin_ctx, &holders, REMOVE_PATIENCE)
+        .await
+        .map_err(|error| anyhow::anyhow!("{error}. `keel admin drain` waits for this. {advice}"))?;
     // They may have been given seats during that wait.
     check_no_seats(admin_ctx, leavers).await
 }

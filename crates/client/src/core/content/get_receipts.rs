@@ -26,6 +26,8 @@ const BYTE_TIME: Duration = Duration::from_nanos(200);
 pub(crate) struct GetReceipts {
     quorum_call: QuorumCall,
     content: Content,
+    /// When the content's upload began.
+    began: Time,
     /// The content itself, if it is a single chunk that the members may not have yet.
     bytes: Option<Blob>,
     /// The members that have confirmed that they hold `bytes`.
@@ -41,11 +43,12 @@ impl GetReceipts {
         session: Session,
         key: &Key,
         content: Content,
+        began: Time,
         bytes: Option<Blob>,
     ) -> Result<Self, Error> {
         let quorum_call = QuorumCall::new(ctx, session, key, Shape::Tree)?;
         let (holders, lacking_chunks, receipts) = Default::default();
-        Ok(Self { quorum_call, content, bytes, holders, lacking_chunks, receipts })
+        Ok(Self { quorum_call, content, began, bytes, holders, lacking_chunks, receipts })
     }
 
     fn put(&self, ctx: &mut Ctx, to: ServerId, relays: &[chunks::Relay]) {
@@ -118,12 +121,17 @@ impl Task for GetReceipts {
         if *rounds == 1 {
             self.put(ctx, relay_plan.entry, &relay_plan.relays);
         }
+        let age_ms = ctx.now.time.since(self.began).as_millis() as u64;
         for server in committee.servers().filter(|server| !self.receipts.contains_key(server)) {
             if *rounds > 1 && !self.holders.contains(&server) && !ctx.cluster_view.is_down(server) {
                 self.put(ctx, server, &[]);
             }
             let source = relay_plan.source_of(server);
-            self.quorum_call.send(ctx, server, chunks::Step::GetReceipt { content: self.content, source });
+            self.quorum_call.send(
+                ctx,
+                server,
+                chunks::Step::GetReceipt { content: self.content, source, age_ms },
+            );
         }
         let size = self.bytes.as_ref().map_or(0, |bytes| bytes.len() as u32);
         let usual = relay_plan.quorum_time + BYTE_TIME * size + ctx.cluster_view.save_slack.allowed();

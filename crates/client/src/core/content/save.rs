@@ -78,6 +78,7 @@ fn phase(
             session.clone(),
             &signed_update.request().key,
             content,
+            signed_update.upload_began(),
             signed_update.chunk(),
         )?)
     } else {

@@ -34,7 +34,7 @@ impl User {
             return self.relay(from, ranges, to).await;
         }
         match self.index(to, ranges.to_vec()).await {
-            Ok(roots) => self.get_receipts(to, roots).await,
+            Ok(roots) => self.get_receipts(to, roots, keel_net::now()).await,
             Err(error) => Err(self.explain(to, error).await),
         }
     }

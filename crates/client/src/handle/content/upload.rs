@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keel_proof::content::{CHUNK_BYTES, Content};
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Blob, Condition, Key, Metadata, Op, ProjectId, Receipt, Refusal, Right};
+use keel_proof::{Blob, Condition, Key, Metadata, Op, ProjectId, Receipt, Refusal, Right, Time};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -40,6 +40,8 @@ pub struct Staged {
     /// `receipts`.
     bytes: Blob,
     receipts: Vec<Receipt>,
+    /// When the staging began, in case the receipts must be renewed.
+    began: Time,
 }
 
 impl Staged {
@@ -48,8 +50,9 @@ impl Staged {
         Roots { readers, stored }: Roots,
         bytes: Blob,
         receipts: Vec<Receipt>,
+        began: Time,
     ) -> Self {
-        Self { content: readers, stored, project, bytes, receipts }
+        Self { content: readers, stored, project, bytes, receipts, began }
     }
 
     pub(in crate::handle) fn roots(&self) -> Roots {
@@ -92,12 +95,13 @@ impl User {
         op: Op,
         staged: Staged,
     ) -> Result<SignedUpdate, Error> {
-        let Staged { project, bytes, receipts, .. } = staged;
+        let Staged { project, bytes, receipts, began, .. } = staged;
         if project != key.project && (project.is_private() || key.project.is_private()) {
             return Err(PrivacyError::Bypassed.into());
         }
         let signed_update = self.sign(key, op, bytes)?;
         signed_update.set_receipts(receipts);
+        signed_update.set_upload_began(began);
         Ok(signed_update)
     }
 
@@ -108,12 +112,13 @@ impl User {
         if start.len() as u64 <= Encoder::chunk_bytes(key.project) {
             return self.stage_chunk(key, start.into()).await;
         }
+        let began = keel_net::now();
         let stored = tokio::select! {
             stored = self.put_chunks(key, start, source) => stored,
             denial = self.denial(key) => return Err(denial),
         };
         match stored {
-            Ok(roots) => self.get_receipts(key, roots).await,
+            Ok(roots) => self.get_receipts(key, roots, began).await,
             Err(error) => Err(self.explain(key, error).await),
         }
     }
@@ -122,7 +127,7 @@ impl User {
     async fn stage_chunk(&self, key: &Key, bytes: Bytes) -> Result<Staged, Error> {
         self.require_name(key).await?;
         let (roots, chunk) = self.encoder(key.project).await?.chunk(bytes);
-        Ok(Staged::new(key.project, roots, chunk.into_chunk().bytes, Vec::new()))
+        Ok(Staged::new(key.project, roots, chunk.into_chunk().bytes, Vec::new(), keel_net::now()))
     }
 
     /// Returns only if a fresh read proves that the user may not write. Members may be slow to refuse an upload
@@ -162,7 +167,7 @@ impl User {
             return self.relay(from, &[(content, WHOLE)], to).await;
         }
         match Roots::of(from.project, content) {
-            Some(roots) => self.get_receipts(to, roots).await,
+            Some(roots) => self.get_receipts(to, roots, keel_net::now()).await,
             None => self.stage_joined(from, &[(content, WHOLE)], to).await,
         }
     }
@@ -211,11 +216,13 @@ impl User {
         Ok((bytes, began.elapsed()))
     }
 
-    pub(super) async fn get_receipts(&self, key: &Key, roots: Roots) -> Result<Staged, Error> {
+    pub(super) async fn get_receipts(&self, key: &Key, roots: Roots, began: Time) -> Result<Staged, Error> {
         let content = roots.stored;
         let patience = UPDATE_PATIENCE + Duration::from_secs(content.size / BYTES_A_SECOND);
-        match self.persist(key, Operation::GetReceipts { key: key.clone(), content }, patience).await {
-            Ok(Done::Receipts(receipts)) => Ok(Staged::new(key.project, roots, Blob::default(), receipts)),
+        match self.persist(key, Operation::GetReceipts { key: key.clone(), content, began }, patience).await {
+            Ok(Done::Receipts(receipts)) => {
+                Ok(Staged::new(key.project, roots, Blob::default(), receipts, began))
+            }
             Ok(_) => unreachable!("GetReceipts ends in receipts"),
             Err(error) => Err(self.explain(key, error).await),
         }

@@ -167,7 +167,7 @@ kinds! {
         Challenge(tag, challenge),
         Response(tag, response),
     }
-    Step { Offer { hashes, source }, Put { relays, bytes }, GetReceipt { content, source } }
+    Step { Offer { hashes, source }, Put { relays, bytes }, GetReceipt { content, source, age_ms } }
     Transfer { Push { bytes, relays }, Want { wait }, Here(bytes), Lack, Coming, Take, Taken }
     Response { Slice(slice), Lack(height), NotYet }
     Reply {

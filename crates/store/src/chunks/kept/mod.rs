@@ -231,10 +231,10 @@ impl Kept {
         self.device.sync_folder(&self.folder)?;
         let (tail, _) = device::read_around_damage(&file, covered..covered + 2 * PACK_BYTES)?;
         let chunks = pack::scan(pack, covered as u32, &tail);
-        // If the index has never heard of this pack, it may be a new index that replaced a damaged one. The chunks'
+        // The index may have replaced a damaged one, or lost the end of its journal to a bad sector. The chunks'
         // leases are then lost, so mark them as such.
         let mut batch = self.index.batch();
-        for (id, _) in chunks.iter().filter(|(id, _)| covered == 0 && self.lease_of(id).is_none()) {
+        for (id, _) in chunks.iter().filter(|(id, _)| self.lease_of(id).is_none()) {
             batch.insert(
                 Table::Leases,
                 &key(id),
