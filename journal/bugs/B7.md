@@ -36,7 +36,7 @@ In `sim/tests/retention.rs`: `a_jump_of_the_running_members_clocks_is_not_certif
 
 Code that still took time to rise was broken by a fall. Each of these has a test that failed, and a planted bug under `h5-`.
 
-- A member whose copy of a state spanned a fall skipped the content of the versions saved since, and voted without it. A copy now ignores dates if the timeline has changed.
+- A member whose copy of a state spanned a fall skipped the content of the versions saved since, and voted without it. A copy now ignores dates, so its later rounds look again at the other versions in each changed node, which was not measured.
 - Clocks that jumped back into an old outage revived expired orders and invitations, and let a held-back order undo a later one. They are now judged by the latest time since they were made.
   So a leap that is taken back ends those that were open. A decision of the policy is still judged by the header's time, and is bound to the seating that it was made for.
 - A manager's dismissal was compared with her invitations by date. It is now counted.

@@ -6,7 +6,7 @@ use super::State;
 use super::schema::{Part, section, versions_of};
 use crate::content::Content;
 use crate::map::{MissingNode, Node};
-use crate::{Key, KeyRange, ProjectId, Time, Version};
+use crate::{Key, KeyRange, ProjectId, Version};
 
 /// Where a walk over a state's versions resumes. It may resume in a later state, but then misses the versions that
 /// were added before the bookmark. The default is the start.
@@ -25,12 +25,10 @@ impl Bookmark {
 
 type Contents = Vec<(ProjectId, Content)>;
 
-/// The content of each version in this node that was saved at or after `since`.
-pub fn contents_of(node: &Node, since: Time) -> Contents {
+/// The content of each version in this node.
+pub fn contents_of(node: &Node) -> Contents {
     let Some(project) = versions_of(node.section()) else { return Vec::new() };
-    let content = |index| {
-        borsh::from_slice::<Version>(node.value(index)).ok().filter(|version| version.time >= since)?.content
-    };
+    let content = |index| borsh::from_slice::<Version>(node.value(index)).ok()?.content;
     (0..node.len()).filter_map(content).map(|content| (project, content)).collect()
 }
 

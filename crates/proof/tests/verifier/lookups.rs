@@ -165,7 +165,7 @@ proptest! {
             walked.extend(contents);
             from = next;
         }
-        let mut in_nodes: Vec<_> = ring.state.map().unflushed().iter().flat_map(|node| contents_of(node, Time(0))).collect();
+        let mut in_nodes: Vec<_> = ring.state.map().unflushed().iter().flat_map(|node| contents_of(node)).collect();
         let own = ring.files.values().flatten().filter_map(|version| Some((PROJECT, version.content?)));
         let mut expected: Vec<_> = own.chain([(OTHER, version(1, true).content.unwrap())]).collect();
         [&mut walked, &mut in_nodes, &mut expected].into_iter().for_each(|contents| contents.sort());

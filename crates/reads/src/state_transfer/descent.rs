@@ -12,7 +12,7 @@ use std::time::Duration;
 use keel_machine::{Action, Instant, Write};
 use keel_proof::map::Node;
 use keel_proof::state::contents_of;
-use keel_proof::{Blob, Hash, Invalid, ServerId, Time};
+use keel_proof::{Blob, Hash, Invalid, ServerId};
 use keel_wire::reads::ToMirror;
 
 use super::refill::Refill;
@@ -30,8 +30,6 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct Base {
     /// The serial number of the state's root.
     pub serial: u64,
-    /// The content of versions from before this time need not be fetched: it is durable once the copy is.
-    pub time: Time,
 }
 
 pub struct Descent {
@@ -145,12 +143,13 @@ impl Descent {
         }
         // ⚠ This node of the base was only in our memory, so the base's content may not be durable either.
         if let Some(base) = self.base.as_mut().filter(|base| !stored && node.serial() <= base.serial) {
-            *base = Base { serial: node.serial().saturating_sub(1), time: Time(0) };
+            *base = Base { serial: node.serial().saturating_sub(1) };
         }
         if !stored || self.base.is_none_or(|base| node.serial() > base.serial) {
             self.wanted.extend(node.children().map(|child| (child, Some(hash))));
             if let Some(refill) = refill {
-                refill.add(contents_of(node, self.base.map_or(Time(0), |base| base.time)));
+                // A version's date does not show that the base had it, since a ring's time can fall (rule H5).
+                refill.add(contents_of(node));
             }
         }
         let bytes = (!stored).then(|| node.bytes().clone());

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use keel_machine::{Action, Instant, Pinned, RareEvent, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
-use keel_proof::state::{State, Timeline};
-use keel_proof::{Blob, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, ServerId, Time};
+use keel_proof::state::State;
+use keel_proof::{Blob, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, ServerId};
 use keel_wire::admin::Copying;
 use keel_wire::reads::{Tip, ToMirror};
 
@@ -52,8 +52,6 @@ pub struct Transfer {
     refill: Option<Refill>,
     /// Whether this round has all its nodes, and is now fetching their content.
     is_refilling: bool,
-    /// The ring's timeline in the last state whose content we began to fetch.
-    timeline: Option<Timeline>,
     rounds: u32,
     began: Instant,
     round_began: Instant,
@@ -89,7 +87,6 @@ impl Transfer {
             fallback: None,
             refill: None,
             is_refilling: false,
-            timeline: None,
             rounds: 0,
             began,
             round_began: began,
@@ -275,17 +272,11 @@ impl Transfer {
         let (Some(serial), header) = (descent.finished(), &snapshot.certificate.header) else { return };
         match &self.refill {
             Some(_) if !self.is_refilling => {
-                // ⚠ If the ring's time has fallen since the base, a new version may be dated before it (rule H5).
-                let before = std::mem::replace(&mut self.timeline, snapshot.state.timeline().ok());
-                if let Some(base) = self.base.as_mut().filter(|_| before.is_none() || before != self.timeline)
-                {
-                    base.time = Time(0);
-                }
                 (*descent, self.is_refilling) = (Descent::new(descent.source, header.root, self.base), true);
                 return;
             }
             Some(refill) if !refill.is_done() => return,
-            _ => (self.base, self.rounds) = (Some(Base { serial, time: header.time }), self.rounds + 1),
+            _ => (self.base, self.rounds) = (Some(Base { serial }), self.rounds + 1),
         }
         if self.rounds < ROUNDS && ctx.passed(self.round_began + LONG_ROUND) {
             self.begin_round(ctx);
@@ -308,5 +299,5 @@ fn leads_to_recovery(epoch_chain: &EpochChain, header: &Header) -> bool {
 }
 
 fn base_of(state: &State) -> Option<Base> {
-    state.map().pin().node(&state.root()).ok().map(|root| Base { serial: root.serial(), time: Time(0) })
+    state.map().pin().node(&state.root()).ok().map(|root| Base { serial: root.serial() })
 }
