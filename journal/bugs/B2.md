@@ -25,3 +25,7 @@ A recovery in the middle of a move takes twice as many rounds of signatures as a
 
 In `sim/tests/seats/successors.rs`: `a_recovery_from_a_handover_waits_for_the_joiner_and_keeps_what_the_next_epoch_saved` and `a_recovery_during_a_partition_does_not_fork_the_ring`.
 Planted bugs: `recovery-overlooks-a-running-epoch`, `recovery-beside-a-handover`, `fence-misses-the-joiners`, `recovery-completes-another-handover`. `python3 spec/model.py F5-complete` finds the bug under the old rule.
+
+## Attacked
+
+Nothing was found by reading rules F2 and F5 against the code, or in 28 new storms with `--faults disasters`.

@@ -21,3 +21,7 @@ Such a ring stops saving between the fence and the order. A liar that claims to 
 ## Tests
 
 In `sim/tests/seats/successors.rs`: `a_recovery_that_is_run_again_frees_a_fenced_member_of_a_ring_that_has_resumed`. Planted bug: `recovery-leaves-a-member-fenced`.
+
+## Attacked
+
+By reading only. A liar that claims to be fenced still gets its rings into the plan, which names it. To close that, a report would have to carry the signed fence, which was not tried. Such a recovery loses nothing, and does not shrink the ring.

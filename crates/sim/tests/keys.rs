@@ -5,9 +5,9 @@ use std::time::Duration;
 use keel_client::core::Recency;
 use keel_proof::catalog::Record;
 use keel_proof::*;
-use keel_sim::{Ask, Detail, Shape, Sim, key};
+use keel_sim::{Ask, Detail, Node, Shape, Sim, key};
 use keel_wire::admin::Instruction;
-use keel_wire::consensus::ToConsensus;
+use keel_wire::consensus::{SyncInfo, ToConsensus, ToMember};
 use keel_wire::{Message, Tag};
 
 const CATALOG: RingId = RingId::CATALOG;
@@ -186,7 +186,9 @@ fn no_server_obeys_a_change_of_administrators_that_has_expired_unpublished() {
         ProvenOrder::new(sim.directory.founding.founding_summary(), rotations.to_vec(), order)
     };
     let (fence, founder) = (|epoch| Command::Fence { ring: RING, epoch }, key("administrator", 0));
-    let recovery = prove(&given_up, Command::Recover { last: last.into(), next: next.into() }, &usurper);
+    let firm = Reservation { attempt: 0, is_firm: true, last, next, position: None, may_lose_saves: true };
+    let recovery = prove(&given_up, firm.recovery(), &usurper);
+    let reservation = Some(prove(&given_up, Command::Reserve(firm.into()), &usurper).into());
     let instructions = [
         (prove(&given_up, fence(Epoch(0)), &usurper), Vec::new()),
         (recovery.clone(), Vec::new()),
@@ -203,6 +205,34 @@ fn no_server_obeys_a_change_of_administrators_that_has_expired_unpublished() {
         assert_eq!(self::epoch_changes(&mut sim, RING), []);
         works(&mut sim);
     }
+
+    // A liar falls silent, so that the others send it SYNC, and answers with a reservation.
+    let members = sim.members(RING);
+    let liar = members[3];
+    let (nonce, epoch_changes, certificate, lock, your_votes, your_view_change, is_in_touch) =
+        Default::default();
+    let lie = SyncInfo {
+        nonce,
+        epoch_changes,
+        certificate,
+        lock,
+        your_votes,
+        your_view_change,
+        is_in_touch,
+        reservation,
+    };
+    let message = ToMember::SyncInfo(lie.into());
+    let lie = Message::Consensus(ToConsensus::Member { ring: RING, epoch: Epoch(0), message });
+    sim.lose(move |from, _, message| {
+        from == Node::Server(liar)
+            && !matches!(message, Message::Consensus(ToConsensus::Member { message: ToMember::SyncInfo(it), .. }) if it.reservation.is_some())
+    });
+    for _ in 0..20 {
+        sim.run_for(Duration::from_millis(500));
+        members[..3].iter().for_each(|member| sim.forge(liar, Node::Server(*member), lie.clone()));
+    }
+    sim.reconnect();
+    works(&mut sim);
 }
 
 fn list(sim: &mut Sim, project: ProjectId) -> keel_client::Certified<Found> {

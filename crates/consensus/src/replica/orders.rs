@@ -139,7 +139,10 @@ impl Replica {
         let Some(reservation) = proven_order.reservation().filter(is_new).cloned() else { return };
         // An honest sender may not have heard of new administrators yet, so it is not blamed.
         let is_signed = |known| verifier.proven_order(directory.cluster, known, &proven_order).is_ok();
-        if is_signed(directory.appointment()) && is_signed(self.pbft.committee().appointment) {
+        if is_signed(directory.appointment())
+            && is_signed(self.pbft.committee().appointment)
+            && directory.check_administrators(&proven_order).is_ok()
+        {
             self.reserve(ctx, &reservation, proven_order);
         }
     }
