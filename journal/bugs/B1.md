@@ -34,3 +34,12 @@ In `sim/tests/seats/fetches.rs`: `a_prepared_chain_is_fetched_though_it_is_large
 `a_recovery_goes_on_from_a_prepared_chain_that_is_larger_than_the_room_for_orphans`. In `orphans.rs`: `a_block_that_we_held_before_is_never_dropped_for_room`.
 Planted bugs: `h4-dropped-orphans-are-forgotten`, `h4-own-blocks-are-dropped-for-room`, and `h4-late-answers-are-ignored` for `a_prepared_chain_is_fetched_over_a_narrow_link`.
 The storms have the attack as `WithholdCommits`, and a fifth of them leave only 32 KiB of room for orphans.
+
+## Attacked
+
+- **Broken, and mended.** A peer could send junk under the true header of a block that the member had held before, and so replace what might be its only copy. The member's own block is now kept:
+  `a_block_that_we_held_before_is_not_replaced_by_what_a_peer_sends`, with the planted bug `h4-junk-replaces-an-own-block`.
+- **Slowed, and mended.** One answer with true headers and no content cost a fetch for each of its blocks, so a chain of 20 MB took 16 s. One wrong block now drops all that its sender has sent:
+  `a_prepared_chain_is_fetched_though_a_liar_sends_junk_under_its_headers`, with the planted bug `h4-junk-is-found-one-block-at-a-time`.
+- **Held, by reading.** A false size in a link cannot stop a fetch, since the lowest dropped block is always asked for, and a true answer corrects the sizes. A late answer is taken once, and only for a block that is still missing.
+  A large answer that an outage has delayed makes its sender look slow, which can cost up to 30 s until it answers again.

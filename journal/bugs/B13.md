@@ -21,10 +21,19 @@ What remains is the same case with the intact members silent for over a minute. 
 ## Cost
 
 If a member is down or silent, and so many others start together that fewer than 2f are in touch, the ring saves again after 60 s where it took 0.7 s. That includes a new ring's first start. One restart at a time costs
-nothing more. `SyncInfo` has a new field. A storm now allows for that minute, but only if a member has reported the wait and a liar or a lost server is the cause.
+nothing more. `SyncInfo` has a new field. The minute breaks promise P34, which is the open bug [B13a](B13a.md).
 
 ## Tests
 
 In `sim/tests/restarts.rs`: `members_that_start_together_do_not_vouch_for_each_others_old_disks`, `a_ring_starts_by_itself_after_a_power_cut_that_one_member_does_not_survive`, and the expected failure
 `members_with_old_disks_wait_however_long_the_intact_member_is_silent`. In `consensus/tests/member/restart.rs`: `r1_an_answer_counts_sooner_once_its_sender_is_in_touch` and
 `r2_a_late_answer_shows_a_lost_vote_too_and_a_new_vote_does_not_look_lost`. Planted bugs: `r1-old-disks-vouch-for-each-other`, `r1-waits-for-ever-for-a-silent-member`, `r2-late-answer-ignored`, `r2-new-vote-is-a-lost-vote`.
+
+## Attacked
+
+- **Broken, and mended.** A late answer counted only for a vote below all that the member had signed since its start. But an answer shows the member's highest votes, and after a rollback those are most often above the new ones.
+  Such a vote now counts too: `r2_a_late_answer_shows_a_lost_vote_above_all_that_were_signed_since`, with the planted bug `r2-higher-lost-vote-ignored`. A lost vote between the lowest and the highest new one still goes unnoticed.
+- **A liar that answers no SYNC** forces the minute whenever too few others are in touch. See [B13a](B13a.md).
+- **Held, by reading.** No late answer makes an honest member erase its keys. It needs the member's own signature, and every vote since the start is noted before it is sent.
+- **Held.** The longer wait hides none of the planted bugs of R1 to R3.
+- The first reproduction, as it was written, now stops in its setup: it restarts three members and expects a save before the minute is over. The tests above have its case.

@@ -27,3 +27,7 @@ A former member that is dead and still listed costs one timeout for each fetch t
 
 `a_leaver_gives_the_new_members_the_blocks_or_the_state_that_nobody_else_has` in `sim/tests/seats/fetches.rs`. Planted bugs: `m6-no-blocks-from-former-members`,
 `m6-no-state-from-former-members`, `m6-no-content-from-former-members`.
+
+## Attacked
+
+Held, by reading. A former member's offer needs a certificate, and its nodes, chunks and blocks are checked by hash. One that lies or is slow is dropped like any other source.

@@ -24,3 +24,7 @@ A member may copy from a peer that is itself behind, and then has to copy again.
 
 `a_survivor_that_has_restarted_gives_its_state_to_one_that_is_behind` in `sim/tests/seats/fetches.rs`. Planted bugs: `m6-no-state-is-offered-before-r1-ends`, `m6-only-the-checkpoint-is-offered`.
 The storms of `cargo xtask sim --faults disasters` lose f members and a site, restart survivors, and recover.
+
+## Attacked
+
+Held, by reading. The state of `Event::Held` is kept apart from the one that reads are answered from, never makes a mirror current, and is offered only to primaries.

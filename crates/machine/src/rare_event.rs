@@ -79,6 +79,8 @@ pub enum RareEvent {
     /// Began to wait a minute for a silent member, since the members that answer have just started too, and their disks
     /// may be old. Start the silent member to end the wait.
     WaitedForSilentMember,
+    /// Went on without a silent member after that minute. If the disks of the others were old, saves may be lost.
+    GaveUpOnSilentMember,
     /// Found that the disk was rolled back: peers hold later votes of this member.
     FoundDiskRolledBack,
     /// Came back with a voting key that the ring has retired.

@@ -185,6 +185,37 @@ fn members_that_start_together_do_not_vouch_for_each_others_old_disks() {
     assert_eq!(sim.check(), Ok(()));
 }
 
+/// The same, with snapshots that are only a moment old. So a shorter wait after a short outage would not be safe.
+#[test]
+fn members_wait_as_long_for_the_intact_one_however_new_their_old_disks_are() {
+    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    sim.kill(ServerId(3));
+    let backups = [1, 2].map(|id| sim.back_up(ServerId(id)));
+    let call = save_text(&mut sim, 0, "one");
+    assert_eq!(sim.wait(call).outcome(), Some(Outcome::Saved(VersionNumber(1))));
+
+    sim.isolate(&[Node::Server(ServerId(0))]);
+    backups.iter().for_each(|backup| sim.roll_back(backup));
+    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
+    let call = save_text(&mut sim, 3, "another");
+    sim.run_for(Duration::from_secs(59));
+    assert_eq!(sim.history.call(call).outcome(), None);
+}
+
+// Known issue B13a. These members cannot tell their case from that of the test before.
+#[test]
+#[should_panic(expected = "the ring does not save within seconds")]
+fn a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive() {
+    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    sim.shape.primaries().into_iter().for_each(|server| sim.cut_power(server));
+    [1, 2, 3].into_iter().for_each(|id| sim.start(ServerId(id)));
+    let call = save_text(&mut sim, 1, "one");
+    let is_saved = |sim: &Sim| sim.history.call(call).outcome().is_some();
+    assert!(sim.run_until(Duration::from_secs(15), is_saved), "the ring does not save within seconds");
+}
+
 // Known issue B13. These members cannot tell their case from that of the next test.
 #[test]
 #[should_panic(expected = "version 1 is saved a second time")]

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use keel_proof::{Block, Hash, Header, Height};
+use keel_proof::{Block, Hash, Header, Height, ServerId};
 use keel_wire::consensus::FullBlock;
 
 /// Beyond this many bytes, a ring's orphans are dropped. They are fetched again when they are needed.
@@ -18,6 +18,8 @@ pub(crate) struct Orphan {
     pub origin: Origin,
     /// Set if we have held the block before, and its content is still to be read from our disk.
     pub content_is_on_disk: bool,
+    /// The peer that we fetched the block from by hash.
+    pub sender: Option<ServerId>,
     bytes: usize,
     prefetch: Prefetch,
 }
@@ -86,6 +88,10 @@ impl Orphans {
     /// has voted for go before the rest, and within each kind the highest go first, since they would be executed
     /// last.
     pub fn insert(&mut self, hash: Hash, full_block: FullBlock, origin: Origin, parent_is_held: bool) {
+        // A peer can send any batch under a true header, so a block of our own is kept instead.
+        if self.by_hash.get(&hash).is_some_and(|orphan| orphan.content_is_on_disk) {
+            return self.unblocked.extend(parent_is_held.then_some(hash));
+        }
         self.remove(&hash);
         while let Some(&(.., last)) = self.drop_order.last().filter(|_| self.bytes > self.room) {
             self.remove(&last);
@@ -97,8 +103,14 @@ impl Orphans {
             let Header { height, parent, .. } = full_block.block.header;
             self.links.insert(hash, Link { height, parent, bytes });
         }
-        let orphan =
-            Orphan { full_block, origin, content_is_on_disk: false, bytes, prefetch: Prefetch::NotBegun };
+        let orphan = Orphan {
+            full_block,
+            origin,
+            content_is_on_disk: false,
+            sender: None,
+            bytes,
+            prefetch: Prefetch::NotBegun,
+        };
         self.add(hash, orphan, parent_is_held);
     }
 
@@ -107,8 +119,14 @@ impl Orphans {
     pub fn insert_own(&mut self, hash: Hash, block: Arc<Block>, parent_is_held: bool) {
         self.remove(&hash);
         let (full_block, origin) = (FullBlock { block, contents: Vec::new() }, Origin::Vouched);
-        let orphan =
-            Orphan { full_block, origin, content_is_on_disk: true, bytes: 0, prefetch: Prefetch::NotBegun };
+        let orphan = Orphan {
+            full_block,
+            origin,
+            content_is_on_disk: true,
+            sender: None,
+            bytes: 0,
+            prefetch: Prefetch::NotBegun,
+        };
         self.add(hash, orphan, parent_is_held);
     }
 
@@ -117,6 +135,21 @@ impl Orphans {
         self.by_hash.insert(hash, orphan);
         if parent_is_held {
             self.unblocked.push_back(hash);
+        }
+    }
+
+    pub fn note_sender(&mut self, hash: Hash, sender: ServerId) {
+        if let Some(orphan) = self.by_hash.get_mut(&hash).filter(|orphan| !orphan.content_is_on_disk) {
+            orphan.sender = Some(sender);
+        }
+    }
+
+    /// Drops what this peer has sent, since one of its blocks was wrong. The rest may be wrong too, and each would cost a
+    /// fetch of its own.
+    pub fn drop_all_from(&mut self, sender: ServerId) {
+        let sent = self.by_hash.iter().filter(|(_, orphan)| orphan.sender == Some(sender));
+        for hash in Vec::from_iter(sent.map(|(hash, _)| *hash)) {
+            self.remove(&hash);
         }
     }
 
@@ -277,6 +310,17 @@ mod tests {
             updates: 0,
         };
         Arc::new(Block { header, batch: Batch { view: View(0), entries: Vec::new() } })
+    }
+
+    #[test]
+    fn a_block_that_we_held_before_is_not_replaced_by_what_a_peer_sends() {
+        let (mut orphans, own) = (Orphans::new(ORPHAN_BYTES), block(1000, Hash::default()));
+        orphans.insert_own(own.header.hash(), Arc::clone(&own), false);
+        let junk = Block { header: own.header.clone(), batch: Batch { view: View(7), entries: Vec::new() } };
+        let junk = FullBlock { block: Arc::new(junk), contents: Vec::new() };
+        orphans.insert(own.header.hash(), junk, Origin::Vouched, true);
+        let (_, orphan) = orphans.take_ready().unwrap();
+        assert!(orphan.full_block.block == own && orphan.content_is_on_disk);
     }
 
     #[test]

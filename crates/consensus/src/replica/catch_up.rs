@@ -410,6 +410,7 @@ impl Replica {
             }
             let hash = std::mem::replace(&mut next, full_block.block.header.parent);
             self.receive(hash, full_block, asked.origin);
+            self.orphans.note_sender(hash, from);
         }
         ctx.rare(self.ring(), RareEvent::FetchedBlocks);
         // A peer that sends much less than it could is no better than a peer that sends nothing.

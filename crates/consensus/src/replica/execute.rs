@@ -8,7 +8,7 @@ use std::sync::Arc;
 use keel_execution::{ENTRY_WEIGHT, Error, Executed, Rules, weight};
 use keel_machine::{Action, Peer, Pinned, RareEvent, Write};
 use keel_proof::content::{ChunkId, Content};
-use keel_proof::{Block, Hash, Header, Height, Invalid, RingId};
+use keel_proof::{Block, Hash, Header, Height, Invalid, RingId, ServerId};
 use keel_wire::consensus::FullBlock;
 
 use super::serve_blocks::FETCH_BYTES;
@@ -132,7 +132,7 @@ impl Replica {
                 self.pacemaker.on_invalid_proposal();
                 ctx.blame(Peer::Server(self.pbft.leader()), why);
             }
-            Some(Err(Error::Invalid(_))) => self.on_bad_block(ctx),
+            Some(Err(Error::Invalid(_))) => self.on_bad_block(ctx, checked.orphan.sender),
             // A missing node is damage only if we still hold the parent. The nodes of a state that we have dropped
             // may rightly be gone.
             Some(Err(Error::Missing(_))) if parent_is_held => self.on_damage(ctx),
@@ -143,6 +143,7 @@ impl Replica {
     /// Makes a block an orphan again.
     pub(super) fn put_back(&mut self, Checked { hash, orphan, .. }: Checked) {
         self.receive(hash, orphan.full_block, orphan.origin);
+        orphan.sender.into_iter().for_each(|sender| self.orphans.note_sender(hash, sender));
     }
 
     /// The rules to execute an orphan with. `None` if the orphan should not be executed, or cannot be executed now.
@@ -207,7 +208,8 @@ impl Replica {
     }
 
     /// Handles a fetched block whose batch or content was wrong.
-    fn on_bad_block(&mut self, ctx: &mut Ctx) {
+    fn on_bad_block(&mut self, ctx: &mut Ctx, sender: Option<ServerId>) {
+        sender.into_iter().for_each(|sender| self.orphans.drop_all_from(sender));
         ctx.rare(self.ring(), RareEvent::FetchedInvalidBlock);
         self.catch_up.try_another_peer();
     }

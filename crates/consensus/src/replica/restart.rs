@@ -52,8 +52,8 @@ pub(super) struct Restart {
     /// The most that our key can have signed, according to our log. `None` if the log has no vote state for this
     /// ring.
     high_water: Option<HighWater>,
-    /// The lowest place of any statement that we have signed since the start.
-    lowest_signed: Option<(Epoch, Position)>,
+    /// The lowest and the highest place of the statements that we have signed since the start.
+    signed: Option<(Place, Place)>,
     /// The members that had not answered when we went on without them. They are asked until they do (rule R2).
     unheard: BTreeSet<ServerId>,
     next_sync: Instant,
@@ -87,7 +87,7 @@ impl Restart {
             stage: Stage::Asking { since: None, has_reported: false, answered: BTreeMap::new() },
             nonce: Hash::of("keel/rejoin/1", &ctx.context.entropy),
             high_water: None,
-            lowest_signed: None,
+            signed: None,
             unheard: BTreeSet::new(),
             next_sync: ctx.instant(),
             next_try: ctx.instant(),
@@ -115,12 +115,15 @@ impl Restart {
     /// Notes a vote or a VIEW-CHANGE that we have signed, and are about to send.
     pub fn on_signed(&mut self, epoch: Epoch, claim: Claim) {
         let place = place_of(epoch, claim);
-        self.lowest_signed = Some(self.lowest_signed.map_or(place, |lowest| lowest.min(place)));
+        let (lowest, highest) = self.signed.unwrap_or((place, place));
+        self.signed = Some((lowest.min(place), highest.max(place)));
     }
 
-    /// Whether we must have signed this statement before the start, and our log does not account for it.
-    fn has_forgotten(&self, epoch: Epoch, claim: Claim) -> bool {
-        self.lowest_signed.is_none_or(|lowest| place_of(epoch, claim) < lowest)
+    /// Whether we must have signed this statement before the start, and our log does not account for it. `nonce` is
+    /// that of the answer which shows it. A statement above ours counts only in an answer to rule R1's SYNC.
+    fn has_forgotten(&self, epoch: Epoch, claim: Claim, nonce: Hash) -> bool {
+        let place = place_of(epoch, claim);
+        self.signed.is_none_or(|(lowest, highest)| place < lowest || place > highest && nonce == self.nonce)
             && !self.remembers(epoch, claim)
     }
 
@@ -148,7 +151,9 @@ impl Restart {
 }
 
 /// A statement's place in the ring's history. A VIEW-CHANGE comes before the votes of its view.
-fn place_of(epoch: Epoch, claim: Claim) -> (Epoch, Position) {
+type Place = (Epoch, Position);
+
+fn place_of(epoch: Epoch, claim: Claim) -> Place {
     match claim {
         Claim::Vote(_, vote_target) => (epoch, vote_target.position),
         Claim::ViewChange { view, .. } => (epoch, Position { view, height: Height(0) }),
@@ -283,6 +288,9 @@ impl Replica {
         let waited = (others.len() - unheard.len() >= needed).then(|| now.since(*since.get_or_insert(now)));
         let grace = if in_touch.len() >= needed { GRACE } else { LONG_GRACE };
         if unheard.is_empty() || waited >= Some(grace) {
+            if !unheard.is_empty() && in_touch.len() < needed {
+                ctx.rare(ring, RareEvent::GaveUpOnSilentMember);
+            }
             self.restart.unheard = unheard;
             self.restart.stage = Stage::CatchingUp(self.highest_certified());
             return;
@@ -336,7 +344,8 @@ impl Replica {
         });
         let mut shown = votes.chain(changes).chain(in_quorums);
         if shown.any(|(epoch, claim, batch_signature)| {
-            self.restart.has_forgotten(epoch, claim) && self.is_ours(ctx, epoch, claim, batch_signature)
+            self.restart.has_forgotten(epoch, claim, sync_info.nonce)
+                && self.is_ours(ctx, epoch, claim, batch_signature)
         }) {
             ctx.rare(self.ring(), RareEvent::FoundDiskRolledBack);
             ctx.change_keys(Keyring::replace_all);

@@ -199,3 +199,23 @@ fn f4_an_answer_to_a_sync_fences_a_member_only_with_a_firm_reservation_that_the_
         assert_eq!(stage.prepared(0, &a), votes);
     }
 }
+
+/// The member loses a VIEW-CHANGE for view 3, goes on without server 2, and has so far signed only for view 1.
+#[test]
+fn r2_a_late_answer_shows_a_lost_vote_above_all_that_were_signed_since() {
+    let mut stage = Stage::new(3);
+    let length = stage.log.len();
+    stage.complain(&[0, 1, 2], 3);
+    let your_view_change = Some(stage.view_change().unwrap());
+    stage.log.truncate(length);
+    stage.restart();
+    let empty = stage.sync_info();
+    stage.answer(&[0, 1], empty.clone());
+    stage.run_for(Duration::from_secs(1));
+    stage.actions.clear();
+    stage.complain(&[0, 1, 2], 1);
+    assert!(stage.view_change().is_some());
+
+    stage.answer(&[2], SyncInfo { your_view_change, ..empty });
+    assert!(stage.noticed(ROLLED_BACK));
+}

@@ -33,22 +33,26 @@ pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     allowing_for_rule_r1(sim, resume_saves)
 }
 
-/// Runs a check of liveness. If members restart together and one that lies or is lost does not answer, rule R1 has them
-/// wait for [`LONG_GRACE`]. Only then is a check that fails made again, with the same limit, once that wait is over.
+/// Runs a check of liveness. Known issue B13a: if members restart together and one that lies or is lost does not answer,
+/// rule R1 has them wait for [`LONG_GRACE`]. A failure is excused only if an honest member of such a ring was waiting
+/// during the check, and had to sit out the whole wait. The check is then made once more, with the same limit.
 fn allowing_for_rule_r1<T>(
     sim: &mut Sim,
     check: impl Fn(&mut Sim) -> Result<T, Violation>,
 ) -> Result<T, Violation> {
-    let (began, first) = (sim.now(), check(sim));
-    let is_silent = |server| sim.is_liar(server) || !sim.is_running(server);
-    let has_silent = sim.shape.primaries().into_iter().any(is_silent);
-    match sim.long_wait_began.map(|wait| wait + LONG_GRACE) {
-        Some(end) if first.is_err() && has_silent && end > began => {
-            sim.run_for(end.saturating_sub(sim.now()));
-            check(sim)
-        }
-        _ => first,
-    }
+    let began = sim.now();
+    check(sim).or_else(|violation| {
+        let is_silent = |server| sim.is_liar(server) || !sim.is_running(server);
+        let has_silent = |ring| sim.rings().contains(&ring) && sim.members(ring).into_iter().any(is_silent);
+        let mut waits = sim.long_waits.clone();
+        waits.retain(|&(ring, server), &mut (reported, gave_up)| {
+            !is_silent(server) && has_silent(ring) && gave_up.unwrap_or(reported + LONG_GRACE) > began
+        });
+        let gave_up = |sim: &Sim, seat| sim.long_waits[seat].1.is_some();
+        let end = waits.values().map(|(reported, _)| *reported + LONG_GRACE).max().unwrap_or_default();
+        sim.run_until(end.saturating_sub(sim.now()), |sim| waits.keys().all(|seat| gave_up(sim, seat)));
+        if waits.keys().any(|seat| gave_up(sim, seat)) { check(sim) } else { Err(violation) }
+    })
 }
 
 fn resume_saves(sim: &mut Sim) -> Result<Duration, Violation> {

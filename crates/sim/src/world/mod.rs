@@ -87,8 +87,8 @@ pub struct Sim {
     leaders: BTreeMap<(RingId, ServerId), ServerId>,
     /// The position of each server's newest certificate in each ring.
     finals: BTreeMap<(RingId, ServerId), Position>,
-    /// When a member last began rule R1's long wait for a silent member.
-    pub(crate) long_wait_began: Option<Duration>,
+    /// Each member's latest long wait for a silent member (rule R1): when it reported the wait, and when it gave up.
+    pub(crate) long_waits: BTreeMap<(RingId, ServerId), (Duration, Option<Duration>)>,
     suspects: Suspects,
     vote_monitor: VoteMonitor,
     logged_keys: LoggedKeys,
@@ -234,8 +234,11 @@ impl Sim {
             Notice::Rare(ring, what) => {
                 self.say(Detail::Faults, format_args!("s{server} ring {ring}: {what}"));
                 *self.rare.entry(what).or_default() += 1;
-                if what == RareEvent::WaitedForSilentMember {
-                    self.long_wait_began = Some(self.event_queue.now);
+                let (now, wait) = (self.event_queue.now, self.long_waits.entry((ring, server)));
+                match what {
+                    RareEvent::WaitedForSilentMember => *wait.or_default() = (now, None),
+                    RareEvent::GaveUpOnSilentMember => wait.or_default().1 = Some(now),
+                    _ => {}
                 }
             }
             Notice::View { ring, epoch, view, leader } => {

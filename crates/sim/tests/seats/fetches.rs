@@ -175,6 +175,42 @@ fn a_prepared_chain_is_fetched_though_it_is_larger_than_the_room_for_orphans() {
     audit(&mut sim, latest);
 }
 
+/// The liar stays up. It answers each fetch with the true headers, and with no content or with far too much.
+#[test]
+fn a_prepared_chain_is_fetched_though_a_liar_sends_junk_under_its_headers() {
+    for junk in [0, 3 << 20].map(|bytes| vec![Blob::from(vec![0; bytes]); 2]) {
+        let shape = Shape { orphan_bytes: 4 << 20, ..Shape::tolerating(1) };
+        let mut sim = Sim::new(1, shape, Detail::Faults);
+        let liar = leave_a_long_chain_uncertified(&mut sim, 6);
+        let answers = Rc::new(RefCell::new(Vec::new()));
+        let (caught, mark) = (Rc::clone(&answers), junk.clone());
+        sim.lose(move |from, to, message| match between_members(message) {
+            _ if from != Node::Server(liar) => false,
+            Some(ToMember::Fetched { header, full_blocks }) => {
+                let is_true = full_blocks.first().is_some_and(|first| first.contents != mark);
+                caught.borrow_mut().extend(is_true.then(|| (to, *header, full_blocks.clone())));
+                is_true
+            }
+            Some(ToMember::Fetch { .. } | ToMember::GetSyncInfo { .. }) => false,
+            _ => !matches!(message, Message::Consensus(ToConsensus::Heartbeat { .. })),
+        });
+        sim.start(liar);
+        let (began, mut lies) = (sim.now(), 0);
+        let call = sim.ask(0, Ask::Save(sim.file("file"), vec![1].into(), Condition::Always));
+        while sim.history.call(call).outcome().is_none() {
+            assert!(sim.now() - began < secs(10), "no save, after {lies} lies");
+            sim.run_for(Duration::from_millis(5));
+            for (to, header, mut full_blocks) in answers.take() {
+                full_blocks.iter_mut().for_each(|full_block| full_block.contents.clear());
+                full_blocks[0].contents.clone_from(&junk);
+                sim.forge(liar, to, to_member(ToMember::Fetched { header, full_blocks }));
+                lies += 1;
+            }
+        }
+        assert!(lies > 0);
+    }
+}
+
 /// A full answer takes 1.7 s on this link, and the whole chain 11 s. Some answers come twice.
 #[test]
 fn a_prepared_chain_is_fetched_over_a_narrow_link() {

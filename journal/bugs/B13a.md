@@ -1,0 +1,32 @@
+# B13a: a ring whose members start together waits a minute for a silent one
+
+**State:** open
+
+## How it showed
+
+After the fix of [B13](B13.md), storms 172, 178, 10170, 10174 and 11434 failed their checks of liveness. In the first four, members had restarted together, and a liar answered no SYNC. A member that stays down has the same effect.
+Promise P34 says that a ring resumes within seconds once enough members are back. Here it takes a minute. No save is lost, and no answer is wrong.
+
+## Cause
+
+Rule R1 waits 60 s for a silent member unless 2f that are in touch have answered. The members cannot tell a power cut from B13's case, in which their disks are old and only the silent one knows better.
+
+## Fix
+
+None. A right answer ranks above time, so the wait stays.
+
+Tried: a wait as long as the disk's last header is old, since a disk can lack only what was signed after that. The ring then resumed within seconds of a short power cut. But with snapshots that were a moment old, version 1 was
+saved a second time. Any wait that is shorter for some disks brings B13 back for those disks, and a long power cut would still cost the minute.
+
+Not waiting in a ring where nobody has voted has the same flaw: copies from before the first start look just like that. Left to try: a server that has been running since before a ring was founded cannot have lost a vote
+in it, and so need not wait. That would help only rings that are added to a running cluster.
+
+## Cost
+
+The storms excuse this one failure (`allowing_for_rule_r1` in `sim/src/storm/healed.rs`). An honest member must have been waiting during the check, in a ring with a member that lies or is down, and must have sat out the whole minute,
+which it reports as `gave_up_on_silent_member`. The check is then made once more, with the same limit. No check of safety is excused.
+
+## Tests
+
+In `sim/tests/restarts.rs`: the expected failure `a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive`, and `members_wait_as_long_for_the_intact_one_however_new_their_old_disks_are`,
+which catches the planted bug `r1-short-wait-after-a-short-outage`.
