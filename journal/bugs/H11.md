@@ -26,3 +26,4 @@ A disk cannot be seeded with a neighbour's whole folder.
 
 Another server's `log`, copied into a folder that was marked as this server's, was used. Each segment's header now names its writer, and a start refuses another's, and says to delete it.
 The test is `another_servers_log_is_refused_and_untouched` in the store's tests, and the planted bug `log-of-another-server-is-used`.
+With real servers, doing what each of the two refusals says got the server admitted again.
