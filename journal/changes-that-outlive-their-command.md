@@ -42,3 +42,4 @@ None of this was measured under load.
 - An owner can fill the log faster than later rings apply it ([H20a](bugs/H20a.md)).
 - A cap that was ordered just before a later ring split is refused there, and a quota that was divided just then gives the new ring no room.
   The command fails in the first case, and divides again in the second. If it has been killed, someone must run it again.
+  Until the cap is set again, the owners' changes apply and report an error, and the quota is not divided anew.

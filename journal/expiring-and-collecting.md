@@ -1,7 +1,7 @@
 # Expiring versions, and getting the space back
 
 **Decided:** versions expire as part of execution, a pin protects the chunks of blocks in flight, and a pack is rewritten once a third of it is waste.
-**Status:** holds, but a member that is copying collects nothing. **Code:** `execution/src/retention.rs`, `chunks/`, `store/src/chunks/`.
+**Status:** holds, but a member that is copying collects nothing. A version's age now leaves out the leaps of its ring's time ([B7](bugs/B7.md)). **Code:** `execution/src/retention.rs`, `chunks/`, `store/src/chunks/`.
 
 Until this, every version stayed for ever, and so did every chunk of 64 KiB or less. There were three problems: which
 versions go, which chunks then go, and how a pack file shrinks. The options in the tables were weighed on paper. Only the

@@ -3,7 +3,7 @@
 **Decided:** a group is a key that nobody holds, and it sits in a project's rights like any user's key. Every ring imports who is in
 which group, as it imports revocations. The administrators' quota, the *cap*, is a second limit in the ledger, and their order
 itself divides it among a project's rings.
-**Status:** holds. **Code:** `proof/src/cluster/group.rs`, `proof/src/state/rights.rs`, `execution/src/groups.rs`,
+**Status:** holds, except that a ring no longer depends on a command to bring it a membership or a cap: see [Changes that outlive their command](changes-that-outlive-their-command.md). **Code:** `proof/src/cluster/group.rs`, `proof/src/state/rights.rs`, `execution/src/groups.rs`,
 `execution/src/cap.rs` and `client/src/handle/{groups,people,past}.rs`.
 
 The problem came from trying Keel as a new user. A lab of 300 people needed 300 `keel share` commands for each project, each new

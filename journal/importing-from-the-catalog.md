@@ -1,7 +1,7 @@
 # How a ring learns of a project
 
 **Decided:** a ring learns of projects and revocations from the catalog's proofs, and keeps the catalog's newest committee in its state. A project's id is a hash of its name and owner.
-**Status:** holds. **Code:** `execution/src/import.rs`, `proof/src/cluster/catalog.rs`.
+**Status:** holds. A ring's members now import revocations by themselves, from a log: see [Changes that outlive their command](changes-that-outlive-their-command.md). **Code:** `execution/src/import.rs`, `proof/src/cluster/catalog.rs`.
 
 Execution may read only the ring's state and the batch, so a new project or a revoked user arrives as an
 entry with the catalog's proof. Two holes turned up, both by reading and not in a run.

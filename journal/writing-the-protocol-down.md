@@ -2,7 +2,7 @@
 
 **Decided:** the rules of safety are numbered and argued on one page, a small model checks them exhaustively, and a fence outlasts a handover.
 The certificate's format has a page from which a second verifier reads its types.
-**Status:** holds, with two gaps in recovery that the page names. **Code:** [docs/protocol.md](../docs/protocol.md), `spec/`, `consensus/src/fences.rs`.
+**Status:** holds, but the option that was not built below has been built since: a recovery completes a handover, and then recovers the next epoch ([B2](bugs/B2.md)). **Code:** [docs/protocol.md](../docs/protocol.md), `spec/`, `consensus/src/fences.rs`.
 
 **The problem.** The rules were spread over the opening comments of a dozen files, and no document named the PBFT paper. Nobody could check one against the other.
 

@@ -23,7 +23,7 @@ A recovery order that sets the time back was rejected. It needs all of H5's care
 
 - A ring that has certified a wrong time pauses when the true time gets there, for as long as the clocks were wrong and 14 minutes more. After an error of under 7 minutes it waits for that long instead.
 - If all of a ring's members are suspended together for over 20 s, they refuse requests for 2 minutes after they wake.
-- An outage of over 7 minutes lengthens the life of old versions and of calls' tokens by as much.
+- An outage of over 7 minutes lengthens the life of old versions and of calls' tokens by as much, which is the open bug [B7b](B7b.md).
 - What was saved under wrong clocks keeps its wrong date, which is the open bug [B7a](B7a.md).
 - Each block reads one more note of the state, which was not measured. The note is a new format.
 

@@ -35,4 +35,7 @@ If the recovered ring applies the lost request again, a later ring passes the re
 Tests: `a_ring_says_that_it_differs_from_a_recovered_first_ring_for_as_long_as_it_does` and `a_change_that_only_the_first_ring_has_lost_is_reported_until_the_rings_agree`.
 Planted: `propagation-forgets-a-difference`, `propagation-status-ignores-a-lost-change`.
 
+A later ring that splits while a cap is being signed refuses that cap. Since the digest, the owners' changes then report an error too, until the administrators set the cap again, and `project show`, to which the error points, showed no difference.
+It now does, and names the command. Test: `a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_made_again`. Planted: `propagation-hides-a-differing-cap`.
+
 **Open:** [H20a](H20a.md). **Held:** a split of the first ring in the middle of the log. By reading, so did a recovery of a later ring, and f members who vouch falsely. A ring follows one project's log at most, so the polling grows with rings and not with projects.

@@ -30,6 +30,8 @@ The rules are in `execution/tests/execution/propagation.rs`. Planted bugs: `prop
 **Broken, and mended.** After a recovery of the catalog had lost changes of a membership, `group remove` succeeded and the user stayed. Either the rings had seen a higher version of the record, or the catalog thought her removed
 already and logged nothing. Now a decision from a later epoch counts whatever its version, and every request of a manager is logged. A ring stores the epoch with each membership.
 
+A change that the catalog lost still holds in the rings that had applied it, until a manager decides on that user again, and `status` does not report it. That takes a recovery which says that saves may be lost.
+
 By reading, anyone could also keep all members but the first from importing, by importing one entry a second. A member now waits its turn once for all that was in the log when it began to wait.
 
 Tests: `a_change_of_membership_reaches_a_ring_that_has_applied_changes_which_the_catalog_lost`, the test after it, and `a_trickle_of_news_does_not_keep_a_member_from_its_turn`.

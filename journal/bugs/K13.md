@@ -16,7 +16,7 @@ Retention goes by the ring's steady time, which one block advances by at most 7 
 
 ## Cost
 
-Old versions stay longer by the length of each outage of over 7 minutes.
+Old versions stay longer by the length of each outage of over 7 minutes, which is the open bug [B7b](B7b.md).
 
 ## Tests
 

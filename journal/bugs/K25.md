@@ -25,3 +25,4 @@ See [B9](B9.md).
 
 `requests_that_anyone_can_make_up_are_no_hard_work` and `no_hard_work_lets_a_leader_hold_a_request_back_for_long` in `consensus/tests/member/watch.rs`,
 with the planted bugs `liveness-junk-is-hard-work` and `liveness-nothing-is-promoted`.
+What remains is shown at one member by `a_leader_whose_accomplice_fills_the_share_cannot_serve_only_what_is_guaranteed`, which is expected to fail.

@@ -312,7 +312,11 @@ async fn a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_ma
     assert!(Operator::remote(owner).set_cap(&signers, project, &ledgers, Some(1000)).await.is_err());
     let status = || String::from_utf8(shell.command("status").output().unwrap().stdout).unwrap();
     assert!(status().contains("refused the last change"));
+    // Until then the owner's changes report the difference too, so she must be told who can end it.
+    let shown = || String::from_utf8(shell.command("project show demo").output().unwrap().stdout).unwrap();
+    assert!(shown().contains("keel admin set-quota demo"), "{}", shown());
     shell.run("admin set-quota demo 1kB --yes");
+    assert!(!shown().contains("warning"));
     assert!(!status().contains("refused the last change"));
 }
 

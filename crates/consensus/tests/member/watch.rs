@@ -231,6 +231,41 @@ fn no_hard_work_lets_a_leader_hold_a_request_back_for_long() {
     assert!((Duration::from_secs(2)..Duration::from_secs(3)).contains(&time), "{time:?}");
 }
 
+// Known issue K25.
+#[test]
+#[should_panic(expected = "the leader keeps its place while saves wait")]
+fn a_leader_whose_accomplice_fills_the_share_cannot_serve_only_what_is_guaranteed() {
+    let (mut stage, mut tip) = settled();
+    stage.all_say_busy = true;
+    let mut waiting = Vec::new();
+    // A user makes 80 requests a second, and the leader serves only those that the member guarantees.
+    for _ in 0..300 {
+        if stage.complaint().is_some() {
+            break;
+        }
+        let grants = vec![(key("user", 0).public(), None); 1000];
+        let mut entries = vec![stage.peers.entry(0, stage.now.time, Op::Share { grants })];
+        stage.submit(entries[0].clone());
+        for _ in 0..8 {
+            let entry = request(&mut stage);
+            waiting.push((stage.now.instant, entry.clone()));
+            stage.submit(entry);
+        }
+        stage.run_for(MOMENT / 3);
+        let is_guaranteed = |(_, entry): &mut (_, Entry)| {
+            stage.said().any(
+                |said| matches!(said, ToMember::Forward { update, guaranteed: true } if update.entry == *entry),
+            )
+        };
+        entries.extend(waiting.extract_if(.., is_guaranteed).map(|(_, entry)| entry));
+        let is_late = |(sent, _): &(_, _)| stage.now.instant.since(*sent) > Duration::from_secs(10);
+        assert!(!waiting.iter().any(is_late), "the leader keeps its place while saves wait");
+        tip = stage.peers.build_of(&tip, 0, stage.now.time, entries);
+        certify(&mut stage, &tip);
+        flood(&mut stage, &mut tip);
+    }
+}
+
 #[test]
 fn a_joiners_request_needs_no_room_in_the_share() {
     let time = time_behind_a_full_share(|stage| {

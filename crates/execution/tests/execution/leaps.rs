@@ -38,6 +38,17 @@ fn a_leap_adds_nothing_to_a_versions_age() {
     assert_eq!(sweep(&mut ring), [2]);
 }
 
+// Known issue B7b. The ring cannot tell this case from that of the last test.
+#[test]
+#[should_panic(expected = "a version is served past its limit")]
+fn a_version_expires_in_time_though_its_ring_was_switched_off() {
+    let mut ring = Ring::with_project();
+    (0..2).for_each(|_| _ = ring.put("a", 1));
+    assert!(ring.set_clocks(ring.time + YEAR));
+    ring.beat(7 * DAY);
+    assert_eq!(ring.numbers("a"), [2], "a version is served past its limit");
+}
+
 #[test]
 fn a_version_that_was_replaced_under_wrong_clocks_expires_after_its_true_age() {
     let mut ring = Ring::with_project();

@@ -147,6 +147,13 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
         );
         rows.push(("warning", advice));
     }
+    let caps_agree = parts.iter().all(|part| part.cap.bytes == cap.bytes);
+    if !caps_agree {
+        let advice = format!(
+            "some rings lack the administrators' last quota; if that lasts, they must run `keel admin set-quota {name}` again"
+        );
+        rows.push(("warning", advice));
+    }
     let frozen = parts.iter().any(|part| part.frozen);
     if frozen {
         rows.push((
@@ -157,7 +164,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     let json = json!({
         "name": name, "files": files, "live_bytes": live_bytes, "old_versions": old_versions, "old_bytes": old_bytes,
         "keep_seconds": keep_seconds, "keep_versions": keep_versions, "quota": quota, "cap": cap.bytes, "room": room,
-        "versioning": versioning, "in_step": in_step, "frozen": frozen,
+        "versioning": versioning, "in_step": in_step && caps_agree, "frozen": frozen,
     });
     Line { text: show::table(&rows), json }
 }

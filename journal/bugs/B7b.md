@@ -1,0 +1,23 @@
+# B7b: after a long outage, old versions stay past their limit
+
+**State:** open
+
+## How it showed
+
+All of a cluster's machines were paused for 34 days, and then for 400. Versions that were past their limit of 30 days were still served, and their space was kept. That breaks promises P7 and P42.
+
+## Cause
+
+It came with the fix of [B7](B7.md). By rule H5 a leap of the ring's time counts towards no age, and members cannot tell a true outage from clocks that have jumped ahead.
+
+## Fix
+
+None was tried. A leap could count once the clocks had stood by it for long, but clocks that stayed wrong for that long would then erase the history. Keeping a version too long is the smaller harm.
+
+## Cost
+
+Space, and old versions stay readable for longer than their owners chose. Nothing is lost.
+
+## Tests
+
+`a_version_expires_in_time_though_its_ring_was_switched_off` in `execution/tests/execution/leaps.rs`, which is expected to fail.
