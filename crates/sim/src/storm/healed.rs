@@ -27,16 +27,20 @@ const ROUNDS: u32 = 6;
 /// as the members tolerate.
 const ROUND: Duration = Duration::from_millis(600);
 
+/// The promise that known issue B13a breaks.
+pub const LATE_FOR_A_SILENT_MEMBER: &str = "a silent member holds up no restart";
+
 /// Checks that every ring soon saves again. Returns how long that took.
 pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     sim.trace_fault(format_args!("the storm is over"));
-    allowing_for_rule_r1(sim, resume_saves)
+    check_liveness(sim, resume_saves)
 }
 
 /// Runs a check of liveness. Known issue B13a: if members restart together and one that lies or is lost does not answer,
-/// rule R1 has them wait for [`LONG_GRACE`]. A failure is excused only if an honest member of such a ring was waiting
-/// during the check, and had to sit out the whole wait. The check is then made once more, with the same limit.
-fn allowing_for_rule_r1<T>(
+/// rule R1 has them wait for [`LONG_GRACE`]. If an honest member of such a ring was waiting during a check that failed,
+/// and had to sit out the whole wait, the storm fails with [`LATE_FOR_A_SILENT_MEMBER`]. But it first makes the check
+/// again and runs to its end, so that this failure hides no other.
+fn check_liveness<T>(
     sim: &mut Sim,
     check: impl Fn(&mut Sim) -> Result<T, Violation>,
 ) -> Result<T, Violation> {
@@ -51,7 +55,12 @@ fn allowing_for_rule_r1<T>(
         let gave_up = |sim: &Sim, seat| sim.long_waits[seat].1.is_some();
         let end = waits.values().map(|(reported, _)| *reported + LONG_GRACE).max().unwrap_or_default();
         sim.run_until(end.saturating_sub(sim.now()), |sim| waits.keys().all(|seat| gave_up(sim, seat)));
-        if waits.keys().any(|seat| gave_up(sim, seat)) { check(sim) } else { Err(violation) }
+        if !waits.keys().any(|seat| gave_up(sim, seat)) {
+            return Err(violation);
+        }
+        sim.late
+            .get_or_insert(Violation { promise: LATE_FOR_A_SILENT_MEMBER, evidence: violation.to_string() });
+        check(sim)
     })
 }
 
@@ -78,7 +87,7 @@ pub fn sustain_saves(sim: &mut Sim) -> Verdict {
     }
     // A second look gets the whole limit again.
     let first_look = Cell::new(Some(began));
-    allowing_for_rule_r1(sim, |sim| vote_again(sim, first_look.take().unwrap_or(sim.now())))
+    check_liveness(sim, |sim| vote_again(sim, first_look.take().unwrap_or(sim.now())))
 }
 
 fn vote_again(sim: &mut Sim, began: Duration) -> Verdict {
@@ -101,7 +110,7 @@ pub fn audit(sim: &mut Sim) -> Verdict {
 }
 
 pub fn read_back(sim: &mut Sim) -> Verdict {
-    allowing_for_rule_r1(sim, |sim| {
+    check_liveness(sim, |sim| {
         let lists = sim.projects.iter().map(|project| Ask::List(*project, Recency::Fresh)).collect();
         read_all(sim, lists)
     })?;

@@ -20,6 +20,7 @@ use keel_proof::{Op, Setting, SiteId};
 use crate::check::{Verdict, Violation};
 use crate::{Ask, Capacity, Detail, Processors, SeededRng, Shape, Sim, SiteLink};
 use disaster::Disaster;
+pub use healed::LATE_FOR_A_SILENT_MEMBER;
 use injector::FaultInjector;
 pub use injector::Faults;
 use load::Load;
@@ -77,7 +78,7 @@ pub fn storm(seed: u64, faults: Faults, detail: Detail) -> Report {
         });
         report.updates = sim.history.calls.iter().filter(|call| call.signed.is_some()).count();
         (report.digest, report.rare) = (sim.digest(), std::mem::take(&mut sim.rare));
-        sim.check().and(after_healing)
+        sim.check().and(after_healing).and(sim.late.map_or(Ok(()), Err))
     });
     report
 }

@@ -89,6 +89,8 @@ pub struct Sim {
     finals: BTreeMap<(RingId, ServerId), Position>,
     /// Each member's latest long wait for a silent member (rule R1): when it reported the wait, and when it gave up.
     pub(crate) long_waits: BTreeMap<(RingId, ServerId), (Duration, Option<Duration>)>,
+    /// The first check of liveness that failed because of such a wait.
+    pub(crate) late: Option<crate::Violation>,
     suspects: Suspects,
     vote_monitor: VoteMonitor,
     logged_keys: LoggedKeys,
