@@ -181,6 +181,21 @@ fn a_change_after_a_recovery_reaches_a_ring_that_has_applied_changes_which_were_
     assert_eq!(second.guests_right(), None);
 }
 
+// Known issue H20b.
+#[test]
+#[should_panic(expected = "the late share has undone the removal")]
+fn a_share_that_was_held_up_does_not_undo_its_authors_later_removal() {
+    let mut ring = Ring::with_project();
+    let held_up =
+        ring.entry(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), Some(Right::Write))] });
+    for right in [Some(Right::Write), None] {
+        ring.wait(std::time::Duration::from_secs(1));
+        ring.share_with_guest(right);
+    }
+    ring.submit(held_up);
+    assert_eq!(ring.guests_right(), None, "the late share has undone the removal");
+}
+
 // Known issue H20a.
 #[test]
 #[should_panic(expected = "her removal waits behind")]
