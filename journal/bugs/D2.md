@@ -12,12 +12,17 @@ The list was read in an anonymous session, whose floor began at zero in each pro
 
 ## Fix
 
-`projects` is now a method of `User`, and reads with the user's floor, which the profile keeps. Lookups of single names are still anonymous. Their records never go backward, but a later command's stale list can lack a project that the user has only looked up.
+`projects` is now a method of `User`, and reads with the user's floor, which the profile keeps. Lookups of single names are still anonymous. Their records never go backward, and a stale list is completed from them.
 
 ## Cost
 
-None.
+A stale list takes one more read for each project that was looked up and is not in it.
 
 ## Tests
 
 `private_projects::the_list_of_projects_does_not_go_backward` in `client/tests/core`. Planted: `projects-listed-without-a-floor`.
+
+## Attacked
+
+A later command's stale list lacked a project that the user had only looked up by name. The profile keeps those records with their versions, and the list now takes the newer of each.
+Test: `private_projects::the_list_of_projects_has_each_that_the_profile_has_looked_up`. Planted: `projects-listed-without-lookups`.

@@ -12,7 +12,7 @@ s3s writes a carriage return raw, which every XML parser reads as a line feed. I
 
 ## Fix
 
-The gateway escapes carriage returns in every reply but an object's bytes, and refuses XML that has a CDATA section. The reply to `CompleteMultipartUpload` is streamed, so the key that it echoes is not escaped.
+The gateway escapes carriage returns in every reply but an object's bytes, and refuses XML that has a CDATA section.
 
 ## Cost
 
@@ -22,3 +22,7 @@ A client that sends CDATA gets `MalformedXML`. No AWS SDK does.
 
 `s3::a_reply_keeps_a_names_carriage_return_and_an_objects_bytes` and `s3::a_bulk_delete_with_a_cdata_section_deletes_nothing` in `cli/tests/cluster`.
 Planted: `s3-leaves-a-return-raw`, `s3-skips-cdata`.
+
+## Attacked
+
+It held. The reply to `CompleteMultipartUpload` is not streamed, and the first test now checks the key that it echoes.

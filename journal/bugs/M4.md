@@ -21,3 +21,7 @@ A server that forges a range of a private chunk is not caught for it, and costs 
 ## Tests
 
 `web::a_writers_malformed_private_file_gets_no_honest_server_accused` and `private_projects::a_false_size_of_a_private_chunk_is_blamed_on_its_writer` in `cli/tests/cluster`. Planted: `writer-frames-a-server`.
+
+## Attacked
+
+It held, by reading. A server that forges a range causes one fetch of the whole chunk, and is blamed if it forges that too. Only bytes with the chunk's hash can have a version called malformed.

@@ -21,3 +21,7 @@ An XML body is in memory twice. Not measured.
 ## Tests
 
 `s3::a_bulk_delete_that_does_not_match_its_checksum_deletes_nothing` in `cli/tests/cluster`. Planted: `s3-ignores-the-digest-of-xml`.
+
+## Attacked
+
+It held, by reading. Every supported operation that takes XML names a bucket or is a `POST`, so its body is copied. s3s refuses XML that is `aws-chunked`, or longer than its stated length, so a body with no length cannot escape the copy.

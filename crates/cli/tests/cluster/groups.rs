@@ -52,6 +52,20 @@ async fn no_program_makes_a_group_an_owner() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_person_but_no_group_is_made_an_owner_while_the_catalog_has_no_quorum() {
+    let cluster = Cluster::start();
+    let (shell, colleague) = (Shell::new(&cluster), Shell::stranger(&cluster).profile.key().public());
+    shell.run(&format!("admin group lab --manager {} --yes", shell.profile.key().public()));
+    let user = shell.profile.connect().unwrap().with_patience(PATIENCE);
+    let project = user.client().project("demo").await.unwrap().id;
+    // The demo project's ring has no member in Tokyo, so it keeps its quorum.
+    cluster.kill(&["tokyo-primary", "miami-primary", "seattle-primary"]);
+    user.share(project, vec![(colleague, Some(Right::Own))]).await.unwrap().saved().unwrap();
+    let shared = user.share(project, vec![(Group::key_of("lab"), Some(Right::Own))]).await;
+    assert!(shared.is_err_and(|error| error.to_string().contains("only a person")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn dismissing_a_manager_shuts_out_whoever_the_manager_removed_in_the_catalog_alone() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

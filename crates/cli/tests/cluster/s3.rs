@@ -113,6 +113,17 @@ fn a_reply_keeps_a_names_carriage_return_and_an_objects_bytes() {
         let reply = gateway.ask(line, &[], body).1;
         assert!(reply.contains("<Key>Icon&#13;</Key>"), "{line}: {reply:?}");
     }
+
+    let field = |(_, xml): (u16, String), name: &str| {
+        xml.split(&format!("<{name}>")).nth(1).unwrap().split('<').next().unwrap().to_owned()
+    };
+    let id = field(gateway.ask("POST /demo/Icon%0D?uploads=", &[], ""), "UploadId");
+    let copy = format!("PUT /demo/Icon%0D?partNumber=1&uploadId={id}");
+    let etag = field(gateway.ask(&copy, &["x-amz-copy-source:demo/hello.txt"], ""), "ETag");
+    let part = format!("<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>");
+    let parts = format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>");
+    let completed = gateway.ask(&format!("POST /demo/Icon%0D?uploadId={id}"), &[], &parts);
+    assert_eq!(field(completed, "Key"), "Icon&#13;");
 }
 
 #[test]

@@ -204,13 +204,34 @@ impl Client {
 }
 
 impl User {
-    /// All projects. It is read with this user's floor, so it lacks no change that the user has made or seen listed.
+    /// All projects. It is read with this user's floor, so it lacks no change that the user has made or seen.
     pub async fn projects(&self, recency: Recency) -> Result<Vec<Project>, Error> {
         // Names are looked up anonymously.
         self.session.raise(RingId::CATALOG, self.client.0.visitor.floor(RingId::CATALOG));
-        let records = self.records_under(catalog::project_key("").path, recency).await?;
+        let mut records = self.records_under(catalog::project_key("").path, recency).await?;
+        if recency != Recency::Fresh {
+            records.merge(self.unlisted_news(&records).await?);
+        }
         self.client.note_names(&records);
         Ok(records.projects().cloned().collect())
+    }
+
+    /// The newest known record of each project's name that was looked up, and that `listed` lacks or has older. An
+    /// earlier command's lookups left their records in the profile, but no floor.
+    async fn unlisted_news(&self, listed: &Records) -> Result<Records, Error> {
+        let (mut news, projects) = (self.client.records(), catalog::project_key("").path);
+        news.0.retain(|path, (number, record)| {
+            path.starts_with(&projects) && listed.0.get(path).map_or(record.is_some(), |(it, _)| it < number)
+        });
+        // A listing leaves out deletes, so the project may have been removed since the lookup.
+        for path in Vec::from_iter(news.0.keys().cloned()) {
+            let key = Key::new(ProjectId::CATALOG, &path);
+            if let Some(version) = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value {
+                let record = Record::from_metadata(&version.metadata);
+                news.merge(Records(BTreeMap::from([(path, (version.number, record))])));
+            }
+        }
+        Ok(news)
     }
 
     /// This user's enrolment, if the administrators have made one.

@@ -93,6 +93,7 @@ impl User {
             let is_unchanged = match (&earlier, latest.content) {
                 (Earlier::Live(then), Some(now)) if then.metadata == latest.metadata => {
                     self.have_same_bytes((&key, then.content.unwrap_or(now)), (&key, now)).await?
+                        && self.is_kept(&key, latest.number, now).await?
                 }
                 (earlier, now) => *earlier == Earlier::Absent && now.is_none(),
             };

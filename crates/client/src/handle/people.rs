@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_proof::catalog::{INVITATIONS, Invitation, Record, group_key, invitation_key, user_key};
 use keel_proof::{Invalid, OfferedKey, Op, ProjectId, PublicKey, Right};
 
@@ -130,6 +130,21 @@ impl User {
             .buffer_unordered(LOOKUPS_AT_ONCE)
             .collect()
             .await
+    }
+
+    /// Projects must keep working while the catalog has no quorum. So if no fresh answer comes soon, a copy will do
+    /// that has all that this user has seen, which includes any group that the user has named.
+    pub(super) async fn is_any_a_group(&self, keys: Vec<PublicKey>) -> Result<bool, Error> {
+        let is_group = |Identity { key, kind }| async move {
+            Ok(match kind {
+                IdentityKind::Unknown => {
+                    self.record(group_key(&key), Recency::NEVER_BACKWARD).await?.is_some()
+                }
+                kind => matches!(kind, IdentityKind::Group { .. }),
+            })
+        };
+        let identities = stream::iter(self.identities(keys).await.into_values());
+        identities.map(is_group).buffer_unordered(LOOKUPS_AT_ONCE).try_any(std::future::ready).await
     }
 
     /// Any copy of the catalog can prove a name. Only a fresh read can prove that a key has no name.

@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::try_join_all;
 use keel_proof::propagation::QuotaShares;
 use keel_proof::{
     Found, Invalid, Key, Ledger, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting,
 };
 
-use super::{IdentityKind, User};
+use super::User;
 use crate::{Certified, Error, Recency, Role};
 
 /// The outcome of a conditional change when another change came first.
@@ -67,8 +66,7 @@ impl User {
     pub async fn share(&self, project: ProjectId, grants: Vec<Grant>) -> Result<Certified<Outcome>, Error> {
         // A ring cannot tell a group's key from a person's, and would count an owner who can never sign.
         let owners = grants.iter().filter(|(_, right)| *right == Some(Right::Own));
-        let owners = try_join_all(Vec::from_iter(owners.map(|(key, _)| self.identify(*key)))).await?;
-        if owners.iter().any(|owner| matches!(owner, IdentityKind::Group { .. })) {
+        if self.is_any_a_group(owners.map(|(key, _)| *key).collect()).await? {
             let why = "a group may read or write, but only a person may be an owner";
             return Err(Error::Invalid(Invalid::Malformed(why)));
         }

@@ -127,6 +127,11 @@ impl Keyring {
         self.generations.len() > other.generations.len() && self.generations.starts_with(&other.generations)
     }
 
+    /// Whether it has every change of key that `other` has.
+    pub fn has_each_key_of(&self, other: &Self) -> bool {
+        self.generations.starts_with(&other.generations)
+    }
+
     /// The entries that would make `shorter` this keyring, with their positions. `None` if the two have forked, or if
     /// too many entries are missing.
     pub fn entries_missing_from(&self, shorter: &Self) -> Option<impl Iterator<Item = &(u64, Blob)>> {

@@ -66,6 +66,11 @@ impl Walk {
         self.descend(|parent| index::parse(parent, index))
     }
 
+    /// Goes on without the next subtree if `is_unwanted` holds for it. Returns whether it did.
+    pub fn skip_if(&mut self, is_unwanted: impl FnOnce(Content) -> bool) -> bool {
+        self.ahead.pop_if(|(_, subtree)| is_unwanted(*subtree)).is_some()
+    }
+
     fn descend(
         &mut self,
         children_of: impl FnOnce(Content) -> Result<Vec<Content>, Invalid>,

@@ -97,8 +97,10 @@ fn is_of_file(
     };
     let (content, user) =
         open().context("a private file can be compared only in a profile that has read it")?;
-    let Some(content) = content else { return Ok(false) };
-    File::open(path).and_then(|file| user.is_content_of(project.id, content, file)).with_context(unreadable)
+    let Some((content, stored)) = content.zip(version.content) else { return Ok(false) };
+    File::open(path)
+        .and_then(|file| user.is_content_of(project.id, content, stored, file))
+        .with_context(unreadable)
 }
 
 fn content_of(path: &Path) -> std::io::Result<Content> {

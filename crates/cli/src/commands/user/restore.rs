@@ -87,12 +87,12 @@ async fn carry_out(
 
 async fn plan_file(user_ctx: &UserCtx, Args { address, version, at, .. }: &Args) -> Result<Step> {
     let key = user_ctx.key(address).await?;
-    let latest = user_ctx
-        .user
-        .stat(&key, Pick::Latest, user_ctx.recency)
-        .await
-        .with_context(|| address.to_string())?
-        .value;
+    let latest = match version {
+        // Only its number is needed, and a private version that does not open must not stand in the way.
+        Some(_) => user_ctx.user.stat_stored(&key, Pick::Latest, user_ctx.recency).await,
+        None => user_ctx.user.stat(&key, Pick::Latest, user_ctx.recency).await,
+    };
+    let latest = latest.with_context(|| address.to_string())?.value;
     let latest = latest.ok_or_else(|| not_found(address, "there is no such file; -r restores a folder"))?;
     let old = match (version, at) {
         (Some(_), _) => user_ctx.find(address, *version).await?.1.value,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
-use keel_proof::content::{CHUNK_BYTES, Content, Need, Piece, Walk};
+use keel_proof::content::{CHUNK_BYTES, Content, DistinctWalk, Need, Piece, Visited, Walk};
 use keel_proof::{Blob, Hash, Invalid, Key, VersionNumber};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -74,34 +74,39 @@ impl User {
     /// a file of one chunk that is checked when the version is opened. For a larger one, this fetches both trees'
     /// indexes.
     pub async fn is_kept(&self, key: &Key, number: VersionNumber, content: Content) -> Result<bool, Error> {
-        if !key.project.is_private() || content.depth == 0 {
+        if self.require_readable(key.project, content).is_err() {
+            return Ok(false);
+        } else if !key.project.is_private() || content.depth == 0 {
             return Ok(true);
         }
-        self.require_readable(key.project, content)?;
         let version = self.stat_stored(key, Pick::Version(number), Recency::NEVER_BACKWARD).await?.value;
-        let Some(stored) = version.and_then(|version| version.content) else { return Ok(false) };
-        let (mut kept, mut walk) = (HashSet::new(), Walk::range(stored, WHOLE).map_err(Error::Invalid)?);
-        while let Some(need) = walk.need() {
-            match need {
-                Need::Data(piece) => _ = kept.insert(piece.hash),
-                Need::Index(_) => {
-                    walk.open(&self.fetch_chunk(key, need, 0).await?.0).map_err(Error::Invalid)?
-                }
+        let Some(stored) = version.and_then(|version| version.content) else {
+            return Err(Error::NotFound(format!(
+                "version {number} has just expired or been erased; try again"
+            )));
+        };
+        // A few indexes can list one subtree any number of times, so each walk opens an index only once.
+        let (mut kept, mut visited) = (HashSet::new(), Visited::default());
+        let mut walk = DistinctWalk::new(key.project, stored).map_err(Error::Invalid)?;
+        while let Some((chunk, size)) = walk.need(&mut visited) {
+            if size.is_some() {
+                kept.insert(chunk.hash);
+            } else {
+                let index = self.fetch_chunk(key, Need::Index(chunk.hash), 0).await?.0;
+                walk.open(&index).map_err(Error::Invalid)?;
             }
         }
-        let mut walk = Walk::range(content, WHOLE).map_err(Error::Invalid)?;
+        let (mut opened, mut walk) = (HashSet::new(), Walk::range(content, WHOLE).map_err(Error::Invalid)?);
         while let Some(need) = walk.need() {
             let (Need::Index(hash) | Need::Data(Piece { hash, .. })) = need;
             if !kept.contains(&hash) {
                 return Ok(false);
             }
-            if let Need::Index(_) = need {
+            if matches!(need, Need::Index(_)) && !walk.skip_if(|subtree| !opened.insert(subtree)) {
                 let index = self.fetch_chunk(key, need, 0).await?.0;
                 walk.open_decrypted(&self.decrypt_index(key.project, &index).await?)
                     .map_err(Error::Invalid)?;
             }
-            // A tree may name one chunk any number of times, and the caller must be able to give up.
-            tokio::task::consume_budget().await;
         }
         Ok(true)
     }

@@ -29,19 +29,19 @@ impl Draft {
     /// replaced and not resumed: someone else may have it open.
     pub fn open(folder: OwnedFd, name: &OsStr, mode: u32) -> io::Result<Self> {
         let hidden = Self::hidden_name(name);
-        let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let open = |more| rustix::fs::openat(&folder, &hidden, flags | more, Mode::from_raw_mode(mode as _));
-        let create = || open(OFlags::CREATE | OFlags::EXCL);
-        let old = match create() {
-            Err(Errno::EXIST) => match open(OFlags::empty()) {
-                // A download that was killed just before its rename may have left the draft read-only.
+        let (flags, new_mode) = (OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::from_raw_mode(mode as _));
+        let open = |more| rustix::fs::openat(&folder, &hidden, flags | more, new_mode);
+        let create = || open(OFlags::RDWR | OFlags::CREATE | OFlags::EXCL);
+        let in_the_way =
+            || io::Error::other(format!("{hidden} beside it is in the way; have that file removed"));
+        let (old, is_writable) = match create() {
+            Err(Errno::EXIST) => match open(OFlags::RDWR) {
+                // A download that was killed just before its rename may have left the draft read-only. It is opened
+                // only for its lock. A chmod would hide that others could open it, and would follow a link.
                 Err(Errno::ACCESS) => {
-                    let writable = Mode::RUSR | Mode::WUSR;
-                    rustix::fs::chmodat(&folder, &hidden, writable, AtFlags::empty())
-                        .or(Err(Errno::ACCESS))?;
-                    open(OFlags::empty())?
+                    (open(OFlags::RDONLY | OFlags::NONBLOCK).map_err(|_| in_the_way())?, false)
                 }
-                opened => opened?,
+                opened => (opened?, true),
             },
             created => return Self::lock(folder.try_clone()?, name, created?.into()),
         };
@@ -49,14 +49,12 @@ impl Draft {
         let found = old.file.metadata()?;
         let (is_own, is_narrow) =
             (found.uid() == rustix::process::geteuid().as_raw(), found.mode() & 0o077 & !mode == 0);
-        if is_own && is_narrow {
+        if is_writable && is_own && is_narrow {
             return Ok(old);
         }
         old.discard();
         match create() {
-            Err(Errno::EXIST) => {
-                Err(io::Error::other(format!("{hidden} beside it is not yours; have that file removed")))
-            }
+            Err(Errno::EXIST) => Err(in_the_way()),
             created => Self::lock(folder.try_clone()?, name, created?.into()),
         }
     }
@@ -154,5 +152,18 @@ mod tests {
         if rustix::process::geteuid().is_root() {
             assert!(!is_resumed(|old| fchown(old, Some(5002), None).unwrap()));
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_read_only_draft_that_others_could_read_is_not_resumed() {
+        let as_a_plain_user = || {
+            // Root may write to any file.
+            if rustix::process::geteuid().is_root() {
+                _ = rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(5001));
+            }
+            is_resumed(|old| old.set_permissions(Permissions::from_mode(0o444)).unwrap())
+        };
+        assert!(!std::thread::spawn(as_a_plain_user).join().unwrap());
     }
 }

@@ -55,7 +55,9 @@ impl User {
         // hide the last entries.
         let goes_back =
             known.has_newer_key_than(&keyring) || (known.includes(fingerprint) && !keyring.extends(&known));
-        if !keyring.includes(fingerprint) || goes_back {
+        // A new key on the other branch is no comfort, since whoever was removed on this one may have made it.
+        let drops_a_key = self.require_accepted(project).is_ok() && !keyring.has_each_key_of(&known);
+        if !keyring.includes(fingerprint) || goes_back || drops_a_key {
             return Err(PrivacyError::KeyringRolledBack.into());
         }
         self.learn_keyring(&keyring, Some(keel_net::now()));

@@ -162,7 +162,8 @@ impl User {
         }
     }
 
-    /// Whether saving these bytes in this project would have given this content. It blocks, and sends nothing.
+    /// Whether saving these bytes in this project would have given this content, and had the servers keep `stored`.
+    /// It blocks, and sends nothing.
     ///
     /// It returns false for content that was joined from parts, or saved across a change of key, since that has
     /// other chunks. [`Self::matches_file`] handles those cases.
@@ -170,10 +171,12 @@ impl User {
         &self,
         project: ProjectId,
         content: Content,
+        stored: Content,
         mut source: impl Read + Seek,
     ) -> io::Result<bool> {
         for encoder in self.past_encoders(project) {
-            if content_under(&encoder, &mut source)? == content {
+            let roots = roots_under(&encoder, &mut source)?;
+            if roots.readers == content && roots.stored == stored {
                 return Ok(true);
             }
         }
@@ -182,18 +185,21 @@ impl User {
 
     /// Every content for which [`Self::is_content_of`] holds: one for each key that the project has had.
     pub fn contents_of(&self, project: ProjectId, mut source: impl Read + Seek) -> io::Result<Vec<Content>> {
-        self.past_encoders(project).iter().map(|encoder| content_under(encoder, &mut source)).collect()
+        self.past_encoders(project)
+            .iter()
+            .map(|encoder| Ok(roots_under(encoder, &mut source)?.readers))
+            .collect()
     }
 }
 
-fn content_under(encoder: &Encoder, source: &mut (impl Read + Seek)) -> io::Result<Content> {
+fn roots_under(encoder: &Encoder, source: &mut (impl Read + Seek)) -> io::Result<Roots> {
     let (mut builder, mut bytes) = (Builder::new(encoder), Vec::new());
     source.rewind()?;
     while source.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
         builder.push(encoder, &bytes, &mut Vec::new());
         bytes.clear();
     }
-    Ok(builder.finish(encoder, &mut Vec::new()).readers)
+    Ok(builder.finish(encoder, &mut Vec::new()))
 }
 
 /// The stored bytes that hold this range of a file of one chunk.

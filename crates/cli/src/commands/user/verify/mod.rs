@@ -60,10 +60,6 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         Some(listing) => listing.entries.values().filter_map(Entry::stored).cloned().collect(),
         None => vec![user_ctx.find(address, None).await?.0],
     };
-    if args.read {
-        let read = |file| read(user_ctx, file);
-        stream::iter(&files).map(read).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
-    }
     let unsaved = match (&args.local, &listing) {
         (Some(top), Some(saved)) => {
             let listing = Listing::of_local(&super::folder::LocalPath::top(top), address, &args.excludes)?;
@@ -72,6 +68,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         (Some(path), None) => Vec::from_iter(local::check_file(user_ctx, path, &files[0]).await?),
         (None, _) => Vec::new(),
     };
+    // Where a local file differs, the report says more than a failed check would.
+    if args.read || unsaved.is_empty() {
+        let check = |file| check(user_ctx, file, args.read);
+        stream::iter(&files).map(check).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+    }
     user_ctx.show([report(user_ctx, args, &files, evidence(user_ctx, &files).await?, &unsaved)])?;
     if unsaved.is_empty() { Ok(()) } else { mismatch(format!("{} local files are not saved", unsaved.len())) }
 }
@@ -87,12 +88,14 @@ async fn evidence(user_ctx: &UserCtx, files: &[Stored]) -> Result<Vec<Certified<
     Ok(headers)
 }
 
-async fn read(user_ctx: &UserCtx, file: &Stored) -> Result<()> {
-    if !file.is_kept(user_ctx).await.with_context(|| file.address.to_string())? {
-        return Err(Error::from(PrivacyError::Malformed)).with_context(|| file.address.to_string());
+/// Fails unless the version opens, and the servers keep the bytes that it names.
+async fn check(user_ctx: &UserCtx, file: &Stored, reads_all: bool) -> Result<()> {
+    let (range, address) = (if reads_all { WHOLE } else { 0..0 }, || file.address.to_string());
+    user_ctx.user.download(&file.key, file.content, range, tokio::io::sink()).await.with_context(address)?;
+    if !file.is_kept(user_ctx).await.with_context(address)? {
+        return Err(Error::from(PrivacyError::Malformed)).with_context(address);
     }
-    let read = user_ctx.user.download(&file.key, file.content, WHOLE, tokio::io::sink()).await;
-    read.with_context(|| file.address.to_string())
+    Ok(())
 }
 
 fn report(
