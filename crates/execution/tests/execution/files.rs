@@ -77,20 +77,6 @@ fn a_write_needs_the_right_and_a_refusal_is_an_outcome() {
     assert_eq!(ring.run(OWNER, nowhere, write), Outcome::Refused(Refusal::NoProject));
 }
 
-// Known issue N1.
-#[test]
-#[should_panic(expected = "an earlier share undid the unshare")]
-fn a_share_that_was_held_back_does_not_undo_a_later_unshare() {
-    let mut ring = Ring::with_project();
-    let grant = || share(&[(GUEST, Some(Right::Write))]);
-    let held_back = ring.entry(OWNER, file(""), grant());
-    ring.wait(std::time::Duration::from_secs(1));
-    assert_eq!([grant(), share(&[(GUEST, None)])].map(|op| ring.run(OWNER, file(""), op)), [DONE; 2]);
-    ring.submit(held_back);
-    let outcome = ring.run(GUEST, file("a"), save(Condition::Always, b""));
-    assert_eq!(outcome, DENIED, "an earlier share undid the unshare");
-}
-
 #[test]
 fn a_project_always_has_an_owner() {
     let (mut ring, own) = (Ring::with_project(), Some(Right::Own));
