@@ -1,0 +1,102 @@
+# Bugs that were admitted, or seen in passing
+
+Keel's documents, journal and tests admitted many weaknesses without calling them bugs. K1 to K89 are those that could be fixed. The gaps in the numbers are limits that
+no design avoids, and matters that were closed. Q1 to Q12 were noticed while other bugs were being shown, and had no reproduction.
+
+- **Fixed** names the file here that has the fix and its test. **Narrowed** means that a part is still open.
+- **Same as** names one of the README's [known issues](../../README.md#known-issues), which has a test.
+- **Open** means that the code or the documents still say so. It was not run again, and has no test unless the row names one.
+- **Not traced** means that nobody has found the cause, or checked whether it still happens.
+
+| id | what | state |
+|---|---|---|
+| K1 | A cluster of four or five sites could not be recovered after losing one. | Fixed: [H1](H1.md). |
+| K2 | A recovery neither fenced nor heard a running member that was named as lost. | Fixed: [H4](H4.md). |
+| K3 | Two recoveries of one ring could fork it, and an old order could be used again. | Narrowed: [H19](H19.md) and [H2](H2.md). The rest is the same as H2 and H19a. |
+| K4 | A server forgot its votes in a ring that its `founding.keel` did not list. | Fixed: [K4](K4.md) and [H15](H15.md). |
+| K5 | `sync` loses a local write through an open file, on NFS, or just as it swaps the file. | Same as M2, whose script shows only the open file. |
+| K6 | A killed change of rights or settings never reached a split project's later rings. | Fixed: [H20](H20.md). An owner can still delay one, which is H20a. |
+| K7 | A revocation held only in the rings that its command reached. | Fixed: [H9](H9.md). |
+| K8 | A recovery from a handover left silent joiners unfenced. | Fixed: [B2](B2.md). |
+| K9 | A retried `CreateBucket` or `DeleteBucket` could apply twice. | Fixed: [H21](H21.md). |
+| K10 | A change of versioning that was cut short read as `Suspended`. | Fixed: [M6](M6.md). |
+| K11 | A leader that ordered only junk passed for saving. | Fixed: [K11](K11.md). |
+| K12 | `sync` took a restored backup for an edit. | Narrowed: [M1](M1.md). The rest is the same as M1. |
+| K13 | Clocks that jumped ahead together expired old versions for good. | Fixed: [K13](K13.md). |
+| K14 | A killed `project rm` left old versions readable. | Fixed: [M3](M3.md). |
+| K15 | An S3 part that is replaced during a completion gets 200, and is not in the object. A retried copy may get no ETag. | No bug. The object has the part that the completion named. The ETag is missing only if the copy has gone since. |
+| K16 | A writer's malformed private file got honest servers accused. | Fixed: [M4](M4.md). |
+| K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Open. Not tried again since [M1](M1.md) changed the rules of `sync`. |
+| K18 | `keel status` can take a handover for a lost quorum. | Open. It looks twice, which only makes that rare. |
+| K19 | After a split, saves are refused as over a quota that has room. | Same as M5. |
+| K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
+| K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Open. |
+| K22 | After a short pause, the clients' retries never end. | Same as G5. |
+| K23 | Primaries that are short of cores collapse, and stay so. | Same as G4. |
+| K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Not traced. It may be G4. |
+| K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
+| K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open. |
+| K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Open. Why the leaders are replaced is not traced. |
+| K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Open. |
+| K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open. |
+| K30 | Any writer can fill the disks, whatever the quota. | Same as M7 for unsaved uploads. Open for empty files, delete markers, names, metadata, S3 tokens and new projects, which no quota counts. |
+| K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Open. That this was the cause there is not proven. |
+| K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that. |
+| K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Open. |
+| K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
+| K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open. |
+| K36 | Balancing makes an overload worse. One run made 129 decisions. | Open. The 129 are not traced. |
+| K37 | A lying joiner holds up a repair for days. A primary that answers surveys and does not vote is never replaced. | Open. |
+| K38 | `rebalance`, `drain` and `replace` fail if balancing moves the ring first. | No bug. The error is true, and the command succeeds when it is run again. |
+| K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. |
+| K40 | A strained ring is slow to replace its leader. | Not traced. |
+| K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Open. |
+| K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Open. |
+| K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open. |
+| K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open. |
+| K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Open. |
+| K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | Open. |
+| K49 | Any listed server can fetch every project that is not private. | Open. |
+| K50 | A reader whose right was taken away can go on reading from a secondary that lags. | No bug. She sees only what she could read before. |
+| K51 | In a private project, more than f liars can show one file under another's name. | Open. |
+| K52 | `unshare NAME` in a private project believes the catalog about whose key that is. | Open. |
+| K53 | The gateway uses s3s 0.14. Two of its flaws are patched in front of it, and other later fixes are missing. | Open. |
+| K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open. |
+| K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Open. |
+| K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
+| K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Open. |
+| K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Open. It then counts as one of the f faults. [B13](B13.md) is related. |
+| K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open. Nothing can bring the bytes back, but the number could be skipped. |
+| K66 | A storm left one update unanswered. | Not traced. |
+| K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Not traced. It may be G4. |
+| K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | Not traced. A later run of ten million files was read back in full. |
+| K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Not traced. |
+| K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Not traced. |
+| K71 | Many reads failed in runs that passed. | Not traced. |
+| K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Not traced. |
+| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Not traced. |
+| K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Not traced. |
+| K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Not traced. |
+| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Not traced. It may be G4. |
+| K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | Open. Only Chromium has been tried. |
+| K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Open, in the tests. |
+| K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Open, in the tests. The failure is K38. |
+| K81 | If servers take over 600 ms to answer, two slow answers make every later read wait 1 s or more. | Open. D5 is related. |
+| K84 | No test floods a secondary of the default size. | Open, in the tests. |
+| K85 | Two attacks by slow leaders are no longer tried, or are in no storm. | Open, in the tests. |
+| K86 | The simulator's scripted scenarios get only the looser checks of progress and of what is kept. | Open, in the tests. |
+| K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Open, in the tests. |
+| K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete, so it cannot show G4 or G5. | Open, in the tests. It does now refuse a message that is larger than a frame. |
+| K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Open, in the tests. The fixes in this folder added tests of some, but the list has not been gone through. |
+| Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Not traced since [H2](H2.md) changed the recovery. |
+| Q2 | Twice after a second recovery, a primary accused an honest secondary. | Not traced. |
+| Q3 | By reading, a replayed fence with a lower header may hold up a recovery. | Not traced. A member refuses only a header below the one that it holds. |
+| Q4 | By reading, the check for a save that a recovery has dropped compares only heights. | Not traced. |
+| Q5 | One passing read error makes a server forget an intact chunk. | Open. It fetches the chunk again from the others. |
+| Q6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Not traced. |
+| Q7 | `--site` refuses a site that was added later. | Open. The name is looked up in the profile, before the catalog is read. |
+| Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Not traced. |
+| Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [I3](I3.md). The project's next takeover now ends it. |
+| Q10 | A private project can be shared with a group, by giving the group's key in hex. | Open. |
+| Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Not traced. |
+| Q12 | By reading, 16 idle connections block `/health`. | Open. |
