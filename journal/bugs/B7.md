@@ -1,6 +1,6 @@
 # B7: clocks that jumped ahead together for seconds stopped every ring until that time came
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -47,3 +47,8 @@ Code that still took time to rise was broken by a fall. Each of these has a test
 
 By reading, these held: no request applies twice or after a proof that it never will, leases outlast a fall, a leader's 3 s allow no fall, and the timeline has at most 32 spans.
 A pin that is made under wrong clocks stays until that date or a restart, which only delays collection.
+
+## Still open
+
+A ring pauses when the true time reaches one that it took back, against P31.
+The test `a_ring_goes_on_when_the_true_time_reaches_one_that_it_took_back` in `execution/tests/execution/leaps.rs` is marked as expected to fail.

@@ -1,6 +1,6 @@
 # E2: a download went through a link that a co-writer had planted
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -36,3 +36,8 @@ There were four more ways through a link, and each is closed.
 
 A link that another tool made counts as the user's own. So does another profile's, where the folder has no such attribute, or two commands wrote it at the same instant.
 The tests are the one above and `a_link_that_takes_the_place_of_the_top_is_not_followed` in `folder/path.rs`. Planted: `upload-goes-through-a-downloaded-link`, `download-reopens-its-folder`.
+
+## Still open
+
+Another profile's link is followed where its folder has no extended attributes, against P66.
+The test `another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attributes` in `cli/tests/cluster/folders.rs` is marked as expected to fail.

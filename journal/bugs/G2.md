@@ -1,6 +1,6 @@
 # G2: a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -39,3 +39,8 @@ to one server, for a minute at a time.
 Two things took more than was counted. A mailbox counted a message of 100 MiB as one group's part of its pool, so several could wait in each pool. Now one does
 (`only_one_message_that_outgrows_a_groups_part_waits_at_a_time`, `outsized-messages-add-up`). And a proof of 261 bytes kept a buffer of 64 KiB, which no estimate saw
 (`many_keep_little_more_memory_than_they_fill`, `empty-proof-keeps-its-buffer`). Reading the order in which the budgets are drawn showed no deadlock.
+
+## Still open
+
+One frame can take a small secondary about 100 MiB past its limit.
+The test `no_frame_takes_more_than_a_small_secondary_has_for_all_frames` in `net/src/accept/arriving.rs` is marked as expected to fail. It weighs the decoded message, and not the process.

@@ -1,6 +1,6 @@
 # H21: a retried `DeleteBucket` removed a project that had been made since
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -35,3 +35,8 @@ Planted: `s3-creates-a-deleted-bucket-again`, `s3-removes-a-bucket-after-saying-
 
 That read of the catalog was fresh, so every write to such a bucket got 503 while the catalog had no quorum, against P37. Now any copy will do that shows the present project. The old project's ring must still have a quorum,
 since only it knows whether the call has applied. The test is `s3::a_bucket_whose_name_was_used_before_takes_writes_while_the_catalog_has_no_quorum`. Planted: `s3-new-bucket-needs-the-catalog`.
+
+## Still open
+
+For two hours, writes to a bucket whose name was used before need the old project's ring, against P37.
+The test `a_bucket_whose_name_was_used_before_takes_writes_while_the_old_ring_has_no_quorum` in `cli/tests/cluster/s3.rs` is marked as expected to fail.

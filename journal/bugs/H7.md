@@ -1,6 +1,6 @@
 # H7: wrong addresses stopped a healthy cluster for good
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -29,3 +29,8 @@ A running server must be moved or stopped before its new address is published. A
 
 Broken: addresses that only the administrator's machine can reach passed, however many. Now the catalog's quorum never depends on a new address, or on a member that hears nobody
 (`no_more_addresses_change_at_once_than_the_catalog_can_do_without`, `too-many-addresses-published`). Two commands that pass this check in the same moment are not caught.
+
+## Still open
+
+Two `add` commands at the same moment both pass the check of addresses.
+The test `orders_that_were_planned_together_change_no_more_addresses_than_the_catalog_can_do_without` in `execution/tests/execution/orders.rs` is marked as expected to fail. It shows that the catalog takes both orders, and does not race the commands themselves.

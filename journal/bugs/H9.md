@@ -1,6 +1,6 @@
 # H9: a revoked user went on saving in a ring that `revoke` had missed
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -36,3 +36,8 @@ By reading, anyone could also keep all members but the first from importing, by 
 
 Tests: `a_change_of_membership_reaches_a_ring_that_has_applied_changes_which_the_catalog_lost`, the test after it, and `a_trickle_of_news_does_not_keep_a_member_from_its_turn`.
 Planted: `propagation-lost-membership-`, `propagation-held-off-by-a-trickle`.
+
+## Still open
+
+A change of membership that the catalog's recovery lost still holds in the rings, and nothing reports it.
+The test `a_ring_that_is_level_with_a_recovered_catalog_has_no_member_whom_the_catalog_lacks` in `execution/tests/execution/groups.rs` is marked as expected to fail.

@@ -1,6 +1,6 @@
 # I3a: a split project's rings disagreed for good about an owner or a cap
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -21,3 +21,8 @@ Whoever has both a project's first ring and a threshold of retired keys can now 
 ## Tests
 
 In `execution/tests/execution/orders.rs`, `a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_administrators`. The planted bug is `later-ring-judges-the-administrators`.
+
+## Still open
+
+A stolen first ring, together with retired keys, takes over the project's other rings, against P49 and P56.
+The test `a_stolen_first_ring_and_retired_keys_take_over_no_later_ring` in `execution/tests/execution/orders.rs` is marked as expected to fail.

@@ -207,6 +207,21 @@ fn no_folder_is_named_through_a_link_that_a_download_made() {
     shell.script("keel cp -r keel://demo/s own/; keel sync keel://demo/s own/new");
 }
 
+// Known issue E2.
+#[test]
+#[should_panic(expected = "the download went through the link")]
+fn another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attributes() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    plant(&cluster, &[("links/data", "120777", "../outside"), ("s/key", "100644", "x")]);
+    shell.script("mkdir -p outside/sub; keel sync keel://demo/links work");
+    // This fails on a file system that has none to begin with.
+    _ = rustix::fs::removexattr(shell.path("work"), "user.keel.links");
+    let line = format!("cp keel://demo/s/key {}/", shell.path("work/data/sub").display());
+    Shell::elsewhere(&cluster).command(&line).output().unwrap();
+    assert!(!shell.path("outside/sub/key").exists(), "the download went through the link");
+}
+
 #[test]
 fn a_writer_cannot_make_a_download_setuid_or_open_up_the_folder_that_the_user_named() {
     let cluster = Cluster::start();

@@ -315,6 +315,22 @@ fn a_gateway_finds_a_project_that_its_profile_has_made_anew_as_private() {
     assert_eq!(gateway.ask("GET /reef/a", &[], ""), (200, "a\n".into()));
 }
 
+// Known issue H21.
+#[test]
+#[should_panic(expected = "the old project's ring has stopped the write")]
+fn a_bucket_whose_name_was_used_before_takes_writes_while_the_old_ring_has_no_quorum() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create reef --home bergen --faults 1; keel project rm --erase-history reef");
+    shell.run("project create reef --home tokyo --faults 1");
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.attempt("PUT /reef/a", 1), 200);
+    cluster.kill(&["bergen-primary", "lisbon-primary"]);
+    // The new project's own ring still saves.
+    shell.script("echo b | keel cp - keel://reef/b");
+    assert_eq!(gateway.attempt("PUT /reef/c", 1), 200, "the old project's ring has stopped the write");
+}
+
 #[test]
 fn a_bucket_whose_name_was_used_before_takes_writes_while_the_catalog_has_no_quorum() {
     let cluster = Cluster::start();

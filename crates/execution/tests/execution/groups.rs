@@ -321,6 +321,21 @@ fn a_removal_from_a_group_that_the_catalog_lost_holds_until_a_manager_decides_ot
     assert_eq!(ring.right_of(GUEST), None);
 }
 
+/// `status` compares only the watermarks.
+// Known issue H9.
+#[test]
+#[should_panic(expected = "she still has the group's right")]
+fn a_ring_that_is_level_with_a_recovered_catalog_has_no_member_whom_the_catalog_lacks() {
+    let ([mut catalog, mut recovered], mut ring) = (catalog_and_recovered(&[]), Ring::with_project());
+    ring.share_with_lab(Right::Write);
+    catalog.guest_in_lab(true);
+    assert_eq!(ring.run(GUEST, file(""), catalog.news_after(0)), DONE);
+    assert_eq!(recovered.publish(&[(0, user(NEWCOMER, true))]), DONE);
+    assert_eq!(ring.run(GUEST, file(""), recovered.news_after(0)), DONE);
+    assert_eq!(ring.news_watermark(), recovered.news_watermark());
+    assert_eq!(ring.right_of(GUEST), None, "she still has the group's right");
+}
+
 #[test]
 fn a_jump_of_the_clocks_neither_revives_a_dismissed_managers_invitation_nor_ends_a_later_one() {
     for invites_during_the_jump in [true, false] {

@@ -99,6 +99,20 @@ fn a_ring_never_comes_to_a_time_whose_outcomes_it_has_forgotten() {
     assert!(ring.set_clocks(right + YEAR + LEAP));
 }
 
+// Known issue B7.
+#[test]
+#[should_panic(expected = "the ring pauses though its clocks are right")]
+fn a_ring_goes_on_when_the_true_time_reaches_one_that_it_took_back() {
+    let mut ring = Ring::with_project();
+    let right = ring.time;
+    assert!(ring.set_clocks(right + YEAR));
+    ring.beat(5);
+    assert!(ring.set_clocks(right + SECOND * 5));
+    assert!(ring.set_clocks(right + (YEAR - SECOND * 3600)));
+    let goes_on = (0..120).all(|_| ring.set_clocks(ring.time + SECOND * 60));
+    assert!(goes_on, "the ring pauses though its clocks are right");
+}
+
 #[test]
 fn a_members_wait_for_a_new_key_does_not_last_until_a_time_that_was_taken_back() {
     let mut ring = Ring::with_project();

@@ -428,6 +428,61 @@ fn a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_admini
     }
 }
 
+// Known issue I3a.
+#[test]
+#[should_panic(expected = "retired keys have taken the project over")]
+fn a_stolen_first_ring_and_retired_keys_take_over_no_later_ring() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ring.split(Some("m")), DONE);
+    let mut second = cluster.ring.child_ring();
+    let successors = Administrators { keys: [23, 24, 25].map(public).into(), threshold: 2 };
+    let rotation = cluster.sign(cluster.replacing(Record::Administrators(successors)));
+    assert_eq!(cluster.submit(&rotation.signed_by(&key(23)).signed_by(&key(24))), DONE);
+    let appoint = Op::Appoint(cluster.rotations());
+    assert_eq!(cluster.catalog.run(GUEST, Key::new(ProjectId::CATALOG, ""), appoint.clone()), DONE);
+    let ops = [Op::FollowCatalog(cluster.catalog.epoch_changes.clone()), appoint];
+    assert_eq!(ops.map(|op| second.run(GUEST, file("m"), op)), [DONE; 2]);
+
+    // The thief keeps the appointment from the first ring, and signs only now.
+    cluster.wait(SECOND);
+    let takeover = cluster.ring.takeover_of(project(), &ADMINISTRATORS);
+    assert_eq!(cluster.ring.run(GUEST, file(""), takeover), DONE);
+    second.follow_log_of(&cluster.ring);
+    assert_eq!(second.guests_right(), None, "retired keys have taken the project over");
+}
+
+// Known issue H20.
+#[test]
+#[should_panic(expected = "the ring that split has refused the cap")]
+fn a_cap_reaches_a_later_ring_that_split_while_it_was_being_signed() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ring.split(Some("m")), DONE);
+    let mut second = cluster.ring.child_ring();
+    let shares = [&cluster.ring, &second].map(|ring| (ring.rules.committee.range.clone(), 500)).into();
+    let expires = cluster.expires();
+    let cap = Command::SetCap(SetCap { project: project(), bytes: Some(1000), shares, expires });
+    assert_eq!(second.split(Some("t")), DONE);
+    cluster.apply(cap);
+    second.follow_log_of(&cluster.ring);
+    assert_eq!(second.watermark().number, cluster.ring.watermark().number);
+    assert_eq!(second.cap_at("m").bytes, Some(1000), "the ring that split has refused the cap");
+}
+
+/// These are the orders of two `add` commands, each of which has checked the addresses before either was submitted.
+// Known issue H7.
+#[test]
+#[should_panic(expected = "the catalog's quorum depends on new addresses")]
+fn orders_that_were_planned_together_change_no_more_addresses_than_the_catalog_can_do_without() {
+    let mut cluster = Cluster::new();
+    assert!(cluster.catalog.rules.committee.servers().eq([0, 1, 2, 3].map(ServerId)));
+    let [first, second] = [1, 2].map(|n| {
+        let moved = Record::Server(Server { address: format!("elsewhere:{n}"), ..server(n) });
+        cluster.sign(cluster.replacing(moved))
+    });
+    assert_eq!(cluster.submit(&first), DONE);
+    assert_ne!(cluster.submit(&second), DONE, "the catalog's quorum depends on new addresses");
+}
+
 #[test]
 fn a_move_that_another_came_before_is_void_though_the_members_are_back() {
     let mut cluster = Cluster::new();

@@ -18,11 +18,11 @@ impl Ring {
         ledger.cap
     }
 
-    fn watermark(&self) -> Watermark {
+    pub fn watermark(&self) -> Watermark {
         self.tip.state.watermarks(project().id).unwrap().project
     }
 
-    fn news_watermark(&self) -> u64 {
+    pub fn news_watermark(&self) -> u64 {
         self.tip.state.watermarks(project().id).unwrap().news
     }
 

@@ -193,9 +193,15 @@ impl Draft {
 #[cfg(test)]
 mod tests {
     use keel_machine::admission::KnownUser;
+    use keel_proof::catalog::Record;
+    use keel_proof::{
+        Administrators, ClusterId, Command, FoundingSummary, Order, ProvenOrder, VersionNumber,
+    };
     use keel_proof::{Blob, Hash, PublicKey, RingId, ServerId, encode};
-    use keel_wire::FRAME_BYTES;
+    use keel_wire::admin::Instruction;
+    use keel_wire::consensus::ToConsensus;
     use keel_wire::reads::{ToMirror, ToReads};
+    use keel_wire::{FRAME_BYTES, Tag};
     use tokio::io::{AsyncReadExt, duplex, repeat};
     use tokio::task::JoinSet;
 
@@ -291,6 +297,33 @@ mod tests {
         assert!(memory <= 32 * MIB, "besides the overdraft, {memory} bytes are held");
         held.clear();
         assert!(timeout(Duration::from_secs(10), take()).await.is_ok());
+    }
+
+    // Known issue G2.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "one frame holds")]
+    async fn no_frame_takes_more_than_a_small_secondary_has_for_all_frames() {
+        // This is the budget of a secondary that is set to 256 MiB.
+        let (budget, liar) = (24 * MIB, Account::Server(ServerId(1)));
+        let records = vec![(VersionNumber(0), Record::PolicyOrder(Blob::default())); 600_000];
+        let held = size_of_val(&records[..]);
+        let order = Order::new(ClusterId::default(), Command::Publish(records));
+        let administrators = Administrators { keys: Default::default(), threshold: 1 };
+        let founding_summary = FoundingSummary { administrators, layout: Hash::default() };
+        let proven_order = ProvenOrder::new(founding_summary, Vec::new(), order);
+        let instruction =
+            Instruction { ring: RingId(1), proven_order, epoch_changes: Vec::new(), prepared: None };
+        let body = encode(&Message::Consensus(ToConsensus::AdminOrder(Tag(0), instruction.into())));
+        assert!(body.len() <= FRAME_BYTES);
+
+        let arriving = Arriving::new(budget);
+        let take = async {
+            let (_, mut reservation) =
+                arriving.read_body(&mut &body[..], body.len(), source(liar), || liar).await?;
+            arriving.decode(&body, &mut reservation, source(liar), || liar).await
+        };
+        let is_taken = matches!(timeout(Duration::from_secs(10), take).await, Ok(Ok(_)));
+        assert!(!is_taken || held <= budget, "one frame holds {} MiB", held / MIB);
     }
 
     #[tokio::test(start_paused = true)]
