@@ -1,10 +1,10 @@
 //! What readers get.
 
-use keel_machine::Event;
+use keel_machine::{Event, Link};
 use keel_proof::content::ChunkId;
 use keel_proof::*;
 use keel_wire::consensus::ToConsensus;
-use keel_wire::reads::{Held, Read, Span, ToMirror, ToReads};
+use keel_wire::reads::{Held, Purpose, Read, Span, ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
@@ -336,4 +336,37 @@ fn one_message_makes_a_source_read_only_a_few_chunks() {
     let carried =
         |(.., sent): (_, _, &ToMirror)| if let ToMirror::Chunks(_, sent) = sent { sent.len() } else { 0 };
     assert_eq!(world.traffic().map(carried).sum::<usize>(), 8);
+}
+
+// Known issue K28.
+#[test]
+#[should_panic(expected = "the owner's fresh read was refused")]
+fn one_reader_cannot_take_every_place_for_reads_that_wait() {
+    let mut world = with_file(1);
+    let (server, link) = (world.ranked(HOME)[0], Link { number: 1, key: key("link", 1).public() });
+    let delegation = Delegation::new(&key("flooder", 0), world.directory.cluster, &link.key);
+    let endless = Read { delegation, floor: Height(u64::MAX), ..world.reading("a") };
+    for number in 0..20_000 {
+        let read = Read { tag: Tag(1_000_000 + number), ..endless.clone() };
+        world.ask_over(link, server, ToReads::Read(Box::new(read)));
+    }
+    let read = world.fresh_reading("a");
+    let reply = world.read(server, &read);
+    assert!(!matches!(reply, Reply::Declined(Declined::Busy)), "the owner's fresh read was refused");
+    assert_eq!(world.bytes(&read), b"first");
+}
+
+// Known issue K49.
+#[test]
+#[should_panic(expected = "a primary with no seat was sent the content")]
+fn a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat() {
+    let mut world = with_file(1);
+    let (outsider, chunk) = (ServerId(4), chunk(&world, b"first"));
+    assert!(!world.ring.members().contains(&outsider));
+    let message = ToMirror::FetchChunks(Purpose::Read, vec![chunk]);
+    world.send(outsider, ServerId(0), Message::Reads(ToReads::Mirror { ring: RING, message }), ms(0));
+    world.run(ms(1000));
+    let has_bytes = |sent: &ToMirror| matches!(sent, ToMirror::Chunks(_, chunks) if chunks.iter().any(|(_, bytes)| bytes.is_some()));
+    let leaked = world.traffic().any(|(_, to, sent)| to == outsider && has_bytes(sent));
+    assert!(!leaked, "a primary with no seat was sent the content");
 }

@@ -316,7 +316,7 @@ impl World {
         }
     }
 
-    fn send(&mut self, from: ServerId, to: ServerId, mut message: Message, after: Duration) {
+    pub fn send(&mut self, from: ServerId, to: ServerId, mut message: Message, after: Duration) {
         self.sent.push((from, to, message.clone()));
         let Some(extra) = (self.meddler)(from, to, &mut message) else { return };
         let site = |server| self.directory.servers[&server].site;
@@ -400,7 +400,10 @@ impl World {
     }
 
     pub fn ask(&mut self, server: ServerId, message: ToReads) {
-        let link = Link { number: 0, key: key("link", 0).public() };
+        self.ask_over(Link { number: 0, key: key("link", 0).public() }, server, message);
+    }
+
+    pub fn ask_over(&mut self, link: Link, server: ServerId, message: ToReads) {
         self.post(ms(0), server, Input::Message(Peer::Client(link), Message::Reads(message)));
     }
 
