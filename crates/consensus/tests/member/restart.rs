@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_machine::RareEvent;
 use keel_proof::Phase::{Commit, Prepare};
-use keel_proof::{Certificate, Command, Hash, Order, ProvenOrder, Reservation, View};
+use keel_proof::{Certificate, Command, Epoch, Hash, Order, ProvenOrder, Reservation, RingId, View};
 use keel_wire::consensus::SyncInfo;
 
 use crate::peers::key;
@@ -178,25 +178,36 @@ fn r2_a_late_answer_shows_a_lost_vote_too_and_a_new_vote_does_not_look_lost() {
     assert!(stage.noticed(ROLLED_BACK) && stage.attestation().is_none());
 }
 
+/// A member restarts, and every answer to its SYNC has a firm reservation that `alter` has changed before it was signed.
+fn votes_after_a_relayed_reservation(signer: &str, alter: impl FnOnce(&mut Reservation)) -> bool {
+    let mut stage = Stage::new(3);
+    let [a] = stage.chain(0);
+    let (last, next) = (a.clone(), stage.peers.rules.committee.successor(View(0)));
+    let mut reserved =
+        Reservation { attempt: 0, is_firm: true, last, next, position: None, may_lose_saves: true };
+    alter(&mut reserved);
+    let directory = &stage.peers.rules.directory;
+    let order = Order::new(directory.cluster, Command::Reserve(reserved.into())).signed_by(&key(signer, 0));
+    let reservation = Some(ProvenOrder::new(directory.founding.founding_summary(), Vec::new(), order).into());
+    stage.restart();
+    stage.answer(&[0, 1, 2], SyncInfo { reservation, ..stage.sync_info() });
+    stage.propose(0, &a);
+    stage.run_for(Duration::from_secs(1));
+    stage.prepared(0, &a)
+}
+
 #[test]
 fn f4_an_answer_to_a_sync_fences_a_member_only_with_a_firm_reservation_that_the_administrators_signed() {
-    for (signer, is_firm, votes) in
-        [("administrator", true, false), ("administrator", false, true), ("thief", true, true)]
-    {
-        let mut stage = Stage::new(3);
-        let [a] = stage.chain(0);
-        let (last, next) = (a.clone(), stage.peers.rules.committee.successor(View(0)));
-        let reserved = Reservation { attempt: 0, is_firm, last, next, position: None, may_lose_saves: true };
-        let directory = &stage.peers.rules.directory;
-        let order =
-            Order::new(directory.cluster, Command::Reserve(reserved.into())).signed_by(&key(signer, 0));
-        let reservation =
-            Some(ProvenOrder::new(directory.founding.founding_summary(), Vec::new(), order).into());
-        stage.restart();
-        stage.answer(&[0, 1, 2], SyncInfo { reservation, ..stage.sync_info() });
-        stage.propose(0, &a);
-        stage.run_for(Duration::from_secs(1));
-        assert_eq!(stage.prepared(0, &a), votes);
+    assert!(!votes_after_a_relayed_reservation("administrator", |_| {}));
+    assert!(votes_after_a_relayed_reservation("administrator", |it| it.is_firm = false));
+    assert!(votes_after_a_relayed_reservation("thief", |_| {}));
+}
+
+#[test]
+fn f4_a_relayed_reservation_for_another_ring_or_epoch_fences_nobody() {
+    assert!(votes_after_a_relayed_reservation("administrator", |it| it.next.ring = RingId(77)));
+    for epoch in [Epoch(0), Epoch(2)] {
+        assert!(votes_after_a_relayed_reservation("administrator", |it| it.next.epoch = epoch));
     }
 }
 

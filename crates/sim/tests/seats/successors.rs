@@ -205,6 +205,39 @@ fn a_recovery_that_is_run_again_frees_a_fenced_member_of_a_ring_that_has_resumed
     audit(&mut sim, latest.next());
 }
 
+// Known issue H3a.
+#[test]
+#[should_panic(expected = "a working ring is to be fenced")]
+fn a_liar_that_says_it_is_fenced_gets_no_working_ring_recovered() {
+    let (mut sim, liar) = (cluster(1, []), ServerId(3));
+    save(&mut sim, 0, 100);
+    let lies = Rc::new(RefCell::new(Vec::new()));
+    let unsent = Rc::clone(&lies);
+    sim.lose(move |from, to, message| match message {
+        Message::Reply(tag, Reply::Report(report))
+            if from == Node::Server(liar)
+                && report.seats.iter().any(|seat| seat.activity != Activity::Fenced) =>
+        {
+            let mut lie = report.clone();
+            lie.seats.iter_mut().for_each(|seat| seat.activity = Activity::Fenced);
+            unsent.borrow_mut().push((to, Message::Reply(*tag, Reply::Report(lie))));
+            true
+        }
+        _ => false,
+    });
+    let job = sim.operate(async |operator| operator.plan_recovery(&operator.survey().await, &[]).await);
+    let began = sim.now();
+    let plans = loop {
+        assert!(sim.now() < began + JOB);
+        lies.take().into_iter().for_each(|(to, lie)| sim.forge(liar, to, lie));
+        if let Some(plans) = sim.finish(&job, Duration::from_millis(10)) {
+            break plans;
+        }
+    };
+    save(&mut sim, 0, 100);
+    assert!(plans.values().all(Result::is_err), "a working ring is to be fenced");
+}
+
 /// Holds up the orders that follow the fence, as slow administrators do, until the flag is set.
 fn sign_slowly(sim: &mut Sim) -> Rc<Cell<bool>> {
     let is_signed = Rc::new(Cell::new(false));
