@@ -37,6 +37,7 @@ The first fix had the order signed together with its reservations. Whoever had t
 Tests: `nothing_that_is_signed_before_a_successor_is_reserved_can_drop_later_saves`, `members_that_come_back_save_nothing_that_a_signed_order_would_drop`, `an_order_is_not_sent_if_saves_have_turned_up_while_it_was_signed`,
 and `f4_an_answer_to_a_sync_…` in `consensus/tests/member/restart.rs`. Planted bugs: `recovery-signed-before-it-is-chosen`, `recovery-outdated-by-its-last-signature`, `reservation-not-relayed`, `reservation-relayed-unsigned`.
 A relayed reservation at first escaped rule O4, which `no_server_obeys_a_change_of_administrators_that_has_expired_unpublished` now checks too.
+One for another ring or epoch fences nobody: `f4_a_relayed_reservation_for_another_ring_or_epoch_fences_nobody`, with the planted bug `reservation-relayed-from-another-ring`.
 
 **What remains** takes more than f faults and a site: the missing members resume while they hear from no honest survivor, and the order is handed out later. Having members refuse an order below their certificates was considered, and not built. The order's committee
 needs none of them, so that would turn a loss into a lasting fork. "What F4 cannot give" in `docs/protocol.md` has the argument. The expected failure is `a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach`.

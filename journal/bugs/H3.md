@@ -25,3 +25,4 @@ In `sim/tests/seats/successors.rs`: `a_recovery_that_is_run_again_frees_a_fenced
 ## Attacked
 
 By reading only. A liar that claims to be fenced still gets its rings into the plan, which names it. To close that, a report would have to carry the signed fence, which was not tried. Such a recovery loses nothing, and does not shrink the ring.
+It does break promise P87, and is open as [H3a](H3a.md).

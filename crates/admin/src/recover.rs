@@ -256,10 +256,9 @@ impl<T: Transport> Operator<T> {
         let lost = &Vec::from_iter(lost.iter().chain(self.directory.departed.keys()).copied());
         let needs_the_lost = |ring: &RingSurvey| {
             let committee = ring.committee();
-            let left = committee
-                .servers()
-                .filter(|server| !lost.contains(server) && first.voting.contains_key(server));
-            committee.servers().any(|server| lost.contains(&server)) && left.count() < committee.quorum()
+            // A member without its key does not count, since only a quorum can give it a new one.
+            let left = ring.survivors(lost).len() + first.unaware_members(ring, lost).len();
+            committee.servers().any(|server| lost.contains(&server)) && left < committee.quorum()
         };
         // Only a recovery lets a fenced member vote again.
         let is_due = |ring: &RingSurvey| needs_the_lost(ring) || !fenced_members(ring, lost).is_empty();

@@ -205,6 +205,29 @@ fn a_recovery_that_is_run_again_frees_a_fenced_member_of_a_ring_that_has_resumed
     audit(&mut sim, latest.next());
 }
 
+/// Server 0 has an empty disk, and has not been given a new key. So the ring saves only while server 3, which is named
+/// as a liar, chooses to vote.
+#[test]
+fn a_ring_whose_quorum_needs_a_named_member_in_place_of_a_keyless_one_is_recovered() {
+    let (mut sim, keyless) = (cluster(1, [3]), ServerId(0));
+    save(&mut sim, 0, 100);
+    sim.lose(move |from, to, _| from == Node::Server(keyless) && matches!(to, Node::Server(_)));
+    sim.wipe(keyless);
+    sim.start(keyless);
+    let number = save(&mut sim, 1, 100);
+    let job = sim.operate(async |operator| {
+        operator.plan_recovery(&operator.survey().await, &[ServerId(3)]).await.remove(&RING)
+    });
+    let plan = sim.finish(&job, JOB).unwrap().expect("the ring is left to the liar").unwrap();
+    sim.reconnect();
+    let job = sim.operate(async move |operator| {
+        operator.recover(&vec![key("administrator", 0)], &[plan], |_| {}).await?.remove(0)
+    });
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    sim.cut_power(ServerId(3));
+    assert_eq!(save(&mut sim, 1, 100), number.next());
+}
+
 // Known issue H3a.
 #[test]
 #[should_panic(expected = "a working ring is to be fenced")]
