@@ -34,6 +34,7 @@ In `sim/tests/restarts.rs`: `members_that_start_together_do_not_vouch_for_each_o
 - **Broken, and mended.** A late answer counted only for a vote below all that the member had signed since its start. But an answer shows the member's highest votes, and after a rollback those are most often above the new ones.
   Such a vote now counts too: `r2_a_late_answer_shows_a_lost_vote_above_all_that_were_signed_since`, with the planted bug `r2-higher-lost-vote-ignored`. A lost vote between the lowest and the highest new one still goes unnoticed.
 - **A liar that answers no SYNC** forces the minute whenever too few others are in touch. See [B13a](B13a.md).
-- **Held, by reading.** No late answer makes an honest member erase its keys. It needs the member's own signature, and every vote since the start is noted before it is sent.
+- **Broken by that change, and mended.** A vote whose epoch ended while it waited for the disk was signed, but neither sent nor noted. A liar can work out its signature from another statement of the same batch, and by showing it made an honest member erase its keys.
+  Every signed vote is now noted: `r2_a_vote_that_was_signed_too_late_to_be_sent_does_not_look_lost`, with the planted bug `r2-unsent-vote-is-a-lost-vote`.
 - **Held.** The longer wait hides none of the planted bugs of R1 to R3.
 - The first reproduction, as it was written, now stops in its setup: it restarts three members and expects a save before the minute is over. The tests above have its case.

@@ -36,3 +36,4 @@ A leader can still keep its place while it answers every save within about 2 s, 
 
 A follower's flood of junk, light or heavy, signed by a stranger or by itself, and on links down to 20 Mbit/s, got no honest leader deposed: see `junk_gets_no_honest_leader_deposed`.
 The fix had weakened the attacks `ImitateCongestion` and `FillOwnLink`, whose load no longer counted as work. A colluding writer now signs it.
+The first case, of one save a second, is `a_censor_cannot_starve_one_save_a_second`.

@@ -181,6 +181,15 @@ fn a_censor_that_keeps_one_members_share_full_is_replaced() {
     }
 }
 
+/// So few saves may all be served in time, and then the leader may stay.
+#[test]
+fn a_censor_cannot_starve_one_save_a_second() {
+    for author in [stranger(), writer()] {
+        let (prompt, saved) = Censor::new(author).save(60, secs(1));
+        assert!(prompt >= 55 && saved == 60, "of 60 saves, {prompt} took under 5 s and {saved} were saved");
+    }
+}
+
 #[test]
 fn the_operator_can_replace_a_censor() {
     let mut censor = Censor::new(writer());

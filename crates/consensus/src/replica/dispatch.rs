@@ -206,10 +206,11 @@ impl Replica {
 
     /// Sends and counts one of our own votes or VIEW-CHANGEs, which is now synced and signed.
     pub fn on_signed(&mut self, ctx: &mut Ctx, epoch: Epoch, claim: Claim, batch_signature: BatchSignature) {
+        // ⚠ Rule R2. Even a statement that is never sent can be worked out from another in its batch.
+        self.restart.on_signed(epoch, claim);
         if epoch != self.pbft.committee().epoch {
             return;
         }
-        self.restart.on_signed(epoch, claim);
         if let Claim::Vote(phase, vote_target) = claim {
             if !std::mem::replace(&mut self.has_voted, true) {
                 ctx.out.push(Action::Notice(Notice::FirstVote(self.ring(), epoch)));

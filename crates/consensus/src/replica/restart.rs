@@ -112,7 +112,7 @@ impl Restart {
         }
     }
 
-    /// Notes a vote or a VIEW-CHANGE that we have signed, and are about to send.
+    /// Notes a vote or a VIEW-CHANGE that we have signed, whether or not it is sent.
     pub fn on_signed(&mut self, epoch: Epoch, claim: Claim) {
         let place = place_of(epoch, claim);
         let (lowest, highest) = self.signed.unwrap_or((place, place));

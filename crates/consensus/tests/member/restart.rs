@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use keel_machine::RareEvent;
+use keel_machine::{Action, RareEvent};
 use keel_proof::Phase::{Commit, Prepare};
-use keel_proof::{Certificate, Command, Epoch, Hash, Order, ProvenOrder, Reservation, RingId, View};
+use keel_proof::{Certificate, Command, Epoch, EpochChange, Hash, Header, Order, ProvenOrder};
+use keel_proof::{Reservation, RingId, View};
 use keel_wire::consensus::SyncInfo;
 
 use crate::peers::key;
@@ -229,4 +230,31 @@ fn r2_a_late_answer_shows_a_lost_vote_above_all_that_were_signed_since() {
 
     stage.answer(&[2], SyncInfo { your_view_change, ..empty });
     assert!(stage.noticed(ROLLED_BACK));
+}
+
+/// A vote whose epoch ends while it waits for the disk is signed, and never sent. But a liar can work out its signature
+/// from that of any other statement in its batch.
+#[test]
+fn r2_a_vote_that_was_signed_too_late_to_be_sent_does_not_look_lost() {
+    let mut stage = Stage::new(3);
+    let ([a1, a2], empty) = (stage.chain(0), stage.sync_info());
+    stage.propose(0, &a1);
+    stage.disk_is_stuck = true;
+    stage.propose(0, &a2);
+    let your_votes = vec![stage.peers.vote(3, Prepare, 0, &a2)];
+
+    let successors = vec![stage.peers.rules.committee.successor(View(0))];
+    let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..stage.child(&a2, 0) };
+    let certificate = Certificate(stage.peers.quorum(&[0, 1, 2], Commit, 0, &last));
+    let epoch_changes = vec![EpochChange::Handover { certificate, successors, split: None }];
+    stage.answer(&[0], SyncInfo { epoch_changes, ..empty.clone() });
+    assert!(stage.noticed(RareEvent::EnteredEpoch));
+    stage.actions.clear();
+    stage.disk_is_stuck = false;
+    stage.run_for(MOMENT);
+    assert!(stage.actions.iter().any(|action| matches!(action, Action::Sign(..))));
+    assert!(!stage.prepared(0, &a2));
+
+    stage.answer(&[0], SyncInfo { your_votes, ..empty });
+    assert!(!stage.noticed(ROLLED_BACK));
 }
