@@ -34,3 +34,7 @@ Planted: `silence-confirms-a-name`, `upload-outlives-its-projects-name`.
 
 That made a save to a later ring fail while the catalog and the project's first ring had no quorum, against P37. Now the file's own ring may confirm the name, by showing that the project still has members.
 Such a save takes up to 3 s longer. The test is `propagation::a_later_ring_saves_while_the_catalog_and_the_first_ring_have_no_quorum`. Planted: `only-the-first-ring-confirms-a-name`.
+
+A ring's word counts only if every ring has erased the old project before the private one exists. A creation saw to that for the last project of the name alone. By reading, if that one's own creation had failed, a ring that was cut off
+could still confirm the project before it. A private creation now finishes the removal of every plain project that has had the name, and so needs all their rings. The test shows that such a ring is asked, and not the leak itself:
+`removal::a_name_is_made_private_only_once_every_earlier_plain_project_of_it_is_erased`. Planted: `private-name-waits-only-for-the-last-project`.

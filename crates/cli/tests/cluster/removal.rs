@@ -285,3 +285,24 @@ async fn a_first_use_of_a_name_believes_no_old_record_of_it() {
     let user = client.user(keel_net::random_key());
     assert_ne!(user.project("reef", Recency::NEVER_BACKWARD).await.unwrap().id, old);
 }
+
+/// The first project's ring may not have heard of its removal, and would then confirm its name to a client.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_is_made_private_only_once_every_earlier_plain_project_of_it_is_erased() {
+    let mut cluster = Cluster::start();
+    let owner = cluster.profile().connect().unwrap().with_patience(PATIENCE);
+    Shell::new(&cluster).run("project create reef --faults 1");
+    let first = owner.client().project("reef").await.unwrap();
+    Shell::new(&cluster).script("keel project rm reef; keel project create reef --faults 2");
+    let home = owner.client().look_up_project("reef", Recency::Fresh).await.unwrap().unwrap().home;
+    Shell::new(&cluster).run("project rm reef");
+
+    let directory = cluster.profile().directory().clone();
+    let ring = directory.rings[&first.id.born_in()].servers();
+    let down = Vec::from_iter(ring.take(2).map(|it| directory.servers[&it].name.as_str()));
+    cluster.kill(&down);
+    let brief = owner.with_patience(std::time::Duration::from_secs(10));
+    assert!(brief.create_private_project("reef", home, 2).await.is_err(), "the first ring was not asked");
+    down.iter().for_each(|name| cluster.restart(name));
+    owner.create_private_project("reef", home, 2).await.unwrap();
+}

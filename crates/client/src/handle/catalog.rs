@@ -308,6 +308,9 @@ impl User {
             // The name has been used before. Finish that project's removal, or a client that remembers it would go
             // on reading it.
             self.finish_earlier_removal(&name).await?;
+            if is_private {
+                Box::pin(self.finish_plain_removals(&name)).await?;
+            }
         }
         if !self.client.directory().founding.rings.iter().any(|plan| plan.ring == project.id.born_in()) {
             // A ring that was added lately may not know yet who has been revoked, or has left a group.

@@ -141,7 +141,7 @@ impl User {
         true
     }
 
-    /// A name is not used again until the old project's rings have all erased it, so any of them or the catalog can
+    /// A name is not made private until the old projects' rings have all erased them, so any ring or the catalog can
     /// confirm it. The key's own ring is asked, since a save needs no other. These answers rest on no clock.
     async fn confirm_fresh(&self, key: &Key, name: &str) -> Result<(), Error> {
         let by_catalog = async || self.client.look_up_project(name, Recency::Fresh).await.map(drop);

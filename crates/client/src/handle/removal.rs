@@ -8,6 +8,7 @@ use std::ops::RangeToInclusive;
 use std::time::Duration;
 
 use keel_proof::catalog::{Record, project_key, removal_key};
+use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::removal::{FreezeProof, History, Removal};
 use keel_proof::{Hash, Key, KeyRange, Ledger, Op, Outcome, ProjectId, Query, Refusal};
 use tokio::time::{Instant, sleep};
@@ -227,5 +228,25 @@ impl User {
             self.import_removal(&KeyRange::of(last.id)).await?;
         }
         Ok(())
+    }
+
+    /// Finishes removing every plain project that has had this name. A project that came between may have been
+    /// removed before its creation got that far, and a ring that still has an old one would confirm its name.
+    pub(super) async fn finish_plain_removals(&self, name: &str) -> Result<(), Error> {
+        let (record, mut before) = (project_key(name), None);
+        loop {
+            let versions = self.history(&record, before, PAGE_ITEMS, Recency::NEVER_BACKWARD).await?.value;
+            for version in &versions {
+                if let Some(Record::Project(project)) = Record::from_metadata(&version.metadata)
+                    && !project.id.is_private()
+                {
+                    self.import_removal(&KeyRange::of(project.id)).await?;
+                }
+            }
+            before = versions.last().map(|oldest| oldest.number).filter(|number| number.0 > 1);
+            if before.is_none() {
+                return Ok(());
+            }
+        }
     }
 }
