@@ -27,3 +27,5 @@ In `sim/tests/seats/leavers.rs`: `a_leaver_deletes_the_projects_of_a_ring_that_s
 A joiner whose ring split before it had its seat kept what it had copied of the upper half. It now opens a replica of the child ring too, which purges that range. That was not enough: the purge left the chunks to the parent, whose state
 had not reached the split yet. So a purge is also repeated when the ring to which it left chunks splits.
 The test is `a_joiner_whose_ring_splits_deletes_what_it_had_copied`, and the planted bugs are `joiner-keeps-what-split-off` and `purge-is-left-to-a-ring-that-has-split`.
+
+That repeated purge could run before the child ring's chunks were pinned: see [C5a](C5a.md).

@@ -30,5 +30,6 @@ A joiner whose disk is full still takes its seat after three searches. That cost
 
 `remove --lost` removed a running server whose copy was needed, and the refusal of a plain `remove` suggested that flag. The members could then never fetch from it. `--lost` now skips the rule only for servers that do not answer.
 A stolen server may answer, so `--stolen` skips it for all. The cluster's test covers this, and the planted bug is `live-leaver-is-removed-as-lost`.
+`--stolen` has `a_stolen_server_is_removed_though_it_answers_and_its_copy_is_needed`, and the planted bug `stolen-leaver-cannot-be-removed`.
 
 By reading, a nearly full joiner that takes its seat reports what it lacks, and so is not among the 2f+1 on whose word a leaver goes.

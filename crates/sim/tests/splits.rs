@@ -558,6 +558,14 @@ fn a_half_that_is_slow_to_come_back_after_a_restart_keeps_its_content() {
     }
 }
 
+/// The chunks part has a thread of its own, and may purge as soon as it hears that the parent's range has shrunk.
+#[test]
+fn a_child_rings_chunks_are_pinned_before_the_chunks_part_hears_of_the_split() {
+    let mut sim = cluster(1, []);
+    split_with(&mut sim, &[("t", "upper")]);
+    assert_eq!(sim.unpinned_children, [].into());
+}
+
 #[test]
 fn a_member_that_has_not_seen_the_parent_split_keeps_what_the_child_ring_saves() {
     let mut sim = cluster(1, []);

@@ -107,8 +107,8 @@ fn a_cluster_grows_and_shrinks_until_no_founder_is_left() {
     assert_eq!(succeeds(&mut cluster.keel("una", &["cat", FILE])), text);
 }
 
-#[test]
-fn a_drained_server_is_not_let_go_while_a_ring_needs_its_copy() {
+/// A cluster in which `a-1` is drained and answers, and a ring still needs its copy. Each way to let it go is refused.
+fn with_a_needed_leaver() -> Installation {
     let mut cluster = Installation::running();
     save_as_a_new_user(&cluster);
     cluster.prepare("a-2", &[]);
@@ -141,6 +141,19 @@ fn a_drained_server_is_not_let_go_while_a_ring_needs_its_copy() {
         String::from_utf8_lossy(&said).contains("2 of 2")
     });
     fails(&mut cluster.order(&["remove", "a-1", "--lost"]), 1, "still answers");
+    cluster
+}
+
+#[test]
+fn a_stolen_server_is_removed_though_it_answers_and_its_copy_is_needed() {
+    let cluster = with_a_needed_leaver();
+    fails(&mut cluster.order(&["remove", "b-1", "--lost", "--stolen"]), 1, "b-1 still has");
+    assert!(succeeds(&mut cluster.order(&["remove", "a-1", "--lost", "--stolen"])).contains("Removed"));
+}
+
+#[test]
+fn a_drained_server_is_not_let_go_while_a_ring_needs_its_copy() {
+    let mut cluster = with_a_needed_leaver();
     cluster.stop("a-1", Signal::KILL);
     assert!(!succeeds(&mut cluster.order(&["remove", "a-1", "--lost"])).contains("wipe"));
 }

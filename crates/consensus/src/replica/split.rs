@@ -46,7 +46,9 @@ impl Replica {
             self.epoch_chain.last_epoch_with(self.me).is_some() || self.blocks.certificate().is_some();
         if self.ring() != RingId::CATALOG && may_have_chunks {
             let all = Pinned::All(self.pbft.committee().range.clone());
-            ctx.out.push(Action::Write(Write::Pin(self.ring(), Time::default(), all)));
+            // ⚠ The pin goes before the actions so far. They may tell the chunks part that the parent no longer has
+            // this range, and that part then deletes on a thread of its own.
+            ctx.out.insert(0, Action::Write(Write::Pin(self.ring(), Time::default(), all)));
         }
     }
 

@@ -16,7 +16,7 @@ mod trace;
 mod traffic;
 mod user;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -87,6 +87,10 @@ pub struct Sim {
     leaders: BTreeMap<(RingId, ServerId), ServerId>,
     /// The position of each server's newest certificate in each ring.
     finals: BTreeMap<(RingId, ServerId), Position>,
+    /// The rings for which each server has ever pinned chunks.
+    pinned: BTreeSet<(RingId, ServerId)>,
+    /// The child rings whose split a server's chunks part was told of before their chunks were pinned (rule S4).
+    pub unpinned_children: BTreeSet<(RingId, ServerId)>,
     /// Each member's latest long wait for a silent member (rule R1): when it reported the wait, and when it gave up.
     pub(crate) long_waits: BTreeMap<(RingId, ServerId), (Duration, Option<Duration>)>,
     /// The first check of liveness that failed because of such a wait.
@@ -192,6 +196,14 @@ impl Sim {
                 Effect::Outward(Action::Notice(notice)) => self.notice(server, notice),
                 Effect::Outward(Action::Tell(Part::Reads, Event::Certified { snapshot, blocks })) => {
                     self.finalized(server, &snapshot, &blocks)
+                }
+                Effect::Outward(Action::Tell(Part::Chunks, Event::Certified { snapshot, .. })) => {
+                    let children = snapshot.epoch_chain.child_rings(snapshot.certificate.header.epoch);
+                    let seats = children.map(|child| (child.ring(), server));
+                    self.unpinned_children.extend(seats.filter(|seat| !self.pinned.contains(seat)));
+                }
+                Effect::Outward(Action::Write(Write::Pin(ring, ..))) => {
+                    _ = self.pinned.insert((ring, server))
                 }
                 Effect::Outward(Action::Tell(_, Event::Stored { project, content, .. }))
                     if !self.suspects.damaged.contains(&server) =>
