@@ -76,4 +76,5 @@ Then come the problem, the options, the figures, and our wrong guesses. Those ar
 - [The independent check](the-independent-check.md): every promise, by someone who wrote none of the code
 - [Earlier figures](earlier-figures.md): the benchmarks of older commits
 - [Bugs that the fault tests found](bugs-found.md): symptom, cause, fix and test
+- [One file for each bug](bugs/README.md) in recovery, in changes of members and rights, in the tools, and in missing bounds
 - [Bugs that were admitted, or seen in passing](bugs/admitted.md): the state of each
