@@ -25,3 +25,10 @@ None.
 ## Tests
 
 `a_child_rings_chunks_are_pinned_before_the_chunks_part_hears_of_the_split` in `sim/tests/splits.rs` checks the order. The planted bug is `child-ring-is-pinned-too-late`.
+
+## Seen while reading, and not reproduced
+
+- A joiner that learns of two nested splits at once may keep the second child's chunks, which wastes space.
+- After a restart, `has_copied` opens a replica for every past child ring, even on a server that joined later.
+- The sweep gives a chunk whose lease was lost a new lease without reading it back, so a receipt above 32 MiB could trust it during an upload ([L1](L1.md)).
+- If opening the index went on failing with `EINVAL`, a second start would replace `index.damaged`, and the checkpoints that were set aside in it ([A1](A1.md)).

@@ -7,6 +7,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 ## Open
 
 - [B7b](B7b.md): after a long outage, old versions stay past their limit
+- [B7c](B7c.md): a `drain` that was given under wrong clocks is not completed by running it again
 - [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
 - [F9a](F9a.md): a call that was told that there is no bucket applies in a later one
 - [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
