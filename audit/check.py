@@ -46,11 +46,38 @@ def may_be_gone(index, name, version, time):
         if order["op"] == "erase":
             return (order["path"], order["asked"]) == (name[1], version) and file.earliest(version + 1) <= time
         if order.get("keep_versions") is not None:
-            return file.earliest(version + order["keep_versions"] + 1) <= time
+            return may_be_over_limit(index, name, version, order["keep_versions"], time)
         return file.earliest(version + 1) + (order["keep_s"] - STAMP_ERROR_S) * 1e6 <= time
 
     orders = (order for order in index.orders if order["project"] == name[0] and order["outcome"] != "refused")
     return any(allows(order) for order in orders if order["start_us"] <= time)
+
+
+def erasures_above(index, name, version):
+    return [it for it in index.orders if it["op"] == "erase" and file_of(it) == name and it["asked"] > version]
+
+
+def may_be_over_limit(index, name, version, keep, time):
+    """Whether more than `keep` newer versions may have been kept at once. An erased one counts towards no limit."""
+    erasures = [it for it in erasures_above(index, name, version) if it["outcome"] == "ok"]
+    newest = version + keep + 1
+    while (made := index.files[name].earliest(newest)) <= time:
+        erased = {it["asked"] for it in erasures if it["end_us"] + index.slack_us < made}
+        if newest - version - len(erased) > keep:
+            return True
+        newest += 1
+    return False
+
+
+def was_over_limit(index, name, version, limit, time):
+    """Whether more newer versions than the limit were surely kept for a whole sweep that began by `time`."""
+    erasures, sweep_us = erasures_above(index, name, version), SWEEP_S * 1e6
+    for moment in [time, *(it["start_us"] - sweep_us for it in erasures)]:
+        newest = index.known_before(name, moment)
+        erased = {it["asked"] for it in erasures if it["start_us"] - sweep_us < moment and it["asked"] <= newest}
+        if limit["end_us"] < moment <= time and newest - version - len(erased) > limit["keep_versions"]:
+            return True
+    return False
 
 
 def retention_removes(index):
@@ -62,7 +89,7 @@ def retention_removes(index):
             if order["op"] == "erase":
                 due = (order["path"], order["asked"]) == (file[1], version) and order["end_us"] < line["start_us"]
             elif order.get("keep_versions") is not None:
-                due = order["end_us"] < time and index.known_before(file, time) > version + order["keep_versions"]
+                due = was_over_limit(index, file, version, order, time)
             else:
                 due = order["end_us"] < time and index.known_before(file, time - order["keep_s"] * 9 / 8 * 1e6) > version
             if due:

@@ -208,6 +208,18 @@ class Checker(unittest.TestCase):
             found = line(3, "operator", "order", "ok", project=None, located=located, found_cuts=[["p", cut]])
             self.assertEqual(judge([*history.values(), found]) == {}, kept)
 
+    def test_an_erased_version_counts_towards_no_limit(self):
+        served = {"outcome": "ok", "hash": "k1", "size": 1}
+        for second, first, broken in [(4, served, None), (4, {}, "only_retention_removes"), (60, served, "retention_removes")]:
+            history = kept_history()
+            del history["gone"]
+            history["audit k1"].update(first)
+            history["audit k2"].update(outcome="gone")
+            history["erase"] = {**history["limit"], **line(second, "own", "erase", "ok", asked=2), "project": history["k2"]["project"]}
+            del history["erase"]["keep_versions"]
+            found = {"only_retention_removes", "retention_removes"} & set(judge(list(history.values())))
+            self.assertEqual(found, {broken} - {None})
+
     def test_a_history_needs_an_audit(self):
         lines = [line for line in true_history().values() if line["phase"] != "audit"]
         self.assertIn("saved_versions_survive", judge(lines))
