@@ -104,6 +104,7 @@ fn for_each_in_parallel<T: Send>(
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::path::Path;
 
     use super::*;
 
@@ -123,7 +124,8 @@ mod tests {
             let target = crates.join(&caught_by.package).join(folder);
             let tests = module.map_or(target.clone(), |module| target.join(module.replace("::", "/")));
             // A module of tests may lie within its parent's file.
-            let files = tests.ancestors().take(2).flat_map(|it| [it.with_extension("rs"), it.join("mod.rs")]);
+            let files_of = |it: &Path| [it.with_extension("rs"), it.join("mod.rs"), it.join("main.rs")];
+            let files = tests.ancestors().take(2).flat_map(files_of);
             let heading = format!("fn {}(", function.unwrap_or(&caught_by.name));
             let found =
                 files.flat_map(fs::read_to_string).next().is_some_and(|tests| tests.contains(&heading));
