@@ -29,12 +29,10 @@ impl Execution {
         // versioning.
         let is_unset = |settings: Settings| settings.versioning == Versioning::Never;
         require(is_unset(before.settings) || !is_unset(settings), Refusal::Invalid)?;
-        if let Some(QuotaShares { quota, shares }) = shares {
-            require(settings.quota == Some(*quota), Refusal::Outdated)?;
-            // A ring that has split off since the quota was divided has no share in it.
+        if let Some(shares) = shares {
+            require(settings.quota == Some(shares.quota), Refusal::Outdated)?;
             let first = self.rules.committee.range.start.clone().max(Key::new(project, ""));
-            let share = shares.iter().find(|(path, _)| *path == first.path).map_or(0, |(_, share)| *share);
-            settings.reserved = quota.saturating_sub(share);
+            settings.reserved = shares.quota.saturating_sub(shares.of(&first.path, &self.cuts(project)?));
         } else if settings.quota.is_none() {
             settings.reserved = 0;
         }

@@ -4,7 +4,8 @@
 //! height, outcomes and rights.
 
 use keel_proof::map::MissingNode;
-use keel_proof::{Command, KeyRange, ProvenOrder, Refusal, Request, RingId};
+use keel_proof::state::Note;
+use keel_proof::{Command, KeyRange, ProjectId, ProvenOrder, Refusal, Request, RingId};
 
 use crate::execution::{Execution, Step, require};
 
@@ -28,8 +29,14 @@ impl Execution {
         self.split = Some(Box::new(proven_order.clone()));
         if !at.path.is_empty() {
             self.halve_quota(at.project)?;
+            let cuts = [self.cuts(at.project)?, vec![at.path]].concat();
+            self.state.set_note(Note::Cuts(at.project), &cuts)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn cuts(&self, project: ProjectId) -> Result<Vec<String>, MissingNode> {
+        Ok(self.state.note(Note::Cuts(project))?.unwrap_or_default())
     }
 
     /// Drops some of the map entries that lie outside the ring's range since a split.

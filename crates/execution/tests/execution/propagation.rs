@@ -34,7 +34,11 @@ impl Ring {
     }
 
     fn vouch(&mut self, author: u32, after: u64, change: &ProjectChange) -> Outcome {
-        self.run(author, file("m"), Op::Vouch { after, change: change.clone() })
+        self.run(
+            author,
+            self.rules.committee.range.start.clone().max(file("")),
+            Op::Vouch { after, change: change.clone() },
+        )
     }
 
     /// Two members vouch for this change as the next.

@@ -156,6 +156,24 @@ fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
 }
 
 #[test]
+fn rings_that_split_after_a_quota_was_divided_share_their_part_of_it() {
+    let divide = |shares: &[(&str, u64)]| {
+        let shares = shares.iter().map(|(path, share)| (path.to_string(), *share)).collect();
+        Op::ConfigureRings(vec![Setting::Quota(Some(9000))], propagation::QuotaShares { quota: 9000, shares })
+    };
+    // The quota is divided among two rings, and then the first splits twice before it hears of that.
+    let mut first = Ring::holding(numbered(50));
+    let mut later = ["0040", "0020", "0010"].map(|at| {
+        assert_eq!(first.split(Some(at)), DONE);
+        first.child_ring()
+    });
+    assert_eq!(first.run(OWNER, file(""), divide(&[("", 8000), ("0040", 1000)])), DONE);
+    later.iter_mut().for_each(|ring| ring.follow_log_of(&first));
+    let allowances = [&first, &later[2], &later[1], &later[0]].map(|ring| ring.counted().allowance());
+    assert_eq!(allowances, [2000, 2000, 4000, 1000].map(Some));
+}
+
+#[test]
 fn a_half_that_has_no_part_in_a_project_forgets_it() {
     let mut lower = Ring::holding(numbered(50));
     assert_eq!(lower.split(Some("")), DONE);

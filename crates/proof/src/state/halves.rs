@@ -93,6 +93,8 @@ impl Changes {
                 self.map.remove_section(&section)?;
                 self.map.remove(RING, &encode(&Note::Owners(project)))?;
                 self.map.remove(RING, &encode(&Note::Founder(project)))?;
+                // An empty value has no pieces.
+                self.insert_long(RING, &encode(&Note::Cuts(project)), &())?;
                 self.remove_watermark(project)?;
             } else {
                 keys.iter().try_for_each(|key| self.shed_entry(range, &section, key))?;

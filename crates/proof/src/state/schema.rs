@@ -104,6 +104,8 @@ pub enum Note {
     Dismissals(Inviter),
     /// In the catalog: that count, as it was when the manager invited the name with this hash.
     Invited(Hash),
+    /// The paths at which this ring, and the rings that it split from, have cut a project in two.
+    Cuts(ProjectId),
 }
 
 impl Note {
@@ -205,6 +207,7 @@ mod tests {
             CatalogVouchers,
             Dismissals(Inviter { group: PublicKey([9; 32]), manager: PublicKey([9; 32]) }),
             Invited(Hash([9; 32])),
+            Cuts(ProjectId(9)),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -221,6 +224,7 @@ mod tests {
                 CatalogVouchers => vec![11],
                 Dismissals(_) => [&[12][..], &[9; 64]].concat(),
                 Invited(_) => [&[13][..], &[9; 32]].concat(),
+                Cuts(_) => [&[14, 9][..], &[0; 15]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }
