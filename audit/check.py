@@ -354,11 +354,13 @@ def orders_are_carried_out(index):
 
 def updates_get_answers(index, excused):
     """Every update ends as saved, a conflict or absent, unless its site or its ring was without a quorum."""
-    outages = [order for order in index.orders if "no_quorum_since_us" in order]
+    outages = [order for order in index.orders if "without_quorum" in order]
+    homes = {project: home for order in index.orders for project, home in order.get("homes", {}).items()}
     for line in index.lines:
         if line["op"] in UPDATES and line["outcome"] in ("unknown", "refused") and line["site"] not in excused:
-            during = (it for it in outages if it["no_quorum_since_us"] < line["end_us"] and line["start_us"] < it["end_us"])
-            if not (line.get("impatient") or line.get("without_right") or line.get("f") == 1 and any(during)):
+            during = (it for it in outages if it["start_us"] < line["end_us"] and line["start_us"] < it["end_us"])
+            ring = [line.get("home") or homes.get(line["project"]), line.get("f")]
+            if not (line.get("impatient") or line.get("without_right") or any(ring in it["without_quorum"] for it in during)):
                 yield "no definite answer", line
     yield from (("no definite answer", line) for line in index.probes["capped_save"] if line["outcome"] == "unknown")
 

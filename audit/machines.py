@@ -252,7 +252,8 @@ def stalled_recovery(world):
         del world.servers[site]
     for machine in world.servers.values():
         world.servers["bergen"].lose_frames_to(machine)
-    world.desks[0].spawn(HERE / "stalled.py", world.folder / "commands-operator", "--lost", ",".join(lost))
+    faults = ["--lost", ",".join(lost), "--unheard", "bergen", "--since-us", (world.start + 8) * 10**6]
+    world.desks[0].spawn(HERE / "stalled.py", world.folder / "commands-operator", *faults)
     world.reach(28)
     world.heal()
 
@@ -267,7 +268,6 @@ RUNS = {
     "lost-site": (lost_site, primary("equivocate", "tokyo", 1) + LYING_CACHES),
     "stalled-recovery": (stalled_recovery, LYING_CACHES),
 }
-WITHOUT_QUORUM = {"stalled-recovery"}  # For so long that no update is owed an answer.
 STORMS = {"storm": False, "full-storm": True}  # With whether each is full.
 
 
@@ -296,11 +296,10 @@ def passes(name, folder):
         finished = play(World(folder, cleanup, faults), script)
     labs = [setup.parent for setup in folder.glob("*/setup.json")]
     print(f"{name}{'' if finished else ': a machine of users FAILED'}", flush=True)
-    answers = [] if name in WITHOUT_QUORUM else ["--answers"]
     checks = [
         ["keel-lab", "check", *labs],
-        [HERE / "check.py", *labs, *answers],
-        [HERE / "check.py", *folder.glob("commands-*"), *answers],
+        [HERE / "check.py", *labs, *folder.glob("commands-operator"), "--answers"],
+        [HERE / "check.py", *folder.glob("commands-*"), "--answers"],
     ]
     return not any([subprocess.run(check).returncode for check in checks]) and finished
 

@@ -128,10 +128,18 @@ class Operator:
 
     def recover(self, site, liar, lost_us):
         """The runbook's first step, for a site that is gone while a liar withholds its votes."""
-        while not (stopped := self.status()[0] == NOT_SAVING) and now_us() < lost_us + NOTICE_S * 1e6:
+        while (status := self.status())[0] != NOT_SAVING and now_us() < lost_us + NOTICE_S * 1e6:
             time.sleep(0.5)
-        if stopped:
-            self.order("admin", "recover", "--lost", f"{site},{liar}", no_quorum_since_us=lost_us)
+        if status[0] == NOT_SAVING:
+            self.order("admin", "recover", "--lost", f"{site},{liar}")
+            self.note_outage(status[1], [site, liar], lost_us)
+
+    def note_outage(self, status, faulty, since_us):
+        """Records, by home and f, the rings that had over f members among these sites and servers. Only they owed no answer."""
+        out = {server["name"] for server in status.get("servers", []) if {server["name"], server["site"]} & set(faulty)}
+        rings = [[ring["home"], ring["faults"]] for ring in status.get("rings", []) if len(out & set(ring["members"])) > ring["faults"]]
+        line = {"op": "order", "by": "operator", "project": None, "outcome": "ok", "start_us": since_us, "end_us": now_us()}
+        self.history.add({**line, "without_quorum": rings})
 
     def survey(self):
         """Records each ring's sites, and what `keel status` says that the catalog has decided."""

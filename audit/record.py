@@ -42,6 +42,12 @@ def number_after(words, text):
     return found and int(found[1])
 
 
+def founding(project, home):
+    """The line that tells the checker a project's home."""
+    now = now_us()
+    return {"op": "order", "by": "operator", "outcome": "ok", "project": None, "homes": {project: home}, "start_us": now, "end_us": now}
+
+
 class History:
     def __init__(self, folder, phase):
         earlier = len(list(folder.glob(f"history-{phase}-*")))
@@ -263,6 +269,7 @@ def record(args, owner):
     with ThreadPoolExecutor(2 * len(users)) as pool:
         for name, faults in PROJECTS.items():
             insist(owner, "project", "create", name, "--faults", faults, "--home", args.home)
+            history.add(founding(name, args.home))
         list(pool.map(lambda user: user.join(owner), users))
         until = time.monotonic() + args.seconds
         hands = [(user, random.Random(f"{args.seed} {user.name} {hand}")) for user in users for hand in (0, 1)]

@@ -38,7 +38,7 @@ LOSS_S, END_S, AUDIT_S = 120, 165, 175
 
 # Of the full storm. The policy splits the busiest rings, but not the quiet one at MOVERS_HOME, where `mv` must stay atomic.
 POLICY = ["--period", "2s", "--busier-than", 15, "--most-rings", 32, "--rest", "20s", "--replace-after", "15s"]
-POLICY_S, DRAIN_S, REPLACE_S, MOVERS_HOME = 12, 55, 155, "seattle"
+POLICY_S, REPLACE_S, MOVERS_HOME = 12, 155, "seattle"
 COLD_DISKS = ["--set", "cluster.drop_page_cache_ms = 1000"]
 PAUSES_AND_KILLS = [
     {"at_s": 21, "do": "pause", "sites": ["boston"], "for_s": 4},
@@ -259,6 +259,7 @@ class Desk(Storm):
         def create(name, faults):
             privacy = ["--private"] * (name == sharing.PRIVATE)
             record.insist(self.owner, "project", "create", name, "--faults", faults, "--home", homes.get(name, HOME), *privacy)
+            self.history.add(record.founding(name, homes.get(name, HOME)))
             if name in [*record.PROJECTS, sharing.PRIVATE]:
                 gateway.s3.put_bucket_versioning(Bucket=name, VersioningConfiguration={"Status": "Enabled"})
 
@@ -280,12 +281,12 @@ class Desk(Storm):
     def move(self, operator):
         """A move that is still under way when the site is lost is interrupted, and run again afterwards.
 
-        In the full storm the policy does the work of `rebalance`, and competes with `drain` and `replace`.
+        In the full storm the policy competes with `rebalance`, `drain` and `replace`.
         """
         spares = (host for host in self.hosts if host[3] == "spare")
         operator.add({f"{site}-spare": (site, f"{address}:{SPARE_PORT}") for _, address, site, _ in spares})
-        self.reach(DRAIN_S if self.args.full else 25)
-        rebalanced = self.args.full or operator.order("admin", "rebalance", until=self.monotonic(LOSS_S))
+        self.reach(25)
+        rebalanced = operator.order("admin", "rebalance", until=self.monotonic(LOSS_S))
         operator.order("admin", "drain", DRAINED, until=self.monotonic(LOSS_S))
         self.reach(LOSS_S + 3)
         operator.recover(LOST, f"{LIAR}-p0", (self.args.start_at + LOSS_S) * 10**6)

@@ -229,6 +229,14 @@ class Checker(unittest.TestCase):
         self.assertIn("updates_get_answers", judge(lines, excused=[]))
         self.assertEqual(judge(lines, excused=["oslo"]), {})
 
+    def test_only_a_ring_without_a_quorum_may_go_unanswered(self):
+        history = true_history()
+        history["unknown"]["f"] = 1
+        home = line(0, "operator", "order", "ok", project=None, homes={"p": "oslo"})
+        for second, ring, kept in [(9, ["oslo", 1], True), (9, ["rome", 1], False), (9, ["oslo", 2], False), (7, ["oslo", 1], False)]:
+            outage = line(second, "operator", "order", "ok", project=None, start_us=0, without_quorum=[ring])
+            self.assertEqual(judge([*history.values(), home, outage], excused=[]) == {}, kept)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -39,7 +39,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Open. Why the leaders are replaced is not traced. |
 | K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Open. Expected failure: `one_reader_cannot_take_every_place_for_reads_that_wait` in `reads/tests/reads`. The reader needs no right in the project. |
 | K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open. |
-| K30 | Any writer can fill the disks, whatever the quota. | Same as M7 for unsaved uploads. Open for empty files, delete markers, names, metadata, S3 tokens and new projects, which no quota counts. |
+| K30 | Any writer can fill the disks, whatever the quota. | Same as M7 for unsaved uploads. Open for empty files, delete markers, names, metadata, S3 tokens and new projects, which no quota counts. Expected failure: `a_quota_limits_the_room_that_empty_files_take` in `execution/tests/execution`. |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Open. That this was the cause there is not proven. |
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that. |
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Open. |
@@ -48,14 +48,14 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K36 | Balancing makes an overload worse. One run made 129 decisions. | Open. The 129 are not traced. |
 | K37 | A lying joiner holds up a repair for days. A primary that answers surveys and does not vote is never replaced. | Open. |
 | K38 | `rebalance`, `drain` and `replace` fail if balancing moves the ring first. | No bug. The error is true, and the command succeeds when it is run again. |
-| K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. |
+| K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. Expected failure: `only_an_order_gives_a_server_a_seat` in `sim/tests/seats`. It shows only that the catalog lists such a seat. |
 | K40 | A strained ring is slow to replace its leader. | Not traced. |
 | K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Open. |
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Open. |
 | K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open. |
 | K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open. |
 | K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Open. |
-| K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | Open. |
+| K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | No bug. A passphrase would be a new feature: nothing promises one, and the runbook says that a backup is not encrypted. |
 | K49 | Any listed server can fetch every project that is not private. | Open. Expected failure: `a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat` in `reads/tests/reads`. It does not try a secondary. |
 | K50 | A reader whose right was taken away can go on reading from a secondary that lags. | No bug. She sees only what she could read before. |
 | K51 | In a private project, more than f liars can show one file under another's name. | Open. Expected failure: `servers_cannot_show_one_file_under_the_name_of_another` in `client/tests/core`. |
@@ -78,14 +78,14 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Not traced. |
 | K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Not traced. |
 | K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Not traced. It may be G4. |
-| K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | Open. Only Chromium has been tried. |
-| K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Open, in the tests. |
-| K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Open, in the tests. The failure is K38. |
+| K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
+| K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |
+| K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Fixed: [K78](K78.md). |
 | K81 | If servers take over 600 ms to answer, two slow answers make every later read wait 1 s or more. | Open. D5 is related. |
 | K84 | No test floods a secondary of the default size. | Open, in the tests. |
 | K85 | Two attacks by slow leaders are no longer tried, or are in no storm. | Open, in the tests. |
 | K86 | The simulator's scripted scenarios get only the looser checks of progress and of what is kept. | Open, in the tests. |
-| K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Open, in the tests. |
+| K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Narrowed. The stray's free turn now has `a_member_that_strays_twice_in_a_minute_is_fetched_back_both_times` in `sim/tests/views.rs`. The rest is open, in the tests. |
 | K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete, so it cannot show G4 or G5. | Open, in the tests. It does now refuse a message that is larger than a frame. |
 | K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Open, in the tests. The fixes in this folder added tests of some, but the list has not been gone through. |
 | Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Not traced since [H2](H2.md) changed the recovery. |

@@ -70,6 +70,37 @@ fn a_member_that_is_alone_in_a_later_view_is_fetched_back() {
     assert_eq!(sim.check(), Ok(()));
 }
 
+/// Leaves `stray` alone in the next view: only it hears the complaints of a leader whose proposals are lost.
+fn make_a_stray(sim: &mut Sim, stray: ServerId) {
+    let others_complaint =
+        move |to, message: &ToMember| to != stray && matches!(message, ToMember::Complain(_));
+    let deposed = sim.rare.get(&RareEvent::DeposedLeader).copied();
+    lose(sim, move |to, message| {
+        others_complaint(to, message) || matches!(message, ToMember::Propose { .. })
+    });
+    assert!(
+        sim.run_until(Duration::from_secs(5), |sim| sim.rare.get(&RareEvent::DeposedLeader).copied()
+            > deposed)
+    );
+    sim.reconnect();
+    lose(sim, others_complaint);
+    let strayed = sim.now() + Duration::from_millis(10);
+    sim.run_for(Duration::from_secs(6));
+    assert!(!sim.has_voted_since(stray, strayed));
+    sim.reconnect();
+}
+
+#[test]
+fn a_member_that_strays_twice_in_a_minute_is_fetched_back_both_times() {
+    let (mut sim, stray) = (Sim::new(0, Shape::tolerating(1), Detail::Faults), ServerId(3));
+    for _ in 0..2 {
+        make_a_stray(&mut sim, stray);
+        let healed = sim.now();
+        assert!(sim.run_until(Duration::from_secs(5), |sim| sim.has_voted_since(stray, healed)));
+    }
+    assert_eq!(sim.check(), Ok(()));
+}
+
 #[test]
 fn saves_resume_however_far_the_locks_have_run_past_the_certificates() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Faults);

@@ -76,6 +76,7 @@ fn main() -> anyhow::Result<()> {
 fn check() -> anyhow::Result<()> {
     python::require_browser()?;
     cargo("fmt --all --check", &[])?;
+    run(Command::new("python3").args(["-B", "audit/test_check.py"]))?;
     let model = std::thread::spawn(spec::check_model);
     cargo("clippy --workspace --all-targets --locked -- -D warnings", &[])?;
     // This builds `keel` and `keel-lab` too. No later step may build them again, since tests are running them.

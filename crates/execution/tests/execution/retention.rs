@@ -156,6 +156,15 @@ fn a_quota_counts_old_versions_and_never_stands_in_the_way_of_making_room() {
     assert_eq!([ring.put("b", 11), ring.put("b", 10)], [OVER_QUOTA, saved(1)]);
 }
 
+// Known issue K30.
+#[test]
+#[should_panic(expected = "a megabyte of names fits in a quota of 100 bytes")]
+fn a_quota_limits_the_room_that_empty_files_take() {
+    let mut ring = Ring::configured(Settings { quota: Some(100), ..FOR_EVER });
+    let is_refused = (0..1100).any(|number| ring.put(&format!("{number:01000}"), 0) == OVER_QUOTA);
+    assert!(is_refused, "a megabyte of names fits in a quota of 100 bytes");
+}
+
 #[test]
 fn an_erased_version_counts_towards_no_limit() {
     let mut ring = Ring::configured(Settings { keep_versions: Some(3), ..FOR_EVER });
