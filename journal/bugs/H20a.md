@@ -1,6 +1,6 @@
 # H20a: an owner can put off her removal from a split project's later rings
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,12 +13,13 @@ Nobody is misled: the command fails, and `keel status` reports the ring. A revoc
 
 ## Fix
 
-None was tried. The first ring could limit the rate of changes, but she could then use the limit up, so removals of owners and orders would have to be exempt. H20 was worse, since the rings differed for good.
+Rule W9. The first ring lets each owner make 32 changes at once, and then one every 2 s. The limit is the owner's own, so she cannot use up another's, and orders have none. A client that is refused waits and tries again.
+An owner with many keys has as many limits, which is [H20d](H20d.md).
 
 ## Cost
 
-The delay was not measured.
+A script that changes a split project hundreds of times takes 2 s for each. A project that has not split has no limit.
 
 ## Tests
 
-`an_owner_cannot_put_off_her_removal_from_the_later_rings` in `execution/tests/execution/propagation.rs`, which is expected to fail.
+`an_owner_cannot_put_off_her_removal_from_the_later_rings` and `an_owner_who_changes_a_split_project_too_often_only_has_to_wait` in `execution/tests/execution/propagation.rs`. The planted bug is `w9-owner-floods-the-log`.

@@ -1,6 +1,6 @@
 # H20b: a `share` that ended as unknown applied after a later `unshare`
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -12,13 +12,17 @@ By reading, a member still held the first request, and it applied last. A change
 
 ## Fix
 
-None was tried, for lack of time. The ring could refuse a request that expires before its author's last change of that right, but that goes by clients' clocks, and would refuse true changes after a jump of those.
-A condition on the last change of that user's right would need no clock, and a new field in the request.
+Rule W8. A client wraps each change of rights, settings, versioning, a membership or an invitation in a guard, which names the last header that it had seen. The deciding ring notes when each subject was last decided,
+by an order too, and refuses the request if that was later. A private project's changes already had a condition, the keyring's position.
+
+Going by expiry would have trusted the clients' clocks. One counter for the whole project would have let any owner hold off every change, and made unrelated changes refuse each other.
+The bare operations remain valid, for a program that wants no condition. No command sends them.
 
 ## Cost
 
-None.
+A change of something that was ever changed before takes one more request, since the first attempt has seen nothing. A ring keeps 48 bytes for each key that was ever named in a project, and a guarded request weighs twice as much.
 
 ## Tests
 
-`a_share_that_was_held_up_does_not_undo_its_authors_later_removal` in `execution/tests/execution/propagation.rs`, which is expected to fail.
+In `execution/tests/execution/propagation.rs`: `a_share_that_was_held_up_does_not_undo_a_later_removal` and the four tests after it. With real servers: `each_change_that_a_client_makes_keeps_out_one_that_was_held_up`
+in `cli/tests/cluster/settings.rs`. The planted bugs begin with `w8-`.

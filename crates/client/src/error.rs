@@ -135,7 +135,12 @@ impl Error {
             Self::Conflict { .. }
             | Self::NameTaken(_)
             | Self::Refused(
-                Refusal::Outdated | Refusal::NotEmpty | Refusal::Cancelled | Refusal::SpansRings,
+                Refusal::Outdated
+                | Refusal::NotEmpty
+                | Refusal::Cancelled
+                | Refusal::SpansRings
+                | Refusal::Overtaken
+                | Refusal::TooOften,
             ) => Class::Conflict,
             Self::Unknown { .. }
             | Self::Expired

@@ -13,6 +13,7 @@ use keel_proof::balance::Policy;
 use keel_proof::catalog::{Announcement, LAYOUT, Record};
 use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key};
 use keel_proof::content::Content;
+use keel_proof::guard::Subject;
 use keel_proof::limits::METADATA_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
@@ -169,6 +170,10 @@ impl Execution {
         put(&mut self.state, record, request.author, id, self.time)?;
         if record.key().path.starts_with(LAYOUT) {
             self.amendments.push(record.clone());
+        }
+        // A manager's request that was held up must not undo the administrators' order either.
+        if matches!(record, Record::Membership(_) | Record::Invitation(_)) {
+            self.note_decided(ProjectId::CATALOG, &Subject::of(record))?;
         }
         self.log_news(record)
     }

@@ -15,7 +15,7 @@ impl Rules {
     pub fn dry_run(&self, parent: &Header, state: &State, entry: &Entry) {
         let request = &entry.signed.request;
         let is_cheap = matches!(
-            request.op,
+            request.op.unguarded(),
             Op::Save { .. } | Op::Delete { .. } | Op::Move(_) | Op::Call(_) | Op::Erase(_) | Op::Share { .. }
         );
         if is_cheap

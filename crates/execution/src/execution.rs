@@ -205,7 +205,7 @@ impl Execution {
     }
 
     /// Passes a request to the module that runs its operation.
-    fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
+    pub(crate) fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
         match &request.op {
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
@@ -217,6 +217,7 @@ impl Execution {
             }
             Op::Move(moves) => return self.move_files(id, request, moves),
             Op::Call(call) => return self.call(id, request, call),
+            Op::Guarded(guarded) => return self.guarded(id, request, guarded),
             Op::Share { grants } => self.share(request, grants)?,
             Op::AppendToKeyring { position, entry, grants } => {
                 self.append_to_keyring(request, *position, entry, grants)?

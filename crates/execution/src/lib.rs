@@ -22,6 +22,7 @@ mod dry_run;
 mod execution;
 mod files;
 mod groups;
+mod guard;
 mod import;
 mod invitations;
 mod join;

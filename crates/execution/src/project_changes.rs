@@ -14,7 +14,7 @@
 use keel_proof::call::{Action, Call};
 use keel_proof::limits::PROJECT_CHANGE_BYTES;
 use keel_proof::map::MissingNode;
-use keel_proof::propagation::{ProjectChange, Watermark};
+use keel_proof::propagation::{CHANGE_BURST, CHANGE_PERIOD, ProjectChange, Watermark};
 use keel_proof::{Hash, Key, Ledger, Op, ProjectId, Refusal, Request, RequestId, Right};
 use keel_proof::{Settings, SignedRequest, encode};
 
@@ -23,9 +23,14 @@ use crate::execution::{Execution, Step, Stop, require};
 /// The first ring's side.
 impl Execution {
     /// Checks that the author is an owner, and that this is the project's first ring.
+    ///
+    /// The other rings apply changes one by one. So each owner has a pace (rule W9), or one could put her own removal
+    /// behind as many changes as she liked.
     pub(crate) fn authorize_decision(&self, request: &Request) -> Step {
         self.authorize(request, Right::Own)?;
-        self.require_first_ring(request)
+        self.require_first_ring(request)?;
+        let paced_until = self.state.paced_until(request.key.project, &request.author)?;
+        require(paced_until < self.steady_time() + CHANGE_PERIOD * CHANGE_BURST, Refusal::TooOften)
     }
 
     /// Checks that this is the project's first ring, and that the request could be passed on to any others.
@@ -45,6 +50,9 @@ impl Execution {
             let change = ProjectChange { number: end.number, time: self.time, request, result };
             self.state.add_project_change(project, &change)?;
             self.state.set_watermark(project, end)?;
+            let author = &signed.request.author;
+            let paced_until = self.state.paced_until(project, author)?.max(self.steady_time());
+            self.state.set_paced_until(project, author, paced_until + CHANGE_PERIOD)?;
         }
         self.state.note_applied(project, id)
     }
@@ -97,7 +105,7 @@ impl Execution {
         let (id, request) = (verified.map_err(|_| Refusal::Denied)?.id, &signed.request);
         require(request.key.project == project && !self.state.has_applied(project, id)?, Refusal::Outdated)?;
         let is_owner = self.state.grant(project, &request.author)? == Some(Right::Own);
-        match &request.op {
+        match request.op.unguarded() {
             Op::SetOwner(proven_order) => self.set_owner(request, proven_order, change.time, change.time)?,
             Op::SetCap(proven_order) => self.set_cap(request, proven_order, change.time)?,
             _ if !is_owner => return Err(Refusal::Denied.into()),

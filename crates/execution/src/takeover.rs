@@ -4,6 +4,7 @@
 //! a note of each order for as long as the project lasts. The note shows the project's users what happened, and
 //! prevents a replay.
 
+use keel_proof::guard::Subject;
 use keel_proof::{Command, ProvenOrder, Refusal, Request, Right, SetOwner, Takeover, Time};
 
 use crate::execution::{Execution, Step, require};
@@ -38,6 +39,7 @@ impl Execution {
             Refusal::Outdated,
         )?;
         self.change_rights(project.id, &[(*owner, Some(Right::Own))])?;
+        self.note_decided(project.id, &Subject::Right(*owner))?;
         Ok(self.state.add_takeover(project.id, Takeover { order, owner: *owner, time: applied })?)
     }
 }

@@ -102,3 +102,26 @@ async fn every_page_of_members_is_listed_from_every_ring() {
     shell.run(&format!("unshare demo {}", key(0)));
     assert_eq!(shell.json("project members demo", "in_step"), [true; 1201]);
 }
+
+#[tokio::test]
+async fn each_change_that_a_client_makes_keeps_out_one_that_was_held_up() {
+    use keel_proof::{Op, Outcome, Refusal, Right};
+
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let (owner, guest) = (shell.profile.connect().unwrap(), Shell::stranger(&cluster).profile.key().public());
+    let project = owner.project("demo", keel_client::Recency::Fresh).await.unwrap().id;
+    let changes = [
+        (Op::Share { grants: vec![(guest, Some(Right::Write))] }, format!("unshare demo {guest}")),
+        (Op::Configure(vec![Setting::KeepVersions(Some(0))]), "project set demo --keep-versions 9".into()),
+    ];
+    for (op, later) in changes {
+        // The second run is refused at first, and goes by that refusal.
+        for _ in 0..2 {
+            shell.run(&later);
+        }
+        let held_up =
+            owner.prepare(keel_proof::Key::new(project, ""), op.guarded(Default::default())).unwrap();
+        assert_eq!(owner.submit(&held_up).await.unwrap().value, Outcome::Refused(Refusal::Overtaken));
+    }
+}

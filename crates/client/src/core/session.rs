@@ -139,7 +139,7 @@ impl Session {
 /// Whether the request may go to a private project: its metadata is encrypted, and it does not change rights
 /// without the keyring. Every request with content has metadata, so this check covers content too.
 fn is_fit_for_a_private_project(request: &Request) -> bool {
-    request.metadata().is_none_or(envelope::is_sealed) && !matches!(request.op, Op::Share { .. })
+    request.metadata().is_none_or(envelope::is_sealed) && !matches!(request.op.unguarded(), Op::Share { .. })
 }
 
 impl Floor {

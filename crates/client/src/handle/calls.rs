@@ -41,18 +41,7 @@ impl User {
             Some(staged) => self.sign_staged(key, op, staged)?,
             None => self.prepare(key, op)?,
         };
-        let outcome = self.submit(&signed_update).await?;
-        let applied = match outcome.value {
-            Outcome::Applied(effect) => Applied { effect, is_repeat: false },
-            Outcome::Repeated(effect) => Applied { effect, is_repeat: true },
-            _ => {
-                return Err(outcome
-                    .saved()
-                    .err()
-                    .unwrap_or(Error::Invalid(Invalid::Malformed("a call ended in no effect"))));
-            }
-        };
-        Ok(outcome.split().1.with(applied))
+        applied(self.submit(&signed_update).await?)
     }
 
     /// The effect that an earlier attempt of a call had on this file, in a project that has since given up its name
@@ -161,7 +150,8 @@ impl User {
         token: Option<Hash>,
     ) -> Result<(), Error> {
         let call = Call { token, alias: None, action: Action::Configure(change) };
-        if self.call(&Key::new(project, ""), call, None).await?.next_part(project).is_some() {
+        let op = Op::Call(Box::new(self.seal_call(project, call, None).await?));
+        if applied(self.submit_change(project, op).await?)?.next_part(project).is_some() {
             self.await_rings(project).await.map_err(Error::unfinished)?;
         }
         Ok(())
@@ -202,4 +192,19 @@ impl User {
         }
         Ok(page)
     }
+}
+
+/// What a call did, or why it did nothing.
+fn applied(outcome: Certified<Outcome>) -> Result<Certified<Applied>, Error> {
+    let applied = match outcome.value {
+        Outcome::Applied(effect) => Applied { effect, is_repeat: false },
+        Outcome::Repeated(effect) => Applied { effect, is_repeat: true },
+        _ => {
+            return Err(outcome
+                .saved()
+                .err()
+                .unwrap_or(Error::Invalid(Invalid::Malformed("a call ended in no effect"))));
+        }
+    };
+    Ok(outcome.split().1.with(applied))
 }

@@ -6,7 +6,7 @@
 use futures_util::future::join_all;
 use keel_proof::catalog::{GROUPS, Invitation, MEMBERSHIPS, Record, group_key, user_key};
 use keel_proof::group::{Group, Inviter, Membership};
-use keel_proof::{Key, KeyRange, Op, ProjectId, PublicKey, RingId, Time};
+use keel_proof::{KeyRange, Op, ProjectId, PublicKey, RingId, Time};
 
 use super::User;
 use crate::{Error, Recency};
@@ -45,9 +45,7 @@ impl User {
 
     /// As the group's manager, adds or removes a member. A ring that was missed gets the change once it is back.
     pub async fn set_member(&self, membership: Membership) -> Result<MissedRings, Error> {
-        self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), Op::SetMember(membership))?)
-            .await?
-            .saved()?;
+        self.submit_change(ProjectId::CATALOG, Op::SetMember(membership)).await?.saved()?;
         self.spread_news().await
     }
 
@@ -64,7 +62,7 @@ impl User {
         let inviter = Some(Inviter { group: group.key(), manager: self.key() });
         let name = name.to_owned();
         let op = Op::Invite(Box::new(Invitation { ticket, name, expires, inviter, appointment: None }));
-        self.submit(&self.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved().map(drop)
+        self.submit_change(ProjectId::CATALOG, op).await?.saved().map(drop)
     }
 
     /// Brings every ring up to date with the catalog's revocations, memberships and removals.

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use keel_proof::propagation::QuotaShares;
+use keel_proof::guard::Moment;
+use keel_proof::propagation::{CHANGE_PERIOD, QuotaShares};
 use keel_proof::{
     Found, Invalid, Key, Ledger, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting,
 };
@@ -15,6 +16,9 @@ use crate::{Certified, Error, Recency, Role};
 
 /// The outcome of a conditional change when another change came first.
 pub(super) const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
+
+/// How often a change is tried while other changes of the same thing come first.
+const CHANGE_ATTEMPTS: usize = 32;
 
 pub(super) type Grant = (PublicKey, Option<Right>);
 
@@ -50,7 +54,7 @@ impl User {
             return Ok(());
         };
         let op = Op::ConfigureRings(Vec::new(), shares_of(project, quota, &parts));
-        let divided = self.submit(&self.prepare(Key::new(project, ""), op)?).await?;
+        let divided = self.submit_change(project, op).await?;
         // Whoever has changed the quota meanwhile has divided it too.
         if divided.value != OVERTAKEN {
             divided.saved()?;
@@ -128,7 +132,28 @@ impl User {
 
     /// Submits a change to the project's first ring.
     pub async fn decide(&self, project: ProjectId, op: Op) -> Result<Certified<Outcome>, Error> {
-        self.submit(&self.prepare(Key::new(project, ""), op)?).await.map_err(Error::unfinished_if_unknown)
+        self.submit_change(project, op).await.map_err(Error::unfinished_if_unknown)
+    }
+
+    /// Submits a change to the project's first ring, with a guard if it can have one (rule W8).
+    ///
+    /// The first attempt has seen nothing, so it needs no read. A refusal's certificate is what the next has seen.
+    pub(super) async fn submit_change(
+        &self,
+        project: ProjectId,
+        op: Op,
+    ) -> Result<Certified<Outcome>, Error> {
+        let (mut seen, mut attempts) = (Moment::default(), 1..CHANGE_ATTEMPTS);
+        loop {
+            let op = if op.subjects().is_some() { op.clone().guarded(seen) } else { op.clone() };
+            let outcome = self.submit(&self.prepare(Key::new(project, ""), op)?).await?;
+            match (outcome.value, attempts.next()) {
+                (Outcome::Refused(Refusal::Overtaken), Some(_)) => {}
+                (Outcome::Refused(Refusal::TooOften), Some(_)) => tokio::time::sleep(CHANGE_PERIOD).await,
+                _ => return Ok(outcome),
+            }
+            seen = Moment::of(&outcome.certificate.header);
+        }
     }
 }
 

@@ -2,11 +2,14 @@
 
 use keel_proof::catalog::Record;
 use keel_proof::group::{Group, Membership};
+use keel_proof::guard::Moment;
 use keel_proof::limits::PAGE_NEWS;
-use keel_proof::propagation::{ProjectChange, QuotaShares, Watermark};
+use keel_proof::propagation::{CHANGE_BURST, CHANGE_PERIOD, ProjectChange, QuotaShares, Watermark};
 use keel_proof::*;
 
 use crate::ring::*;
+
+const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Overtaken);
 
 impl Ring {
     fn found(&self, query: Query) -> Found {
@@ -62,9 +65,23 @@ impl Ring {
         }
     }
 
+    /// A guarded change by someone who has seen the ring's last header.
+    fn planned(&mut self, author: u32, op: Op) -> Entry {
+        self.entry(author, file(""), op.guarded(Moment::of(&self.tip.header)))
+    }
+
+    fn decide(&mut self, author: u32, op: Op) -> Outcome {
+        let entry = self.planned(author, op);
+        self.submit(entry)
+    }
+
     fn share_with_guest(&mut self, right: Option<Right>) {
         assert_eq!(self.run(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), right)] }), DONE);
     }
+}
+
+fn share(user: u32, right: Option<Right>) -> Op {
+    Op::Share { grants: vec![(public(user), right)] }
 }
 
 fn halves() -> [Ring; 2] {
@@ -185,24 +202,85 @@ fn a_change_after_a_recovery_reaches_a_ring_that_has_applied_changes_which_were_
     assert_eq!(second.guests_right(), None);
 }
 
-// Known issue H20b.
 #[test]
-#[should_panic(expected = "the late share has undone the removal")]
-fn a_share_that_was_held_up_does_not_undo_its_authors_later_removal() {
-    let mut ring = Ring::with_project();
-    let held_up =
-        ring.entry(OWNER, file(""), Op::Share { grants: vec![(public(GUEST), Some(Right::Write))] });
-    for right in [Some(Right::Write), None] {
-        ring.wait(std::time::Duration::from_secs(1));
-        ring.share_with_guest(right);
+fn a_share_that_was_held_up_does_not_undo_a_later_removal() {
+    // The removal may follow a second `share`, or find nothing to remove.
+    for rights in [&[Some(Right::Write), None][..], &[None]] {
+        let mut ring = Ring::with_project();
+        let held_up = ring.planned(OWNER, share(GUEST, Some(Right::Write)));
+        let of_another = ring.planned(OWNER, share(32, Some(Right::Write)));
+        for right in rights {
+            ring.wait(std::time::Duration::from_secs(1));
+            assert_eq!(ring.decide(OWNER, share(GUEST, *right)), DONE);
+        }
+        let outcomes = [held_up, of_another].map(|entry| ring.submit(entry));
+        assert_eq!(ring.guests_right(), None, "the late share has undone the removal");
+        assert_eq!(outcomes, [OVERTAKEN, DONE]);
     }
-    ring.submit(held_up);
-    assert_eq!(ring.guests_right(), None, "the late share has undone the removal");
 }
 
-// Known issue H20a.
 #[test]
-#[should_panic(expected = "her removal waits behind")]
+fn a_change_that_was_held_up_undoes_no_later_setting_and_no_takeover() {
+    let [mut first, mut second] = halves();
+    let keep = |count| Op::Configure(vec![Setting::KeepVersions(count)]);
+    let held_up = [keep(Some(0)), share(GUEST, None)].map(|op| first.planned(OWNER, op));
+    let takeover = first.takeover_of(project(), &ADMINISTRATORS);
+    assert_eq!([first.run(GUEST, file(""), takeover), first.decide(GUEST, keep(Some(5)))], [DONE; 2]);
+    assert_eq!(held_up.map(|entry| first.submit(entry)), [OVERTAKEN; 2]);
+    second.follow_log_of(&first);
+    assert_eq!(second.watermark(), first.watermark());
+}
+
+#[test]
+fn a_change_of_a_group_that_was_held_up_undoes_neither_a_managers_later_one_nor_an_order() {
+    for is_by_order in [false, true] {
+        let (mut catalog, anywhere) = (Ring::catalog(), Key::new(ProjectId::CATALOG, ""));
+        let group = Group { name: "lab".into(), managers: [public(OWNER)].into(), invitations: 0 };
+        assert_eq!(
+            [Record::Group(group), guest_in_lab(false)].map(|it| catalog.publish(&[(0, it)])),
+            [DONE; 2]
+        );
+        let [add, remove] = [true, false].map(|is_member| {
+            let membership = Membership { group: Group::key_of("lab"), user: public(GUEST), is_member };
+            let op = Op::SetMember(membership).guarded(Moment::of(&catalog.tip.header));
+            catalog.entry(OWNER, anywhere.clone(), op)
+        });
+        let removed =
+            if is_by_order { catalog.publish(&[(1, guest_in_lab(false))]) } else { catalog.submit(remove) };
+        assert_eq!([removed, catalog.submit(add)], [DONE, OVERTAKEN]);
+    }
+}
+
+#[test]
+fn a_guard_lets_no_owner_keep_her_right_and_tells_a_stranger_nothing() {
+    let mut ring = Ring::with_project();
+    assert_eq!(ring.decide(OWNER, share(GUEST, Some(Right::Own))), DONE);
+    assert_eq!(ring.run(32, file(""), share(GUEST, None).guarded(Moment::default())), DENIED);
+    let removal = ring.planned(OWNER, share(GUEST, None));
+    assert_eq!([ring.decide(GUEST, share(GUEST, Some(Right::Own))), ring.submit(removal)], [DONE; 2]);
+}
+
+#[test]
+fn a_project_that_has_gone_to_a_child_ring_can_be_changed_again() {
+    let mut parent = Ring::with_project();
+    assert_eq!([parent.rekey(50), parent.decide(OWNER, share(GUEST, Some(Right::Read)))], [DONE; 2]);
+    assert_eq!(parent.split(Some("")), DONE);
+    let mut child = parent.child_ring();
+    child.commit(child.draft());
+    assert_eq!(child.decide(OWNER, share(GUEST, None)), DONE);
+}
+
+#[test]
+fn an_owner_who_changes_a_split_project_too_often_only_has_to_wait() {
+    let ([mut first, _], mut whole) = (halves(), Ring::with_project());
+    let applied =
+        |ring: &mut Ring| (0..50).filter(|_| ring.decide(OWNER, share(GUEST, None)) == DONE).count();
+    assert_eq!([applied(&mut first), applied(&mut whole)], [CHANGE_BURST as usize, 50]);
+    first.wait(CHANGE_PERIOD);
+    assert_eq!(applied(&mut first), 1);
+}
+
+#[test]
 fn an_owner_cannot_put_off_her_removal_from_the_later_rings() {
     let [mut first, mut second] = halves();
     first.share_with_guest(Some(Right::Own));
@@ -312,4 +390,19 @@ fn a_long_log_of_news_is_imported_in_pages_that_fit_in_a_request() {
         assert_eq!(ring.run(GUEST, file(""), catalog.news_after(ring.news_watermark())), DONE);
     }
     assert!((100..1100).all(|number| ring.tip.state.change().is_revoked(&public(number)).unwrap()));
+}
+
+// Known issue H20d.
+#[test]
+#[should_panic(expected = "their removal waits behind")]
+fn an_owner_with_many_keys_cannot_put_off_their_removal_from_the_later_rings() {
+    let [mut first, mut second] = halves();
+    let all = |right| Op::Share { grants: (100..110).map(|key| (public(key), right)).collect() };
+    assert_eq!(first.run(OWNER, file(""), all(Some(Right::Own))), DONE);
+    (0..200).for_each(|turn| _ = first.run(100 + turn % 10, file(""), Op::Configure(Vec::new())));
+    assert_eq!(first.run(OWNER, file(""), all(None)), DONE);
+    for _ in 0..100 {
+        first.change_after(second.watermark().number).inspect(|change| second.take(change));
+    }
+    assert_eq!(second.watermark(), first.watermark(), "their removal waits behind their own changes");
 }

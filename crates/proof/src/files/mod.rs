@@ -1,6 +1,7 @@
 //! Updates and queries of files, and their results.
 
 pub mod call;
+pub mod guard;
 pub(crate) mod ledger;
 pub(crate) mod moves;
 pub mod propagation;

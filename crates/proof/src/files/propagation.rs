@@ -7,11 +7,20 @@
 //! The catalog's log holds [`News`], for every ring. The log of a split project's first ring holds
 //! [`ProjectChange`]s, for the project's other rings.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::group::Membership;
 use crate::removal::Removal;
 use crate::{Blob, Epoch, Hash, KeyRange, ProjectId, PublicKey, Time, VersionNumber};
+
+/// An owner may change a split project this often in the long run (rule W9). A later ring needs a read and a request for
+/// each change, which take less.
+pub const CHANGE_PERIOD: Duration = Duration::from_secs(2);
+
+/// How many changes an owner may be ahead of that pace.
+pub const CHANGE_BURST: u32 = 32;
 
 /// An entry of the catalog's log. A later entry on the same record takes its place.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -13,6 +13,7 @@ use crate::call::{Action, Call, Effect};
 use crate::catalog::{Fact, Invitation};
 use crate::content::Content;
 use crate::group::Membership;
+use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::propagation::{ProjectChange, QuotaShares};
 use crate::removal::{FreezeProof, History};
@@ -134,6 +135,8 @@ pub enum Op {
     /// A member says, under its identity key, that this is the catalog's first committee under the ring's
     /// administrators.
     VouchForCatalog(Box<Committee>),
+    /// A change of rights, settings or a group, unless a later one has come first. Clients send each of those this way.
+    Guarded(Box<Guarded>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.
@@ -228,6 +231,10 @@ pub enum Refusal {
     NoUpload,
     #[error("the ring has split, and no longer holds all of these paths; run the command again")]
     SpansRings,
+    #[error("another change of the same thing came first; run the command again")]
+    Overtaken,
+    #[error("you have changed the project faster than its rings can follow; wait a minute")]
+    TooOften,
 }
 
 /// The form that is shown to people: `ID@EXPIRY`.
@@ -298,6 +305,9 @@ impl Request {
         }
         if matches!(&self.op, Op::AppendToKeyring { entry, .. } if entry.len() > KEYRING_ENTRY_BYTES) {
             return Err(Invalid::Malformed("an entry of a keyring may have at most 48 KiB"));
+        }
+        if matches!(&self.op, Op::Guarded(guarded) if guarded.op.subjects().is_none()) {
+            return Err(Invalid::Malformed("only a change of rights, settings or a group may be guarded"));
         }
         let needs_path = match &self.op {
             Op::Save { .. } | Op::Delete { .. } => true,

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 
-use super::schema::{NEWS, NEWS_BY_RECORD, Part, RIGHTS_CHECKSUM, VOUCHERS, WATERMARKS, section};
+use super::schema::{NEWS, NEWS_BY_RECORD, PACE, Part, RIGHTS_CHECKSUM, VOUCHERS, WATERMARKS, section};
 use super::{Changes, State};
+use crate::guard::{Moment, Subject};
 use crate::limits::PAGE_NEWS;
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::propagation::{News, ProjectChange, Watermark, Watermarks};
-use crate::{Epoch, Found, Hash, ProjectId, PublicKey, RequestId, Right, ServerId};
+use crate::{Epoch, Found, Hash, ProjectId, PublicKey, RequestId, Right, ServerId, Time};
 
 type Lookup<T> = Result<T, MissingNode>;
 
@@ -56,6 +57,24 @@ impl Changes {
 
     pub fn note_applied(&mut self, project: ProjectId, request: RequestId) -> Lookup<()> {
         self.map.insert(&section(project, Part::AppliedChanges), &request.0.0, &())
+    }
+
+    /// When this was last changed. The default if it never was.
+    pub fn decided(&self, project: ProjectId, subject: &Subject) -> Lookup<Moment> {
+        Ok(self.map.get(&section(project, Part::Decisions), &subject.digest().0)?.unwrap_or_default())
+    }
+
+    pub fn set_decided(&mut self, project: ProjectId, subject: &Subject, moment: Moment) -> Lookup<()> {
+        self.map.insert(&section(project, Part::Decisions), &subject.digest().0, &moment)
+    }
+
+    /// The steady time by which this owner's changes would all have been made, had they kept to the allowed pace.
+    pub fn paced_until(&self, project: ProjectId, owner: &PublicKey) -> Lookup<Time> {
+        Ok(self.map.get(&section(project, Part::Decisions), &[PACE, &owner.0].concat())?.unwrap_or_default())
+    }
+
+    pub fn set_paced_until(&mut self, project: ProjectId, owner: &PublicKey, time: Time) -> Lookup<()> {
+        self.map.insert(&section(project, Part::Decisions), &[PACE, &owner.0].concat(), &time)
     }
 
     /// Rings that have split from one ring have the same checksum if, and barring forgery only if, they have the same

@@ -19,6 +19,8 @@
 //! | a project's ledger | `rights` | a checksum of the changes to its rights since it first split |
 //! | a project's changes | number | `ProjectChange` |
 //! | a project's applied changes | request id | nothing |
+//! | a project's decisions | digest of a `Subject` | the `Moment` of its last change |
+//! | a project's decisions | `pace`, owner | until when that owner's changes have used up their allowance |
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
 //! | watermarks | project | `Watermark` |
@@ -50,6 +52,9 @@ pub(super) const TAKEOVERS: &[u8] = b"takeovers";
 pub(super) const RIGHTS_CHECKSUM: &[u8] = b"rights";
 pub(super) const VOUCHERS: &[u8] = b"vouchers";
 
+/// The prefix of the owners' keys in a project's section of decisions.
+pub(super) const PACE: &[u8] = b"pace";
+
 /// A key above every key in a project's sections: a user's key is shorter, and no path has the byte 255.
 pub(super) const PAST_ALL: &[u8] = &[u8::MAX; 33];
 
@@ -65,6 +70,7 @@ pub(super) enum Part {
     HistoryLengths = 7,
     Changes = 8,
     AppliedChanges = 9,
+    Decisions = 10,
 }
 
 impl Part {

@@ -105,6 +105,7 @@ impl Changes {
             Part::Keyring,
             Part::Changes,
             Part::AppliedChanges,
+            Part::Decisions,
         ];
         self.remove_watermark(project)?;
         parts

@@ -69,6 +69,7 @@ fn requests(pins: &mut Pins) {
         Op::Observe(Box::new(observation())),
         Op::ImportNews { after: 1, answer: Box::new(answer()) },
         Op::VouchForCatalog(Box::new(committee())),
+        Op::SetMember(MEMBERSHIP).guarded(keel_proof::guard::Moment { epoch: EPOCH, height: Height(3) }),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -190,7 +191,7 @@ fn state(pins: &mut Pins) {
     use Refusal::*;
     pins.variants([
         NoProject, Denied, Quota, Outdated, Invalid, Latest, NotEmpty, HasHistory, Frozen, Cancelled,
-        NoUpload, SpansRings,
+        NoUpload, SpansRings, Overtaken, TooOften,
     ]);
 }
 
