@@ -30,7 +30,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K18 | `keel status` can take a handover for a lost quorum. | Open. It looks twice, which only makes that rare. |
 | K19 | After a split, saves are refused as over a quota that has room. | Same as M5. |
 | K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
-| K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Open. Expected failure: `an_owner_puts_back_the_entries_that_the_ring_has_lost_however_many` in `client/tests/core`. |
+| K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
 | K22 | After a short pause, the clients' retries never end. | Same as G5. |
 | K23 | Primaries that are short of cores collapse, and stay so. | Same as G4. |
 | K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Not traced. It may be G4. |
@@ -59,10 +59,10 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K49 | Any listed server can fetch every project that is not private. | Open. Expected failure: `a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat` in `reads/tests/reads`. It does not try a secondary. |
 | K50 | A reader whose right was taken away can go on reading from a secondary that lags. | No bug. She sees only what she could read before. |
 | K51 | In a private project, more than f liars can show one file under another's name. | Open. Expected failure: `servers_cannot_show_one_file_under_the_name_of_another` in `client/tests/core`. |
-| K52 | `unshare NAME` in a private project believes the catalog about whose key that is. | Open. Expected failure: `a_member_of_a_private_project_is_removed_only_by_key` in `cli/tests/cluster`. It shows that a name is taken, and has no lying catalog. |
+| K52 | `unshare NAME` in a private project believes the catalog about whose key that is. | Fixed: [K52](K52.md). |
 | K53 | The gateway uses s3s 0.14. Two of its flaws are patched in front of it, and other later fixes are missing. | Open. |
 | K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open. |
-| K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Open. Expected failure: `signing_out_ends_the_token_too` in `cli/tests/cluster`. It shows only the token. |
+| K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed. The other two have no test. |
 | K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Open. |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Open. It then counts as one of the f faults. [B13](B13.md) is related. |
@@ -97,6 +97,6 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | Q7 | `--site` refuses a site that was added later. | Open. The name is looked up in the profile, before the catalog is read. |
 | Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Not traced. |
 | Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [I3](I3.md). The project's next takeover now ends it. |
-| Q10 | A private project can be shared with a group, by giving the group's key in hex. | Open. Expected failure: `a_private_project_is_not_shared_with_a_groups_key` in `cli/tests/cluster`. About half of all groups have a key that passes. |
+| Q10 | A private project can be shared with a group, by giving the group's key in hex. | Fixed: [Q10](Q10.md). |
 | Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Not traced. |
 | Q12 | By reading, 16 idle connections block `/health`. | Open. |

@@ -7,4 +7,4 @@ mod secret;
 
 pub use listener::{Listener, Tls};
 pub use options::{Options, cannot_serve};
-pub use secret::{new_secret, secret};
+pub use secret::{new_secret, renew_secret, secret};

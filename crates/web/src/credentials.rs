@@ -1,5 +1,7 @@
 //! One user's token, path prefix and session cookie. `guard` explains how they are used.
 
+use std::path::PathBuf;
+
 use axum::http::header::{self, HeaderMap, HeaderValue};
 use keel_client::{Error, Profile};
 use keel_http::new_secret;
@@ -15,22 +17,24 @@ const COOKIE: &str = "keel-session";
 
 /// The secrets that give access to one user's pages.
 pub struct Credentials {
-    token: String,
+    token: Mutex<String>,
+    /// With HTTPS, the folder that has the token's file.
+    folder: Option<PathBuf>,
     prefix: String,
     /// The cookie's value.
     session: Mutex<String>,
-    is_https: bool,
 }
 
 impl Credentials {
     pub fn of(profile: &Profile, is_https: bool) -> Result<Self, Error> {
         let token = if is_https { keel_http::secret(profile, TOKEN_FILE)? } else { new_secret() };
         let prefix = format!("/{:.20}", Hash::of("keel web prefix", &token));
-        Ok(Self { token, prefix, session: Mutex::new(new_secret()), is_https })
+        let folder = is_https.then(|| profile.folder().to_owned());
+        Ok(Self { token: token.into(), folder, prefix, session: Mutex::new(new_secret()) })
     }
 
-    pub fn token(&self) -> &str {
-        &self.token
+    pub fn token(&self) -> String {
+        self.token.lock().clone()
     }
 
     /// The start of the path of all this user's pages.
@@ -38,13 +42,18 @@ impl Credentials {
         &self.prefix
     }
 
-    /// Replaces the session cookie's value, which signs the user out in every browser.
-    pub fn end_session(&self) {
-        *self.session.lock() = new_secret();
+    /// Signs the user out in every browser. The token ends too, since the browser's history may hold it.
+    pub fn end_session(&self) -> Result<(), Error> {
+        let mut token = self.token.lock();
+        (*token, *self.session.lock()) = (new_secret(), new_secret());
+        if let Some(folder) = &self.folder {
+            *token = keel_http::renew_secret(folder, TOKEN_FILE)?;
+        }
+        Ok(())
     }
 
     pub fn cookie(&self) -> String {
-        let secure = if self.is_https { "; Secure" } else { "" };
+        let secure = if self.folder.is_some() { "; Secure" } else { "" };
         format!("{COOKIE}={}; Path={}/; HttpOnly; SameSite=Lax{secure}", self.session.lock(), self.prefix)
     }
 

@@ -42,7 +42,7 @@ pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Fo
     let Some(pasted) = form.token else { return pages::sign_in(None).into_response() };
     // People may paste the whole address, which ends in the token.
     let token = pasted.trim().rsplit('=').next().unwrap_or_default();
-    let Some(account) = accounts.iter().find(|account| is_same(token, account.credentials.token())) else {
+    let Some(account) = accounts.iter().find(|account| is_same(token, &account.credentials.token())) else {
         return (StatusCode::FORBIDDEN, pages::sign_in(Some("That token is not one of this site's.")))
             .into_response();
     };
@@ -50,10 +50,10 @@ pub async fn sign_in(State(accounts): State<Arc<[Arc<Account>]>>, Form(form): Fo
         .into_response()
 }
 
-/// Ends the user's session in every browser.
-pub async fn sign_out(State(account): State<Arc<Account>>) -> Redirect {
-    account.credentials.end_session();
-    Redirect::to("/")
+/// Ends the user's session in every browser, and the token.
+pub async fn sign_out(State(account): State<Arc<Account>>) -> Result<Redirect, Failure> {
+    account.credentials.end_session()?;
+    Ok(Redirect::to("/"))
 }
 
 pub async fn require_session(State(account): State<Arc<Account>>, request: Request, next: Next) -> Response {

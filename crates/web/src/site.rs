@@ -56,7 +56,7 @@ impl Site {
         }
 
         let url = listener.url().to_owned();
-        let tokens = accounts.iter().map(|account| account.credentials.token().to_owned()).collect();
+        let tokens = accounts.iter().map(|account| account.credentials.token()).collect();
         let mut tasks = JoinSet::new();
         for account in &accounts {
             tasks.spawn(Arc::clone(account).learn_name());

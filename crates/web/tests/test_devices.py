@@ -70,3 +70,4 @@ def test_a_labs_site_serves_each_member_over_https(cluster, browser, tmp_path):
     # No impostor can answer over HTTPS, so there a token lasts, and the lab need not hand out new ones.
     [again] = cluster.web("--tls-cert", pem, "--tls-key", pem)
     assert again.split("?")[1] == own.split("?")[1]
+    assert open(f"{cy}/web.token").read().strip() not in theirs, "the token outlives signing out"

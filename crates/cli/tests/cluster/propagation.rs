@@ -296,7 +296,7 @@ async fn an_unshare_that_is_killed_takes_the_owners_recovery_key_out_of_every_ri
         }
     }
     until("the second ring has removed both keys", async || rights().await == [1, 1]).await;
-    shell.run("unshare trial eve");
+    shell.run(&format!("unshare trial {eve}"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -75,6 +75,13 @@ impl User {
             return Err(Error::Invalid(Invalid::Malformed(why)));
         }
         if project.is_private() {
+            // Nobody holds a group's secret, so its members would have a right and no key.
+            let holders =
+                grants.iter().filter(|(_, right)| matches!(right, Some(Right::Read | Right::Write)));
+            if self.is_any_a_group(holders.map(|(key, _)| *key).collect()).await? {
+                let why = "a private project cannot be shared with a group; share it with each person";
+                return Err(Error::Invalid(Invalid::Malformed(why)));
+            }
             return Box::pin(self.change_holders(project, &grants, Role::Owner)).await;
         }
         let decided = self.decide(project, Op::Share { grants }).await?;

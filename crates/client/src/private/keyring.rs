@@ -5,7 +5,7 @@
 //! and needs no trust in a certificate. The ring lets anyone with an owner's right append, so an invalid entry is
 //! skipped.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -20,10 +20,6 @@ use super::wrap::WrappedKey;
 
 /// The most holders. A new key, wrapped for this many, fits in one entry.
 pub(super) const MOST_HOLDERS: usize = 400;
-
-/// How many of the last entries are kept whole. A ring's recovery may lose its last updates, and these can then be
-/// appended again.
-const RECENT_ENTRIES: usize = 8;
 
 /// What a holder of the key may do to the keyring. The right to write files is separate, and the ring enforces it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,8 +52,9 @@ pub(crate) struct Keyring {
     project: ProjectId,
     /// The hash of each valid entry.
     entries: Vec<Hash>,
-    /// The last few valid entries, each with its position in the log.
-    recent: VecDeque<(u64, Blob)>,
+    /// Each valid entry, with its position in the log. A ring's recovery may lose any number of its last updates, and
+    /// these can then be appended again.
+    log: Vec<(u64, Blob)>,
     founder: Option<PublicKey>,
     holders: BTreeMap<PublicKey, Holder>,
     generations: Vec<Generation>,
@@ -92,8 +89,8 @@ enum Parent {
 
 impl Keyring {
     pub fn empty(cluster: ClusterId, project: ProjectId) -> Self {
-        let (entries, recent, holders, generations) = Default::default();
-        Self { cluster, project, entries, recent, founder: None, holders, generations }
+        let (entries, log, holders, generations) = Default::default();
+        Self { cluster, project, entries, log, founder: None, holders, generations }
     }
 
     pub fn project(&self) -> ProjectId {
@@ -132,22 +129,21 @@ impl Keyring {
         self.generations.starts_with(&other.generations)
     }
 
-    /// The entries that would make `shorter` this keyring, with their positions. `None` if the two have forked, or if
-    /// too many entries are missing.
+    /// The entries that would make `shorter` this keyring, with their positions. `None` if the two have forked.
     pub fn entries_missing_from(&self, shorter: &Self) -> Option<impl Iterator<Item = &(u64, Blob)>> {
         let missing = self.extends(shorter).then(|| self.entries.len() - shorter.entries.len())?;
-        Some(self.recent.iter().skip(self.recent.len().checked_sub(missing)?))
+        Some(self.log.iter().skip(self.log.len().checked_sub(missing)?))
     }
 
     /// Where to resume reading the log: at the last valid entry, so that the reader can check that it is still
     /// there.
     pub fn position(&self) -> u64 {
-        self.recent.back().map_or(0, |(position, _)| *position)
+        self.log.last().map_or(0, |(position, _)| *position)
     }
 
     /// Whether `found`, the log's entry at [`Self::position`], is still this keyring's last entry.
     pub fn ends_with(&self, found: Option<&Blob>) -> bool {
-        self.recent.back().is_none_or(|(_, last)| found == Some(last))
+        self.log.last().is_none_or(|(_, last)| found == Some(last))
     }
 
     /// Applies the log's entry at this position, and returns whether it is valid. An invalid entry changes nothing.
@@ -165,10 +161,7 @@ impl Keyring {
         if !are_valid(holders.values().map(|holder| holder.role)) {
             return false;
         }
-        if self.recent.len() == RECENT_ENTRIES {
-            self.recent.pop_front();
-        }
-        self.recent.push_back((position, bytes.to_vec().into()));
+        self.log.push((position, bytes.to_vec().into()));
         self.holders = holders;
         self.founder.get_or_insert(entry.author);
         self.entries.push(hash);

@@ -88,7 +88,9 @@ pub fn sign_in(complaint: Option<&str>) -> Markup {
             p {
                 "Open the address that "
                 code { "keel web" }
-                " printed, or paste its token here."
+                " printed, or paste its token here. Signing out ends a token. To get a new one, start the site again, or, with HTTPS, read "
+                code { "web.token" }
+                " in your profile."
             }
             label for="token" { "Token" }
             input #token name="token" type="password" autocomplete="current-password" required autofocus;

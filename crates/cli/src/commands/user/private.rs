@@ -123,31 +123,22 @@ pub async fn after_creation(
 }
 
 /// Refuses a change of rights that would rely on the catalog to say whose key `key` is.
-pub async fn check_target(
-    user_ctx: &UserCtx,
-    project: &Project,
-    typed: &str,
-    key: PublicKey,
-    right: Option<Right>,
-) -> Result<()> {
+pub fn check_target(project: &Project, typed: &str, key: PublicKey, right: Option<Right>) -> Result<()> {
     if typed.parse() == Ok(key) {
         return Ok(());
     }
     let typed = printable(typed);
-    if right.is_some() {
-        return usage(format!(
+    usage(match right {
+        Some(_) => format!(
             "a private project is shared by key, since servers could lie about a name. They say that the key of {typed} is\n  \
              {key}\nAsk {typed} whether `keel whoami` shows the same, and then give that key in place of the name"
-        ));
-    }
-    // A former member will do, so that an `unshare` can be run again.
-    if !user_ctx.user.has_ever_held_key(project.id, &key).await? {
-        return usage(format!(
-            "the key that the servers give for {typed} is no member's; see `keel project show {}`",
+        ),
+        None => format!(
+            "a member of a private project is removed by key, since servers could lie about a name. They say that the key of \
+             {typed} is\n  {key}\nIf that is the key with which {} was shared, give it in place of the name",
             project.name
-        ));
-    }
-    Ok(())
+        ),
+    })
 }
 
 /// Adds what an owner must know, or pass on, after a change of rights.

@@ -76,7 +76,7 @@ async fn grant(user_ctx: &UserCtx, target: &Target, right: Option<Right>, effect
     let key = user_ctx.user.key_named(&target.user).await?;
     let is_private = project.id.is_private();
     if is_private {
-        private::check_target(user_ctx, &project, &target.user, key, right).await?;
+        private::check_target(&project, &target.user, key, right)?;
     }
     let outcome = user_ctx
         .user

@@ -148,16 +148,10 @@ impl User {
     }
 
     /// Reads and verifies the entries that follow this keyring's last. Nothing is remembered.
-    pub(super) async fn read_keyring_from(&self, keyring: Keyring, recency: Recency) -> Result<Log, Error> {
-        self.replay_keyring(keyring, recency, |_| ()).await
-    }
-
-    /// As [`Self::read_keyring_from`], and shows `watch` the keyring after each entry.
-    pub(super) async fn replay_keyring(
+    pub(super) async fn read_keyring_from(
         &self,
         mut keyring: Keyring,
         recency: Recency,
-        mut watch: impl FnMut(&Keyring),
     ) -> Result<Log, Error> {
         let (project, began) = (keyring.project(), keel_net::now());
         let (mut position, verifier) = (keyring.position(), self.verifier());
@@ -176,7 +170,6 @@ impl User {
             let as_of = *first_stamp.get_or_insert(stamp);
             for entry in entries {
                 keyring.apply(&verifier, position, &entry);
-                watch(&keyring);
                 position += 1;
             }
             if !has_more {

@@ -34,14 +34,6 @@ impl User {
         Ok(KeyHolders { holders: keyring.holders().clone(), fingerprint })
     }
 
-    /// Whether this user holds the project's key, or has held an earlier one.
-    pub async fn has_ever_held_key(&self, project: ProjectId, user: &PublicKey) -> Result<bool, Error> {
-        let (empty, mut has_held) = (Keyring::empty(self.client.directory().cluster, project), false);
-        let watch = |keyring: &Keyring| has_held |= keyring.holders().contains_key(user);
-        self.replay_keyring(empty, Recency::Fresh, watch).await?;
-        Ok(has_held)
-    }
-
     /// Pins the name to the fingerprint's project, and checks that the keyring has the fingerprint's entry. Only then
     /// may this user save in the project, unless they founded it. The pin stays even if the check fails.
     pub async fn accept_project(&self, name: &str, fingerprint: &Fingerprint) -> Result<(), Error> {

@@ -1,0 +1,23 @@
+# K55: signing out of `keel web` left its token working
+
+**State:** narrowed
+
+## How it showed
+
+After signing out, the address in the browser's history signed in again.
+
+## Cause
+
+Signing out replaced only the cookie.
+
+## Fix
+
+It replaces the token too, and with HTTPS the file `web.token`. What a gateway's reads and a split's boundary show to servers is unchanged, and nothing was tried.
+
+## Cost
+
+To sign in again without HTTPS, the site must be started again. Another site that is running on the same profile keeps the old token until it stops.
+
+## Tests
+
+`signing_out_ends_the_token_too` in `cli/tests/cluster`, and for the file the test with HTTPS in `web/tests/test_devices.py`. The planted bug is `web-token-outlives-signing-out`.
