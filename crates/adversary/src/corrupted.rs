@@ -1,7 +1,7 @@
 //! An honest machine, with the running attacks between it and the network.
 //!
-//! The attacks change only messages, and none that the server sends to itself. So the server's disk stays correct,
-//! and the server is an honest member again when the campaign ends.
+//! The attacks change only the clock and messages, and none that the server sends to itself. So the server's disk stays
+//! correct, and the server is an honest member again when the campaign ends.
 
 use std::mem;
 
@@ -36,7 +36,7 @@ impl Machine for Corrupted {
         };
         if let Some(input) = input {
             self.observer.watch_input(&input);
-            self.run_honest(now, out, |honest, actions| honest.handle(now, input, actions));
+            self.run_honest(now, out, |honest, now, actions| honest.handle(now, input, actions));
         }
         self.deliver_own(now, out);
     }
@@ -48,7 +48,7 @@ impl Machine for Corrupted {
         });
         self.running.retain(|(campaign, ..)| campaign.window.contains(&now.time));
         self.deliver_own(now, out);
-        self.run_honest(now, out, |honest, actions| honest.poll(now, actions));
+        self.run_honest(now, out, |honest, now, actions| honest.poll(now, actions));
         self.deliver_own(now, out);
     }
 
@@ -91,10 +91,11 @@ impl Corrupted {
         &mut self,
         now: Now,
         out: &mut Vec<Action>,
-        step: impl FnOnce(&mut dyn Machine, &mut Vec<Action>),
+        step: impl FnOnce(&mut dyn Machine, Now, &mut Vec<Action>),
     ) {
         let mut actions = Vec::new();
-        step(&mut *self.honest, &mut actions);
+        let lag = self.running.iter().map(|(.., behaviour)| behaviour.clock_lag()).max().unwrap_or_default();
+        step(&mut *self.honest, Now { time: now.time - lag, ..now }, &mut actions);
         for action in actions {
             self.observer.watch_action(&action);
             match action {
@@ -124,7 +125,7 @@ impl Corrupted {
     fn deliver_own(&mut self, now: Now, out: &mut Vec<Action>) {
         self.send_own(out);
         for (from, message) in mem::take(&mut self.own.for_machine) {
-            self.run_honest(now, out, |honest, actions| {
+            self.run_honest(now, out, |honest, now, actions| {
                 honest.handle(now, Input::Message(from, message), actions)
             });
         }

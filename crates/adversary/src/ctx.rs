@@ -1,5 +1,7 @@
 //! The trait that every attack implements, and the context that an attack runs in.
 
+use std::time::Duration;
+
 use keel_machine::{Instant, Now, Peer};
 use keel_proof::{RingId, ServerId};
 use keel_wire::Message;
@@ -23,6 +25,11 @@ pub(crate) trait Behaviour: Send {
 
     /// Sends the held messages that have waited long enough, or all of them once the campaign is over.
     fn release(&mut self, _scene: &mut Ctx, _everything: bool) {}
+
+    /// How far behind the server's clock the honest machine is told that the time is.
+    fn clock_lag(&self) -> Duration {
+        Duration::ZERO
+    }
 
     fn deadline(&self) -> Option<Instant> {
         None

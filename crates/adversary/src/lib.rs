@@ -53,6 +53,8 @@ pub enum Attack {
     FalseSizes,
     /// Shows its commit votes and certificates to no member, so that prepared blocks pile up whenever it is needed.
     WithholdCommits,
+    /// Stamps its headers as early as the members will take.
+    Backdate,
     /// Declines every request as busy.
     FalseBusy,
     /// Tells automatic balancing that every ring is overloaded, and that every honest primary is dead.

@@ -1,5 +1,6 @@
 //! The attacks.
 
+mod backdate;
 mod bounded_map;
 mod congestion;
 mod costly_blocks;
@@ -37,6 +38,7 @@ pub(crate) fn behaviour(attack: Attack) -> Box<dyn Behaviour> {
         Attack::CostlyBlocks => Box::<costly_blocks::CostlyBlocks>::default(),
         Attack::FalseSizes => Box::<false_sizes::FalseSizes>::default(),
         Attack::WithholdCommits => Box::new(withhold::WithholdCommits),
+        Attack::Backdate => Box::new(backdate::Backdate),
         Attack::Lie => Box::<lie::Lie>::default(),
         Attack::Mutate => Box::new(mutate::Mutate),
         Attack::Equivocate => Box::<equivocate::Equivocate>::default(),

@@ -141,7 +141,7 @@ impl CatchUp {
         }
     }
 
-    /// Forgets the certificates above this height, because a recovery cuts the chain there.
+    /// Forgets the certificates above this height, because their epoch ends there.
     pub fn give_up_above(&mut self, height: Height) {
         self.ranges = None;
         self.goal.take_if(|goal| goal.header.height > height);

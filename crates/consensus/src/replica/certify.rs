@@ -66,13 +66,11 @@ impl Replica {
         verdict
     }
 
-    /// Makes a certified header final if we hold it, and otherwise starts to fetch it. A certificate above a
-    /// recovery's cut is ignored. `logged` says whether the certificate is in the vote log already.
+    /// Makes a certified header final if we hold it, and otherwise starts to fetch it. A certificate above the
+    /// end of its epoch is ignored (rule E1). `logged` says whether the certificate is in the vote log already.
     fn on_certificate(&mut self, ctx: &mut Ctx, certificate: Verified<Certificate>, logged: bool) {
         let Header { epoch, height, .. } = certificate.header;
-        let lost =
-            self.epoch_chain.since(epoch).iter().filter_map(EpochChange::cut).any(|cut| cut.height < height);
-        if height <= self.blocks.height() || lost {
+        if height <= self.blocks.height() || self.epoch_chain.has_lost(epoch, height) {
             return;
         }
         if self.blocks.holds(&certificate.header.hash()) {

@@ -42,9 +42,12 @@ impl Replica {
             self.pass_on_uncertified_splits(ctx);
             self.redirect_split_off_requests(ctx);
         }
-        if let Some(cut) = last.cut() {
-            self.catch_up.give_up_above(cut.height);
-            self.restart.expect_no_more_than(cut.height);
+        // Every certificate that we know is of an epoch that has now ended. One above that end is lost to a recovery,
+        // or was forged with the epoch's keys (rule E1).
+        let end = new.iter().map(|it| it.last_header().height).fold(last.last_header().height, Ord::min);
+        if last.cut().is_some() || self.highest_certified() > end {
+            self.catch_up.give_up_above(end);
+            self.restart.expect_no_more_than(end);
         }
         let ((), certificates) = self.run_pbft(ctx, |pbft, ctx| pbft.resume(ctx, true));
         assert!(certificates.is_empty(), "a new epoch has no votes to count");

@@ -63,8 +63,9 @@ impl Replica {
         certificate: Option<Certificate>,
     ) -> Result<(), Invalid> {
         // An answer from a later epoch cannot be verified until a `SyncInfo` has brought us to that epoch.
-        let committee =
-            certificate.as_ref().and_then(|last| self.epoch_chain.committee_at(last.header.epoch));
+        let committee = (certificate.as_ref())
+            .filter(|last| !self.epoch_chain.has_lost(last.header.epoch, last.header.height))
+            .and_then(|last| self.epoch_chain.committee_at(last.header.epoch));
         let Some(ranges) = self.catch_up.ranges.as_mut().filter(|ranges| ranges.expects(from, above)) else {
             return Ok(());
         };

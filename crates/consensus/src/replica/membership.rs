@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use keel_execution::{ENTRY_WEIGHT, weight};
 use keel_machine::{Action, Event, Instant, Part, RareEvent, Ticket, Write};
+use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{Entry, Header, Height, Op, ProvenOrder, RingId, ServerId};
 use keel_wire::admin::Inventory;
 use keel_wire::consensus::ToMember;
@@ -26,8 +27,12 @@ use crate::blocks::orphans::Orphans;
 use crate::ctx::Ctx;
 use crate::wal::record::ReplicaRecord;
 
-/// A joiner asks for its seat only while its state is at most this old.
+/// A joiner asks for its seat only while its state trails the newest certificate that it knows by at most this much.
 const JOINER_LAG: Duration = Duration::from_secs(3);
+
+/// How much older than it is a header may look to a joiner. The leader's stamp may be early by the members' clocks
+/// (rule H3), and those may be behind the joiner's.
+const STAMP_ERROR: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 
 /// After this many failed searches, a joiner takes its seat although it lacks some content. That content is gone,
 /// and staying out would not bring it back.
@@ -156,7 +161,9 @@ impl Replica {
             return;
         };
         let has_content = inventory.lacking == 0 || self.membership.failed_searches >= SEARCHES;
-        let recent = ctx.now.time.since(self.blocks.last().header.time) <= JOINER_LAG;
+        let newest = self.certified_time();
+        let recent = newest.since(self.blocks.last().header.time) <= JOINER_LAG
+            && ctx.now.time.since(newest) <= JOINER_LAG + STAMP_ERROR;
         let logged = ctx.batch_signer.is_synced(self.membership.joining_sync);
         if has_content && recent && logged && self.restart.is_done() && !self.catch_up.is_copying() {
             ctx.rare(self.ring(), RareEvent::AskedToJoin);

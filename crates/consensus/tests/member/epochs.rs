@@ -171,3 +171,23 @@ fn a_view_change_that_ends_its_epoch_does_not_count_in_the_next() {
     stage.run_for(MOMENT);
     assert!(stage.view_change().is_none());
 }
+
+#[test]
+fn e1_a_certificate_past_the_end_of_its_epoch_is_forgotten_once_that_end_is_known() {
+    let mut stage = Stage::new(1);
+    let successors = vec![stage.peers.rules.committee.successor(View(0))];
+    let [header] = stage.chain(0);
+    let forged = Header { height: keel_proof::Height(1 << 40), ..header.clone() };
+    let last = Header { handover: Some(Header::digest_of_successors(&successors)), ..header };
+    let [forged, certificate] =
+        [forged, last].map(|header| Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, &header)));
+    stage.answer(&[0], SyncInfo { certificate: Some(forged), ..stage.sync_info() });
+    let handover = EpochChange::Handover { certificate: certificate.clone(), successors, split: None };
+    stage.answer(&[2], SyncInfo { epoch_changes: vec![handover], ..stage.sync_info() });
+    stage.hear(3, ToMember::GetSyncInfo { nonce: Default::default() });
+    let shown = stage.said().rev().find_map(|message| match message {
+        ToMember::SyncInfo(sync_info) => sync_info.certificate.clone(),
+        _ => None,
+    });
+    assert_eq!(shown, Some(certificate));
+}

@@ -173,7 +173,7 @@ impl EpochChain {
         )
     }
 
-    /// Whether a recovery cut the chain below this header, so that the header is lost.
+    /// Whether this header is above the end of its epoch or a later one. It is then lost to a recovery, or was forged.
     pub fn has_lost(&self, epoch: Epoch, height: Height) -> bool {
         self.since(epoch).iter().any(|next| next.last_header().height < height)
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use keel_machine::{Action, Instant, Pinned, RareEvent, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::State;
-use keel_proof::{Blob, Epoch, EpochChain, EpochChange, Hash, Header, Height, Invalid, ServerId};
+use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, Height, Invalid, ServerId};
 use keel_wire::admin::Copying;
 use keel_wire::reads::{Tip, ToMirror};
 
@@ -294,8 +294,7 @@ fn ask_for_offers(ctx: &mut Ctx, sources: &[ServerId], epoch_chain: &EpochChain)
 /// Whether the recovered ring builds on this header from an earlier epoch. Such a ring certifies nothing until its
 /// new members have copied a state from before the recovery.
 fn leads_to_recovery(epoch_chain: &EpochChain, header: &Header) -> bool {
-    let mut cuts = epoch_chain.since(header.epoch).iter().filter_map(EpochChange::cut);
-    epoch_chain.committee().recovered_from.is_some() && cuts.all(|cut| header.height <= cut.height)
+    epoch_chain.committee().recovered_from.is_some() && !epoch_chain.has_lost(header.epoch, header.height)
 }
 
 fn base_of(state: &State) -> Option<Base> {

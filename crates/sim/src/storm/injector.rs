@@ -394,7 +394,7 @@ impl FaultInjector {
             Attack::FillOwnLink,
             Attack::SlowFeed { delay },
             Attack::Mutate,
-            Attack::Mutate,
+            Attack::Backdate,
             Attack::FalseSizes,
             Attack::WithholdCommits,
         ]);

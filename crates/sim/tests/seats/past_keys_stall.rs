@@ -104,9 +104,7 @@ fn control_the_ring_serves_without_the_certificate() {
     serves(after_a_forged_past(false));
 }
 
-// Known issue B8.
 #[test]
-#[should_panic(expected = "three honest members save nothing")]
 fn a_certificate_past_the_end_of_its_epoch_is_ignored() {
     serves(after_a_forged_past(true));
 }
