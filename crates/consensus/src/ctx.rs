@@ -1,6 +1,7 @@
 //! The context in which a replica handles one input: the time, the state that all rings share, and the list of
 //! actions.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_execution::ENTRY_WEIGHT;
@@ -49,6 +50,7 @@ pub(crate) struct Ctx<'a> {
     pub prefetcher: &'a mut Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
+    pub unvouched: &'a mut BTreeMap<ServerId, usize>,
     pub pacer: &'a mut Pacer,
     pub out: &'a mut Vec<Action>,
 }
@@ -68,6 +70,9 @@ pub(crate) struct Shared {
     pub prefetcher: Prefetcher<Prefetching>,
     pub offload_weight: usize,
     pub orphan_bytes: usize,
+    /// For each leader, the weight of the candidates that we executed on its word alone. It rises with each such
+    /// block, and is counted afresh at each tick.
+    unvouched: BTreeMap<ServerId, usize>,
     pacer: Pacer,
 }
 
@@ -85,6 +90,7 @@ impl Shared {
             prefetcher: Prefetcher::default(),
             offload_weight: OFFLOAD_WEIGHT,
             orphan_bytes: ORPHAN_BYTES,
+            unvouched: BTreeMap::new(),
             pacer: Pacer::default(),
         }
     }
@@ -103,6 +109,7 @@ impl Shared {
             prefetcher: &mut self.prefetcher,
             offload_weight: self.offload_weight,
             orphan_bytes: self.orphan_bytes,
+            unvouched: &mut self.unvouched,
             pacer: &mut self.pacer,
             out,
         }

@@ -175,7 +175,14 @@ impl Consensus {
                 if let ToMember::SyncInfo(sync_info) = &message {
                     self.replicas.open_child_ring_of_ours(ctx, ring, &sync_info.epoch_changes);
                 }
+                let has_blocks = matches!(
+                    message,
+                    ToMember::Propose { .. } | ToMember::Fetched { .. } | ToMember::Range { .. }
+                );
                 self.replicas.visit(ring, |replica| replica.on_member(ctx, server, epoch, message));
+                if has_blocks {
+                    self.replicas.trim_orphans();
+                }
             }
             (Peer::Server(server), ToConsensus::Heartbeat(rings, echo)) => {
                 heartbeat::hear(ctx, &mut self.replicas, server, rings);
@@ -263,6 +270,7 @@ impl Consensus {
         self.replicas.pass_on_child_starts(ctx, &mut self.checkpoints.child_states);
         self.checkpoints.tick(ctx, &self.replicas);
         self.replicas.trim_recent_blocks();
+        *ctx.unvouched = self.replicas.unvouched_by_leader();
         if self.replicas.have_retired(ctx) {
             // Erase the keys. If they were stolen later, they could make an old epoch pass for the current one.
             ctx.rare(RingId::CATALOG, RareEvent::ErasedKeyOnRetiring);

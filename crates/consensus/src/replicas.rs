@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use keel_machine::{Context, Snapshot};
-use keel_proof::{Epoch, EpochChain, EpochChange, RingId};
+use keel_proof::{Epoch, EpochChain, EpochChange, RingId, ServerId};
 
 use crate::blocks::block_tree::trim_recent;
+use crate::blocks::orphans::trim_orphans;
 use crate::ctx::Ctx;
 use crate::replica::{ChildStart, Replica};
 use crate::wal::record::ReplicaRecord;
@@ -146,6 +147,20 @@ impl Replicas {
     /// Bounds the memory of all the replicas' recent blocks together.
     pub fn trim_recent_blocks(&mut self) {
         trim_recent(self.iter_mut().map(Replica::blocks_mut).collect());
+    }
+
+    /// Bounds the memory of all the replicas' orphans together.
+    pub fn trim_orphans(&mut self) {
+        trim_orphans(self.iter_mut().map(Replica::orphans_mut));
+    }
+
+    /// For each leader, the weight of the candidates in all our rings that we executed on its word alone.
+    pub fn unvouched_by_leader(&self) -> BTreeMap<ServerId, usize> {
+        let mut weights = BTreeMap::new();
+        for held in self.iter().flat_map(|replica| replica.blocks().candidates()) {
+            held.charge(&mut weights);
+        }
+        weights
     }
 
     /// Whether this server has left for good: it wants a seat in no ring, and every ring that knew its present key

@@ -22,6 +22,7 @@ use keel_proof::{Blob, Entry};
 use chunks::{Step, ToChunks, Transfer};
 use consensus::{ToConsensus, ToMember};
 pub use lane::Lane;
+pub use memory::memory_bytes;
 use reads::{ToMirror, ToReads};
 use reply::Reply;
 pub use tag::Tag;

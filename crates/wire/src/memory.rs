@@ -31,11 +31,16 @@ impl io::Write for Estimate {
     }
 }
 
+/// An estimate of the memory that a decoded message or a part of one takes, which errs on the high side.
+pub fn memory_bytes(decoded: &impl BorshSerialize) -> usize {
+    let mut estimate = Estimate(0);
+    decoded.serialize(&mut estimate).map_or(usize::MAX, |()| estimate.0)
+}
+
 impl Message {
-    /// An estimate of the memory that the message takes, which errs on the high side.
+    /// See [`memory_bytes`].
     pub fn memory_bytes(&self) -> usize {
-        let mut estimate = Estimate(0);
-        self.serialize(&mut estimate).map_or(usize::MAX, |()| estimate.0)
+        memory_bytes(self)
     }
 }
 

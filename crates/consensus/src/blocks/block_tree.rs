@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use keel_execution::Executed;
 use keel_machine::Snapshot;
-use keel_proof::{Block, Certificate, Hash, Height, QuorumCert, Verified, View};
+use keel_proof::{Block, Certificate, Hash, Height, QuorumCert, ServerId, Verified, View};
 
 use super::BlockId;
 use super::orphans::bytes_with_content;
@@ -38,17 +38,24 @@ const ENTRY_OVERHEAD: usize = 1024;
 pub(crate) struct Held {
     pub block: Arc<Block>,
     pub executed: Executed,
-    /// Set if we executed the block before any quorum had voted for it: the view in which we did. Such blocks rest
-    /// on the leader's word alone, so each view may fill only so much memory with them.
-    pub unvouched_in: Option<View>,
+    /// Set if we executed the block before any quorum had voted for it: the view in which we did, and its leader. Such
+    /// blocks rest on the leader's word alone, so each leader may fill only so much memory with them.
+    pub unvouched_in: Option<(View, ServerId)>,
     /// About how many bytes of memory the block takes.
     weight: usize,
 }
 
 impl Held {
-    pub fn new(block: Arc<Block>, executed: Executed, unvouched_in: Option<View>) -> Self {
+    pub fn new(block: Arc<Block>, executed: Executed, unvouched_in: Option<(View, ServerId)>) -> Self {
         let weight = block.held_bytes() + ENTRY_OVERHEAD * (4 + block.batch.entries.len());
         Self { block, executed, unvouched_in, weight }
+    }
+
+    /// If the block rests on a leader's word alone, adds its weight to that leader's.
+    pub fn charge(&self, by_leader: &mut BTreeMap<ServerId, usize>) {
+        if let Some((_, leader)) = self.unvouched_in {
+            *by_leader.entry(leader).or_default() += self.weight;
+        }
     }
 }
 
@@ -155,7 +162,8 @@ impl BlockTree {
 
     /// The weight of the candidates that we executed in this view before any quorum had voted for them.
     pub fn unvouched_weight(&self, view: View) -> usize {
-        self.candidates().filter(|held| held.unvouched_in == Some(view)).map(|held| held.weight).sum()
+        let is_of_view = |held: &&Held| held.unvouched_in.is_some_and(|(of, _)| of == view);
+        self.candidates().filter(is_of_view).map(|held| held.weight).sum()
     }
 
     pub fn hold(&mut self, hash: Hash, held: Held) {

@@ -10,8 +10,12 @@ use std::sync::Arc;
 use keel_proof::{Block, Hash, Header, Height, ServerId};
 use keel_wire::consensus::FullBlock;
 
-/// Beyond this many bytes, a ring's orphans are dropped. They are fetched again when they are needed.
+/// Beyond this many bytes on the wire, a ring's orphans are dropped. They are fetched again when they are needed.
 pub const ORPHAN_BYTES: usize = 64 * 1024 * 1024;
+
+/// The most memory that the orphans of all a server's rings may take. One liar may lead many rings, and can make a
+/// block many times larger in memory than on the wire.
+const ALL_ORPHANS_MEMORY: usize = 256 * 1024 * 1024;
 
 pub(crate) struct Orphan {
     pub full_block: FullBlock,
@@ -21,6 +25,7 @@ pub(crate) struct Orphan {
     /// The peer that we fetched the block from by hash.
     pub sender: Option<ServerId>,
     bytes: usize,
+    memory: usize,
     prefetch: Prefetch,
 }
 
@@ -64,7 +69,9 @@ pub(crate) struct Orphans {
     unblocked: VecDeque<Hash>,
     /// The orphans that may be dropped, sorted so that the last is the first to go.
     drop_order: BTreeSet<(bool, Height, Hash)>,
+    /// What the orphans took on the wire, and what they take in memory.
     bytes: usize,
+    memory: usize,
     links: BTreeMap<Hash, Link>,
 }
 
@@ -77,6 +84,18 @@ pub(crate) fn bytes_with_content(block: &Block) -> usize {
 /// About how many bytes a block with its content takes on the wire.
 pub(crate) fn full_block_bytes(full_block: &FullBlock) -> usize {
     borsh::object_length(full_block).unwrap_or(usize::MAX / 2)
+}
+
+/// Drops orphans from whichever ring keeps the most, until all the rings fit in [`ALL_ORPHANS_MEMORY`]. So a liar's
+/// blocks go before those of a ring that keeps up with its leader.
+pub(crate) fn trim_orphans<'a>(all: impl Iterator<Item = &'a mut Orphans>) {
+    let mut all = Vec::from_iter(all.filter(|orphans| orphans.memory > 0));
+    while all.iter().map(|orphans| orphans.memory).sum::<usize>() > ALL_ORPHANS_MEMORY
+        && let Some(largest) = all.iter_mut().max_by_key(|orphans| orphans.memory)
+        && let Some(&(.., last)) = largest.drop_order.last()
+    {
+        largest.remove(&last);
+    }
 }
 
 impl Orphans {
@@ -97,8 +116,9 @@ impl Orphans {
             self.remove(&last);
         }
         self.drop_order.insert(drop_key(hash, &full_block, origin));
-        let bytes = full_block_bytes(&full_block);
+        let (bytes, memory) = (full_block_bytes(&full_block), keel_wire::memory_bytes(&full_block));
         self.bytes += bytes;
+        self.memory += memory;
         if origin == Origin::Vouched {
             let Header { height, parent, .. } = full_block.block.header;
             self.links.insert(hash, Link { height, parent, bytes });
@@ -109,6 +129,7 @@ impl Orphans {
             content_is_on_disk: false,
             sender: None,
             bytes,
+            memory,
             prefetch: Prefetch::NotBegun,
         };
         self.add(hash, orphan, parent_is_held);
@@ -125,6 +146,7 @@ impl Orphans {
             content_is_on_disk: true,
             sender: None,
             bytes: 0,
+            memory: 0,
             prefetch: Prefetch::NotBegun,
         };
         self.add(hash, orphan, parent_is_held);
@@ -273,6 +295,7 @@ impl Orphans {
         self.by_parent.remove(&(orphan.full_block.block.header.parent, *hash));
         self.drop_order.remove(&drop_key(*hash, &orphan.full_block, orphan.origin));
         self.bytes -= orphan.bytes;
+        self.memory -= orphan.memory;
         Some(orphan)
     }
 }
@@ -321,6 +344,21 @@ mod tests {
         orphans.insert(own.header.hash(), junk, Origin::Vouched, true);
         let (_, orphan) = orphans.take_ready().unwrap();
         assert!(orphan.full_block.block == own && orphan.content_is_on_disk);
+    }
+
+    #[test]
+    fn the_rings_with_the_most_orphans_give_them_up_so_that_all_fit_in_one_bound() {
+        let contents = vec![Blob::default(); 200_000];
+        let mut all = [20, 20, 2].map(|count| {
+            let mut orphans = Orphans::new(ORPHAN_BYTES);
+            for block in (0..count).map(|height| block(height, Hash::default())) {
+                let (hash, contents) = (block.header.hash(), contents.clone());
+                orphans.insert(hash, FullBlock { block, contents }, Origin::Proposed, false);
+            }
+            orphans
+        });
+        trim_orphans(all.iter_mut());
+        assert_eq!(all.map(|orphans| orphans.by_hash.len()), [12, 11, 2]);
     }
 
     #[test]

@@ -25,7 +25,7 @@ use crate::rate::Rate;
 /// How many messages of the next epoch we keep from each member that entered that epoch a moment before we did.
 const EARLY_MESSAGES: usize = 16;
 
-/// The largest such message that is kept.
+/// The most memory that such a message may take.
 const EARLY_MESSAGE_BYTES: usize = 256 * 1024;
 
 impl Replica {
@@ -133,7 +133,7 @@ impl Replica {
     }
 
     fn keep_for_next_epoch(&mut self, from: ServerId, epoch: Epoch, message: ToMember) {
-        let small = borsh::object_length(&message).is_ok_and(|bytes| bytes <= EARLY_MESSAGE_BYTES);
+        let small = keel_wire::memory_bytes(&message) <= EARLY_MESSAGE_BYTES;
         if small && self.early.iter().filter(|(sender, ..)| *sender == from).count() < EARLY_MESSAGES {
             self.early.push((from, epoch, message));
         }

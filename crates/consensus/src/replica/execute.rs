@@ -23,9 +23,13 @@ use crate::wal::record::ReplicaRecord;
 /// blocks waiting, and every vote waits until all of them have been polled.
 const WORK_PER_POLL: usize = 32;
 
-/// The most weight of blocks that we execute in one view before any quorum has voted for them. This bounds the
-/// memory that a leader can fill with blocks that never become final, whether it proposes them or has them fetched.
+/// The most weight of blocks that we execute for one leader, in all its rings and views, before any quorum has voted for
+/// them. This bounds the memory that it can fill with blocks that never become final, whether it proposes them or has
+/// them fetched.
 const UNVOUCHED_WEIGHT: usize = 128 * 1024 * 1024;
+
+/// A view may have this much even so. Otherwise one ring that cannot commit could stop its leader's other rings.
+const LEAST_UNVOUCHED_WEIGHT: usize = 1024 * 1024;
 
 /// A job takes no more blocks once it has this weight, since the vote on its first block waits for its last.
 const JOB_WEIGHT: usize = 256 * ENTRY_WEIGHT;
@@ -151,7 +155,8 @@ impl Replica {
         // A leader that has sent one invalid block could keep us busy with more.
         let is_from_a_cheat = orphan.origin == Origin::Proposed && self.pacemaker.leader_has_cheated();
         let is_over_the_limit = orphan.origin != Origin::Vouched
-            && self.blocks.unvouched_weight(self.pbft.view()) > UNVOUCHED_WEIGHT;
+            && ctx.unvouched.get(&self.pbft.leader()).is_some_and(|weight| *weight > UNVOUCHED_WEIGHT)
+            && self.blocks.unvouched_weight(self.pbft.view()) > LEAST_UNVOUCHED_WEIGHT;
         if is_from_a_cheat || is_over_the_limit || self.blocks.holds(hash) {
             return None;
         }
@@ -193,7 +198,9 @@ impl Replica {
         if self.pbft.is_proposed(tip) {
             self.catch_up.on_proposal_executed(ctx.instant(), block.header.time);
         }
-        self.blocks.hold(hash, Held::new(block, executed, (!vouched).then_some(self.pbft.view())));
+        let held = Held::new(block, executed, (!vouched).then(|| (self.pbft.view(), self.pbft.leader())));
+        held.charge(ctx.unvouched);
+        self.blocks.hold(hash, held);
         self.orphans.parent_is_held(hash);
         self.agree(ctx, |pbft, ctx| pbft.on_block_held(ctx, tip));
         self.finalize_known(ctx);

@@ -219,6 +219,14 @@ impl Replica {
         self.orphans.room = bytes;
     }
 
+    pub fn orphans_mut(&mut self) -> &mut Orphans {
+        &mut self.orphans
+    }
+
+    pub fn blocks(&self) -> &BlockTree {
+        &self.blocks
+    }
+
     pub fn blocks_mut(&mut self) -> &mut BlockTree {
         &mut self.blocks
     }

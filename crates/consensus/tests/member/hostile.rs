@@ -85,6 +85,29 @@ fn a_leader_cannot_fill_memory_with_blocks_that_it_never_proposes() {
     assert!(taken[0] && !taken[7], "{taken:?}");
 }
 
+/// The count is the server's, so the same holds for another ring of that leader as for another view.
+#[test]
+fn a_leader_that_has_filled_its_share_of_memory_gets_little_more_in_a_later_view() {
+    let mut stage = Stage::new(3);
+    let user = User { key: key("user", 0).public(), name: "x".repeat(64_000), revoked: false };
+    let publish = Command::Publish(vec![(VersionNumber(0), Record::User(user))]);
+    let bulky = Op::Order(Box::new(Order::new(stage.peers.rules.committee.cluster, publish)));
+    let takes = |stage: &mut Stage, view, tip: &mut keel_proof::Header, blocks| {
+        (0..blocks).for_each(|_| *tip = stage.block_of(tip, 7, vec![bulky.clone(); 5]));
+        *tip = stage.child(tip, view);
+        stage.propose(view, tip);
+        stage.prepared(view, tip)
+    };
+    let genesis = stage.peers.genesis.clone();
+    let mut tip = genesis.clone();
+    (0..8).for_each(|_| _ = takes(&mut stage, 0, &mut tip, 60));
+    let later = [(4, 20), (5, 20), (8, 1)].map(|(view, blocks)| {
+        stage.begin_view(view, None);
+        takes(&mut stage, view, &mut genesis.clone(), blocks)
+    });
+    assert_eq!(later, [false, true, true], "the same leader, another, and the first with a small block");
+}
+
 /// Otherwise the leader would drop a request that an honest member is timing it on, and would be deposed.
 #[test]
 fn a_liar_cannot_take_all_the_room_that_a_leader_keeps_for_guaranteed_requests() {

@@ -40,9 +40,7 @@ fn megabytes_held_after_orphans() -> u64 {
 }
 
 /// It runs itself again as a process of its own, since other tests' memory would count too.
-// Known issue B12.
 #[test]
-#[should_panic(expected = "were sent, one member holds")]
 fn a_leader_cannot_fill_a_members_memory_with_orphans() {
     if std::env::var_os("IS_ALONE").is_some() {
         return println!("<{}>", megabytes_held_after_orphans());
