@@ -13,6 +13,7 @@ mod fetch;
 mod flush;
 mod node;
 mod open;
+mod place;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ pub(crate) use editor::Editor;
 pub(crate) use fetch::{Fetch, Recorder, Replay, Trail};
 pub use flush::each_hash;
 pub use node::{Node, NodeId};
+pub use place::Place;
 pub use source::{MemoryNodes, MissingNode, NodeSource};
 
 /// The most entries in a node.

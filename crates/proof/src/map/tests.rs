@@ -172,6 +172,18 @@ proptest! {
         }
     }
 
+    #[test]
+    fn every_node_fits_its_place(batches in batches()) {
+        let (mut map, mut model) = (empty().0, Model::new());
+        for (changes, _) in batches {
+            map = apply(&map, &mut model, &changes);
+            let (nodes, mut waiting) = (map.pin(), vec![(map.root(), Place::default())]);
+            while let Some((hash, place)) = waiting.pop() {
+                waiting.extend(place.check(&nodes.node(&hash).unwrap()).unwrap());
+            }
+        }
+    }
+
     /// Even a root that liars certified must not make a reader panic.
     #[test]
     fn a_hostile_node_is_only_an_error(flips in vec((any::<prop::sample::Index>(), any::<u8>()), 1..4), pick: prop::sample::Index) {

@@ -1,16 +1,18 @@
 //! Walks down a Merkle map from its certified root, and fetches the nodes that our disk lacks.
 //!
 //! - A node is requested by the hash in its parent, so each node is verified on arrival.
+//! - Each node must fit its [`Place`], since whoever has a ring's keys can certify any map.
 //! - A node is stored only after its whole subtree.
-//! - A node on our disk may still lack its subtree or its content. The walk stops only at a node that is also old
-//!   enough to belong to the [`Base`].
+//! - A node on our disk may still lack its subtree or its content. The walk skips only a node that is also old
+//!   enough to belong to the [`Base`]. Even then it goes down to that node's first and last leaf, which show whether
+//!   the whole subtree fits.
 //! - The deepest nodes are requested first, so the window bounds the memory, whatever the map's size.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Write};
-use keel_proof::map::Node;
+use keel_proof::map::{Node, Place};
 use keel_proof::state::contents_of;
 use keel_proof::{Blob, Hash, Invalid, ServerId};
 use keel_wire::reads::ToMirror;
@@ -36,9 +38,9 @@ pub struct Descent {
     pub source: ServerId,
     root: Hash,
     pub base: Option<Base>,
-    /// The nodes to visit, each with its parent, as a stack.
-    wanted: Vec<(Hash, Option<Hash>)>,
-    asked: BTreeMap<Hash, Option<Hash>>,
+    /// The nodes to visit, as a stack.
+    wanted: Vec<(Hash, Visit)>,
+    asked: BTreeMap<Hash, Visit>,
     /// The requests that may be unanswered, each with its deadline, oldest first.
     fetches: VecDeque<(Instant, Vec<Hash>)>,
     open: BTreeMap<Hash, Open>,
@@ -46,6 +48,24 @@ pub struct Descent {
     unwritten: Vec<(Hash, Blob)>,
     root_serial: Option<u64>,
 }
+
+/// How the walk came to a node.
+#[derive(Default)]
+struct Visit {
+    parent: Option<Hash>,
+    place: Place,
+    /// Set below a node of the base: the end of that node's subtree which we are going down to.
+    edge: Option<Edge>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Edge {
+    First,
+    Last,
+}
+
+/// What we say of a node that comes up again while it is unfinished. Places alone would show that only further down.
+const TWO_PARENTS: Invalid = Invalid::Malformed("a node of a certified map has two parents");
 
 /// A node with unfinished children.
 struct Open {
@@ -62,7 +82,7 @@ impl Descent {
             source,
             root,
             base,
-            wanted: vec![(root, None)],
+            wanted: vec![(root, Visit::default())],
             asked,
             fetches,
             open,
@@ -100,25 +120,28 @@ impl Descent {
         mut refill: Option<&mut Refill>,
     ) -> Result<(), Invalid> {
         for (hash, bytes) in nodes {
-            if let Some(parent) = self.asked.remove(&hash) {
+            if let Some(visit) = self.asked.remove(&hash) {
                 let node =
                     Node::decode(bytes).ok().filter(|node| node.hash() == hash).ok_or(Invalid::Proof)?;
-                self.visit(&node, parent, false, refill.as_deref_mut());
+                self.visit(&node, visit, false, refill.as_deref_mut())?;
             }
         }
         Ok(())
     }
 
     /// Does one message's worth of work, so that reads of other rings are not held up.
-    pub fn poll(&mut self, ctx: &mut Ctx, mut refill: Option<&mut Refill>) {
+    pub fn poll(&mut self, ctx: &mut Ctx, mut refill: Option<&mut Refill>) -> Result<(), Invalid> {
         if self.can_go_on(refill.as_deref()) {
             let (disk, mut hashes) = (ctx.topology.context.disk.nodes(ctx.ring), Vec::new());
             for _ in 0..NODES_A_FETCH {
-                let Some((hash, parent)) = self.wanted.pop() else { break };
+                let Some((hash, visit)) = self.wanted.pop() else { break };
+                if self.asked.contains_key(&hash) || self.open.contains_key(&hash) {
+                    return Err(TWO_PARENTS);
+                }
                 if let Ok(node) = disk.node(&hash) {
-                    self.visit(&node, parent, true, refill.as_deref_mut());
+                    self.visit(&node, visit, true, refill.as_deref_mut())?;
                 } else {
-                    self.asked.insert(hash, parent);
+                    self.asked.insert(hash, visit);
                     hashes.push(hash);
                 }
             }
@@ -134,9 +157,19 @@ impl Descent {
         if !self.unwritten.is_empty() {
             ctx.out.push(Action::Write(Write::Nodes(ctx.ring, std::mem::take(&mut self.unwritten))));
         }
+        Ok(())
     }
 
-    fn visit(&mut self, node: &Node, parent: Option<Hash>, stored: bool, refill: Option<&mut Refill>) {
+    fn visit(
+        &mut self,
+        node: &Node,
+        visit: Visit,
+        stored: bool,
+        refill: Option<&mut Refill>,
+    ) -> Result<(), Invalid> {
+        let Visit { parent, place, edge } = visit;
+        let children = place.check(node)?;
+        let below = |(child, place), edge| (child, Visit { parent: Some(node.hash()), place, edge });
         let (hash, before) = (node.hash(), self.wanted.len());
         if parent.is_none() {
             self.root_serial = Some(node.serial());
@@ -146,15 +179,25 @@ impl Descent {
             *base = Base { serial: node.serial().saturating_sub(1) };
         }
         if !stored || self.base.is_none_or(|base| node.serial() > base.serial) {
-            self.wanted.extend(node.children().map(|child| (child, Some(hash))));
+            self.wanted.extend(children.into_iter().map(|child| below(child, None)));
             if let Some(refill) = refill {
                 // A version's date does not show that the base had it, since a ring's time can fall (rule H5).
                 refill.add(contents_of(node));
+            }
+        } else {
+            let mut children = children.into_iter().filter(|(_, place)| !place.begins_a_section());
+            match (children.next(), children.next_back()) {
+                (Some(first), Some(last)) => {
+                    self.wanted.extend((edge != Some(Edge::Last)).then(|| below(first, Some(Edge::First))));
+                    self.wanted.extend((edge != Some(Edge::First)).then(|| below(last, Some(Edge::Last))));
+                }
+                (only, _) => self.wanted.extend(only.map(|only| below(only, edge))),
             }
         }
         let bytes = (!stored).then(|| node.bytes().clone());
         self.open.insert(hash, Open { bytes, parent, unfinished: self.wanted.len() - before });
         self.close_upward(hash);
+        Ok(())
     }
 
     /// Finishes this node if it has no unfinished child, and then its ancestors likewise.

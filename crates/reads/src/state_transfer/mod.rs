@@ -216,9 +216,10 @@ impl Transfer {
 
     pub fn poll(&mut self, ctx: &mut Ctx) {
         if let Stage::Fetching(_, descent) = &mut self.stage {
-            descent.poll(ctx, self.refill.as_mut().filter(|_| self.is_refilling));
-            if descent.is_late(ctx) {
-                let source = descent.source;
+            let source = descent.source;
+            if let Err(why) = descent.poll(ctx, self.refill.as_mut().filter(|_| self.is_refilling)) {
+                self.catch(ctx, source, why);
+            } else if descent.is_late(ctx) {
                 self.drop_source(ctx, source, Offence::Slow);
             }
         } else {
