@@ -348,7 +348,7 @@ mod tests {
 
     #[test]
     fn the_rings_with_the_most_orphans_give_them_up_so_that_all_fit_in_one_bound() {
-        let contents = vec![Blob::default(); 200_000];
+        let contents = vec![Blob::default(); 100_000];
         let mut all = [20, 20, 2].map(|count| {
             let mut orphans = Orphans::new(ORPHAN_BYTES);
             for block in (0..count).map(|height| block(height, Hash::default())) {
