@@ -6,6 +6,11 @@ groups:
         expr: min by (ring) (keel_ring_head_age_seconds) > 15
         labels: { severity: page }
         annotations: { summary: "No server has a recent header of ring {{ $labels.ring }}. Run `keel status`." }
+      - alert: KeelAllServersDown
+        expr: max(up{job="keel"}) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "No server answers, so no other alert can tell whether the rings save. Run `keel status`." }
       - alert: KeelMemberLied
         expr: max by (ring) (delta(keel_ring_liars[1h])) > 0
         labels: { severity: page }

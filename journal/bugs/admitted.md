@@ -27,7 +27,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K15 | An S3 part that is replaced during a completion gets 200, and is not in the object. A retried copy may get no ETag. | No bug. The object has the part that the completion named. The ETag is missing only if the copy has gone since. |
 | K16 | A writer's malformed private file got honest servers accused. | Fixed: [M4](M4.md). |
 | K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Open. Not tried again since [M1](M1.md) changed the rules of `sync`. |
-| K18 | `keel status` can take a handover for a lost quorum. | Open. It looks twice, which only makes that rare. |
+| K18 | `keel status` can take a handover for a lost quorum. | Fixed: [K18](K18.md). |
 | K19 | After a split, saves are refused as over a quota that has room. | Same as M5. |
 | K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
@@ -44,13 +44,13 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that. |
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Open. |
 | K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
-| K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open. |
+| K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open, with a test: [K35](K35.md). |
 | K36 | Balancing makes an overload worse. One run made 129 decisions. | Open. The 129 are not traced. |
-| K37 | A lying joiner holds up a repair for days. A primary that answers surveys and does not vote is never replaced. | Open. |
+| K37 | A lying joiner holds up a repair for days. A primary that answers surveys and does not vote is never replaced. | Open, with a test: [K37](K37.md). |
 | K38 | `rebalance`, `drain` and `replace` fail if balancing moves the ring first. | No bug. The error is true, and the command succeeds when it is run again. |
 | K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. Expected failure: `only_an_order_gives_a_server_a_seat` in `sim/tests/seats`. It shows only that the catalog lists such a seat. |
 | K40 | A strained ring is slow to replace its leader. | Not traced. |
-| K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Open. |
+| K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Open, with a test: [K41](K41.md). |
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Open. |
 | K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open. |
 | K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open. |
@@ -98,5 +98,5 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Not traced. |
 | Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [I3](I3.md). The project's next takeover now ends it. |
 | Q10 | A private project can be shared with a group, by giving the group's key in hex. | Fixed: [Q10](Q10.md). |
-| Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Not traced. |
+| Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Fixed: [Q11](Q11.md). |
 | Q12 | By reading, 16 idle connections block `/health`. | Open. |

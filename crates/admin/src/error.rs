@@ -1,5 +1,6 @@
 //! Why a job failed.
 
+use keel_client::Class;
 use keel_proof::RingId;
 
 #[derive(Debug, thiserror::Error)]
@@ -67,4 +68,31 @@ pub enum Error {
     Unsplittable { ring: RingId, why: &'static str },
     #[error("ring {ring}: gave up waiting for {what}; it is safe to run this command again")]
     Stuck { ring: RingId, what: String },
+}
+
+impl Error {
+    /// What kind of failure this is, which decides a command's exit code.
+    pub fn class(&self) -> Class {
+        match self {
+            Self::Signing(_) => Class::Local,
+            Self::Catalog(error) => error.class(),
+            Self::Refused { .. } => Class::Denied,
+            Self::Unsplittable { .. } => Class::Usage,
+            Self::Changed(_)
+            | Self::Outdated
+            | Self::Rival(_)
+            | Self::Riskier(_)
+            | Self::Overtaken(_)
+            | Self::OtherAdministrators(_) => Class::Conflict,
+            Self::NoJoiner { .. }
+            | Self::NoQuorum(_)
+            | Self::Unaccounted { .. }
+            | Self::BehindTheCatalog(_)
+            | Self::NoSurvivor(_)
+            | Self::TooFewSites(_)
+            | Self::Lacking { .. }
+            | Self::StillNeeded { .. }
+            | Self::Stuck { .. } => Class::Unavailable,
+        }
+    }
 }

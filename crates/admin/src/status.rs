@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_client::Recency;
-use keel_proof::{RingId, Role, Server, ServerId, Time};
+use keel_proof::{Epoch, EpochChange, RingId, Role, Server, ServerId, Time};
 use keel_wire::admin::{Activity, Doubt, Holdings};
 use serde::Serialize;
 
 use crate::propagation::{self, Lack};
+use crate::survey::Seat;
 use crate::{Operator, Progress, Remote, RingSurvey, STOPPED_AFTER, Stage, Stoppage, Survey, Watched};
 use crate::{balance, words};
 
@@ -19,6 +20,9 @@ pub const FULL_PERCENT: u64 = 85;
 /// A server counts as lagging once its newest header is this much older than the ring's. A ring certifies a header
 /// every second.
 const STALE: Duration = Duration::from_secs(10);
+
+/// For this long after a handover, by the ring's own time, a member may not have heard of it.
+const HANDOVER: Duration = Duration::from_secs(3);
 
 /// How long a balancing decision is still shown after it was made.
 const LATELY: Duration = Duration::from_secs(600);
@@ -224,6 +228,44 @@ fn harmless_version(claimed: &str) -> String {
     claimed.chars().take(VERSION_LENGTH).map(shown).collect()
 }
 
+impl Survey {
+    /// How many more members may fail before the ring stops saving.
+    pub fn spare_faults(&self, ring: &RingSurvey) -> isize {
+        let is_current = |server: &ServerId| {
+            let shown = ring.seats.get(server).and_then(|seat| seat.certificate.as_ref());
+            shown
+                .zip(ring.certificate())
+                .is_some_and(|(shown, newest)| newest.header.time.since(shown.header.time) <= STALE)
+        };
+        let votes = |server: &ServerId| {
+            ring.is(*server, Activity::Voting) && is_current(server) || self.is_entering_epoch(ring, *server)
+        };
+        let is_sound = |server: &ServerId| !ring.evidence.contains_key(server) && !ring.is_absent(*server);
+        let committee = ring.committee();
+        committee.servers().filter(votes).filter(is_sound).count() as isize - committee.quorum() as isize
+    }
+
+    /// Whether this member answered just before it heard of a handover that another has just seen. The answers of a
+    /// survey come from different moments.
+    fn is_entering_epoch(&self, ring: &RingSurvey, member: ServerId) -> bool {
+        let Some(EpochChange::Handover { certificate, .. }) = ring.epoch_chain.since(Epoch(0)).last() else {
+            return false;
+        };
+        let (last, committee) = (&certificate.header, ring.committee());
+        let is_new = ring.certificate().is_none_or(|newest| newest.header.time.since(last.time) <= HANDOVER);
+        // Until it hears of a split, a member has no replica of the child ring, and speaks for the parent.
+        let seat = ring.seats.get(&member).or_else(|| self.rings.get(&last.ring)?.seats.get(&member));
+        let was_ready = |seat: &Seat| {
+            let is_current =
+                seat.certificate.as_ref().is_some_and(|shown| last.time.since(shown.header.time) <= STALE);
+            seat.epoch == last.epoch
+                && is_current
+                && matches!(seat.activity, Activity::Voting | Activity::AwaitingEpoch)
+        };
+        is_new && committee.member(member).is_ok() && seat.is_some_and(was_ready)
+    }
+}
+
 impl Judge<'_> {
     fn find(&mut self, severity: Severity, verified: bool, ring: Option<RingId>, text: String) {
         add_finding(&mut self.findings, severity, verified, ring, text);
@@ -295,20 +337,7 @@ impl Judge<'_> {
         self.members(ring);
         self.full_link(ring);
         self.history(ring);
-        let current = |server: &ServerId| {
-            let shown = ring
-                .seats
-                .get(server)
-                .and_then(|seat| seat.certificate.as_ref())
-                .map(|certificate| certificate.header.time);
-            shown
-                .zip(ring.certificate())
-                .is_some_and(|(shown, newest)| newest.header.time.since(shown) <= STALE)
-        };
-        let sound =
-            |server: &ServerId| ring.is(*server, Activity::Voting) && !ring.evidence.contains_key(server);
-        let spare =
-            committee.servers().filter(current).filter(sound).count() as isize - committee.quorum() as isize;
+        let spare = self.survey.spare_faults(ring);
         let certificate = ring.certificate().filter(|_| ring.has_certified());
         Ring {
             ring: committee.ring.to_string(),
@@ -349,7 +378,14 @@ impl Judge<'_> {
             let stage = self.survey.stage(ring, server, self.holdings.get(&server).map(|(held, _)| held));
             let doing = words::stage(&Progress { ring, server, stage, bytes: surveyed.bytes() });
             match stage {
+                _ if surveyed.is(server, Activity::Voting) && surveyed.is_absent(server) => {
+                    let text = format!(
+                        "{name} casts no votes that the others receive; check its clock and its links with `keel doctor`"
+                    );
+                    self.find(Severity::Degraded, false, Some(ring), text);
+                }
                 Stage::Voting => {}
+                _ if self.survey.is_entering_epoch(surveyed, server) => {}
                 Stage::Idle if !is_member => {}
                 _ if !directory.servers.contains_key(&server) => {
                     let text =

@@ -60,6 +60,7 @@ pub struct Seat {
     pub updates: u64,
     pub is_censored: bool,
     pub unheard: Vec<ServerId>,
+    pub absent: Vec<ServerId>,
     pub full_link_mbit_s: Option<u32>,
 }
 
@@ -312,6 +313,13 @@ impl RingSurvey {
         self.certifies.unwrap_or(unfenced.count() >= self.committee().quorum())
     }
 
+    /// Whether f+1 members, and so an honest member, have had no vote from this member while the ring went on.
+    pub fn is_absent(&self, member: ServerId) -> bool {
+        let others = self.committee().servers().filter(|other| *other != member);
+        let seats = others.filter_map(|other| self.seats.get(&other));
+        seats.filter(|seat| seat.absent.contains(&member)).count() > self.committee().faults()
+    }
+
     /// Whether this server says that it is doing this, in the newest epoch.
     pub fn is(&self, server: ServerId, activity: Activity) -> bool {
         self.seats
@@ -357,6 +365,7 @@ impl Seat {
             updates: report.updates,
             is_censored: report.is_censored,
             unheard: report.unheard.clone(),
+            absent: report.absent.clone(),
             full_link_mbit_s: report.full_link_mbit_s,
         }
     }

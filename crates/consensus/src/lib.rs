@@ -42,6 +42,7 @@ mod replicas;
 mod report;
 mod signer;
 mod steady_clock;
+mod turnout;
 mod wal;
 
 pub use blocks::orphans::ORPHAN_BYTES;

@@ -112,8 +112,9 @@ impl Server {
         };
         let (monitor, replies) = tokio::sync::mpsc::unbounded_channel();
         if let Some(listener) = scrapes {
-            runtime
-                .spawn(Monitor::new(Arc::clone(&mailboxes), Arc::clone(&metrics), replies).serve(listener));
+            runtime.spawn(
+                Monitor::new(me.id, Arc::clone(&mailboxes), Arc::clone(&metrics), replies).serve(listener),
+            );
         }
         let world = Arc::new(World {
             me: me.id,

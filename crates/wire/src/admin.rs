@@ -87,10 +87,13 @@ pub struct SeatReport {
     pub updates: u64,
     /// Whether the present leader has lately held back a guaranteed request for seconds, and has not certified it since.
     pub is_censored: bool,
-    /// The other members from which the server has had no heartbeat lately.
+    /// The other members from which the server has had no heartbeat lately, or none that shows any progress.
     pub unheard: Vec<ServerId>,
     /// If it leads the ring and its link has lately been full: the Mbit/s that the link had for its proposals.
     pub full_link_mbit_s: Option<u32>,
+    /// The members from which the server has had no prepare vote while the ring went on for seconds. It lists itself too
+    /// if it has cast none, or none since it started.
+    pub absent: Vec<ServerId>,
 }
 
 /// What a member found when it last compared its chunks with a ring's versions.

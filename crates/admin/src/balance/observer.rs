@@ -74,7 +74,7 @@ impl Survey {
 
     /// Whether a server seems to be down. Missing a survey is not enough, because unknown clients share one budget
     /// at a server, and a flood could keep a live server from answering. Heartbeats go ahead of all clients'
-    /// messages, so a quorum of some ring must have missed those too.
+    /// messages, so a quorum of some ring must have missed those too, or seen in them that the server is stuck.
     fn is_silent(&self, server: ServerId) -> bool {
         let is_missed = |ring: &RingSurvey| {
             let seats = ring.committee().servers().filter_map(|member| ring.seats.get(&member));

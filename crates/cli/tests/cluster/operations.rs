@@ -65,6 +65,8 @@ fn users_and_administrators_come_and_go() {
 
     // A proven order now carries the rotation.
     cluster.prepare("a-2", &[]);
+    let file = cluster.file().replace(&format!("{:?}, ", cluster.key_of("bo")), "");
+    fs::write(cluster.path("cluster.toml"), file.replace(&cluster.key_of("cy"), &successors[1])).unwrap();
     succeeds(&mut cluster.admin(&["add", "cluster.toml", "--key", "di/user.key"]));
     cluster.install("a-2");
     cluster.await_all_well();
@@ -214,6 +216,31 @@ fn status_health_and_metrics_follow_a_restart_and_an_outage() {
 
     ["a-1", "b-1"].iter().for_each(|name| cluster.start(name));
     cluster.await_all_well();
+}
+
+#[test]
+fn add_and_recover_report_no_success_for_what_they_did_not_do() {
+    let cluster = Installation::running();
+    let without_cy = cluster.file().replace(&cluster.key_of("cy"), &cluster.key_of("di"));
+    for file in [without_cy, cluster.file().replace("threshold = 2", "threshold = 3")] {
+        fs::write(cluster.path("new.toml"), file).unwrap();
+        fails(&mut cluster.order(&["add", "new.toml"]), 2, "Only `keel admin rotate` changes them");
+    }
+    fails(&mut cluster.order(&["recover", "--ring", "1,99"]), 2, "knows of a ring 99");
+}
+
+#[test]
+fn after_a_power_cut_that_leaves_no_quorum_the_alert_has_its_figure_and_orders_exit_as_unavailable() {
+    let mut cluster = Installation::running();
+    save_as_a_new_user(&cluster);
+    ["a-1", "b-1", "c-1", "d-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    ["a-1", "b-1"].iter().for_each(|name| cluster.start(name));
+    eventually("a server shows how old the catalog's newest header is", || {
+        let metrics = ["a-1", "b-1"].map(|name| cluster.get(name, "/metrics")).concat();
+        metrics.contains("keel_ring_head_age_seconds{ring=\"0\"}")
+    });
+    fails(&mut cluster.order(&["--timeout", "3", "balance", "set"]), 5, "");
+    fails(&mut cluster.order(&["recover", "--ring", "1"]), 5, "still have no quorum");
 }
 
 #[test]

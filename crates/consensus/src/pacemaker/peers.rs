@@ -15,6 +15,9 @@ pub(crate) const SILENCE: Duration = Duration::from_millis(350);
 /// A member trails if its heartbeats take longer than this to show a height that we have reached.
 const TRAILING: Duration = Duration::from_millis(500);
 
+/// A member is stuck if they take longer than this.
+const STUCK: Duration = Duration::from_secs(10);
+
 /// A server that is no member, because it is joining or has left, gets heartbeats for this long after its last
 /// SYNC.
 const VISIT: Duration = Duration::from_secs(5);
@@ -84,6 +87,11 @@ impl Peers {
 
     pub fn is_alive(&self, now: Instant, server: ServerId) -> bool {
         self.heard.get(&server).is_some_and(|heard| now.since(heard.at) <= SILENCE)
+    }
+
+    /// Whether the server is alive, and not [`STUCK`]. One that nobody can reach may still send heartbeats.
+    pub fn is_following(&self, now: Instant, server: ServerId) -> bool {
+        self.is_alive(now, server) && now.since(self.heard[&server].mark.1) <= STUCK
     }
 
     pub fn says_busy(&self, server: ServerId) -> bool {

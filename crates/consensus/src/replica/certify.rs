@@ -112,6 +112,10 @@ impl Replica {
         if !logged && period(before) != period(certificate.header.time) {
             ctx.log(self.ring(), ReplicaRecord::QuorumCert(Arc::clone(&certificate.0)));
         }
+        // A follower is sent no votes.
+        if self.is_member() {
+            self.turnout.on_certificate(ctx.instant(), self.pbft.committee());
+        }
         let entries = finals.iter().flat_map(|held| &held.block.batch.entries);
         self.on_final_header_moved(ctx, entries.map(keel_execution::weight).sum());
         if let Some(handover) = self.blocks.last().handover(certificate) {

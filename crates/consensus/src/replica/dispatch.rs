@@ -21,6 +21,7 @@ use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
 use crate::rate::Rate;
+use crate::turnout::Turnout;
 
 /// How many messages of the next epoch we keep from each member that entered that epoch a moment before we did.
 const EARLY_MESSAGES: usize = 16;
@@ -51,6 +52,7 @@ impl Replica {
             catch_up: CatchUp::default(),
             restart: Restart::new(ctx),
             has_voted: false,
+            turnout: Turnout::new(ctx.context.me),
             membership: Membership::default(),
             evidence: BTreeMap::new(),
             next_relayed_votes: Instant::default(),
@@ -109,7 +111,12 @@ impl Replica {
                     self.receive(full_block.block.header.hash(), full_block, Origin::Proposed);
                 }
             }
-            ToMember::Vote(vote) => self.agree(ctx, |pbft, ctx| pbft.on_vote(ctx, from, vote)),
+            ToMember::Vote(vote) => {
+                if vote.phase == Phase::Prepare {
+                    self.turnout.on_prepare_vote(from);
+                }
+                self.agree(ctx, |pbft, ctx| pbft.on_vote(ctx, from, vote))
+            }
             ToMember::Starved => self.pacemaker.on_starved(ctx.instant(), from),
             ToMember::Complain(view) => {
                 self.with_pacemaker(ctx, |pacemaker, ctx| pacemaker.on_complaint(ctx, from, view))
@@ -220,6 +227,8 @@ impl Replica {
                     ctx,
                     &Vote { phase, vote_target, batch_signature: batch_signature.clone() },
                 );
+            } else {
+                self.turnout.on_prepare_vote(self.me);
             }
         }
         self.agree(ctx, |pbft, ctx| pbft.on_signed(ctx, claim, batch_signature));

@@ -64,6 +64,7 @@ use crate::pbft::Pbft;
 use crate::pool::Pool;
 use crate::pool::waiters::Waiters;
 use crate::rate::Rate;
+use crate::turnout::Turnout;
 
 /// One server's state machine for one ring.
 pub(crate) struct Replica {
@@ -88,6 +89,7 @@ pub(crate) struct Replica {
     restart: Restart,
     /// Whether we have voted since this process started.
     has_voted: bool,
+    turnout: Turnout,
     membership: Membership,
     /// For each member that was caught lying, the proof.
     evidence: BTreeMap<ServerId, Verified<Evidence>>,

@@ -187,8 +187,9 @@ impl Replica {
                 .map(|bytes_per_s| (bytes_per_s * 8e-6) as u32),
             unheard: self
                 .others()
-                .filter(|member| !self.pacemaker.peers().is_alive(ctx.instant(), *member))
+                .filter(|member| !self.pacemaker.peers().is_following(ctx.instant(), *member))
                 .collect(),
+            absent: self.turnout.absent(self.pbft.committee()),
         }
     }
 }

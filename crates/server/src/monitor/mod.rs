@@ -15,8 +15,8 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use keel_machine::{Input, Link, Part, Peer};
-use keel_proof::PublicKey;
 use keel_proof::RingId;
+use keel_proof::{PublicKey, ServerId};
 use keel_wire::admin::{Cursor, SeatReport};
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::ToReads;
@@ -39,6 +39,7 @@ const CONNECTIONS: usize = 16;
 const CONNECTION_LIFE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Monitor {
+    me: ServerId,
     mailboxes: Arc<Mailboxes>,
     metrics: Arc<Metrics>,
     /// The last tag used, and the machines' replies. The lock lets one request ask at a time.
@@ -48,11 +49,12 @@ pub(crate) struct Monitor {
 impl Monitor {
     /// What the machines send to [`MONITOR`] must arrive in `replies`.
     pub fn new(
+        me: ServerId,
         mailboxes: Arc<Mailboxes>,
         metrics: Arc<Metrics>,
         replies: mpsc::UnboundedReceiver<Message>,
     ) -> Self {
-        Self { mailboxes, metrics, replies: Mutex::new((Tag(0), replies)) }
+        Self { me, mailboxes, metrics, replies: Mutex::new((Tag(0), replies)) }
     }
 
     pub async fn serve(self, listener: TcpListener) {
@@ -94,7 +96,7 @@ impl Monitor {
             Some(Reply::Holdings(holdings)) => Some(holdings),
             _ => None,
         };
-        Findings { seats, holdings }
+        Findings { me: self.me, seats, holdings }
     }
 
     async fn seats(&self) -> Option<Vec<SeatReport>> {

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use keel_proof::RingId;
+use keel_proof::{RingId, ServerId};
 use keel_wire::admin::{Activity, HeldRing, Holdings, SeatReport};
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::gauge::{Atomic, ConstGauge, Gauge};
@@ -17,6 +17,7 @@ const STALE: Duration = Duration::from_secs(10);
 
 /// The status of the consensus part and of the reads part. Each is `None` if that part did not answer.
 pub(super) struct Findings {
+    pub me: ServerId,
     pub seats: Option<Vec<SeatReport>>,
     pub holdings: Option<Holdings>,
 }
@@ -27,8 +28,12 @@ impl Findings {
         let (Some(_), Some(holdings)) = (&self.seats, &self.holdings) else {
             return vec!["a part of the server does not answer".into()];
         };
-        let idle = self.seats().filter(|seat| seat.activity != Activity::Voting);
-        let idle = idle.map(|seat| format!("ring {}: not voting: {:?}", seat.ring, seat.activity));
+        let idle = self.seats().filter(|seat| !self.votes(seat)).map(|seat| match seat.activity {
+            Activity::Voting => {
+                format!("ring {}: has cast no vote lately; check this machine's clock", seat.ring)
+            }
+            activity => format!("ring {}: not voting: {activity:?}", seat.ring),
+        });
         let stale = holdings.rings.iter().filter_map(|held| match self.age(held) {
             None => Some(format!("ring {}: not serving yet", held.ring)),
             Some(age) => {
@@ -58,19 +63,19 @@ impl Findings {
     }
 
     fn of_seats(&self, page: &mut Registry) {
-        let mut gauge = |name, help, value: fn(&SeatReport) -> Option<u64>| {
+        let mut gauge = |name, help, value: &dyn Fn(&SeatReport) -> Option<u64>| {
             page.register(name, help, by_ring(self.seats().map(|seat| (seat.ring, value(seat)))));
         };
-        gauge("ring_voting", "1 if this server votes in a ring that it sits in or is joining", |seat| {
-            Some((seat.activity == Activity::Voting).into())
+        gauge("ring_voting", "1 if this server votes in a ring that it sits in or is joining", &|seat| {
+            Some(self.votes(seat).into())
         });
-        gauge("ring_epoch", "Changes of the ring's members or keys", |seat| Some(seat.epoch.0));
-        gauge("ring_view", "Rises with each change of leader", |seat| Some(seat.view.0));
-        gauge("ring_liars", "Members proven to have signed two headers", |seat| {
+        gauge("ring_epoch", "Changes of the ring's members or keys", &|seat| Some(seat.epoch.0));
+        gauge("ring_view", "Rises with each change of leader", &|seat| Some(seat.view.0));
+        gauge("ring_liars", "Members proven to have signed two headers", &|seat| {
             Some(seat.evidence.len() as u64)
         });
-        gauge("ring_bytes", "The sizes of the ring's versions together", |seat| Some(seat.inventory?.bytes));
-        gauge("ring_lacking_versions", "Versions whose content this member could not get", |seat| {
+        gauge("ring_bytes", "The sizes of the ring's versions together", &|seat| Some(seat.inventory?.bytes));
+        gauge("ring_lacking_versions", "Versions whose content this member could not get", &|seat| {
             Some(seat.inventory?.lacking)
         });
     }
@@ -79,10 +84,16 @@ impl Findings {
         let held = || self.holdings.iter().flat_map(|holdings| &holdings.rings);
         let heights = held().map(|held| (held.ring, held.served.map(|(height, _)| height.0)));
         page.register("ring_height", "The height of the header that this server serves", by_ring(heights));
-        let ages = held().map(|held| (held.ring, self.age(held).map(|age| age.as_secs_f64())));
+        // A primary that starts without a quorum serves nothing, and that is when the alert on this age is needed most.
+        let clock = self.holdings.as_ref().map(|holdings| holdings.clock);
+        let on_disk = self
+            .seats()
+            .filter_map(|seat| Some((seat.ring, clock?.since(seat.certificate.as_ref()?.header.time))));
+        let served = held().filter_map(|held| Some((held.ring, self.age(held)?)));
+        let ages = on_disk.chain(served).map(|(ring, age)| (ring, Some(age.as_secs_f64())));
         page.register(
             "ring_head_age_seconds",
-            "The age of the header that this server serves",
+            "The age of the header that this server serves, or else of the newest that it has",
             by_ring(ages),
         );
         let copies = held().map(|held| (held.ring, held.copy.map(|copy| copy.bytes)));
@@ -109,6 +120,10 @@ impl Findings {
         self.seats.iter().flatten().filter(|seat| seat.activity != Activity::Retired)
     }
 
+    fn votes(&self, seat: &SeatReport) -> bool {
+        seat.activity == Activity::Voting && !seat.absent.contains(&self.me)
+    }
+
     fn age(&self, held: &HeldRing) -> Option<Duration> {
         Some(self.holdings.as_ref()?.clock.since(held.served?.1))
     }
@@ -128,4 +143,22 @@ where
         }
     }
     AlwaysListed(family)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_may_vote_and_does_not_is_unhealthy() {
+        // Zeros decode as a member that is allowed to vote, and as a server that holds nothing.
+        fn blank<T: borsh::BorshDeserialize>() -> T {
+            T::deserialize(&mut &[0; 1024][..]).unwrap()
+        }
+        let troubles = |absent| {
+            let seat = SeatReport { activity: Activity::Voting, absent: vec![ServerId(absent)], ..blank() };
+            Findings { me: ServerId(1), seats: Some(vec![seat]), holdings: Some(blank()) }.troubles().len()
+        };
+        assert_eq!([troubles(1), troubles(2)], [1, 0]);
+    }
 }

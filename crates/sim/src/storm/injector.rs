@@ -273,6 +273,7 @@ impl FaultInjector {
 
     fn impair_network(&mut self, sim: &mut Sim) -> Vec<Undo> {
         sim.set_network_faults(NetworkFaults {
+            delay: Duration::ZERO,
             loss_percent: self.rng.pick(&[0, 1, 5, 25]),
             duplicate_percent: self.rng.pick(&[0, 5, 30]),
             jitter: Duration::from_millis(self.rng.pick(&[0, 10, 60, 400])),

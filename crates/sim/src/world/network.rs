@@ -12,7 +12,9 @@ use crate::{Node, SeededRng};
 pub struct NetworkFaults {
     pub loss_percent: u64,
     pub duplicate_percent: u64,
-    /// Each message is up to this much late, so messages are reordered.
+    /// Every message is this much later than the configured delay says.
+    pub delay: Duration,
+    /// Each message is up to this much later still, so messages are reordered.
     pub jitter: Duration,
     /// The share of messages that are up to three seconds late.
     pub straggler_percent: u64,
@@ -47,6 +49,7 @@ impl Network {
 
     fn lateness(&mut self) -> Duration {
         let straggles = self.rng.percent(self.faults.straggler_percent);
-        self.rng.up_to(if straggles { Duration::from_secs(3) } else { self.faults.jitter })
+        self.faults.delay
+            + self.rng.up_to(if straggles { Duration::from_secs(3) } else { self.faults.jitter })
     }
 }

@@ -1,12 +1,13 @@
 //! What a member of the catalog reports for balancing, when servers lie or cannot be asked.
 
+use keel_admin::Survey;
 use keel_admin::balance::Observer;
 use keel_adversary::Attack;
 use keel_proof::balance::Observation;
 use keel_proof::{ServerId, Time};
-use keel_sim::Sim;
+use keel_sim::{Node, Sim};
 
-use crate::{JOB, RING, cluster, save, secs};
+use crate::{JOB, RING, between_members, cluster, save, secs};
 
 /// The survey gets no answer from `unreachable`, as under a flood of strangers' requests.
 fn observe(sim: &mut Sim, observer: &mut Observer, unreachable: Option<ServerId>) -> Observation {
@@ -38,4 +39,80 @@ fn a_lying_member_bends_neither_the_rate_nor_the_size_of_its_ring() {
     sim.run_for(end - sim.now());
     let load = observe(&mut sim, &mut observer, None).rings[&RING].load;
     assert_eq!((load.updates_per_s, load.bytes), (2, 2500));
+}
+
+fn survey(sim: &mut Sim) -> Survey {
+    let job = sim.operate(async |operator| operator.survey().await);
+    sim.finish(&job, JOB).unwrap()
+}
+
+fn spare_faults(survey: &Survey) -> isize {
+    survey.spare_faults(&survey.rings[&RING])
+}
+
+#[test]
+fn a_primary_that_nobody_can_reach_is_silent_though_it_sends_heartbeats() {
+    let (mut sim, mut observer, victim) = (cluster(1, []), Observer::default(), ServerId(2));
+    sim.run_for(secs(3));
+    sim.lose(move |_, to, _| to == Node::Server(victim));
+    sim.run_for(secs(15));
+    assert_eq!(observe(&mut sim, &mut observer, Some(victim)).silent, [victim].into());
+}
+
+// Known issue K37.
+#[test]
+#[should_panic(expected = "it would never be replaced")]
+fn a_primary_that_answers_and_never_votes_is_reported_for_replacement() {
+    let (mut sim, mut observer, idler) = (cluster(1, []), Observer::default(), ServerId(2));
+    sim.set_clock(idler, -8000);
+    sim.run_for(secs(60));
+    assert!(observe(&mut sim, &mut observer, None).silent.contains(&idler), "it would never be replaced");
+}
+
+#[test]
+fn a_member_whose_clock_keeps_it_from_voting_is_no_spare_and_says_so() {
+    for offset_ms in [-8000, 8000] {
+        let (mut sim, member) = (cluster(1, []), ServerId(2));
+        let says_so = |survey: &Survey| survey.rings[&RING].seats[&member].absent.contains(&member);
+        for (offset_ms, spare) in [(0, 1), (offset_ms, 0), (0, 1)] {
+            sim.set_clock(member, offset_ms);
+            sim.run_for(secs(10));
+            let survey = survey(&mut sim);
+            assert_eq!((spare_faults(&survey), says_so(&survey)), (spare, spare == 0), "at {offset_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_member_whose_votes_reach_nobody_is_no_spare_but_one_liar_cannot_say_that_of_it() {
+    let (mut sim, member) = (cluster(1, []), ServerId(2));
+    sim.run_for(secs(3));
+    let mut slandered = survey(&mut sim);
+    slandered.rings.get_mut(&RING).unwrap().seats.get_mut(&ServerId(1)).unwrap().absent = vec![member];
+    assert_eq!(spare_faults(&slandered), 1);
+    sim.lose(move |from, _, message| from == Node::Server(member) && between_members(message).is_some());
+    sim.run_for(secs(10));
+    assert_eq!(spare_faults(&survey(&mut sim)), 0);
+}
+
+/// Two members' answers are from just before a handover, and the others' from after it.
+#[test]
+fn a_handover_that_some_members_have_yet_to_hear_of_is_no_lost_quorum() {
+    let mut sim = cluster(1, [3]);
+    sim.run_for(secs(3));
+    let (leaver, epoch, before) = (ServerId(3), sim.committee(RING).epoch, survey(&mut sim));
+    let _job = sim.operate(async move |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &[leaver])?;
+        moves.retain(|planned| planned.member_change.ring == RING);
+        operator.carry_out(&vec![keel_sim::key("administrator", 0)], &moves, |_| {}).await
+    });
+    assert!(sim.run_until(JOB, |sim| sim.committee(RING).epoch > epoch));
+    for (wait, spare) in [(1, 1), (5, -1)] {
+        sim.run_for(secs(wait));
+        let mut mixed = survey(&mut sim);
+        for late in [ServerId(1), ServerId(2)] {
+            mixed.rings.get_mut(&RING).unwrap().seats.insert(late, before.rings[&RING].seats[&late].clone());
+        }
+        assert_eq!(spare_faults(&mixed), spare, "after {wait} s more");
+    }
 }

@@ -248,6 +248,7 @@ pub fn report() -> Report {
         is_censored: true,
         unheard: vec![SERVER],
         full_link_mbit_s: Some(100),
+        absent: vec![SERVER],
     };
     Report {
         endorsement: SIGNATURE,

@@ -17,6 +17,7 @@ use super::admin_ctx::AdminCtx;
 use super::cluster_spec::{ClusterSpec, Keys, Numbered};
 use super::words;
 use crate::commands::files;
+use crate::commands::user::exit::{unavailable, usage};
 
 const UNIT: &str = include_str!("keel.service");
 
@@ -119,6 +120,14 @@ pub async fn add(admin_ctx: &AdminCtx, args: &Files) -> Result<()> {
         "the file is for {}, and your profile is not",
         cluster_spec.name
     );
+    if cluster_spec.administrators()? != old.administrators {
+        let keys = Vec::from_iter(old.administrators.keys.iter().map(ToString::to_string));
+        return usage(format!(
+            "the file's administrators are not the cluster's, so nothing was changed. Only `keel admin rotate` changes them. \
+             To keep them, put this in the file:\nadministrators = {keys:?}\nthreshold = {}",
+            old.administrators.threshold
+        ));
+    }
     let wanted = number_after(old, &cluster_spec);
     let mut records = differences(old, &wanted)?;
     let survey = admin_ctx.operator.survey().await;
@@ -220,10 +229,11 @@ async fn introduce(
         Record::Server(server) if !old.servers.contains_key(&server.id) => true,
         _ => old.is_unpublished(record),
     });
-    ensure!(
-        !records.is_empty(),
-        "the catalog has no quorum, so only new servers can be added; see docs/runbook.md"
-    );
+    if records.is_empty() {
+        return unavailable(
+            "the catalog has no quorum, so only new servers can be added; see docs/runbook.md",
+        );
+    }
     let mut new = old.clone();
     records.iter().for_each(|record| new.amend(record.clone()));
     records.iter().for_each(|record| say!("{}", words::record(&new, record)));

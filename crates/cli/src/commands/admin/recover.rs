@@ -1,11 +1,12 @@
 //! `keel admin recover`
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use keel_admin::{Recovered, Recovery};
 use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
 use super::{seats, words};
+use crate::commands::user::exit::{unavailable, usage};
 use crate::commands::user::show::date;
 
 /// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
@@ -22,7 +23,13 @@ pub struct Args {
 pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let lost = admin_ctx.servers(&args.lost)?;
-    let mut planned = operator.plan_recovery(&operator.survey().await, &lost).await;
+    let survey = operator.survey().await;
+    if let Some(ring) = args.ring.iter().find(|ring| !survey.rings.contains_key(ring)) {
+        return usage(format!(
+            "no server that answers knows of a ring {ring}; `keel status` lists the rings"
+        ));
+    }
+    let mut planned = operator.plan_recovery(&survey, &lost).await;
     planned.retain(|ring, _| args.ring.is_empty() || args.ring.contains(ring));
     if planned.is_empty() {
         say!("Every ring asked about is saving, so there is nothing to recover.");
@@ -50,7 +57,9 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
             }
         }
     }
-    ensure!(failed == 0, "{failed} of {} rings still have no quorum", stopped.max(failed));
+    if failed > 0 {
+        return unavailable(format!("{failed} of {} rings still have no quorum", stopped.max(failed)));
+    }
     Ok(())
 }
 

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use keel_admin::{Error, Move, Progress, Stage, Survey};
 use keel_proof::{Directory, ServerId};
 
 use super::admin_ctx::AdminCtx;
 use super::{balance, words};
+use crate::commands::user::exit::unavailable;
 use crate::commands::user::show::size;
 
 /// The least time between two lines of progress about one copy.
@@ -65,7 +66,9 @@ async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[Se
     if stuck == 0 || !moves.is_empty() {
         carry_out(admin_ctx, &moves, leavers).await?;
     }
-    ensure!(stuck == 0, "{stuck} rings could not be moved");
+    if stuck > 0 {
+        return unavailable(format!("{stuck} rings could not be moved"));
+    }
     await_release(admin_ctx, leavers, Duration::MAX).await?;
     say!(
         "No ring that they have left needs the copies on {}.",

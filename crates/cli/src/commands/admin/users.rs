@@ -14,7 +14,7 @@ use super::admin_ctx::AdminCtx;
 use super::{cluster_spec, words};
 use crate::commands::files;
 use crate::commands::user::address::project_name;
-use crate::commands::user::exit::usage;
+use crate::commands::user::exit::{unavailable, usage};
 use crate::commands::user::group::invitee;
 use crate::commands::user::show::{Line, date, printable};
 
@@ -167,11 +167,12 @@ async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {
         }
     }
     open.dedup();
-    ensure!(
-        open.is_empty(),
-        "a revoked user can still use those rings. They apply the revocation by themselves when they are back; to be sure of it, see `keel status` or run {}",
-        open.join(", ")
-    );
+    if !open.is_empty() {
+        return unavailable(format!(
+            "a revoked user can still use those rings. They apply the revocation by themselves when they are back; to be sure of it, see `keel status` or run {}",
+            open.join(", ")
+        ));
+    }
     Ok(())
 }
 
@@ -197,10 +198,11 @@ pub async fn retire_administrators(admin_ctx: &AdminCtx) -> Result<()> {
         eprintln!("keel: {}: {error}", words::ring(admin_ctx.directory(), *ring));
     }
     admin_ctx.operator.announce_appointment().await?;
-    ensure!(
-        missed.is_empty(),
-        "retired keys can still take those rings over; when they are back, run `keel admin announce`"
-    );
+    if !missed.is_empty() {
+        return unavailable(
+            "retired keys can still take those rings over; when they are back, run `keel admin announce`",
+        );
+    }
     admin_ctx.user_ctx.remember()
 }
 

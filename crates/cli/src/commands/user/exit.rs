@@ -43,6 +43,11 @@ pub struct Reworded {
     pub class: Class,
 }
 
+/// Fails a job that some rings or servers were not there for.
+pub fn unavailable<T>(why: impl Into<String>) -> anyhow::Result<T> {
+    Err(Reworded { why: why.into(), class: Class::Unavailable }.into())
+}
+
 pub fn is_conflict(error: &anyhow::Error) -> bool {
     class(error) == Some(Class::Conflict)
 }
@@ -69,6 +74,7 @@ pub fn warn(error: &anyhow::Error, json: bool) {
 
 fn class(error: &anyhow::Error) -> Option<Class> {
     (error.downcast_ref().map(Error::class))
+        .or(error.downcast_ref().map(keel_admin::Error::class))
         .or(error.downcast_ref::<Reworded>().map(|reworded| reworded.class))
         .or(error.is::<Usage>().then_some(Class::Usage))
         .or(error.is::<Mismatch>().then_some(Class::Unverified))
