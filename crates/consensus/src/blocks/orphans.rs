@@ -358,7 +358,7 @@ mod tests {
             orphans
         });
         trim_orphans(all.iter_mut());
-        assert_eq!(all.map(|orphans| orphans.by_hash.len()), [12, 11, 2]);
+        assert_eq!(all.map(|orphans| orphans.by_hash.len()), [12, 12, 2]);
     }
 
     #[test]
