@@ -23,6 +23,8 @@ pub struct Installation {
     /// Each server's line in the cluster's file, and its metrics address.
     listed: BTreeMap<String, (String, String)>,
     pub sites: Vec<&'static str>,
+    /// The threshold that the cluster's file names.
+    pub threshold: u8,
     host: String,
     last_port: u16,
     folder: TempDir,
@@ -51,7 +53,8 @@ impl Installation {
         let (host, folder) =
             (format!("127.{}.{b}.{}", a.max(1), c.clamp(1, 254)), tempfile::tempdir().unwrap());
         let (running, listed) = Default::default();
-        let mut new = Self { running, listed, sites: SITES.into(), host, last_port: 7400, folder };
+        let mut new =
+            Self { running, listed, sites: SITES.into(), threshold: 2, host, last_port: 7400, folder };
         SITES.iter().for_each(|site| new.prepare(&format!("{site}-1"), &[]));
         new
     }
@@ -133,7 +136,10 @@ impl Installation {
 
     pub fn file(&self) -> String {
         let keys = ADMINISTRATORS.map(|person| self.key_of(person));
-        let mut lines = vec![format!("name = \"test\"\nadministrators = {keys:?}\nthreshold = 2\n[sites]")];
+        let mut lines = vec![format!(
+            "name = \"test\"\nadministrators = {keys:?}\nthreshold = {}\n[sites]",
+            self.threshold
+        )];
         for (index, site) in self.sites.iter().enumerate() {
             let trips = self.sites[..index].iter().map(|earlier| format!("{earlier} = 100"));
             lines.push(format!("{site} = {{ {} }}", Vec::from_iter(trips).join(", ")));
