@@ -22,7 +22,7 @@ Refusing every frame that grows too much was rejected: a writer could then make 
 The same attack, with the record that is now the smallest, took the three servers to 485, 507 and 286 MiB in one run. The primaries have 1 GiB.
 
 What remains: each budget lets one frame at a time exceed it, by up to about 100 MiB, so a secondary that is set to 256 MiB can still pass that. The time that a server spends on decoding
-a frame that turns out to be malformed is charged to nobody. No fuzz target compares the estimate with the allocator's own count.
+a frame that turns out to be malformed is charged to nobody.
 
 ## Cost
 
@@ -40,7 +40,11 @@ Two things took more than was counted. A mailbox counted a message of 100 MiB as
 (`only_one_message_that_outgrows_a_groups_part_waits_at_a_time`, `outsized-messages-add-up`). And a proof of 261 bytes kept a buffer of 64 KiB, which no estimate saw
 (`many_keep_little_more_memory_than_they_fill`, `empty-proof-keeps-its-buffer`). Reading the order in which the budgets are drawn showed no deadlock.
 
+The fuzz target `message` compares each decoded message's allocations with its size on the wire, and with the estimate. It showed that the estimate leaves out a list's spare capacity: 130 records took 33,200 bytes,
+and were counted as 27,581. That space is never written, so the estimate was left as it is, and the target allows twice the estimate.
+
 ## Still open
 
 One frame can take a small secondary about 100 MiB past its limit.
 The test `no_frame_takes_more_than_a_small_secondary_has_for_all_frames` in `net/src/accept/arriving.rs` is marked as expected to fail. It weighs the decoded message, and not the process.
+Refusing the test's kind of message before it is decoded would pass the test and fix nothing, since a parent's push can carry such lists too. A client also decodes each reply before it is counted, with the same bound of 13 times.
