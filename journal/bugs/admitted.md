@@ -37,12 +37,12 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
 | K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open. |
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Open. Why the leaders are replaced is not traced. |
-| K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Open. Expected failure: `one_reader_cannot_take_every_place_for_reads_that_wait` in `reads/tests/reads`. The reader needs no right in the project. |
-| K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open. |
+| K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Fixed: [K28](K28.md). |
+| K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open: [K29](K29.md). Expected failure, for cold reads only: `one_readers_cold_lookups_leave_room_for_anothers` in `machine/src/prefetch.rs`. |
 | K30 | Any writer can fill the disks, whatever the quota. | Same as M7 for unsaved uploads. Open for empty files, delete markers, names, metadata, S3 tokens and new projects, which no quota counts. Expected failure: `a_quota_limits_the_room_that_empty_files_take` in `execution/tests/execution`. |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Open. That this was the cause there is not proven. |
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that. |
-| K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Open. |
+| K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Narrowed: [K33](K33.md). The connections are fixed. The transfers' memory is open. |
 | K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
 | K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open, with a test: [K35](K35.md). |
 | K36 | Balancing makes an overload worse. One run made 129 decisions. | Open. The 129 are not traced. |
@@ -51,12 +51,12 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. Expected failure: `only_an_order_gives_a_server_a_seat` in `sim/tests/seats`. It shows only that the catalog lists such a seat. |
 | K40 | A strained ring is slow to replace its leader. | Not traced. |
 | K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Open, with a test: [K41](K41.md). |
-| K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Open. |
+| K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Narrowed: [K42](K42.md). Expected failure: `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` in `net/src/accept/handshakes.rs`. |
 | K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open. |
 | K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open. |
 | K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Open. |
 | K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | No bug. A passphrase would be a new feature: nothing promises one, and the runbook says that a backup is not encrypted. |
-| K49 | Any listed server can fetch every project that is not private. | Open. Expected failure: `a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat` in `reads/tests/reads`. It does not try a secondary. |
+| K49 | Any listed server can fetch every project that is not private. | Open: [K49](K49.md). Expected failure: `a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat` in `reads/tests/reads`. It does not try a secondary. |
 | K50 | A reader whose right was taken away can go on reading from a secondary that lags. | No bug. She sees only what she could read before. |
 | K51 | In a private project, more than f liars can show one file under another's name. | Open. Expected failure: `servers_cannot_show_one_file_under_the_name_of_another` in `client/tests/core`. |
 | K52 | `unshare NAME` in a private project believes the catalog about whose key that is. | Fixed: [K52](K52.md). |
@@ -99,4 +99,4 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [I3](I3.md). The project's next takeover now ends it. |
 | Q10 | A private project can be shared with a group, by giving the group's key in hex. | Fixed: [Q10](Q10.md). |
 | Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Fixed: [Q11](Q11.md). |
-| Q12 | By reading, 16 idle connections block `/health`. | Open. |
+| Q12 | By reading, 16 idle connections block `/health`. | Fixed: [Q12](Q12.md). |

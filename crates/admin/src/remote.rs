@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use keel_client::User;
+use keel_client::core::introduction;
 use keel_net::{Dialled, LinkError, LinkEvent};
-use keel_proof::{Key, Op, ProjectId, Server, ServerId, Time};
+use keel_proof::{Key, Op, ProjectId, RingId, Server, ServerId, Time};
 use keel_wire::reply::Reply;
 use keel_wire::{Lane, Message, Tag};
 use tokio::sync::{mpsc, oneshot};
@@ -16,6 +17,9 @@ use crate::{Heard, Operator, Question, STOPPED_AFTER, Transport};
 
 /// How long to wait for an answer: enough for a new connection to the farthest site, and a round trip.
 const PATIENCE: Duration = Duration::from_secs(3);
+
+/// How often a server that is being asked is told again who asks. It may have been too far behind to tell.
+const INTRODUCE_AGAIN: Duration = Duration::from_secs(2);
 
 pub struct Remote {
     user: User,
@@ -29,6 +33,8 @@ struct Calls {
     open: BTreeMap<(ServerId, Tag), oneshot::Sender<Reply>>,
     /// Why each server's link last went down. An entry is removed when the link is up again.
     link_errors: BTreeMap<ServerId, LinkError>,
+    /// When each server was last told who is on its link.
+    introduced: BTreeMap<ServerId, Instant>,
 }
 
 impl Operator<Remote> {
@@ -74,10 +80,24 @@ impl Remote {
             calls.open.insert((to, tag), sender);
             tag
         };
+        self.introduce(to);
         let sent = self.send(to, &question.into_message(tag));
         let reply = tokio::time::timeout(if sent { PATIENCE } else { Duration::ZERO }, receiver).await;
         self.calls.lock().expect("no holder panics").open.remove(&(to, tag));
         Some(Heard { reply: reply.ok()?.ok()?, took: began.elapsed() })
+    }
+
+    /// Shows the server the user's delegation, in a read of the catalog. Questions carry none, so those of an enrolled
+    /// user would otherwise wait among all strangers' messages.
+    fn introduce(&self, to: ServerId) {
+        let mut calls = self.calls.lock().expect("no holder panics");
+        if calls.introduced.get(&to).is_none_or(|last| last.elapsed() >= INTRODUCE_AGAIN) {
+            calls.introduced.insert(to, Instant::now());
+            drop(calls);
+            let epoch = self.user.client().committee(RingId::CATALOG).epoch;
+            let delegation = self.user.session().delegation();
+            self.send(to, &introduction(delegation, RingId::CATALOG, epoch, ProjectId::CATALOG));
+        }
     }
 
     fn send(&self, to: ServerId, message: &Message) -> bool {

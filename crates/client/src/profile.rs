@@ -168,7 +168,10 @@ impl Profile {
     /// a tokio runtime.
     pub fn connect(&self) -> Result<User, Error> {
         let mut memory = self.memory()?;
-        let client = Client::new(Arc::clone(&self.directory), self.site, Verifier::default());
+        let is_administrator = self.directory.administrators.keys.contains(&self.key().public());
+        let link_key = if is_administrator { self.key().clone() } else { keel_net::random_key() };
+        let client =
+            Client::connecting_as(&link_key, Arc::clone(&self.directory), self.site, Verifier::default());
         // Either the directory's file or the memory may have the newer version of a record.
         for layout in self.directory.layouts().iter().rev() {
             memory.records.merge(Records::of(layout.versions()));

@@ -5,6 +5,6 @@ mod listener;
 mod options;
 mod secret;
 
-pub use listener::{Listener, Tls};
+pub use listener::{Listener, Tls, keep_connection};
 pub use options::{Options, cannot_serve};
 pub use secret::{new_secret, renew_secret, secret};

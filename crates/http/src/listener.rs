@@ -7,19 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::body::{Body, Incoming};
-use hyper::service::Service;
+use hyper::http::Extensions;
+use hyper::service::{Service, service_fn};
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keel_client::Error;
+use keel_net::{Claim, Places};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
-/// The most connections that are open at once. Further connections wait to be accepted.
+/// The most connections that are open at once. A further one displaces a stranger's, or else waits.
 const CONNECTIONS: usize = 1000;
+
+/// How long a new connection has to show a user's credentials, while others wait for a place.
+const PROTECTED_FOR: Duration = Duration::from_secs(2);
 
 /// How long a connection may go without a request, or take over its handshake.
 const IDLE: Duration = Duration::from_secs(60);
@@ -66,29 +70,40 @@ impl Listener {
     {
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_headers(256);
-        let permits = Arc::new(Semaphore::new(CONNECTIONS));
-        while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
+        let mut places = Places::new(CONNECTIONS, PROTECTED_FOR);
+        loop {
             let Ok((stream, _)) = self.socket.accept().await else {
                 // The likely cause is a lack of file descriptors, so wait for some to be freed.
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             };
             _ = stream.set_nodelay(true);
-            // Without keepalives, a client that vanishes in the middle of an upload would keep its permit for
+            // Without keepalives, a client that vanishes in the middle of an upload would keep its place for
             // ever.
             _ = SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE));
             let (tls, http, service) = (self.tls.clone(), http.clone(), service.clone());
-            tokio::spawn(async move {
-                let _permit = permit;
+            let place = places.take().await;
+            let claim = place.claim();
+            let service = service_fn(move |mut request: Request<Incoming>| {
+                request.extensions_mut().insert(claim.clone());
+                service.call(request)
+            });
+            tokio::spawn(place.hold(async move {
                 let Some(tls) = tls else {
                     return drop(http.serve_connection(TokioIo::new(stream), service).await);
                 };
                 if let Ok(Ok(stream)) = tokio::time::timeout(IDLE, tls.accept(stream)).await {
                     _ = http.serve_connection(TokioIo::new(stream), service).await;
                 }
-            });
+            }));
         }
     }
+}
+
+/// Keeps the connection of the request with these extensions from being displaced. Call it once the request has shown
+/// a user's credentials.
+pub fn keep_connection(request: &Extensions) {
+    request.get::<Claim>().into_iter().for_each(Claim::keep);
 }
 
 impl Tls {

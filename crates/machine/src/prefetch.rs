@@ -100,4 +100,14 @@ mod tests {
             assert_eq!(out.len(), 3);
         }
     }
+
+    // Known issue K29.
+    #[test]
+    #[should_panic(expected = "the other reader's lookup found no room")]
+    fn one_readers_cold_lookups_leave_room_for_anothers() {
+        let (mut prefetcher, mut out) = (Prefetcher::default(), Vec::new());
+        let mut start = |reader| prefetcher.start(reader, 0, vec![Lookup::new(|_| ())], &mut out).is_none();
+        (0..2 * MOST_LOOKUPS).for_each(|_| _ = start("flooder"));
+        assert!(start("other"), "the other reader's lookup found no room");
+    }
 }

@@ -38,8 +38,8 @@ pub struct Meter {
 pub(crate) struct Counted<'a>(&'a Meter);
 
 impl Endpoint {
-    /// A client's endpoint. Any key will do, since servers recognise a user by a delegation, and not by the link's
-    /// key.
+    /// A client's endpoint. Any key will do, since servers recognise a user by a delegation. Only an administrator or
+    /// a primary is also recognised by the link's key.
     pub fn client(cluster: ClusterId, key: &SecretKey, site: SiteId) -> Self {
         Self::new(cluster, key, Dialer { site, server: None })
     }

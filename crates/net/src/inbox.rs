@@ -34,6 +34,9 @@ pub trait Inbox: Send + Sync + 'static {
         }
     }
 
+    /// A client has connected. Nothing has been read from it yet.
+    fn opened(&self, _: Link) {}
+
     /// A client's connection closed, after its last message was delivered.
     fn gone(&self, link: Link);
 }

@@ -69,7 +69,7 @@ impl Network {
         self.accepted.lock().retain(|(server, ..), _| old.servers.get(server) == new.servers.get(server));
     }
 
-    /// Above `most` connections of clients, new connections are refused. Above `reply_bytes` of replies that
+    /// Above `most` connections of clients, each new one displaces another. Above `reply_bytes` of replies that
     /// clients have not read, new replies are dropped.
     pub fn limit_clients(&self, most: usize, reply_bytes: usize) {
         self.clients.limit(most, reply_bytes);

@@ -294,6 +294,7 @@ async fn strangers_cannot_take_every_place_for_a_connection() {
     for _ in 0..150 {
         assert_eq!(hoard.push_mut(cluster.client()).ask(1).await, Ok(message(1, 0)));
     }
+    assert!(network.clients() < 50, "strangers lose their places long before the table is full");
 }
 
 #[derive(Default)]

@@ -50,7 +50,8 @@ async fn run(identity: SecretKey, site: SiteId, mut directory: watch::Receiver<A
         return;
     };
     let Some(mut policy) = first.policy.clone() else { return };
-    let mut balancer = Balancer::new(Client::new(first, site, Verifier::default()).user(identity));
+    let client = Client::connecting_as(&identity, first, site, Verifier::default());
+    let mut balancer = Balancer::new(client.user(identity));
     sleep(balancer.first_wait(&policy)).await;
     loop {
         let began = Instant::now();

@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use keel_machine::admission::LONGEST_HANDLING;
 use keel_machine::{Action, Machine, Part, RareEvent};
 
 use crate::mailbox::Mailbox;
@@ -73,7 +74,7 @@ impl Driver {
             world.metrics.on_input(self.part, &input);
             self.machine.handle(now, input, &mut self.actions);
             self.perform();
-            let took = world.clock.instant().since(now.instant);
+            let took = world.clock.instant().since(now.instant).min(LONGEST_HANDLING);
             payer.into_iter().for_each(|payer| world.charge(payer, took));
             took
         });

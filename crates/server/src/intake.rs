@@ -102,6 +102,10 @@ impl Inbox for Intake {
         self.world.admission.lock().account(self.world.clock.instant(), peer)
     }
 
+    fn opened(&self, link: Link) {
+        self.world.admission.lock().opened(link);
+    }
+
     fn gone(&self, link: Link) {
         self.world.admission.lock().gone(link);
         self.world.mailboxes.iter().for_each(|(_, mailbox)| mailbox.post_gone(link));

@@ -195,7 +195,8 @@ impl Propagation {
     /// A user with no floors, since a floor that a recovery has cut off would fail every read. Its client is shown
     /// the catalog's epochs, or old keys could deceive it as they can a new one.
     fn user(&self) -> User {
-        let new = || Client::new(Arc::clone(&self.directory.lock()), self.site, Verifier::default());
+        let directory = Arc::clone(&self.directory.lock());
+        let new = || Client::connecting_as(&self.identity, directory, self.site, Verifier::default());
         let client = self.client.lock().get_or_insert_with(new).clone();
         if let Some(catalog) = self.catalog.lock().clone() {
             _ = client.follow(RingId::CATALOG, catalog.since(Epoch(0)));

@@ -61,6 +61,7 @@ pub async fn require_session(State(account): State<Arc<Account>>, request: Reque
         let why = "You are signed out.";
         return (StatusCode::FORBIDDEN, pages::sign_in(Some(why))).into_response();
     }
+    keel_http::keep_connection(request.extensions());
     next.run(request).await
 }
 

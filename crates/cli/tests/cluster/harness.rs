@@ -165,3 +165,10 @@ pub fn fails(command: &mut Command, code: i32, saying: &str) {
     assert!(status.code() == Some(code) && said.contains(saying), "{command:?}: {status}: {said}");
     assert!(!said.contains("panicked"), "{said}");
 }
+
+/// Lets this process, and those that it then starts, open as many connections as the system allows.
+pub fn raise_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+}

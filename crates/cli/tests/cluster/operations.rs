@@ -1,13 +1,13 @@
 //! What docs/operations.md promises: installing, users, watching, growing and shrinking.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{eventually, fails, succeeds};
+use crate::harness::{PATIENCE, eventually, fails, raise_file_limit, succeeds};
 use crate::site_by_site::Installation;
 
 const FILE: &str = "keel://notes/file";
@@ -158,6 +158,19 @@ fn a_drained_server_is_not_let_go_while_a_ring_needs_its_copy() {
     let mut cluster = with_a_needed_leaver();
     cluster.stop("a-1", Signal::KILL);
     assert!(!succeeds(&mut cluster.order(&["remove", "a-1", "--lost"])).contains("wipe"));
+}
+
+/// If each idle connection kept its place for its whole life, the request would wait for ten minutes.
+#[test]
+fn idle_connections_do_not_block_the_health_page() {
+    raise_file_limit();
+    let cluster = Installation::running();
+    let _idle = Vec::from_iter((0..1000).map(|_| cluster.connect_to_pages("a-1")));
+    let (mut probe, mut answer) = (cluster.connect_to_pages("a-1"), String::new());
+    probe.set_read_timeout(Some(PATIENCE)).unwrap();
+    probe.write_all(b"GET /health HTTP/1.1\r\nhost: keel\r\n\r\n").unwrap();
+    probe.read_to_string(&mut answer).expect("the page comes");
+    assert!(answer.starts_with("HTTP/1.1 "), "{answer}");
 }
 
 #[test]

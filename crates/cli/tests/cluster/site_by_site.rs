@@ -186,6 +186,11 @@ impl Installation {
         response
     }
 
+    /// A connection to the port of the server's pages.
+    pub fn connect_to_pages(&self, name: &str) -> TcpStream {
+        TcpStream::connect(&self.listed[name].1).unwrap()
+    }
+
     #[track_caller]
     pub fn await_status(&self, code: i32, saying: &str) {
         eventually(&format!("the status is {code}, saying {saying:?}"), || {

@@ -83,8 +83,18 @@ impl Client {
     /// A client at `site`. Must be called within a tokio runtime. Clients that share a verifier check each
     /// signature once.
     pub fn new(directory: Arc<Directory>, site: SiteId, verifier: Verifier) -> Self {
-        let link_key = keel_net::random_key();
-        let endpoint = Endpoint::client(directory.cluster, &link_key, site);
+        Self::connecting_as(&keel_net::random_key(), directory, site, verifier)
+    }
+
+    /// As [`Self::new`], with this key in its handshakes. Servers know the key of an administrator or a primary at
+    /// once, so that such a client never waits among strangers, even while the catalog is down.
+    pub fn connecting_as(
+        link_key: &SecretKey,
+        directory: Arc<Directory>,
+        site: SiteId,
+        verifier: Verifier,
+    ) -> Self {
+        let endpoint = Endpoint::client(directory.cluster, link_key, site);
         let visitor = Session::new(link_key.clone(), directory.cluster, &link_key.public());
         let layout_outdated = Arc::new(Notify::new());
         let core = Core::new(directory, site, verifier, keel_net::entropy());

@@ -6,11 +6,14 @@
 //!
 //! A project's owner can give rights to any number of keys. So users are grouped by their project's founder, whom
 //! the administrators enrolled, and a shared resource is divided first among groups and then within each group.
+//! A client that connects with the key of an administrator or of a primary is a known user from its handshake on.
+//! A key has one account, however many founders have given it a right.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keel_proof::{PublicKey, ServerId};
+use keel_proof::{Directory, PublicKey, ServerId};
 
 use crate::flow::{BanList, RateLimit};
 use crate::peer::KnownUser;
@@ -74,16 +77,25 @@ struct Connection {
 
 #[derive(Default)]
 pub(super) struct Accounts {
+    /// The keys of the administrators and the primaries.
+    listed: BTreeSet<PublicKey>,
     /// The user behind each connection key. When `users` is full, it replaces `earlier_users` and starts empty.
     users: BTreeMap<PublicKey, KnownUser>,
     earlier_users: BTreeMap<PublicKey, KnownUser>,
     open: BTreeMap<Link, Connection>,
+    /// The one account of each user who has open connections, and their number. It is that of the first of them.
+    connected: BTreeMap<PublicKey, (KnownUser, usize)>,
     offences: BTreeMap<ServerId, RateLimit<BURST_MS>>,
     throttled: BanList<Peer>,
     limits: BTreeMap<Account, RateLimit<BURST_MS>>,
 }
 
 impl Accounts {
+    pub fn set_directory(&mut self, directory: &Directory) {
+        let primaries = directory.primaries().map(|server| server.identity);
+        self.listed = directory.administrators.keys.iter().copied().chain(primaries).collect();
+    }
+
     pub fn of(&self, now: Instant, peer: Peer) -> Account {
         match peer {
             Peer::Server(server) => Account::Server(server),
@@ -103,28 +115,57 @@ impl Accounts {
     }
 
     fn user_of(&self, link: Link) -> Option<KnownUser> {
-        let by_key = || self.users.get(&link.key).or_else(|| self.earlier_users.get(&link.key)).copied();
+        if self.listed.contains(&link.key) {
+            return Some(KnownUser::alone(link.key));
+        }
+        let by_key = || {
+            let user = self.users.get(&link.key).or_else(|| self.earlier_users.get(&link.key))?;
+            Some(self.connected.get(&user.key).map_or(*user, |(user, _)| *user))
+        };
         self.open.get(&link).and_then(|connection| connection.user).or_else(by_key)
     }
 
     pub fn recognise(&mut self, link: Link, user: KnownUser) {
+        if self.listed.contains(&link.key) {
+            return;
+        }
         let user = self.user_of(link).unwrap_or(user);
-        self.open.entry(link).and_modify(|connection| connection.user = Some(user));
+        self.assign(link, user);
         if self.users.len() >= KNOWN_KEYS {
             self.earlier_users = std::mem::take(&mut self.users);
         }
         self.users.entry(link.key).or_insert(user);
     }
 
+    /// Gives an open connection its user, unless it has one.
+    fn assign(&mut self, link: Link, user: KnownUser) {
+        if let Some(connection) = self.open.get_mut(&link).filter(|connection| connection.user.is_none()) {
+            let (first, connections) = self.connected.entry(user.key).or_insert((user, 0));
+            *connections += 1;
+            connection.user = Some(*first);
+        }
+    }
+
     /// Records that a connection is open. A closed connection may still be charged or blamed afterwards, but only
     /// open ones have an entry, so nothing leaks.
     pub fn heard(&mut self, link: Link) {
-        let user = self.user_of(link);
-        self.open.entry(link).or_default().user = user;
+        if self.open.entry(link).or_default().user.is_none()
+            && !self.listed.contains(&link.key)
+            && let Some(user) = self.user_of(link)
+        {
+            self.assign(link, user);
+        }
     }
 
     pub fn gone(&mut self, link: Link) {
-        self.open.remove(&link);
+        if let Some(user) = self.open.remove(&link).and_then(|connection| connection.user)
+            && let Entry::Occupied(mut connected) = self.connected.entry(user.key)
+        {
+            connected.get_mut().1 -= 1;
+            if connected.get().1 == 0 {
+                connected.remove();
+            }
+        }
         self.throttled.lift(Peer::Client(link));
     }
 

@@ -39,6 +39,10 @@ const PER_BYTE: Duration = Duration::from_nanos(5);
 /// server, which is about 3,000 changed rights.
 const PER_RATIONED_BYTE: Duration = Duration::from_micros(2);
 
+/// The most that one message is charged for its handling. That is timed by the clock, which goes on while the process
+/// is paused or its disk hangs, and no sender may be made to pay for those.
+pub const LONGEST_HANDLING: Duration = Duration::from_millis(100);
+
 /// The largest message that can be charged to [`Account::Newcomers`].
 const CHEAP_BYTES: usize = 8 * 1024;
 
@@ -61,12 +65,9 @@ pub enum Refusal {
 
 impl Admission {
     pub fn new(directory: Arc<Directory>) -> Self {
-        Self {
-            directory,
-            epoch_chains: BTreeMap::new(),
-            expected: BTreeMap::new(),
-            accounts: Accounts::default(),
-        }
+        let mut accounts = Accounts::default();
+        accounts.set_directory(&directory);
+        Self { directory, epoch_chains: BTreeMap::new(), expected: BTreeMap::new(), accounts }
     }
 
     /// The account that is charged for this peer's connection, and for its frames until they are decoded.
@@ -129,7 +130,12 @@ impl Admission {
 
     /// Charges the account for the processor time that a part spent on an admitted message.
     pub fn charge(&mut self, now: Instant, (from, account): (Peer, Account), cost: Duration) {
-        self.accounts.charge(now, from, account, cost);
+        self.accounts.charge(now, from, account, cost.min(LONGEST_HANDLING));
+    }
+
+    /// Records a new connection. It counts as its user's from now on, even if it never completes a message.
+    pub fn opened(&mut self, link: Link) {
+        self.accounts.heard(link);
     }
 
     pub fn gone(&mut self, link: Link) {
@@ -151,7 +157,10 @@ impl Admission {
         match action {
             Action::Send(Peer::Server(to), message) => self.expect_answers(now, &[*to], message),
             Action::Broadcast(to, message) => self.expect_answers(now, to, message),
-            Action::Tell(_, Event::Directory(directory)) => self.directory = Arc::clone(directory),
+            Action::Tell(_, Event::Directory(directory)) => {
+                self.accounts.set_directory(directory);
+                self.directory = Arc::clone(directory);
+            }
             Action::Tell(_, Event::Certified { snapshot, .. }) => {
                 self.epoch_chains.insert(snapshot.ring(), snapshot.epoch_chain.clone());
             }

@@ -267,3 +267,55 @@ fn a_crowd_of_users_that_connects_at_once_does_not_wait_for_the_newcomers_allowa
         admission.charge(now, (peer, Account::Newcomers), cost);
     }
 }
+
+#[test]
+fn a_pause_in_the_middle_of_a_message_is_not_charged_to_its_sender() {
+    let (mut admission, pause) = (admission(), Duration::from_secs(3600));
+    let (peer, resumed) = (Peer::Client(link(0)), START + pause);
+    for account in [Account::Newcomers, Account::Strangers] {
+        admission.charge(resumed, (peer, account), pause);
+        assert!(admission.opens(account) <= resumed + Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_key_has_one_account_however_many_founders_have_given_it_a_right() {
+    let (mut admission, key) = (admission(), link(99).key);
+    let under = |founder| KnownUser { key, sponsor: link(100 + founder).key };
+    let show_right = |admission: &mut Admission, number| {
+        admission.opened(link(number));
+        admission
+            .observe(START, &Action::Notice(Notice::Recognised { link: link(number), user: under(number) }));
+        admission.account(START, Peer::Client(link(number)))
+    };
+    // With no connection open, the user is bound to no sponsor, though each connection's key is remembered.
+    for number in 0..4 {
+        assert_eq!(show_right(&mut admission, number), Account::User(under(number)));
+        admission.gone(link(number));
+    }
+    for number in 0..4 {
+        admission.opened(link(number));
+        assert_eq!(admission.account(START, Peer::Client(link(number))), Account::User(under(0)));
+        assert_eq!(show_right(&mut admission, 4 + number), Account::User(under(0)));
+    }
+}
+
+#[test]
+fn a_client_with_the_key_of_an_administrator_or_a_primary_is_known_for_as_long_as_that_key_is_listed() {
+    let mut admission = admission();
+    let mut directory = (*admission.directory).clone();
+    let [primary, secondary] = [0, 5].map(|id| directory.servers[&ServerId(id)].identity);
+    let administrator = *directory.administrators.keys.iter().next().unwrap();
+    let is_known = |admission: &mut Admission, key| {
+        let link = Link { number: 0, key };
+        admission.opened(link);
+        admission.account(START, Peer::Client(link)) == Account::User(KnownUser::alone(key))
+    };
+    assert_eq!(
+        [administrator, primary, secondary].map(|key| is_known(&mut admission, key)),
+        [true, true, false]
+    );
+    directory.servers.remove(&ServerId(0));
+    admission.observe(START, &Action::Tell(Part::Consensus, Event::Directory(Arc::new(directory))));
+    assert!(!is_known(&mut admission, primary));
+}

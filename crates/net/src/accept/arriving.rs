@@ -4,6 +4,9 @@
 //! own budget, so a sender that never finishes its frames holds up only itself. The users of one sponsor also share
 //! a budget, and so do all secondaries, since any number of them may lie.
 //!
+//! A few sponsors together can use up the budget of all users. So each user may have one frame at a time, of up to the
+//! size of a save, outside the shared budgets. That frame holds a *pass*.
+//!
 //! A frame that takes more memory once it is decoded draws that too, and waits for it undecoded.
 
 use std::future::ready;
@@ -13,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::admission::Account;
+use keel_proof::content::CHUNK_BYTES;
 use keel_wire::{Lane, Message};
 use tokio::io::AsyncRead;
 use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
@@ -35,6 +39,12 @@ const LOOK_AGAIN: Duration = Duration::from_millis(10);
 /// not hold up the others' requests.
 const UNSHARED_BYTES: usize = GROWTH * FREE_BYTES;
 
+/// The largest frame that a pass covers: a chunk, and what is sent with it.
+const PASS_BYTES: usize = CHUNK_BYTES as usize * 3 / 2;
+
+/// How many users of one sponsor may hold a pass at once.
+const GROUP_PASSES: usize = 2;
+
 /// What decides a connection's budgets, besides its account.
 #[derive(Clone, Copy)]
 pub(super) struct Source {
@@ -52,6 +62,10 @@ pub(super) struct Arriving {
     /// Keyed by account, and by whether the frames are a server's bulk content. That has its own budget, so that a
     /// slow disk does not hold up the server's proposals.
     budgets: PerKey<(Account, bool), Budget>,
+    user_passes: PerKey<Account, Semaphore>,
+    group_passes: PerKey<Account, Semaphore>,
+    /// All passes together cover half as much as the budget of all users.
+    all_passes: Arc<Semaphore>,
 }
 
 struct Budget {
@@ -62,7 +76,13 @@ struct Budget {
 
 /// The memory that one frame has taken from budgets. Dropping it returns the memory.
 #[derive(Default)]
-pub(super) struct Reservation(Vec<Draft>);
+pub(super) struct Reservation {
+    drafts: Vec<Draft>,
+    pass: Option<Pass>,
+}
+
+/// A permit each from the user, the user's group and the server.
+type Pass = [Option<OwnedSemaphorePermit>; 3];
 
 /// What a frame has drawn from one budget: bytes, or the overdraft.
 struct Draft {
@@ -73,9 +93,10 @@ struct Draft {
 
 impl Arriving {
     pub fn new(bytes: usize) -> Self {
-        let (groups, budgets) = Default::default();
+        let (groups, budgets, user_passes, group_passes) = Default::default();
         let [all_users, all_secondaries] = [bytes; 2].map(|bytes| Arc::new(Budget::new(bytes)));
-        Self { bytes, all_users, all_secondaries, groups, budgets }
+        let all_passes = Arc::new(Semaphore::new(bytes / 2 / PASS_BYTES));
+        Self { bytes, all_users, all_secondaries, groups, budgets, user_passes, group_passes, all_passes }
     }
 
     pub async fn read_body(
@@ -128,12 +149,45 @@ impl Arriving {
     ) {
         let mut patience = LOOK_AGAIN;
         loop {
-            let budgets = self.budgets_of(account(), source, size.end);
-            if timeout(patience, reservation.draw(&budgets, size.len())).await.is_ok() {
+            if timeout(patience, self.draw(reservation, &size, source, account())).await.is_ok() {
                 return;
             }
             patience *= 2;
         }
+    }
+
+    /// Draws on the account's budgets, or takes a pass if that comes sooner. If it is cancelled, it does neither.
+    async fn draw(
+        &self,
+        reservation: &mut Reservation,
+        size: &Range<usize>,
+        source: Source,
+        account: Account,
+    ) {
+        let may_pass = matches!(account, Account::User(_)) && size.end <= PASS_BYTES;
+        if may_pass && reservation.pass.is_some() {
+            return;
+        }
+        let budgets = self.budgets_of(account, source, size.end);
+        tokio::select! {
+            biased;
+            () = reservation.draw(&budgets, size.len()) => {}
+            pass = self.pass(account, &budgets[0], size.len()), if may_pass => reservation.pass = Some(pass),
+        }
+    }
+
+    /// Waits for a pass. A user whose own budget is used up gets none.
+    async fn pass(&self, account: Account, own: &Arc<Budget>, bytes: usize) -> Pass {
+        drop(Draft::on(own, bytes).await);
+        [
+            self.user_passes.get(account, || Semaphore::new(1)).acquire_owned().await.ok(),
+            self.group_passes
+                .get(account.group(), || Semaphore::new(GROUP_PASSES))
+                .acquire_owned()
+                .await
+                .ok(),
+            Arc::clone(&self.all_passes).acquire_owned().await.ok(),
+        ]
     }
 
     /// The budgets that a frame of this size draws on, narrowest first.
@@ -168,14 +222,14 @@ impl Reservation {
     /// that holds a narrower overdraft and waits for the wider one.
     async fn draw(&mut self, budgets: &[Arc<Budget>], bytes: usize) {
         let is_overdrawn = |budget| {
-            self.0.iter().any(|draft| draft.overdraft.is_some() && Arc::ptr_eq(&draft.budget, budget))
+            self.drafts.iter().any(|draft| draft.overdraft.is_some() && Arc::ptr_eq(&draft.budget, budget))
         };
         let first = budgets.iter().rposition(is_overdrawn).map_or(0, |widest| widest + 1);
         let mut drafts = Vec::new();
         for budget in &budgets[first..] {
             drafts.push(Draft::on(budget, bytes).await);
         }
-        self.0.extend(drafts);
+        self.drafts.extend(drafts);
     }
 }
 
@@ -275,6 +329,21 @@ mod tests {
             stall(&arriving, user(key, 2), FRAME_BYTES - 1).await;
         }
         assert!(gets_through(&arriving, || USER).await);
+        let largest =
+            async { arriving.read_body(&mut repeat(7), FRAME_BYTES, source(USER), || USER).await.is_ok() };
+        assert_eq!(timeout(Duration::from_secs(10), largest).await, Ok(true), "no pass covers this frame");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sponsors_who_use_up_the_budget_of_all_users_stop_no_other_users_save() {
+        let arriving = Arc::new(Arriving::new(128 * MIB));
+        for key in 2..60 {
+            stall(&arriving, user(key, 2 + key % 10), FRAME_BYTES - 1).await;
+        }
+        stall(&arriving, user(60, 1), FRAME_BYTES - 1).await;
+        for _ in 0..100 {
+            assert!(gets_through(&arriving, || USER).await);
+        }
     }
 
     #[tokio::test(start_paused = true)]

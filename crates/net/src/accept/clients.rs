@@ -41,46 +41,61 @@ impl Default for Clients {
 }
 
 impl Clients {
-    /// If there are many connections, and one account holds over a third of a sample, closes that account's oldest
-    /// in the sample.
+    /// Adds a connection, and returns its outbox. A full table makes room, so this is `None` only if the table has no
+    /// places at all.
     ///
-    /// Connections cost nothing to open, so one stranger or user could otherwise take them all. A sponsor may well
-    /// have many users, so its users count as one account only when the table is nearly full.
-    pub(super) fn displace_a_hoarder(&self, new: Link, account: impl Fn(Link) -> Account) {
-        let (sample, is_nearly_full) = {
-            let connected = self.connected.read();
-            if connected.len() <= CROWD.min(self.most.load(Relaxed) / 3).max(SAMPLE) {
-                return;
+    /// Connections cost nothing to open, so one stranger or user could otherwise take them all. When there are many, an
+    /// account that holds over a third of a sample loses one. A sponsor may well have many users, so its users count as
+    /// one account only when the table is nearly full. When it is full, the largest holder loses one, whatever its share.
+    pub(super) fn admit(
+        &self,
+        link: Link,
+        path: Option<Path>,
+        lease: Lease,
+        account: impl Fn(Link) -> Account,
+    ) -> Option<Arc<Outbox>> {
+        let (count, most) = (self.count(), self.most.load(Relaxed));
+        if count > CROWD.min(most / 3).max(SAMPLE) {
+            let hoard = self.largest_holder(link, count >= most / 4 * 3, &account);
+            if let Some((_, oldest)) = hoard.filter(|(held, _)| *held > SAMPLE / 3) {
+                self.remove(oldest);
             }
-            // The table's order is random, and the sample starts further on for each new connection.
-            let start = (new.number as usize).wrapping_mul(SAMPLE) % (connected.len() - SAMPLE);
-            let sample =
-                Vec::from_iter(connected.values().skip(start).take(SAMPLE).map(|client| client.link));
-            (sample, connected.len() >= self.most.load(Relaxed) / 4 * 3)
-        };
-        let mut held = BTreeMap::<Option<PublicKey>, Vec<Link>>::new();
-        for link in sample {
-            let holder = match account(link) {
-                Account::User(user) => Some(if is_nearly_full { user.sponsor } else { user.key }),
-                _ => None,
-            };
-            held.entry(holder).or_default().push(link);
         }
-        let hoard = held.into_values().max_by_key(Vec::len).filter(|links| links.len() > SAMPLE / 3);
-        if let Some(oldest) = hoard.into_iter().flatten().min() {
-            self.remove(oldest);
-        }
-    }
-
-    /// Adds a connection, and returns its outbox. `None` if the table is full.
-    pub(super) fn admit(&self, link: Link, path: Option<Path>, lease: Lease) -> Option<Arc<Outbox>> {
         let mut connected = self.connected.write();
-        if connected.len() >= self.most.load(Relaxed) {
-            return None;
+        while connected.len() >= most {
+            drop(connected);
+            self.remove(self.largest_holder(link, true, &account)?.1);
+            connected = self.connected.write();
         }
         let outbox = Arc::new(welcoming(Outbox::sharing(&self.pool), path.as_ref()));
         connected.insert(link.number, Client { link, _lease: lease, outbox: Arc::clone(&outbox), path });
         Some(outbox)
+    }
+
+    /// How many connections of a sample its largest holder has, and the one to close: the oldest of the holder's user
+    /// who has the most. All unknown clients are one holder.
+    fn largest_holder(
+        &self,
+        new: Link,
+        by_sponsor: bool,
+        account: impl Fn(Link) -> Account,
+    ) -> Option<(usize, Link)> {
+        let sample = {
+            let connected = self.connected.read();
+            // The table's order is random, and the sample starts further on for each new connection.
+            let starts = connected.len().saturating_sub(SAMPLE).max(1);
+            let start = (new.number as usize).wrapping_mul(SAMPLE) % starts;
+            Vec::from_iter(connected.values().skip(start).take(SAMPLE).map(|client| client.link))
+        };
+        let mut held = BTreeMap::<Option<PublicKey>, BTreeMap<Option<PublicKey>, Vec<Link>>>::new();
+        for link in sample {
+            let user = if let Account::User(user) = account(link) { Some(user) } else { None };
+            let holder = user.map(|user| if by_sponsor { user.sponsor } else { user.key });
+            held.entry(holder).or_default().entry(user.map(|user| user.key)).or_default().push(link);
+        }
+        let counted = held.into_values().map(|users| (users.values().map(Vec::len).sum(), users));
+        let (count, users) = counted.max_by_key(|(count, _)| *count)?;
+        Some((count, users.into_values().max_by_key(Vec::len)?.into_iter().min()?))
     }
 
     pub(super) fn remove(&self, link: Link) {
@@ -104,5 +119,34 @@ impl Clients {
 
     pub fn count(&self) -> usize {
         self.connected.read().len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_machine::admission::KnownUser;
+    use tokio::sync::oneshot::{self, error::TryRecvError};
+
+    use super::*;
+
+    #[test]
+    fn a_full_table_makes_room_at_the_cost_of_its_largest_holders() {
+        const HONEST: u64 = 0;
+        let (clients, key) = (Clients::default(), |number| PublicKey([number as u8; 32]));
+        clients.limit(1000, 0);
+        // None of the ten sponsors has a third. The honest user has a right in a project of one of them.
+        let account = |link: Link| {
+            let user = if link.number == HONEST { 255 } else { link.number % 10 };
+            Account::User(KnownUser { key: key(user), sponsor: key(link.number % 10) })
+        };
+        let connect = |number| {
+            let (lease, closed) = oneshot::channel();
+            assert!(clients.admit(Link { number, key: key(number) }, None, lease, account).is_some());
+            closed
+        };
+        let mut honest = connect(HONEST);
+        (1..5000).for_each(|number| drop(connect(number)));
+        assert!(clients.count() <= 1000);
+        assert_eq!(honest.try_recv(), Err(TryRecvError::Empty));
     }
 }

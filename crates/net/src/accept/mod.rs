@@ -24,7 +24,7 @@ use keel_machine::{Link, Peer, TcpFeedback};
 use keel_proof::{Directory, PublicKey, ServerId};
 use keel_wire::{FRAME_BYTES, Lane};
 use parking_lot::{Mutex, RwLock};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -49,6 +49,7 @@ use crate::{
 /// After this many new connections, accepting waits until the handshake thread has done the work that it has.
 pub(crate) const ACCEPTS_IN_A_ROW: u64 = 32;
 
+const BETWEEN_LOOKUPS: Duration = Duration::from_secs(60);
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
 type Connection = TlsStream<socket::Stream>;
@@ -106,6 +107,7 @@ impl<I: Inbox> Acceptor<I> {
     }
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        tokio::spawn(Arc::clone(&self).keep_places_for_servers());
         for number in 0_u64.. {
             if number.is_multiple_of(ACCEPTS_IN_A_ROW) {
                 wait_for_handshake_thread().await;
@@ -123,6 +125,25 @@ impl<I: Inbox> Acceptor<I> {
                     sleep(Duration::from_millis(100)).await;
                 }
             }
+        }
+    }
+
+    /// Looks up the listed servers' addresses from time to time, so that their handshakes find places. A name that
+    /// cannot be looked up keeps the addresses that it had.
+    async fn keep_places_for_servers(self: Arc<Self>) {
+        let mut found = HashMap::<ServerId, Vec<IpAddr>>::new();
+        loop {
+            let directory = Arc::clone(&self.directory.read());
+            found.retain(|server, _| directory.servers.contains_key(server));
+            for server in directory.servers.values() {
+                if let Ok(addresses) = lookup_host(&server.address).await {
+                    found.insert(server.id, addresses.map(|address| address.ip()).collect());
+                }
+            }
+            let listed = Vec::from_iter(found.values().flatten().copied());
+            self.silent.lock().keep_places_for(&listed);
+            self.handshakes.lock().keep_places_for(&listed);
+            sleep(BETWEEN_LOOKUPS).await;
         }
     }
 
@@ -202,10 +223,11 @@ impl<I: Inbox> Acceptor<I> {
             }
             None => {
                 let (lease, displaced) = oneshot::channel();
-                self.clients.displace_a_hoarder(link, |link| self.inbox.account(Peer::Client(link)));
-                let Some(outbox) = self.clients.admit(link, path.clone(), lease) else {
+                let account = |link| self.inbox.account(Peer::Client(link));
+                let Some(outbox) = self.clients.admit(link, path.clone(), lease, account) else {
                     return Err(refuse(connection, Refusal::Full).await);
                 };
+                self.inbox.opened(link);
                 let (from, is_extra_stripe) = (Peer::Client(link), hello.stripe > 0);
                 let turns = || {
                     let account = self.inbox.account(from);

@@ -9,6 +9,7 @@ mod fresh;
 mod pacer;
 mod reader;
 mod recent;
+mod reserve;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,8 +32,10 @@ use content::{Contents, Delivery, Proved};
 use fresh::Rounds;
 use reader::Reader;
 use recent::{RecentHeaders, name_of};
+use reserve::Reserve;
 
-/// How long a read waits for a header that is new enough, and how many reads may wait for a header or a round.
+/// How long a read waits for a header that is new enough, and how many reads may wait for a header or a round,
+/// besides those in the [`Reserve`].
 const HOLD: Duration = Duration::from_millis(500);
 const WAITING: usize = 16_384;
 /// If our header is older than this, we are far behind, and a read that needs a newer header is declined at once.
@@ -47,6 +50,7 @@ pub struct Reads {
     /// Whether the header has moved since the last poll.
     advanced: bool,
     recent: RecentHeaders,
+    reserve: Reserve,
     /// The lowest height that a newly held read waits for. The mirror takes it, and asks the parent to hurry.
     pub wanted: Option<Height>,
     pub rounds: Rounds,
@@ -65,11 +69,12 @@ pub struct ChunkRead {
 
 impl Reads {
     pub fn new() -> Self {
-        let (held, recent, rounds) = Default::default();
+        let (held, recent, reserve, rounds) = Default::default();
         Self {
             held,
             advanced: false,
             recent,
+            reserve,
             wanted: None,
             rounds,
             contents: Contents::new(),
@@ -83,11 +88,13 @@ impl Reads {
         if let Err(why) = check_delegation(ctx, link, &read.delegation).and_then(|()| check_size(&read)) {
             return ctx.decline(link, read.tag, Declined::Invalid(header.epoch, why.to_string()));
         }
-        let reader = Reader { link, read };
+        let mut reader = Reader { link, read, place: None };
         let fresh = reader.read.nonce.is_some();
         if !fresh && accepts(&reader.read, header) {
             self.answer(ctx, snapshot, reader, None);
-        } else if self.held.len() + self.rounds.readers() >= WAITING {
+        } else if self.held.len() + self.rounds.readers() >= WAITING
+            && !self.find_place(snapshot, &mut reader)
+        {
             reader.decline(ctx, Declined::Busy);
         } else if fresh {
             self.damaged |= self.prefetch(ctx, snapshot, &reader.read).is_err();
@@ -100,6 +107,18 @@ impl Reads {
         } else {
             reader.decline(ctx, Declined::Behind(Some(header.time)));
         }
+    }
+
+    /// Gives the reader a place in the reserve. False if it has had its share.
+    fn find_place(&mut self, snapshot: &Snapshot, reader: &mut Reader) -> bool {
+        let (state, key) = (&snapshot.state, reader.read.delegation.user);
+        let has_right = |project: &_| {
+            *project != ProjectId::CATALOG && matches!(state.right(*project, &key), Ok(Some(_)))
+        };
+        let project = reader.read.query.project().filter(has_right);
+        let user = project.and_then(|project| KnownUser::in_project(state, project, key).ok());
+        reader.place = self.reserve.take(reader.link, user);
+        reader.place.is_some()
     }
 
     /// Starts pulling a waiting read's content. At a site with no member that pull costs a round trip, which can
@@ -185,7 +204,7 @@ impl Reads {
     }
 
     fn answer(&mut self, ctx: &mut Ctx, snapshot: &Snapshot, reader: Reader, freshness: Option<Freshness>) {
-        let Reader { link, read } = reader;
+        let Reader { link, read, .. } = reader;
         if let Err(MissingNode(_)) = self.try_answer(ctx, snapshot, link, &read, freshness) {
             self.fail(ctx, link, read.tag);
         }

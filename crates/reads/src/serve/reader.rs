@@ -4,12 +4,15 @@ use keel_machine::Link;
 use keel_wire::reads::Read;
 use keel_wire::reply::Declined;
 
+use super::reserve::Place;
 use crate::ctx::Ctx;
 
 /// A read whose delegation has been verified.
 pub struct Reader {
     pub link: Link,
     pub read: Box<Read>,
+    /// `None` while the read has one of the ordinary places, or needs none.
+    pub place: Option<Place>,
 }
 
 impl Reader {

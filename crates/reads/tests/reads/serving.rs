@@ -338,9 +338,7 @@ fn one_message_makes_a_source_read_only_a_few_chunks() {
     assert_eq!(world.traffic().map(carried).sum::<usize>(), 8);
 }
 
-// Known issue K28.
 #[test]
-#[should_panic(expected = "the owner's fresh read was refused")]
 fn one_reader_cannot_take_every_place_for_reads_that_wait() {
     let mut world = with_file(1);
     let (server, link) = (world.ranked(HOME)[0], Link { number: 1, key: key("link", 1).public() });

@@ -30,6 +30,7 @@ impl S3Access for Supported {
         if request.credentials().is_none() {
             fail!(AccessDenied, "the request is not signed");
         }
+        keel_http::keep_connection(request.extensions_mut());
         let operation = request.s3_op().name();
         for (name, value) in request.headers() {
             if !takes_header(operation, name.as_str(), &String::from_utf8_lossy(value.as_bytes())) {

@@ -15,6 +15,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use keel_machine::{Input, Link, Part, Peer};
+use keel_net::Places;
 use keel_proof::RingId;
 use keel_proof::{PublicKey, ServerId};
 use keel_wire::admin::{Cursor, SeatReport};
@@ -23,7 +24,7 @@ use keel_wire::reads::ToReads;
 use keel_wire::reply::Reply;
 use keel_wire::{Message, Tag};
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Semaphore, mpsc};
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 
 use self::pages::Findings;
@@ -35,7 +36,9 @@ use crate::mailbox::Mailboxes;
 pub(crate) const MONITOR: Peer = Peer::Client(Link { number: u64::MAX, key: PublicKey([0; 32]) });
 
 const PATIENCE: Duration = Duration::from_secs(2);
-const CONNECTIONS: usize = 16;
+const CONNECTIONS: usize = 128;
+/// How long a connection keeps its place while others wait for one. Scrapers send their request at once.
+const PROTECTED_FOR: Duration = Duration::from_millis(200);
 const CONNECTION_LIFE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Monitor {
@@ -58,18 +61,18 @@ impl Monitor {
     }
 
     pub async fn serve(self, listener: TcpListener) {
-        let (monitor, places) = (Arc::new(self), Arc::new(Semaphore::new(CONNECTIONS)));
-        while let Ok(place) = Arc::clone(&places).acquire_owned().await {
+        let (monitor, mut places) = (Arc::new(self), Places::new(CONNECTIONS, PROTECTED_FOR));
+        loop {
             let Ok((stream, _)) = listener.accept().await else {
                 sleep(PATIENCE).await;
                 continue;
             };
-            let monitor = Arc::clone(&monitor);
+            let (monitor, place) = (Arc::clone(&monitor), places.take().await);
             tokio::spawn(async move {
                 let service = service_fn(|request| monitor.answer(request));
                 let connection =
                     http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
-                drop((timeout(CONNECTION_LIFE, connection).await, place));
+                place.hold(timeout(CONNECTION_LIFE, connection)).await;
             });
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Height, Query, RingId, ServerId, Time};
+use keel_proof::{Delegation, Epoch, Height, ProjectId, Query, RingId, ServerId, Time};
 use keel_wire::chunks::ToChunks;
 use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::{Held, Read, ToReads};
@@ -61,24 +61,7 @@ impl Introductions {
             return None;
         }
         *due = now + RETRY;
-        let (tag, delegation, floor, not_before) =
-            (INTRODUCTION, call.session.delegation(), Height(0), Time(0));
-        let query = Query::Right(project, delegation.user);
-        let (patience_ms, held) = (RETRY.as_millis() as u16, Held::default());
-        let read = Read {
-            tag,
-            delegation,
-            ring,
-            epoch,
-            floor,
-            not_before,
-            nonce: None,
-            query,
-            span: None,
-            patience_ms,
-            held,
-        };
-        Some(Output::Send(*server, Message::Reads(ToReads::Read(Box::new(read)))))
+        Some(Output::Send(*server, introduction(call.session.delegation(), ring, epoch, project)))
     }
 
     /// Notes an answer. It is not verified, since it only decides when to ask the same server again.
@@ -95,4 +78,21 @@ impl Introductions {
     pub fn forget(&mut self, server: ServerId) {
         self.next.retain(|(known, _), _| *known != server);
     }
+}
+
+/// A read of the user's own right in a project. For the catalog, it shows the server whether the user is enrolled.
+pub fn introduction(delegation: Delegation, ring: RingId, epoch: Epoch, project: ProjectId) -> Message {
+    Message::Reads(ToReads::Read(Box::new(Read {
+        tag: INTRODUCTION,
+        delegation,
+        ring,
+        epoch,
+        floor: Height(0),
+        not_before: Time(0),
+        nonce: None,
+        query: Query::Right(project, delegation.user),
+        span: None,
+        patience_ms: RETRY.as_millis() as u16,
+        held: Held::default(),
+    })))
 }
