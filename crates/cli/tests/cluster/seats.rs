@@ -39,7 +39,7 @@ fn rings_without_a_quorum_are_recovered_and_grow_back() {
     writers.carry_on();
     cluster.kill(&RING[..3]);
     fails(&mut cluster.keel(&["admin", "replace", "hamburg"]), 1, "keel admin recover");
-    fails(&mut cluster.keel(&["admin", "recover", "--yes"]), 1, "name them with --lost");
+    fails(&mut cluster.keel(&["admin", "recover", "--yes"]), 5, "name them with --lost");
 
     let said = succeeds(&mut cluster.keel(&["admin", "recover", "--yes", "--lost", &RING[..3].join(",")]));
     assert!(said.contains("f falls from 2 to 1") && said.contains("(the catalog) saves again"), "{said}");

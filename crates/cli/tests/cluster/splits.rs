@@ -26,7 +26,7 @@ fn a_project_splits_under_writes_and_stays_one_project() {
     let before = names(&cluster);
 
     assert!(succeeds(&mut cluster.keel(&["admin", "split", "--larger-than", "1TB"])).contains("No ring"));
-    fails(&mut cluster.keel(&["admin", "split", "0", "--yes"]), 1, "it is the catalog");
+    fails(&mut cluster.keel(&["admin", "split", "0", "--yes"]), 2, "it is the catalog");
     let said = succeeds(&mut cluster.keel(&["admin", "split", "--at", "demo/dir/m", "--yes"]));
     assert!(said.contains("begins at demo/dir/m"), "{said}");
     writers.carry_on();
