@@ -1,6 +1,6 @@
 # B7c: a `drain` that was given under wrong clocks is not completed by running it again
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -12,12 +12,14 @@ Since [B7](B7.md), a ring takes an order for expired if any time that the ring h
 
 ## Fix
 
-None yet, and none was tried. The command should sign a new order when a ring refuses the kept one as out of date. Deleting the profile's `orders` folder has that effect.
+Each member's report has its ring's timeline. Before a command uses a kept order again, it judges the order as the rings will. If f+1 members of some ring would take it for expired, the order is made and signed anew.
+That holds for every kind of order that a ring executes. The run that was under way while the clocks were wrong still fails, after five minutes without progress.
 
 ## Cost
 
-None so far.
+One more survey when a command finds kept orders, which takes 3 s if a primary is down. Reports have a new field.
 
 ## Tests
 
-`audit/bugs/B7c.sh` is expected to fail. Its control passes.
+`an_order_that_a_rings_wrong_time_has_passed_is_known_to_need_signing_again` in `sim/tests/seats/moves.rs`, with the planted bug `h5-outlived-order-is-kept`. It covers the judgement, and not the command's call of it, since the tests of the command
+cannot set a server's clock. That call was checked with the script that first showed the bug.

@@ -36,4 +36,4 @@ Broken: `sign` took any epoch chain of the catalog, since nothing announces the 
 The chain must now agree with the one in the signer's proof of the layout (`nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows`, `forked-catalog-signed`).
 
 A ring cannot check a recovery's keys any better than its signers, since a threshold may seat any server. `--unproven` lifts the checks only for the signer who gives it.
-The grounds prove that a recovery's header was true, and not that it was the last. That is open, as [H13a](H13a.md).
+The grounds prove that a recovery's header was true, and not that it was the last. See [H13a](H13a.md).

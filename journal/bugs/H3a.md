@@ -1,6 +1,6 @@
 # H3a: a liar that says it is fenced gets working rings into a recovery's plan
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -13,13 +13,15 @@ Since [H3](H3.md), one member's word that it is fenced puts a ring in the plan, 
 
 ## Fix
 
-None yet. Asking for f+1 such members would bring H3 back, in which only one is fenced. Left to try: a member keeps the signed fence in its vote log, and shows it in its report.
-It would have to do so for a fence that a handover carries into the next epoch too (rule F2).
+A member keeps the order that fenced it in its vote log, and shows it in its report, also in the epoch that a handover carries the fence into (rule F2). Only such a member puts a working ring in the plan.
+Asking for f+1 fenced members was rejected, since it would bring H3 back.
+
+A liar can still show a fence that the administrators signed for this epoch and never sent. It could as well have sent it.
 
 ## Cost
 
-None.
+The vote log keeps one order for each epoch in which the server was fenced, for good. Reports have a new field.
 
 ## Tests
 
-`a_liar_that_says_it_is_fenced_gets_no_working_ring_recovered` in `sim/tests/seats/successors.rs`, which is expected to fail.
+`a_liar_that_says_it_is_fenced_gets_no_working_ring_recovered` in `sim/tests/seats/successors.rs`. The planted bug is `recovery-believes-a-claimed-fence`.

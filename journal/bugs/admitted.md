@@ -65,8 +65,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed. The other two have no test. |
 | K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Open. |
-| K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Open. It then counts as one of the f faults. [B13](B13.md) is related. |
-| K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open. Nothing can bring the bytes back, but the number could be skipped. |
+| K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Open: see [K59](K59.md). |
+| K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open: see [K60](K60.md). |
 | K66 | A storm left one update unanswered. | Not traced. |
 | K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Not traced. It may be G4. |
 | K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | Not traced. A later run of ten million files was read back in full. |
@@ -88,10 +88,10 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Narrowed. The stray's free turn now has `a_member_that_strays_twice_in_a_minute_is_fetched_back_both_times` in `sim/tests/views.rs`. The rest is open, in the tests. |
 | K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete, so it cannot show G4 or G5. | Open, in the tests. It does now refuse a message that is larger than a frame. |
 | K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Open, in the tests. The fixes in this folder added tests of some, but the list has not been gone through. |
-| Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Not traced since [H2](H2.md) changed the recovery. |
-| Q2 | Twice after a second recovery, a primary accused an honest secondary. | Not traced. |
-| Q3 | By reading, a replayed fence with a lower header may hold up a recovery. | Not traced. A member refuses only a header below the one that it holds. |
-| Q4 | By reading, the check for a save that a recovery has dropped compares only heights. | Not traced. |
+| Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Fixed: see [Q1](Q1.md). |
+| Q2 | Twice after a second recovery, a primary accused an honest secondary. | Could not be reproduced: see [Q2](Q2.md). |
+| Q3 | By reading, a replayed fence with a lower header may hold up a recovery. | Fixed: see [Q3](Q3.md). |
+| Q4 | By reading, the check for a save that a recovery has dropped compares only heights. | Reproduced, and open: see [Q4](Q4.md). |
 | Q5 | One passing read error makes a server forget an intact chunk. | Open. It fetches the chunk again from the others. |
 | Q6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Not traced. |
 | Q7 | `--site` refuses a site that was added later. | Open. The name is looked up in the profile, before the catalog is read. |

@@ -15,7 +15,10 @@ use keel_proof::map::MemoryNodes;
 use keel_proof::{
     Command, Committee, Directory, Endorsement, EpochChain, EpochChange, Header, Member, NextMember,
 };
-use keel_proof::{Epoch, Order, Position, QuorumCert, RingId, Time, Verified, Verifier};
+use keel_proof::{
+    Epoch, Order, Position, QuorumCert, Reservation, RingId, ServerId, SignedTestimony, Testimony, Time,
+    Verified, Verifier,
+};
 
 use crate::{Operator, RingSurvey, Transport, words};
 
@@ -35,6 +38,7 @@ struct RingGrounds {
     epoch_changes: Vec<EpochChange>,
     /// The highest headers that the ring's servers hold.
     quorums: Vec<Arc<QuorumCert>>,
+    testimonies: BTreeMap<ServerId, SignedTestimony>,
 }
 
 /// Why an order should not be signed.
@@ -53,6 +57,11 @@ pub enum Objection {
     /// An honest order can lack a proof, if the only server that could give it is silent.
     #[error("nothing proves {0}")]
     Unproven(String),
+    #[error(
+        "too few members confirm this recovery, so it may drop saves or give the ring a second successor. It lacks the \
+         word of {0}. If you know for yourself that they are lost, name them with --lost"
+    )]
+    Unconfirmed(String),
 }
 
 impl<T: Transport> Operator<T> {
@@ -93,6 +102,9 @@ impl RingGrounds {
         Self {
             epoch_changes: ring.epoch_changes(),
             quorums: held.flatten().map(Verified::into_inner).collect(),
+            testimonies: (ring.seats.iter())
+                .filter_map(|(server, seat)| Some((*server, seat.testimony?)))
+                .collect(),
         }
     }
 }
@@ -120,6 +132,50 @@ impl Grounds {
             | Command::SetOwner(_)
             | Command::SetCap(_) => Ok(()),
         }
+    }
+
+    /// Checks that the fenced members confirm a step of a recovery, as they do to `keel admin recover` (rules F3 and F4).
+    /// `lost` are those that the signer knows to be lost. Returns the members whose word the signer must do without,
+    /// which are none if a quorum confirms.
+    ///
+    /// ⚠ Whoever made the file may have left out any member's word.
+    pub fn check_testimonies(
+        &self,
+        directory: &Directory,
+        order: &Order,
+        lost: &[ServerId],
+    ) -> Result<Vec<ServerId>, Objection> {
+        let (last, next) = match &order.command {
+            Command::Recover { last, next } => (&**last, &**next),
+            // A tentative reservation binds nobody to its successor.
+            Command::Reserve(it) if it.is_firm => (&it.last, &it.next),
+            _ => return Ok(Vec::new()),
+        };
+        let verifier = &Verifier::default();
+        let check = Check { grounds: self, directory, verifier };
+        let (_, ended) = check.ended_by(next)?;
+        let (position, successor) = (check.position_of(last, &ended), Reservation::successor_of(last, next));
+        let agrees = |it: &Testimony| match &order.command {
+            Command::Reserve(ours) => {
+                it.promised == Some(ours.rank()) && it.reserved.is_none_or(|it| it == successor)
+            }
+            _ => it.reserved == Some(successor),
+        };
+        let (mut witnesses, mut missing) = (0, Vec::new());
+        for member in &ended.members {
+            let signed = self.rings.get(&next.ring).and_then(|ring| ring.testimonies.get(&member.server));
+            let testimony = signed.filter(|it| it.is_by(verifier, member, &ended)).map(|it| it.testimony);
+            match testimony.filter(|it| it.held <= position).filter(agrees) {
+                Some(testimony) => witnesses += usize::from(testimony.voting == member.voting),
+                None => missing.push(member.server),
+            }
+        }
+        // Any f+1 members include a signer of every save, and any 2f+1 an honest one.
+        let unnamed = Vec::from_iter(missing.iter().copied().filter(|server| !lost.contains(server)));
+        if witnesses <= ended.faults() && !unnamed.is_empty() {
+            return Err(Objection::Unconfirmed(directory.server_names(unnamed)));
+        }
+        Ok(if witnesses < ended.quorum() { missing } else { Vec::new() })
     }
 }
 
@@ -161,19 +217,11 @@ impl Check<'_> {
 
     /// `last` must have been prepared at `position` or later.
     fn recovery(&self, last: &Header, position: Option<Position>, next: &Committee) -> Result<(), Objection> {
-        let (ring, chain) = (next.ring, self.epoch_chain(next.ring)?);
-        let ended = next.epoch.0.checked_sub(1).and_then(|epoch| chain.committee_at(Epoch(epoch)));
-        let ended = ended.ok_or_else(|| {
-            Objection::Unproven(format!("that ring {ring} has had the epoch before {}", next.epoch))
-        })?;
-        let prepares_it = |quorum: &Arc<QuorumCert>| {
-            quorum.header == *last
-                && Some(quorum.position()) >= position
-                && self.verifier.quorum(ended, Arc::clone(quorum)).is_ok()
-        };
-        let mut quorums = self.grounds.rings.get(&ring).into_iter().flat_map(|grounds| &grounds.quorums);
+        let (ring, (chain, ended)) = (next.ring, self.ended_by(next)?);
+        let prepared = self.position_of(last, &ended);
         proven(
-            quorums.any(prepares_it) || position.is_none() && self.start_of(&chain, ended) == *last,
+            prepared.is_some() && prepared >= position
+                || position.is_none() && self.start_of(&chain, &ended) == *last,
             || format!("that ring {ring} ever had the header {}", last.hash()),
         )?;
         // An order that completes a handover names no keys of its own. It must name those that the header does.
@@ -186,6 +234,26 @@ impl Check<'_> {
         }
         let mut new = next.members.iter().filter(|member| !ended.members.contains(member));
         new.try_for_each(|member| self.voting_key(ring, member))
+    }
+
+    /// The ring's epoch chain, and the committee that `next` follows.
+    fn ended_by(&self, next: &Committee) -> Result<(EpochChain, Arc<Committee>), Objection> {
+        let (ring, chain) = (next.ring, self.epoch_chain(next.ring)?);
+        let ended = next.epoch.0.checked_sub(1).and_then(|epoch| chain.committee_at(Epoch(epoch)));
+        let ended = ended.cloned().ok_or_else(|| {
+            Objection::Unproven(format!("that ring {ring} has had the epoch before {}", next.epoch))
+        })?;
+        Ok((chain, ended))
+    }
+
+    /// The highest position at which this committee is proven to have prepared the header.
+    fn position_of(&self, last: &Header, committee: &Committee) -> Option<Position> {
+        let prepares_it = |quorum: &&Arc<QuorumCert>| {
+            quorum.header == *last && self.verifier.quorum(committee, Arc::clone(quorum)).is_ok()
+        };
+        let quorums =
+            self.grounds.rings.get(&committee.ring).into_iter().flat_map(|grounds| &grounds.quorums);
+        quorums.filter(prepares_it).map(|quorum| quorum.position()).max()
     }
 
     /// The header that this committee's epoch builds on.

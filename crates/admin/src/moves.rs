@@ -64,15 +64,15 @@ pub(crate) struct Goal {
 /// How the joiners get their seats.
 pub(crate) enum Means {
     Handover(Box<ProvenOrder>),
-    /// The joiners are members already, from this epoch on.
-    Recovery(Epoch),
+    /// The joiners are members already, from this epoch on. The instruction has the order that begins it.
+    Recovery(Epoch, Box<Instruction>),
 }
 
 impl Goal {
     /// Whether a recovered ring has entered a later epoch already, whose members automatic balancing may have
     /// changed.
     fn is_superseded(&self, ring: &RingSurvey) -> bool {
-        matches!(self.means, Means::Recovery(epoch) if ring.committee().epoch > epoch)
+        matches!(self.means, Means::Recovery(epoch, _) if ring.committee().epoch > epoch)
     }
 }
 
@@ -264,10 +264,18 @@ impl<T: Transport> Operator<T> {
         ring: &RingSurvey,
         progress: &[Progress],
     ) -> Result<bool, Error> {
+        if let Means::Recovery(epoch, instruction) = &goal.means
+            && (ring.committee().epoch < *epoch || !ring.has_certified())
+        {
+            // A member reports the new epoch before it has synced the order, so a power cut can take that back.
+            let lacks_it = |server: &ServerId| ring.seats.get(server).is_none_or(|seat| seat.epoch < *epoch);
+            self.instruct(&Vec::from_iter(goal.members.iter().copied().filter(lacks_it)), instruction)
+                .await?;
+            return Ok(false);
+        }
         if goal.is_superseded(ring) || ring.committee().servers().eq(goal.members.iter().copied()) {
             return Ok(ring.has_certified());
         }
-        // After a recovery there is no order to hand out. The servers that answered may just be behind.
         let Means::Handover(proven_order) = &goal.means else { return Ok(false) };
         let applies = proven_order
             .member_change()

@@ -108,7 +108,7 @@ impl Recovery {
         held.or_else(|| self.found.certificate().map(|certificate| certificate.header.clone()))
     }
 
-    /// The members that say that an earlier run has fenced them.
+    /// The members that show that an earlier run has fenced them.
     pub fn fenced(&self) -> Vec<ServerId> {
         fenced_members(&self.found, &self.lost)
     }
@@ -189,8 +189,11 @@ fn witnesses(committee: &Committee, survivors: &[ServerId]) -> usize {
     survivors.len().min(committee.quorum()).saturating_sub(committee.faults())
 }
 
+/// A member's word is not enough, or a liar could have a working ring stopped.
 fn fenced_members(ring: &RingSurvey, lost: &[ServerId]) -> Vec<ServerId> {
-    let is_fenced = |server: &ServerId| !lost.contains(server) && ring.is(*server, Activity::Fenced);
+    let is_fenced = |server: &ServerId| {
+        !lost.contains(server) && ring.is(*server, Activity::Fenced) && ring.seats[server].shows_fence
+    };
     ring.committee().servers().filter(is_fenced).collect()
 }
 
@@ -631,7 +634,7 @@ impl<T: Transport> Operator<T> {
         let (instruction, what) = (plan.instruction(proven_order), "to enter the new epoch");
         self.repeat_until(
             found,
-            Step { instruction, awaited: &members, others: &others, what },
+            Step { instruction: instruction.clone(), awaited: &members, others: &others, what },
             follows,
             is_enough,
         )
@@ -639,7 +642,8 @@ impl<T: Transport> Operator<T> {
         let is_joiner = |server: &ServerId| {
             answered.contains(server) && [survivors, absentees, lost].iter().all(|it| !it.contains(server))
         };
-        let (joiners, means) = (next.servers().filter(is_joiner).collect(), Means::Recovery(next.epoch));
+        let (joiners, means) =
+            (next.servers().filter(is_joiner).collect(), Means::Recovery(next.epoch, instruction.into()));
         let goal = Goal { ring: next.ring, members, joiners, bytes: found.bytes(), means };
         Ok((Recovered { ring: next.ring, last }, goal))
     }

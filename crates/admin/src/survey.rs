@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use keel_proof::balance::median;
+use keel_proof::state::Timeline;
 use keel_proof::{
     Certificate, Committee, Endorsement, Epoch, EpochChain, Evidence, Member, PublicKey, QuorumCert, RingId,
     ServerId, VotingKeys,
 };
+use keel_proof::{Command, Order, SignedTestimony};
 use keel_proof::{Directory, EpochChange, ProvenOrder, Reservation, Verified, Verifier, View, encode};
 use keel_wire::FRAME_BYTES;
 use keel_wire::admin::{Activity, Doubt, Holdings, Inventory, Report, SeatReport};
@@ -50,6 +52,8 @@ pub struct Seat {
     pub held_lock: Option<Verified<Arc<QuorumCert>>>,
     /// The administrators' reservations for the newest epoch's successor that the server shows (rule F4).
     pub reservations: Vec<Reservation>,
+    /// Whether the server shows an order of the administrators that fences it in the newest epoch.
+    pub shows_fence: bool,
     /// This field and those below are the server's own claims.
     pub successors: Vec<Committee>,
     pub voting: PublicKey,
@@ -62,6 +66,8 @@ pub struct Seat {
     pub unheard: Vec<ServerId>,
     pub absent: Vec<ServerId>,
     pub full_link_mbit_s: Option<u32>,
+    pub testimony: Option<SignedTestimony>,
+    pub timeline: Timeline,
 }
 
 impl<T: Transport> Operator<T> {
@@ -192,6 +198,16 @@ impl<T: Transport> Operator<T> {
 }
 
 impl Survey {
+    /// Rule H5: whether some ring takes this order for expired, since its time has been past the order's expiry and has
+    /// fallen back. That takes the word of f+1 members.
+    pub fn has_outlived(&self, order: &Order, now: keel_proof::Time) -> bool {
+        self.rings.values().any(|ring| {
+            let seats = ring.committee().servers().filter_map(|server| ring.seats.get(&server));
+            let past = seats.filter(|seat| order.has_expired(seat.timeline.latest_since(order.planned, now)));
+            past.count() > ring.committee().faults()
+        })
+    }
+
     /// In how many rings this server is a member.
     pub fn seats_of(&self, server: ServerId) -> usize {
         self.rings.values().filter(|ring| ring.committee().member(server).is_ok()).count()
@@ -346,7 +362,18 @@ impl Seat {
                     .all(|known| verifier.proven_order(directory.cluster, known, proven_order).is_ok())
         };
         let reservations = report.reservations.iter().take(2).filter(is_signed);
+        // A fence holds for good, even if its signers have been replaced since.
+        let fences = |fenced: &Arc<Committee>| {
+            let Some(order) = &report.fence else { return false };
+            let is_for_it = match order.command() {
+                Command::Fence { ring, epoch } => (*ring, *epoch) == (fenced.ring, fenced.epoch),
+                Command::Reserve(it) => (it.next.ring, it.next.epoch) == (fenced.ring, fenced.epoch.next()),
+                _ => false,
+            };
+            is_for_it && verifier.proven_order(directory.cluster, fenced.appointment, order).is_ok()
+        };
         Self {
+            shows_fence: [committee].into_iter().chain(epoch_chain.handed_over_from()).any(fences),
             reservations: (reservations.filter_map(ProvenOrder::reservation))
                 .filter(|it| (it.next.ring, it.next.epoch) == (committee.ring, committee.epoch.next()))
                 .cloned()
@@ -367,6 +394,8 @@ impl Seat {
             unheard: report.unheard.clone(),
             absent: report.absent.clone(),
             full_link_mbit_s: report.full_link_mbit_s,
+            testimony: report.testimony,
+            timeline: report.timeline.clone(),
         }
     }
 }

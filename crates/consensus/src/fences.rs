@@ -4,18 +4,19 @@
 //!   hold the certificate of a handover that the fenced members have only prepared, and show it at any time.
 //! - F4. A fenced server takes no reservation below one that it has taken, and reports the highest firm one.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keel_proof::{Epoch, EpochChain, EpochChange, ProvenOrder, Reservation, RingId};
+use keel_proof::{Epoch, EpochChain, ProvenOrder, Reservation, RingId};
 
-/// Every epoch in which this server was fenced. All replicas share the list, because a handover may begin a new ring.
+/// Every epoch in which this server was fenced, with the order that did it. All replicas share the list, because a
+/// handover may begin a new ring.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Fences(BTreeSet<(RingId, Epoch)>);
+pub(crate) struct Fences(BTreeMap<(RingId, Epoch), ProvenOrder>);
 
 impl Fences {
-    pub fn add(&mut self, ring: RingId, epoch: Epoch) {
-        self.0.insert((ring, epoch));
+    pub fn add(&mut self, ring: RingId, epoch: Epoch, order: ProvenOrder) {
+        self.0.insert((ring, epoch), order);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -25,9 +26,13 @@ impl Fences {
     /// Whether the epoch chain's newest epoch began with a handover from an epoch in which this server was fenced. The
     /// handover may be certified, or completed by the administrators (rule F5).
     pub fn carry_into(&self, epoch_chain: &EpochChain) -> bool {
-        let ended = epoch_chain.since(Epoch(0)).last().map(EpochChange::last_header);
-        epoch_chain.committee().recovered_from.is_none()
-            && ended.is_some_and(|header| self.0.contains(&(header.ring, header.epoch)))
+        epoch_chain.handed_over_from().is_some_and(|ended| self.0.contains_key(&(ended.ring, ended.epoch)))
+    }
+
+    /// The order that keeps this server from voting in the epoch chain's newest epoch.
+    pub fn order_for(&self, epoch_chain: &EpochChain) -> Option<&ProvenOrder> {
+        let mut fenced = [epoch_chain.committee()].into_iter().chain(epoch_chain.handed_over_from());
+        fenced.find_map(|committee| self.0.get(&(committee.ring, committee.epoch)))
     }
 }
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keel_proof::state::Timeline;
 use keel_proof::{
     Certificate, Committee, Epoch, EpochChange, Evidence, Height, OfferedKey, ProvenOrder, PublicKey,
-    QuorumCert, RingId, ServerId, Signature, Time, View, VotingKeys,
+    QuorumCert, RingId, ServerId, Signature, SignedTestimony, Time, View, VotingKeys,
 };
 
 /// An order of the administrators for one ring, with what the server may need to learn before it can obey.
@@ -94,6 +95,12 @@ pub struct SeatReport {
     /// The members from which the server has had no prepare vote while the ring went on for seconds. It lists itself too
     /// if it has cast none, or none since it started.
     pub absent: Vec<ServerId>,
+    /// If it is fenced: its signed word on that, for the administrators who sign the recovery (rule O3).
+    pub testimony: Option<SignedTestimony>,
+    /// If it is fenced: the order that fenced it, in this epoch or the one before (rule F2).
+    pub fence: Option<Box<ProvenOrder>>,
+    /// The times that the ring has had, by which it judges whether an order has expired (rule H5).
+    pub timeline: Timeline,
 }
 
 /// What a member found when it last compared its chunks with a ring's versions.

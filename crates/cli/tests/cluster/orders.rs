@@ -17,6 +17,7 @@ use keel_proof::{
     Command, Document, Epoch, Hash, OfferedKey, Op, Order, ProvenOrder, PublicKey, RingId, VersionNumber,
     encode,
 };
+use keel_proof::{ServerId, SignedTestimony, Testimony};
 use rustix::process::Signal;
 
 use crate::harness::{Process, fails, succeeds};
@@ -159,9 +160,7 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
     assert!(succeeded, "{said}");
 }
 
-// Known issue H13a.
 #[test]
-#[should_panic(expected = "a recovery from an old header was signed")]
 fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
     let mut cluster = Installation::running();
     cluster.add(&["a-2", "b-2"]);
@@ -184,6 +183,94 @@ fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
     assert!(!signed.status.success(), "a recovery from an old header was signed");
 }
 
+type RingGrounds = (Vec<EpochChange>, Vec<QuorumCert>, BTreeMap<ServerId, SignedTestimony>);
+
+/// Writes a copy of this file as `changed.keel`, with other grounds for each ring.
+fn change_grounds(file: &Path, change: impl FnMut(&mut RingGrounds)) -> std::path::PathBuf {
+    let Orders(orders, grounds) = Orders::from_text(&fs::read(file).unwrap()).unwrap();
+    let (rotations, endorsements, mut rings): (Vec<Order>, Vec<Endorsement>, BTreeMap<RingId, RingGrounds>) =
+        borsh::from_slice(&encode(&grounds)).unwrap();
+    rings.values_mut().for_each(change);
+    let grounds = borsh::from_slice(&encode(&(rotations, endorsements, rings))).unwrap();
+    let changed = file.with_file_name("changed.keel");
+    fs::write(&changed, Orders(orders, grounds).to_text()).unwrap();
+    changed
+}
+
+#[test]
+fn nobody_signs_a_step_of_a_recovery_that_the_fenced_members_do_not_confirm() {
+    let mut cluster = Installation::running();
+    cluster.add(&["a-2", "b-2"]);
+    succeeds(&mut cluster.keel("cy", &["admin", "users"]));
+    ["a-1", "b-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    let mut job = cluster.begin(&["recover", "--lost", "a-1,b-1"]);
+    let sign = |file: &Path| succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(file));
+    let refuses = |file: &Path, forge: &dyn Fn(&mut Order)| {
+        fails(&mut cluster.sign_forged(file, forge), 1, "too few members confirm this recovery");
+    };
+    sign(&job.next_file().unwrap());
+
+    // The survivors take a tentative reservation whatever its header, so their promise must not be enough.
+    let (tentative, directory) =
+        (job.next_file().unwrap(), Profile::open(cluster.path("ann")).unwrap().directory().clone());
+    let make_firm = |order: &mut Order| {
+        if let Command::Reserve(reservation) = &mut order.command {
+            reservation.is_firm = true;
+        }
+    };
+    refuses(&tentative, &make_firm);
+    sign(&tentative);
+    let firm = job.next_file().unwrap();
+    let Orders(mut orders, grounds) = Orders::from_text(&fs::read(&firm).unwrap()).unwrap();
+    orders.truncate(1);
+    let Command::Reserve(old) = &mut orders[0].command else { panic!("it reserves nothing") };
+    let (committee, verifier) = (directory.rings[&old.next.ring].clone(), Default::default());
+    let rules =
+        keel_execution::Rules { directory: directory.clone().into(), committee: committee.clone(), verifier };
+    old.last = rules.genesis(Arc::new(keel_proof::map::MemoryNodes::default())).header;
+    (old.position, old.next.recovered_from) = (None, Some(old.last.hash()));
+    let promised = Some(old.rank());
+    fs::write(cluster.path("old.keel"), Orders(orders, grounds).to_text()).unwrap();
+    let as_if_promised = |has_kept_its_header: bool| {
+        change_grounds(&cluster.path("old.keel"), |(_, _, testimonies)| {
+            for (server, signed) in testimonies {
+                let held = signed.testimony.held.filter(|_| has_kept_its_header);
+                let identity = keel_server::Folder::new(cluster.path(&directory.server_name(*server)))
+                    .identity()
+                    .unwrap();
+                *signed = Testimony { promised, held, ..signed.testimony }.signed_by(&identity, &committee);
+            }
+        })
+    };
+    refuses(&as_if_promised(true), &|_| {});
+    succeeds(&mut cluster.sign_forged(&as_if_promised(false), |_| {}));
+    sign(&firm);
+
+    let file = job.next_file().unwrap();
+    let second_successor = |order: &mut Order| {
+        if let Command::Recover { next, .. } = &mut order.command {
+            next.first_view.0 += 1;
+        }
+    };
+    refuses(&file, &second_successor);
+    let forged =
+        change_grounds(&file, |(_, _, all)| all.values_mut().for_each(|it| it.testimony.held = None));
+    refuses(&forged, &|_| {});
+    // One member alone may have missed a save. The signer must then know that the others are lost.
+    let alone = change_grounds(&file, |(_, _, all)| all.retain(|it, _| directory.server_name(*it) == "c-1"));
+    let with_lost = |lost| {
+        let mut command = cluster.sign_forged(&alone, |_| {});
+        command.args(["--lost", lost]);
+        command
+    };
+    fails(&mut with_lost("a-1,b-1"), 1, "It lacks the word of d-1.");
+    succeeds(&mut with_lost("a-1,b-1,d"));
+    let shown = succeeds(&mut cluster.sign_forged(&file, |_| {}));
+    assert!(shown.contains("without the word of a-1, b-1."), "{shown}");
+    let (succeeded, said) = cluster.finish(job, Some(file));
+    assert!(succeeded, "{said}");
+}
+
 impl Installation {
     /// An order with the signatures of the first two administrators.
     fn signed(&self, order: Order) -> Order {
@@ -204,7 +291,7 @@ fn nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows() {
     let file = cluster.begin(&["balance", "set"]).next_file().unwrap();
     succeeds(&mut cluster.sign_forged(&file, |_| {}));
 
-    type Chains = BTreeMap<RingId, (Vec<EpochChange>, Vec<QuorumCert>)>;
+    type Chains = BTreeMap<RingId, RingGrounds>;
     let Orders(orders, grounds) = Orders::from_text(&fs::read(&file).unwrap()).unwrap();
     let (rotations, endorsements, mut chains): (Vec<Order>, Vec<Endorsement>, Chains) =
         borsh::from_slice(&encode(&grounds)).unwrap();

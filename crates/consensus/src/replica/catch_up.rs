@@ -17,6 +17,7 @@ use keel_proof::{
 use keel_wire::consensus::{FullBlock, SyncInfo, ToMember};
 
 use super::Replica;
+use super::choices::Choices;
 use super::serve_blocks::FETCH_BYTES;
 use crate::blocks::BlockId;
 use crate::blocks::block_tree::{BlockTree, RECENT, RECENT_BLOCKS};
@@ -82,6 +83,8 @@ pub(super) struct CatchUp {
     last_proposal: Option<(Instant, Time)>,
     /// Whether a proposal has arrived for a block that we already held, so that we may now be able to vote for it.
     pub revisit: bool,
+    /// What a recovery of this epoch has asked us to fetch.
+    pub choices: Choices,
 }
 
 #[derive(Clone, Copy)]
@@ -191,6 +194,7 @@ impl CatchUp {
     pub fn try_another_peer(&mut self) {
         self.turn += 1;
         self.failures += 1;
+        self.choices.on_failure();
     }
 
     /// Handles a missing node of our map. We stop leading and voting until a state transfer has repaired the map.
@@ -326,7 +330,15 @@ impl Replica {
         let locks = self.pbft.lock().into_iter().chain(self.pbft.candidate_bases());
         let prepared = locks.filter(|lock| self.blocks.lacks(lock)).map(|lock| &lock.header);
         let certified = self.catch_up.goal.iter().map(|goal| &goal.header);
-        let vouched = certified.chain(prepared).map(BlockId::from).chain(self.pbft.state().tip);
+        let chosen =
+            self.catch_up.choices.due(self.pbft.committee().members.len(), |it| self.blocks.lacks(it));
+        let vouched = chosen
+            .map(|it| &it.header)
+            .into_iter()
+            .chain(certified)
+            .chain(prepared)
+            .map(BlockId::from)
+            .chain(self.pbft.state().tip);
         let unvouched = self.pbft.highest_with_honest_vote().into_iter().chain(self.pbft.last_proposal());
         let mut all =
             vouched.map(|tip| (tip, Origin::Vouched)).chain(unvouched.map(|tip| (tip, Origin::Fetched)));

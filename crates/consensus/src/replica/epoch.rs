@@ -33,6 +33,7 @@ impl Replica {
         let (ended, committee) =
             (Arc::clone(self.pbft.committee()), Arc::clone(self.epoch_chain.committee()));
         self.proposer = None;
+        self.catch_up.choices = Default::default();
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), BlockId::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
         self.carry_leader_over(ctx);

@@ -15,6 +15,7 @@
 mod answer;
 mod catch_up;
 mod certify;
+mod choices;
 mod dispatch;
 mod effects;
 mod epoch;

@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use keel_machine::{Context, RareEvent};
 use keel_proof::{
-    Command, Epoch, EpochChange, Invalid, Op, ProvenOrder, QuorumCert, Reservation, Split, Verified,
+    Command, Epoch, EpochChange, Invalid, Op, ProvenOrder, QuorumCert, Reservation, SignedTestimony, Split,
+    Testimony, Verified,
 };
 use keel_wire::admin::{Activity, Instruction, SeatReport};
 
@@ -78,7 +79,7 @@ impl Replica {
                     self.ask_for_epoch(ctx, Op::Split(Box::new(proven_order)));
                 }
             }
-            Command::Fence { ring, epoch } if ring == self.ring() => self.fence(ctx, epoch),
+            Command::Fence { ring, epoch } if ring == self.ring() => self.fence(ctx, epoch, &proven_order),
             Command::Reserve(reservation) => self.reserve(ctx, &reservation, proven_order),
             Command::Recover { .. } => self.follow(ctx, &[EpochChange::Recovery(Box::new(proven_order))])?,
             _ => return Err(Invalid::Malformed("the order is not for this server and ring")),
@@ -94,17 +95,26 @@ impl Replica {
         let is_due = Some(prepared.position()) >= self.pbft.held_lock().map(|kept| kept.position());
         if self.pbft.state().fenced && prepared.header.epoch == self.pbft.committee().epoch && is_due {
             let prepared = ctx.context.verifier.quorum(self.pbft.committee(), prepared)?;
-            self.catch_up.give_up_above(prepared.header.height);
+            self.catch_up.choices.add(prepared.clone());
+            // A certificate is our way to a copy of the state, so a lower choice must not take it from us.
+            if self
+                .catch_up
+                .choices
+                .highest()
+                .is_some_and(|highest| highest.position() == prepared.position())
+            {
+                self.catch_up.give_up_above(prepared.header.height);
+            }
             self.agree(ctx, |pbft, ctx| pbft.lock_for_recovery(ctx, prepared));
         }
         Ok(())
     }
 
     /// Rule F1.
-    fn fence(&mut self, ctx: &mut Ctx, epoch: Epoch) {
+    fn fence(&mut self, ctx: &mut Ctx, epoch: Epoch, proven_order: &ProvenOrder) {
         if epoch == self.pbft.committee().epoch && !self.pbft.state().fenced {
             ctx.rare(self.ring(), RareEvent::WasFenced);
-            ctx.fences.add(self.ring(), epoch);
+            ctx.fences.add(self.ring(), epoch, proven_order.clone());
             ctx.log_fences();
             self.agree(ctx, |pbft, ctx| pbft.fence(ctx));
             self.fence_sync = ctx.batch_signer.sync_soon();
@@ -117,7 +127,7 @@ impl Replica {
         if reservation.next.epoch != epoch.next() {
             return;
         }
-        self.fence(ctx, epoch);
+        self.fence(ctx, epoch, &proven_order);
         // Otherwise the keys of retired administrators could shut out every attempt of their successors.
         let Context { verifier, directory, .. } = ctx.context;
         self.reservations
@@ -147,6 +157,17 @@ impl Replica {
         }
     }
 
+    /// Rule O3. Call it only once the fence and the reservations are synced.
+    fn testimony(&self, ctx: &Ctx, voting: keel_proof::PublicKey) -> SignedTestimony {
+        let committee = self.pbft.committee();
+        let certified = self.blocks.certificate().filter(|it| it.header.epoch == committee.epoch);
+        let held = self.pbft.held_lock().map(|it| it.position()).max(certified.map(|it| it.position()));
+        let taken = self.reservations.after(committee.epoch).filter_map(ProvenOrder::reservation);
+        let firm = self.reservations.firm_after(committee.epoch).and_then(ProvenOrder::reservation);
+        let (promised, reserved) = (taken.map(Reservation::rank).max(), firm.map(Reservation::successor));
+        Testimony { voting, held, promised, reserved }.signed_by(&ctx.context.identity, committee)
+    }
+
     /// This replica's report for an operator.
     pub fn report(&self, ctx: &Ctx) -> SeatReport {
         let is_fenced =
@@ -166,9 +187,10 @@ impl Replica {
         };
         let keys = &ctx.batch_signer.keys;
         let kept = self.pbft.held_lock().and_then(|kept| self.blocks.executed(&kept.header.hash()));
+        let voting = keys.key_in(self.ring()).unwrap_or(keys.offer(self.ring())).public();
         SeatReport {
             ring: self.ring(),
-            voting: keys.key_in(self.ring()).unwrap_or(keys.offer(self.ring())).public(),
+            voting,
             epoch: self.pbft.committee().epoch,
             certificate: self.blocks.certificate().cloned().map(Verified::into_inner),
             held_lock: self.pbft.held_lock().cloned().map(Verified::into_inner),
@@ -190,6 +212,9 @@ impl Replica {
                 .filter(|member| !self.pacemaker.peers().is_following(ctx.instant(), *member))
                 .collect(),
             absent: self.turnout.absent(self.pbft.committee()),
+            testimony: (activity == Activity::Fenced).then(|| self.testimony(ctx, voting)),
+            fence: ctx.fences.order_for(&self.epoch_chain).cloned().map(Box::new),
+            timeline: self.blocks.last().state.timeline().unwrap_or_default(),
         }
     }
 }

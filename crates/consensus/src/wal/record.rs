@@ -136,8 +136,9 @@ mod tests {
         assert_eq!(Vec::from_iter(keys_in(&with_an_older).iter().map(|key| key.seed()[0])), [6, 7, 8]);
 
         let mut fences = Fences::default();
-        fences.add(RingId(9), Epoch(1));
-        assert_eq!(encode(&Record::Fences(fences)), encode(&(2u8, 1u32, 9u64, 1u64)));
+        let order = ProvenOrder::deserialize(&mut &[0; 1024][..]).unwrap();
+        fences.add(RingId(9), Epoch(1), order.clone());
+        assert_eq!(encode(&Record::Fences(fences)), encode(&(2u8, 1u32, 9u64, 1u64, order)));
 
         // Each kind, with every field zero.
         let zeros = |tag: u8| [&encode(&(1u8, 9u64, tag))[..], &[0; 1024]].concat();

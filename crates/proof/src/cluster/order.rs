@@ -141,7 +141,11 @@ impl Reservation {
 
     /// The digest of what is reserved.
     pub fn successor(&self) -> Hash {
-        Hash::of("keel/reservation/1", &(&self.last, &self.next))
+        Self::successor_of(&self.last, &self.next)
+    }
+
+    pub fn successor_of(last: &Header, next: &Committee) -> Hash {
+        Hash::of("keel/reservation/1", &(last, next))
     }
 
     pub fn recovery(&self) -> Command {

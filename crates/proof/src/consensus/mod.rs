@@ -8,3 +8,4 @@ pub(crate) mod header;
 pub(crate) mod quorum_cert;
 pub(crate) mod receipt;
 pub(crate) mod statement;
+pub(crate) mod testimony;

@@ -261,3 +261,36 @@ fn a_member_that_one_ring_shows_a_lost_vote_signs_nothing_more_under_its_old_key
     assert!(save_in(&mut sim, 0, "d").is_some() && save_in(&mut sim, 1, "d").is_some());
     assert_eq!(sim.check(), Ok(()));
 }
+
+// Known issue K59. Nobody has the votes that the member lost in the ring, and the catalog's answers are late.
+#[test]
+#[should_panic(expected = "it votes with an old disk")]
+fn a_member_votes_in_no_ring_until_each_of_its_rings_could_have_shown_a_lost_vote() {
+    let (mut sim, member) = (crate::cluster(1, []), ServerId(3));
+    crate::save(&mut sim, 0, 100);
+    let backup = sim.back_up(member);
+    sim.lose(move |from, _, message| {
+        from == Node::Server(member) && crate::between_members(message).is_some()
+    });
+    crate::save(&mut sim, 0, 100);
+    sim.run_for(secs(3));
+    sim.roll_back(&backup);
+    sim.reconnect();
+    sim.lose(move |_, to, message| {
+        to == Node::Server(member)
+            && matches!(message, Message::Consensus(ToConsensus::Member { ring: RingId::CATALOG, .. }))
+    });
+    let has_voted = Rc::new(std::cell::Cell::new(false));
+    let seen = Rc::clone(&has_voted);
+    sim.lose(move |from, _, message| {
+        let is_vote = matches!(crate::between_members(message), Some(ToMember::Vote(_)));
+        seen.set(seen.get() || is_vote && from == Node::Server(member));
+        false
+    });
+    sim.start(member);
+    sim.run_for(secs(5));
+    sim.reconnect();
+    sim.run_for(secs(5));
+    assert_eq!(sim.rare.get(&RareEvent::FoundDiskRolledBack), Some(&1));
+    assert!(!has_voted.get(), "it votes with an old disk");
+}

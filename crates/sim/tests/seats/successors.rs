@@ -228,9 +228,7 @@ fn a_ring_whose_quorum_needs_a_named_member_in_place_of_a_keyless_one_is_recover
     assert_eq!(save(&mut sim, 1, 100), number.next());
 }
 
-// Known issue H3a.
 #[test]
-#[should_panic(expected = "a working ring is to be fenced")]
 fn a_liar_that_says_it_is_fenced_gets_no_working_ring_recovered() {
     let (mut sim, liar) = (cluster(1, []), ServerId(3));
     save(&mut sim, 0, 100);
@@ -684,4 +682,103 @@ fn no_successor_is_proposed_until_the_survivors_hold_the_handover_that_their_epo
     recover(&mut sim, &lost).unwrap();
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
+}
+
+/// Members report the new epoch before they have synced it.
+#[test]
+fn a_recovery_ends_though_a_power_cut_takes_its_order_from_every_member() {
+    let (mut sim, lost) = (cluster(1, [1, 2]), servers([1, 2]));
+    let number = save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    let next = [ServerId(0), ServerId(3), sim.shape.spare(0), sim.shape.spare(1)];
+    let sent = lose_recovery_orders(&mut sim);
+    let job = begin_recovering_all(&mut sim, &Archive::default(), &lost);
+    assert!(sim.run_until(JOB, |_| sent.borrow().len() == 2));
+    let disks = next.map(|server| sim.back_up(server));
+    sim.reconnect();
+    sim.lose(|from, to, _| matches!((from, to), (Node::Server(_), Node::Server(_))));
+    let is_watching = Rc::new(Cell::new(false));
+    let seen = Rc::clone(&is_watching);
+    sim.lose(move |_, _, message| {
+        seen.set(seen.get() || matches!(message, Message::Consensus(ToConsensus::GetStatus(_))));
+        seen.get()
+    });
+    assert!(sim.run_until(JOB, |_| is_watching.get()));
+    // No member has signed anything that another could see, so this is all that a power cut can do.
+    disks.iter().for_each(|disk| sim.roll_back(disk));
+    next.iter().for_each(|server| sim.start(*server));
+    sim.reconnect();
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+    audit(&mut sim, number.next());
+}
+
+/// Server 3 has missed a save. Someone who has seen the fence sends it again and again, with the header that server 3
+/// holds already.
+#[test]
+fn a_fence_that_is_replayed_with_a_lower_header_does_not_hold_up_a_recovery() {
+    let (mut sim, lost, behind) = (cluster(1, [1, 2]), servers([1, 2]), ServerId(3));
+    save(&mut sim, 0, 100);
+    sim.lose(move |_, to, message| {
+        to == Node::Server(behind)
+            && between_members(message).is_some_and(|it| !matches!(it, ToMember::Complain(_)))
+    });
+    let number = save(&mut sim, 0, 100);
+    // A member fetches a header of its own view by itself, and so does a new leader. So the view must pass to another.
+    sim.lose(|_, _, message| matches!(between_members(message), Some(ToMember::Propose { .. })));
+    sim.run_for(secs(8));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    let job = sim.operate(async |operator| operator.survey().await);
+    let held = sim.finish(&job, JOB).unwrap().rings[&RING].seats[&behind].held_lock.clone();
+    let proven_order = *crate::proven_order(&sim, Command::Fence { ring: RING, epoch: keel_proof::Epoch(0) });
+    let replay = Instruction {
+        ring: RING,
+        proven_order,
+        epoch_changes: Vec::new(),
+        prepared: Some(held.unwrap().into_inner()),
+    };
+    let (job, began) = (begin_recovering_all(&mut sim, &Archive::default(), &lost), sim.now());
+    let ended = (0..).find_map(|nth| {
+        assert!(sim.now() < began + JOB);
+        if nth == 10 {
+            sim.reconnect();
+        }
+        sim.inject_from_user(
+            1,
+            behind,
+            Message::Consensus(ToConsensus::AdminOrder(Tag(0), replay.clone().into())),
+        );
+        sim.run_for(Duration::from_millis(10));
+        sim.finish(&job, Duration::ZERO)
+    });
+    ended.unwrap().unwrap();
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+}
+
+/// The second recovery comes at many moments after the first, and the first may drop what the secondaries have.
+#[test]
+fn nobody_accuses_an_honest_secondary_after_two_recoveries() {
+    for (pause_ms, is_behind) in
+        [0, 100, 300, 1000, 5000].into_iter().flat_map(|ms| [(ms, false), (ms, true)])
+    {
+        let mut sim = cluster(1, [1, 2, 0, 3]);
+        let secondaries = sim.shape.servers().into_iter().filter(|it| !sim.shape.primaries().contains(it));
+        let secondary = Node::Server(secondaries.min().unwrap());
+        save(&mut sim, 0, 100);
+        sim.run_for(secs(2));
+        if is_behind {
+            sim.isolate(&[secondary]);
+        }
+        save(&mut sim, 0, 100);
+        let (first, both) = (servers([1, 2]), servers(0..4));
+        first.iter().for_each(|server| sim.cut_power(*server));
+        recover(&mut sim, &first).unwrap();
+        sim.run_for(Duration::from_millis(pause_ms));
+        both.iter().for_each(|server| sim.cut_power(*server));
+        sim.reconnect();
+        recover(&mut sim, &both).unwrap();
+        sim.run_for(secs(20));
+        let latest = save(&mut sim, 0, 100);
+        audit(&mut sim, latest);
+    }
 }

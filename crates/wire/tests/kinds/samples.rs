@@ -249,6 +249,12 @@ pub fn report() -> Report {
         unheard: vec![SERVER],
         full_link_mbit_s: Some(100),
         absent: vec![SERVER],
+        testimony: Some(keel_proof::SignedTestimony {
+            testimony: keel_proof::Testimony { voting: USER, held: None, promised: None, reserved: None },
+            signature: SIGNATURE,
+        }),
+        fence: None,
+        timeline: Default::default(),
     };
     Report {
         endorsement: SIGNATURE,

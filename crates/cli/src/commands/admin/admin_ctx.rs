@@ -41,31 +41,35 @@ impl AdminCtx {
         Ok(self.user_ctx.user.key_named(name).await?)
     }
 
-    /// Resolves the names of servers. A site's name stands for all its servers. A removed server keeps its name until
-    /// another takes it.
     pub fn servers(&self, names: &[String]) -> Result<Vec<ServerId>> {
-        let (directory, mut found) = (self.directory(), Vec::new());
-        for name in names {
-            let (site, before) = (directory.site_named(name), found.len());
-            let named =
-                directory.servers.values().filter(|server| server.name == *name || Some(server.site) == site);
-            found.extend(named.map(|server| server.id));
-            if found.len() == before {
-                let removed = directory.departed.values().filter(|server| server.name == *name);
-                found.extend(removed.map(|server| server.id));
-            }
-            if found.len() == before {
-                return usage(format!(
-                    "no server is named {name:?}, or is at a site of that name; see `keel status`"
-                ));
-            }
-        }
-        found.sort_unstable();
-        found.dedup();
-        Ok(found)
+        servers(self.directory(), names)
     }
 
     pub fn confirm(&self, question: &str) -> Result<()> {
         confirm(self.yes, question)
     }
+}
+
+/// Resolves the names of servers. A site's name stands for all its servers. A removed server keeps its name until
+/// another takes it.
+pub fn servers(directory: &Directory, names: &[String]) -> Result<Vec<ServerId>> {
+    let mut found = Vec::new();
+    for name in names {
+        let (site, before) = (directory.site_named(name), found.len());
+        let named =
+            directory.servers.values().filter(|server| server.name == *name || Some(server.site) == site);
+        found.extend(named.map(|server| server.id));
+        if found.len() == before {
+            let removed = directory.departed.values().filter(|server| server.name == *name);
+            found.extend(removed.map(|server| server.id));
+        }
+        if found.len() == before {
+            return usage(format!(
+                "no server is named {name:?}, or is at a site of that name; see `keel status`"
+            ));
+        }
+    }
+    found.sort_unstable();
+    found.dedup();
+    Ok(found)
 }

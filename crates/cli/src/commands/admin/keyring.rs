@@ -41,6 +41,9 @@ pub struct Sign {
     /// first have the server's own operator confirm it.
     #[arg(long)]
     unproven: bool,
+    /// For a recovery that too few members confirm: the servers or sites that you yourself know to be gone for good.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    lost: Vec<String>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -81,17 +84,18 @@ pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
     let profile = Profile::open(Profile::usual_place()?)?;
     let (directory, keys) = (profile.directory(), keys_of(&profile, &signing.keys)?);
     let Orders { mut orders, grounds } = files::read(&args.file)?;
+    let lost = super::admin_ctx::servers(directory, &args.lost)?;
     for order in &orders {
         ensure!(order.cluster == directory.cluster, "these orders are for another cluster than yours");
         say!("{}", words::order(directory, order));
-        match grounds.check(directory, keel_net::now(), order) {
-            Ok(()) => {}
-            Err(why @ Objection::Unproven(_)) if args.unproven => say!("WARNING: {why}"),
-            Err(why @ Objection::Unproven(_)) => bail!(
-                "nothing was signed, since {why}. The file may be forged. If your profile is only out of date, run \
-                 `keel admin users` and try again; see docs/operations.md"
+        grounds.check(directory, keel_net::now(), order).or_else(|why| args.overrule(why))?;
+        match grounds.check_testimonies(directory, order, &lost) {
+            Ok(missing) if missing.is_empty() => {}
+            Ok(missing) => say!(
+                "  This goes on without the word of {}. Sign only if you know that they are lost.",
+                directory.server_names(missing)
             ),
-            Err(why) => bail!("nothing was signed, since {why}"),
+            Err(why) => args.overrule(why)?,
         }
     }
     signing.confirm("Sign?")?;
@@ -100,6 +104,21 @@ pub fn sign(args: &Sign, signing: &Signing) -> Result<()> {
     files::write(&args.file, &Orders { orders, grounds }.to_text())?;
     say!("Signed. Pass {} to the next administrator, or back to whoever is waiting.", args.file.display());
     Ok(())
+}
+
+impl Sign {
+    /// Only warns of an objection that `--unproven` lifts.
+    fn overrule(&self, why: Objection) -> Result<()> {
+        match why {
+            Objection::Unproven(_) | Objection::Unconfirmed(_) if self.unproven => say!("WARNING: {why}"),
+            Objection::Unproven(_) => bail!(
+                "nothing was signed, since {why}. The file may be forged. If your profile is only out of date, run \
+                 `keel admin users` and try again; see docs/operations.md"
+            ),
+            _ => bail!("nothing was signed, since {why}"),
+        }
+        Ok(())
+    }
 }
 
 fn keys_of(profile: &Profile, files: &[PathBuf]) -> Result<Vec<SecretKey>> {
@@ -123,6 +142,10 @@ fn undated(orders: &[Order]) -> Vec<(Option<Hash>, &Command)> {
     orders.iter().map(|order| (order.appointment, &order.command)).collect()
 }
 
+fn wait_for<T>(job: impl Future<Output = T>) -> T {
+    tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(job))
+}
+
 impl Keyring {
     pub fn open(profile: &Profile, user: User, files: &[PathBuf]) -> Result<Self> {
         let (directory, folder) = (user.client().directory(), profile.folder().join(FOLDER));
@@ -141,7 +164,9 @@ impl Keyring {
             let is_current = |(kept, new): (&Order, &Order)| {
                 kept.planned <= new.planned && !kept.has_expired(new.planned + LEAST_LIFE)
             };
-            undated(kept) == undated(&orders) && kept.iter().zip(&orders).all(is_current)
+            undated(kept) == undated(&orders)
+                && kept.iter().zip(&orders).all(is_current)
+                && !self.are_outlived(kept)
         };
         let read = || files::read(&file).ok().map(|Orders { orders, .. }| orders);
         let mut orders = read().filter(|kept| is_reusable(kept)).unwrap_or(orders);
@@ -178,10 +203,20 @@ impl Keyring {
         Ok(orders)
     }
 
+    /// Whether a ring takes one of these orders for expired, because its clocks have been ahead since (rule H5).
+    fn are_outlived(&self, orders: &[Order]) -> bool {
+        // No ring executes a recovery's orders, so no ring's time matters to them.
+        let is_executed = |order: &&Order| {
+            !matches!(order.command, Command::Fence { .. } | Command::Reserve(_) | Command::Recover { .. })
+        };
+        let operator = Operator::remote(self.user.clone());
+        let survey = std::cell::LazyCell::new(|| wait_for(operator.survey()));
+        orders.iter().filter(is_executed).any(|order| survey.has_outlived(order, keel_net::now()))
+    }
+
     /// Asks the servers for what the other administrators need in order to check these orders.
     fn grounds(&self, orders: &[Order]) -> Grounds {
-        let operator = Operator::remote(self.user.clone());
-        tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(operator.grounds(orders)))
+        wait_for(Operator::remote(self.user.clone()).grounds(orders))
     }
 
     /// The sets of administrators that must each sign an order. A change of administrators needs the new set too.
