@@ -16,6 +16,10 @@ An order verifies for ever, and the servers that it names hear nothing of the or
 None yet. The second recovery cannot take up the first order, which would drop the saves. It could have the first order's members promise never to enter that epoch. That needs a record for a ring of which a server has no replica,
 and does not stop a client from following the first order. It was not built. Since [H2](H2.md)'s second fix, the ring resumes only if it hears from no honest survivor.
 
+No rule closes it. Take two runs. In one, the three are gone for good, and the order's committee must begin without them. In the other, the survivor is gone for good, and the three must resume after their power cut. Now put the two
+halves of those runs on either side of a partition. Each side sees just what it saw before, and so both save. Only giving up one of those two recoveries prevents that. What could still be narrowed is the case in which the two sides can talk
+when the order is handed out.
+
 ## Cost
 
 None.

@@ -167,7 +167,7 @@ impl<T: Transport> Operator<T> {
             let mut epoch_chain = known.clone();
             let mut own = report.epoch_changes.iter().filter(|epoch_change| epoch_change.ring() == Ok(ring));
             _ = own.try_for_each(|epoch_change| {
-                self.directory.check_recoveries(std::slice::from_ref(epoch_change))?;
+                self.directory.check_extension(verifier, &epoch_chain, std::slice::from_ref(epoch_change))?;
                 epoch_chain.extend(verifier, std::slice::from_ref(epoch_change))
             });
             epoch_chain

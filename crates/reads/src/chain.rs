@@ -194,7 +194,7 @@ pub fn verify_tip(
     known: &EpochChain,
     tip: Tip,
 ) -> Result<(EpochChain, Verified<Certificate>), Invalid> {
-    directory.check_recoveries(&tip.epoch_changes)?;
+    directory.check_extension(verifier, known, &tip.epoch_changes)?;
     let mut epoch_chain = known.clone();
     epoch_chain.extend(verifier, &tip.epoch_changes)?;
     let certificate =

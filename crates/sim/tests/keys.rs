@@ -287,7 +287,53 @@ fn a_member_restarts_though_it_has_followed_administrators_who_were_never_publis
     list(&mut sim, ProjectId::CATALOG);
 }
 
-// Known issue I3c.
+#[test]
+fn a_proof_from_while_the_clocks_were_ahead_refuses_no_administrators_to_whom_the_catalog_has_handed_over() {
+    let mut sim = cluster();
+    let restart = |sim: &mut Sim, ahead: Duration| {
+        for server in sim.members(CATALOG) {
+            sim.kill(server);
+            sim.set_clock(server, ahead.as_millis() as i64);
+            sim.start(server);
+        }
+        sim.run_for(Duration::from_secs(60));
+    };
+    restart(&mut sim, 40 * limits::ORDER_LIFETIME);
+    let away = proven_directory(&mut sim);
+    restart(&mut sim, Duration::ZERO);
+
+    let planned = keel_sim::START_TIME + sim.now();
+    let change = Order { planned, signatures: Vec::new(), ..rotation(&sim, &[], 0, 1) };
+    let rotations = vec![change.signed_by(&key("administrator", 0)).signed_by(&key("administrator", 1))];
+    rotate(&mut sim, &rotations);
+    let recovery_of = |ended: &Committee, last: &Header| {
+        let (recovered_from, appointment) = (Some(last.hash()), Some(rotations[0].digest()));
+        let next = Committee { recovered_from, appointment, ..ended.successor(View(0)) };
+        let recover = Command::Recover { last: last.clone().into(), next: next.into() };
+        let order = Order { appointment, ..away.order(planned, recover) }.signed_by(&key("administrator", 1));
+        EpochChange::Recovery(
+            ProvenOrder::new(away.founding.founding_summary(), rotations.clone(), order).into(),
+        )
+    };
+    let (handover, founded) =
+        (epoch_changes(&mut sim, CATALOG).remove(0), away.epoch_chain(CATALOG).unwrap());
+    let recovery = recovery_of(sim.committee(CATALOG), handover.last_header());
+    let check = |known: &EpochChain, shown: &[&EpochChange]| {
+        away.check_extension(&Verifier::default(), known, &Vec::from_iter(shown.iter().copied().cloned()))
+    };
+    assert_eq!(check(&founded, &[&handover, &recovery]), Ok(()));
+
+    // A handover proves nothing if the chain does not go through it.
+    let rival = recovery_of(founded.committee(), handover.last_header());
+    let mut recovered = founded.clone();
+    recovered.extend(&Verifier::default(), std::slice::from_ref(&rival)).unwrap();
+    let again = recovery_of(recovered.committee(), handover.last_header());
+    assert!(
+        check(&founded, &[&rival, &handover]).is_err() && check(&recovered, &[&handover, &again]).is_err()
+    );
+}
+
+// Known issue I3c. Nothing but the order itself speaks for these administrators.
 #[test]
 #[should_panic(expected = "the catalog never published these administrators")]
 fn a_proof_from_while_the_clocks_were_ahead_refuses_no_later_administrators() {

@@ -170,7 +170,7 @@ impl ClusterView {
     /// Extends a ring's epoch chain. If one of the changes is invalid, the changes before it are still kept.
     pub fn follow(&mut self, id: RingId, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
         let Some(ring) = self.rings.get_mut(&id) else { return Ok(()) };
-        self.directory.check_recoveries(epoch_changes)?;
+        self.directory.check_extension(&self.verifier, &ring.epoch_chain, epoch_changes)?;
         let before = ring.committee().epoch;
         let result = ring.epoch_chain.extend(&self.verifier, epoch_changes);
         if ring.committee().epoch > before {

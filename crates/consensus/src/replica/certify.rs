@@ -47,7 +47,7 @@ impl Replica {
     /// Enters the newest epoch that these epoch changes prove, and applies the certificate of the handover that
     /// began that epoch.
     pub(super) fn follow(&mut self, ctx: &mut Ctx, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
-        ctx.context.directory.check_recoveries(epoch_changes)?;
+        ctx.context.directory.check_extension(&ctx.context.verifier, &self.epoch_chain, epoch_changes)?;
         self.follow_accepted(ctx, epoch_changes)
     }
 

@@ -251,6 +251,28 @@ impl Directory {
         orders.try_for_each(|order| self.check_administrators(order))
     }
 
+    /// As [`Self::check_recoveries`], for changes that are to extend `known`. A ring hands over to new administrators only
+    /// once they are published. That outweighs the date of our proof, which wrong clocks may have put ahead.
+    pub fn check_extension(
+        &self,
+        verifier: &Verifier,
+        known: &EpochChain,
+        epoch_changes: &[EpochChange],
+    ) -> Result<(), Invalid> {
+        let Err(why) = self.check_recoveries(epoch_changes) else { return Ok(()) };
+        let mut epoch_chain = known.clone();
+        for epoch_change in epoch_changes.chunks(1) {
+            let order = epoch_change[0].recovery_order();
+            if !order.is_some_and(|it| epoch_chain.has_appointed(it.order.appointment)) {
+                self.check_recoveries(epoch_change)?;
+            }
+            if epoch_chain.extend(verifier, epoch_change).is_err() {
+                return Err(why);
+            }
+        }
+        Ok(())
+    }
+
     /// An order for the present administrators to sign.
     pub fn order(&self, planned: Time, command: Command) -> Order {
         Order { appointment: self.appointment(), planned, ..Order::new(self.cluster, command) }

@@ -178,6 +178,15 @@ impl EpochChain {
         self.committees.iter().nth_back(1).filter(|_| self.committee().recovered_from.is_none())
     }
 
+    /// Whether a certified handover brought in these administrators. A recovery could bring in its own signers.
+    pub(crate) fn has_appointed(&self, appointment: Option<crate::Hash>) -> bool {
+        self.committees.windows(2).zip(self.epoch_changes.iter()).any(|(pair, epoch_change)| {
+            epoch_change.recovery_order().is_none()
+                && pair[0].appointment != appointment
+                && pair[1].appointment == appointment
+        })
+    }
+
     /// Whether this header is above the end of its epoch or a later one. It is then lost to a recovery, or was forged.
     pub fn has_lost(&self, epoch: Epoch, height: Height) -> bool {
         self.since(epoch).iter().any(|next| next.last_header().height < height)
