@@ -9,10 +9,11 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use keel_proof::Time;
-use tokio::sync::Mutex;
 
 use super::Client;
+use super::turns::Turns;
 use crate::Recency;
 
 const GOOD_FOR: Duration = Duration::from_secs(3600);
@@ -24,7 +25,7 @@ const RECENT: Recency = Recency::Within(Duration::from_secs(60));
 #[derive(Default)]
 pub(super) struct Confirmation {
     due: AtomicU64,
-    under_way: Mutex<()>,
+    turns: Turns,
 }
 
 impl Client {
@@ -38,14 +39,18 @@ impl Client {
     }
 
     async fn confirm_if_due_by(&self, time: Time) {
-        if time < self.confirmation_due() {
-            return;
-        }
-        let _alone = self.0.confirmation.under_way.lock().await;
         if time >= self.confirmation_due() {
-            let confirmed = Box::pin(self.read_layout(RECENT)).await.unwrap_or(false);
-            self.put_off_confirmation(keel_net::now() + if confirmed { GOOD_FOR } else { AFTER_FAILURE });
+            self.0.confirmation.turns.take(AFTER_FAILURE, self.clone().confirm_if_still_due_by(time)).await;
         }
+    }
+
+    fn confirm_if_still_due_by(self, time: Time) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            if time >= self.confirmation_due() {
+                let confirmed = self.read_layout(RECENT).await.unwrap_or(false);
+                self.put_off_confirmation(keel_net::now() + if confirmed { GOOD_FOR } else { AFTER_FAILURE });
+            }
+        })
     }
 
     pub(crate) fn confirmation_due(&self) -> Time {

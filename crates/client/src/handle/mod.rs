@@ -16,6 +16,7 @@ mod reads;
 mod removal;
 mod save_proof;
 mod settings;
+mod turns;
 mod updates;
 mod upkeep;
 

@@ -7,9 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use keel_proof::{Found, Key, ProjectId, Query, Time};
 use parking_lot::Mutex;
 
+use crate::handle::turns::Turns;
 use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::cipher::{Keys, ProjectKey};
 use crate::private::encoder::Encoder;
@@ -27,6 +29,9 @@ const NEARBY_PATIENCE: Duration = Duration::from_secs(1);
 /// A writer renews a lease of this age in the background, so that a busy writer never waits for one.
 const RENEWAL_AGE: Duration = Duration::from_secs(3);
 
+/// How long a read of the keyring waits for another that is under way.
+const SHARED_FOR: Duration = Duration::from_secs(2);
+
 /// What is kept in memory of one private project.
 #[derive(Default)]
 pub(super) struct Cached {
@@ -34,8 +39,8 @@ pub(super) struct Cached {
     opened: Mutex<Option<(Option<Fingerprint>, Opened)>>,
     /// The latest time at which the keyring is known to have had no newer key.
     confirmed: Mutex<Time>,
-    /// Held while the keyring is being read, so that concurrent saves and reads share one request.
-    reading: Arc<tokio::sync::Mutex<()>>,
+    /// Concurrent saves and reads share one read of the keyring.
+    reading: Turns,
 }
 
 pub(super) type Opened = Result<Arc<Keys>, PrivacyError>;
@@ -68,18 +73,20 @@ impl User {
     pub(super) async fn current_key(&self, project: ProjectId) -> Result<Arc<ProjectKey>, Error> {
         let (cached, began) = (self.cached(project), keel_net::now());
         if !cached.is_confirmed(began, LEASE) {
-            let _reading = cached.reading.lock().await;
-            if !cached.is_confirmed(began, LEASE) {
+            let user = self.clone();
+            let renewal = async move {
+                if user.cached(project).is_confirmed(began, LEASE) {
+                    return Ok(());
+                }
                 // Connecting to the leader then overlaps with renewing the lease.
-                self.client.driver().dial_leader(&Key::new(project, ""));
-                Box::pin(self.renew_lease(project)).await?;
-            }
-        } else if !cached.is_confirmed(began, RENEWAL_AGE)
-            && let Ok(reading) = Arc::clone(&cached.reading).try_lock_owned()
-        {
+                user.client.driver().dial_leader(&Key::new(project, ""));
+                user.renew_lease(project).await
+            };
+            cached.reading.take(SHARED_FOR, Box::pin(renewal)).await?;
+        } else if !cached.is_confirmed(began, RENEWAL_AGE) {
             let user = self.clone();
             // If this fails, the first save after the lease has ended tries again, and reports the error.
-            tokio::spawn(async move { (Box::pin(user.renew_lease(project)).await, reading).0 });
+            cached.reading.take_if_free(Box::pin(async move { _ = user.renew_lease(project).await }));
         }
         let keys = self.known_keys(project)?;
         self.require_accepted(project)?;
@@ -89,21 +96,28 @@ impl User {
     /// The user's keys, including this generation if the project has it. The outer error means that the keyring
     /// could not be read, and the inner error that it gives this user no keys.
     pub(super) async fn keys_up_to(&self, project: ProjectId, generation: u32) -> Result<Opened, Error> {
-        let has_it = |keys: &Opened| keys.as_ref().is_ok_and(|keys| keys.has(generation));
-        let keys = self.known_keys(project);
-        if has_it(&keys) {
-            return Ok(keys);
-        }
-        let cached = self.cached(project);
-        let _reading = cached.reading.lock().await;
-        if !has_it(&self.known_keys(project)) {
-            _ = Box::pin(self.with_patience(NEARBY_PATIENCE).read_keyring(project, Recency::NEVER_BACKWARD))
-                .await;
-        }
-        if !has_it(&self.known_keys(project)) {
-            Box::pin(self.read_keyring(project, Recency::Fresh)).await?;
+        if !self.has_key(project, generation) {
+            let read = self.clone().read_keyring_for(project, generation);
+            self.cached(project).reading.take(SHARED_FOR, read).await?;
         }
         Ok(self.known_keys(project))
+    }
+
+    fn has_key(&self, project: ProjectId, generation: u32) -> bool {
+        self.known_keys(project).is_ok_and(|keys| keys.has(generation))
+    }
+
+    /// Reads the keyring, unless the user has this generation by now. A nearby copy is tried first.
+    fn read_keyring_for(self, project: ProjectId, generation: u32) -> BoxFuture<'static, Result<(), Error>> {
+        Box::pin(async move {
+            if !self.has_key(project, generation) {
+                _ = self.with_patience(NEARBY_PATIENCE).read_keyring(project, Recency::NEVER_BACKWARD).await;
+            }
+            if !self.has_key(project, generation) {
+                self.read_keyring(project, Recency::Fresh).await?;
+            }
+            Ok(())
+        })
     }
 
     /// The user's keys from the remembered keyring. Nothing is sent.
