@@ -11,6 +11,7 @@ use keel_wire::{FRAME_BYTES, Lane, Message};
 use tokio::io::AsyncRead;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
+use tokio::task::coop::consume_budget;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -226,6 +227,8 @@ impl Task {
             self.traffic.count(body.len());
             self.shared.used.store(true, SeqCst);
             (self.on_event)(LinkEvent::Message(frame::decode(&body)?));
+            // Thousands of small frames may be waiting, and the timers and the other links must run too.
+            consume_budget().await;
         }
     }
 }

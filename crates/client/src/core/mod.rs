@@ -9,6 +9,7 @@ mod cluster_view;
 mod content;
 mod lateness;
 mod operation;
+mod owed;
 mod read;
 mod reroute;
 mod save;
@@ -32,6 +33,7 @@ use content::{Fetch, GetReceipts, PutChunk, Save};
 pub use content::{Window, Windows};
 use operation::Call;
 pub use operation::{Done, Operation, Output, Reading, Recency};
+use owed::Owed;
 use read::query::Read;
 use save::introduction::Introductions;
 pub use save::introduction::{INTRODUCTION, introduction};
@@ -63,6 +65,7 @@ struct Pending {
     timer: Instant,
     /// For an update that holds a place in its ring's update window, the bytes that it holds there.
     admitted: Option<usize>,
+    owed: Owed,
 }
 
 impl Core {
@@ -106,7 +109,8 @@ impl Core {
         match ring.and_then(|ring| Ok((ring, Self::task(ctx, &call.session, call.operation.clone())?))) {
             Ok((ring, task)) => {
                 self.timers.insert((call.deadline, tag));
-                self.pending.insert(tag, Pending { timer: call.deadline, call, ring, task, admitted: None });
+                let (timer, owed) = (call.deadline, Owed::default());
+                self.pending.insert(tag, Pending { timer, call, ring, task, admitted: None, owed });
                 self.run(now, tag, out, |task, ctx| task.advance(ctx));
             }
             Err(error) => out.push(Output::Finished(call.tag, Err(error))),
@@ -224,7 +228,9 @@ impl Core {
         if !matches!(reply, Reply::Declined(_)) {
             self.cluster_view.overtaken.answered(from, tag);
         }
-        self.run(now, tag, out, |task, ctx| task.hear(ctx, from, reply));
+        if self.pending.get_mut(&tag).is_some_and(|pending| pending.owed.take(from)) {
+            self.run(now, tag, out, |task, ctx| task.hear(ctx, from, reply));
+        }
         self.admit(now, out);
     }
 
@@ -282,6 +288,7 @@ impl Core {
         let first = out.len();
         let result =
             step(&mut *pending.task, &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out });
+        pending.owed.add(&out[first..]);
         let introduce = |output| self.introductions.before(now.instant, &pending.call, output);
         let introductions = Vec::from_iter(out[first..].iter().filter_map(introduce));
         out.splice(first..first, introductions);

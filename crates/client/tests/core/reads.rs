@@ -118,6 +118,16 @@ fn every_forgery_is_caught_and_its_sender_shunned() {
     }
 }
 
+#[test]
+fn a_server_has_only_a_few_replies_checked_and_none_unless_it_was_asked() {
+    let (ring, _, two, mut stage) = two_versions();
+    let (asked, read) = stage.read(&ring, PLAIN);
+    for liar in [asked, ServerId(51)] {
+        (0..100).for_each(|_| stage.reply(liar, honest(&two, &read, b"bad")));
+    }
+    assert_eq!(Vec::from_iter(stage.core.cluster_view().lies()), [(asked, 8)]);
+}
+
 /// An abridged answer, with or without the moment's certificate.
 fn abridged(moment: &Moment, read: &Read, has_certificate: bool, bytes: &[u8]) -> Reply {
     Reply::Abridged {
