@@ -81,7 +81,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
 | K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |
 | K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Fixed: [K78](K78.md). |
-| K81 | If servers take over 600 ms to answer, two slow answers make every later read wait 1 s or more. | Open. D5 is related. |
+| K81 | If servers take over 600 ms to answer, two slow answers make every later read wait 1 s or more. | No bug, apart from [D5](D5.md), which is fixed. Each answer lowers the wait to the time that it took, and a test now shows that. |
 | K84 | No test floods a secondary of the default size. | Open, in the tests. |
 | K85 | Two attacks by slow leaders are no longer tried, or are in no storm. | Open, in the tests. |
 | K86 | The simulator's scripted scenarios get only the looser checks of progress and of what is kept. | Open, in the tests. |

@@ -104,7 +104,7 @@ impl Core {
     }
 
     fn begin(&mut self, now: Now, tag: Tag, call: Call, out: &mut Vec<Output>) {
-        let ctx = &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out };
+        let ctx = &mut Ctx { now, tag, deadline: call.deadline, cluster_view: &mut self.cluster_view, out };
         let ring = call.operation.ring(ctx.cluster_view);
         match ring.and_then(|ring| Ok((ring, Self::task(ctx, &call.session, call.operation.clone())?))) {
             Ok((ring, task)) => {
@@ -128,7 +128,7 @@ impl Core {
                 continue;
             };
             let Some(Pending {
-                call: Call { session, operation: Operation::Update(signed_update), .. },
+                call: Call { session, operation: Operation::Update(signed_update), deadline, .. },
                 task,
                 admitted,
                 ..
@@ -137,7 +137,7 @@ impl Core {
                 self.cluster_view.ring(ring).update_window.left(bytes);
                 continue;
             };
-            let ctx = &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out };
+            let ctx = &mut Ctx { now, tag, deadline: *deadline, cluster_view: &mut self.cluster_view, out };
             (*task, *admitted) =
                 (Box::new(Update::new(ctx, session.clone(), signed_update.clone(), ring)), Some(bytes));
             self.run(now, tag, out, |task, ctx| task.advance(ctx));
@@ -285,9 +285,11 @@ impl Core {
         step: impl FnOnce(&mut dyn Task, &mut Ctx) -> Step,
     ) {
         let Some(pending) = self.pending.get_mut(&tag) else { return };
-        let first = out.len();
-        let result =
-            step(&mut *pending.task, &mut Ctx { now, tag, cluster_view: &mut self.cluster_view, out });
+        let (first, deadline) = (out.len(), pending.call.deadline);
+        let result = step(
+            &mut *pending.task,
+            &mut Ctx { now, tag, deadline, cluster_view: &mut self.cluster_view, out },
+        );
         pending.owed.add(&out[first..]);
         let introduce = |output| self.introductions.before(now.instant, &pending.call, output);
         let introductions = Vec::from_iter(out[first..].iter().filter_map(introduce));

@@ -12,6 +12,9 @@ use super::cluster_view::ClusterView;
 use super::operation::{Done, Output};
 use crate::{Error, FailureReport, ServerError, ServerReport};
 
+/// Without this floor, a short timeout would send its request to every server, however busy they were.
+const LEAST_SHARE: Duration = Duration::from_secs(1);
+
 /// What a task returns for each input: `None` while it goes on, and `Some` with its result when it ends.
 pub(crate) type Step = Option<Result<Done, Error>>;
 
@@ -37,6 +40,8 @@ pub(crate) trait Task: Send {
 pub(crate) struct Ctx<'a> {
     pub now: Now,
     pub tag: Tag,
+    /// When the operation times out.
+    pub deadline: Instant,
     pub cluster_view: &'a mut ClusterView,
     pub out: &'a mut Vec<Output>,
 }
@@ -56,6 +61,11 @@ impl Ctx<'_> {
         let pause = first.saturating_mul(1 << attempt.min(16)).min(most);
         let share = u32::from(self.cluster_view.draw().0[0]);
         self.now.instant + (pause / 2 + pause * share / 512)
+    }
+
+    /// The end of one server's equal share of the time that is left, if `servers` may have to be tried in turn.
+    pub fn share_of_time(&self, servers: usize) -> Instant {
+        self.now.instant + (self.deadline.since(self.now.instant) / servers.max(1) as u32).max(LEAST_SHARE)
     }
 
     /// Verifies an answer's epoch changes and certificate, and updates the cluster view from them. `known` is the

@@ -379,6 +379,20 @@ fn once_all_servers_are_slow_later_reads_wait_longer_until_one_is_answered_promp
 }
 
 #[test]
+fn slow_answers_make_a_later_read_wait_no_longer_than_they_took() {
+    for took in [700, 1500].map(Duration::from_millis) {
+        let (ring, _, two, mut stage) = two_versions();
+        for _ in 0..2 {
+            let (server, read) = stage.read(&ring, Recency::NEVER_BACKWARD);
+            (0..100).for_each(|_| stage.pass_time(took / 100));
+            stage.reply(server, honest(&two, &read, b"two"));
+        }
+        stage.start(latest(&ring, Recency::NEVER_BACKWARD));
+        assert!(stage.wait() <= took);
+    }
+}
+
+#[test]
 fn a_broken_link_is_left_at_once_and_a_late_answer_still_counts() {
     let (ring, _, two, mut stage) = two_versions();
     let (first, _) = stage.read(&ring, PLAIN);

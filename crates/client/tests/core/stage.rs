@@ -19,6 +19,7 @@ pub struct Stage {
     pub session: Session,
     pub now: Now,
     pub tag: Tag,
+    pub timeout: Duration,
     out: Vec<Output>,
 }
 
@@ -33,6 +34,7 @@ impl Stage {
             session: Session::new(user, ring.directory.cluster, &secret("link", 0).public()),
             now: Now { instant: Instant::default(), time: START },
             tag: Tag(0),
+            timeout: PATIENCE,
             out: Vec::new(),
         }
     }
@@ -41,12 +43,12 @@ impl Stage {
     pub fn start(&mut self, operation: Operation) {
         self.core.cancel(self.tag);
         self.out.clear();
-        self.tag = self.core.start(self.now, &self.session, operation, PATIENCE, &mut self.out);
+        self.tag = self.core.start(self.now, &self.session, operation, self.timeout, &mut self.out);
     }
 
     /// Starts an operation, and leaves the previous one running.
     pub fn start_another(&mut self, operation: Operation) {
-        self.tag = self.core.start(self.now, &self.session, operation, PATIENCE, &mut self.out);
+        self.tag = self.core.start(self.now, &self.session, operation, self.timeout, &mut self.out);
     }
 
     pub fn reply(&mut self, from: ServerId, reply: Reply) {

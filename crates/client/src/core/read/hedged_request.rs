@@ -13,6 +13,9 @@
 //! | 5 | past a late server, after a wait of 150 ms, and then waits that double from 600 ms |
 //! | 4 | at once, past a refusal, a lie or a broken link |
 //! | the rest | past further refusals, after pauses that double from 100 ms to 2 s, less up to half at random |
+//!
+//! Liars can lengthen the waits. So until f+1 members have been asked, no server gets more than its share of the time
+//! that is left.
 
 use std::time::Duration;
 
@@ -22,7 +25,7 @@ use keel_wire::Message;
 use keel_wire::reply::{Declined, Reply};
 
 use super::overtaken::LateServer;
-use super::route::Urgency;
+use super::route::{LATE_BEFORE_MEMBERS, Urgency};
 use crate::core::operation::Done;
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
 use crate::{Error, FailureReport, ServerError};
@@ -62,8 +65,8 @@ pub(crate) struct HedgedRequest<Q> {
     ring: RingId,
     fresh: bool,
     round: u32,
-    /// The servers that were late. That is held against them only if another server answers in time. Otherwise a
-    /// general slowdown would drive a site's reads from its secondaries to its primary.
+    /// The servers that were late. That is held against them only if another server answers in time, or the read
+    /// fails. Otherwise a general slowdown would drive a site's reads from its secondaries to its primary.
     late: Vec<ServerId>,
     /// The servers asked in this round, and when.
     asked: Vec<(ServerId, Instant)>,
@@ -71,6 +74,8 @@ pub(crate) struct HedgedRequest<Q> {
     awaited: Option<ServerId>,
     /// `None` until the first server is asked.
     timer: Option<HedgeTimer>,
+    /// When the awaited server's share of the time ends.
+    share_ends: Instant,
     refusals: u32,
     wake: Instant,
     /// The extra time that each server gets for a large chunk. Zero for a small read.
@@ -81,8 +86,10 @@ pub(crate) struct HedgedRequest<Q> {
 impl<Q: Question> Task for HedgedRequest<Q> {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
         if let (Some(server), Some(timer)) = (self.awaited, &mut self.timer) {
-            if let Err(allowed_at) = ctx.cluster_view.servers.hedges.hedge(ctx.now.instant, timer) {
-                self.wake = allowed_at;
+            if let Err(allowed_at) = ctx.cluster_view.servers.hedges.hedge(ctx.now.instant, timer)
+                && ctx.now.instant < self.share_ends
+            {
+                self.wake = allowed_at.min(self.share_ends);
                 return None;
             }
             self.late.push(server);
@@ -124,6 +131,10 @@ impl<Q: Question> Task for HedgedRequest<Q> {
     }
 
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
+        // If the timeout is too short to get past these servers, a later read must begin elsewhere.
+        for server in self.late.iter().copied().chain(self.awaited) {
+            ctx.cluster_view.route(self.ring, self.fresh).0.missed(ctx.now.instant, server);
+        }
         let tried = self.tried(ctx);
         self.question.unanswered(ctx, self.server_errors.report(ctx.cluster_view, tried))
     }
@@ -140,6 +151,7 @@ impl<Q: Question> HedgedRequest<Q> {
             asked: Vec::new(),
             awaited: None,
             timer: None,
+            share_ends: Instant::default(),
             refusals: 0,
             wake: Instant::default(),
             allowance: Duration::ZERO,
@@ -191,13 +203,15 @@ impl<Q: Question> HedgedRequest<Q> {
             ctx.send(server, self.question.message(ctx, FIRST_PATIENCE * self.patience()));
         }
         let (expected, slack) = (now + choice.network + self.allowance, choice.slack * self.patience());
+        let enough = LATE_BEFORE_MEMBERS + ctx.cluster_view.committee(self.ring).faults() + 1;
+        self.share_ends = ctx.share_of_time(enough.saturating_sub(self.late.len()));
         let hedges = &mut ctx.cluster_view.servers.hedges;
         let timer = self.timer.get_or_insert_with(|| hedges.begin());
         if choice.has_poor_record {
             hedges.set_token_aside(timer);
         }
         (self.awaited, self.wake) =
-            (Some(choice.server), hedges.asked(timer, choice.server, expected, slack));
+            (Some(choice.server), hedges.asked(timer, choice.server, expected, slack).min(self.share_ends));
     }
 
     /// Updates the servers' records after `server` gave a valid answer.

@@ -28,6 +28,9 @@ const USE_SPARE_AFTER: Duration = Duration::from_secs(2);
 /// How many of the followers at the reader's own site are tried before going further.
 const OWN_FOLLOWERS: usize = 2;
 
+/// After this many late servers, a read goes to members only.
+pub(super) const LATE_BEFORE_MEMBERS: usize = 2;
+
 /// The servers that can answer one kind of read of one ring, nearest first.
 pub(crate) struct Route {
     candidates: Vec<Candidate>,
@@ -202,8 +205,8 @@ impl Route {
         candidate.kind == Kind::Member
             || match late {
                 0 => is_local || !is_bulk || self.local == 0,
-                1 => is_local && candidate.fetch.is_zero(),
-                _ => false,
+                LATE_BEFORE_MEMBERS.. => false,
+                _ => is_local && candidate.fetch.is_zero(),
             }
     }
 
