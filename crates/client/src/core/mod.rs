@@ -228,7 +228,7 @@ impl Core {
         if !matches!(reply, Reply::Declined(_)) {
             self.cluster_view.overtaken.answered(from, tag);
         }
-        if self.pending.get_mut(&tag).is_some_and(|pending| pending.owed.take(from)) {
+        if self.pending.get_mut(&tag).is_some_and(|pending| pending.owed.take(from, &reply)) {
             self.run(now, tag, out, |task, ctx| task.hear(ctx, from, reply));
         }
         self.admit(now, out);

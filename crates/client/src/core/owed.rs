@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 
 use keel_proof::ServerId;
+use keel_wire::reply::{Declined, Reply};
 
 use super::Output;
 
-/// An honest server may reply to one message several times: that the leader is busy, with its vote in each view, and
-/// then with the answer. If it needs more than this, the task's next retry gives it more.
+/// An honest server may reply to one message several times: with its vote in each view, and then with the answer. If
+/// it needs more than this, the task's next retry gives it more.
 const REPLIES_TO_A_MESSAGE: u32 = 8;
 
 #[derive(Default)]
@@ -27,8 +28,11 @@ impl Owed {
         }
     }
 
-    /// Counts a reply. False if it is to be dropped.
-    pub fn take(&mut self, from: ServerId) -> bool {
+    /// Counts a reply. False if it is to be dropped. A refusal with nothing to verify is free.
+    pub fn take(&mut self, from: ServerId, reply: &Reply) -> bool {
+        if matches!(reply, Reply::Declined(why) if !matches!(why, Declined::NotHere(_))) {
+            return true;
+        }
         self.0.get_mut(&from).filter(|owed| **owed > 0).map(|owed| *owed -= 1).is_some()
     }
 }
