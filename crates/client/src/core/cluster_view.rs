@@ -10,7 +10,7 @@ use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
 use keel_proof::{Cut, EpochChange, KeyRange, ProjectId, ServerId, SiteId, Verified, Verifier, View};
 
-use super::content::Detours;
+use super::content::{Detours, Transit};
 use super::lateness::Slack;
 use super::read::overtaken::Overtaken;
 use super::read::proof_cache::ProofCache;
@@ -46,6 +46,8 @@ pub struct ClusterView {
     /// Members that recently delayed an upload. They still receive chunks, but are not asked to relay any.
     pub(crate) poor_relays: BanList,
     pub(crate) detours: BTreeMap<RingId, Detours>,
+    pub(crate) uplink: Transit,
+    pub(crate) downlink: Transit,
     /// The rings whose [`UpdateWindow`] may now have room for a queued update.
     pub(super) windows_to_check: Vec<RingId>,
     /// The rings whose leader has changed. The core tells their open updates.
@@ -91,6 +93,8 @@ impl ClusterView {
             overtaken: Overtaken::default(),
             poor_relays: BanList::default(),
             detours: BTreeMap::new(),
+            uplink: Transit::default(),
+            downlink: Transit::default(),
             windows_to_check: Vec::new(),
             new_leaders: Vec::new(),
         };

@@ -177,9 +177,7 @@ impl Core {
             Operation::GetReceipts { key, content, began } => {
                 Box::new(GetReceipts::new(ctx, session, &key, content, began, None)?)
             }
-            Operation::Fetch { key, need, queued } => {
-                Box::new(Fetch::hedged_request(ctx, session, &key, need, queued)?)
-            }
+            Operation::Fetch { key, need } => Box::new(Fetch::hedged_request(ctx, session, &key, need)?),
             Operation::Read { query, span, recency } => {
                 Box::new(Read::hedged_request(ctx, session, reroute::key_of(&query)?, query, span, recency)?)
             }
@@ -204,6 +202,8 @@ impl Core {
         let Pending { call, ring, timer, admitted, .. } = self.pending.remove(&tag)?;
         self.timers.remove(&(timer, tag));
         self.rerouted.remove(&call.tag);
+        self.cluster_view.uplink.end_all(tag);
+        self.cluster_view.downlink.end_all(tag);
         if let Some(bytes) = admitted {
             self.cluster_view.ring(ring).update_window.left(bytes);
             self.cluster_view.windows_to_check.push(ring);

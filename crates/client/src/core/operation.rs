@@ -38,11 +38,10 @@ pub enum Operation {
         /// When its upload began, or its copy. The members read back whatever they have had for longer.
         began: Time,
     },
-    /// Reads an index or a piece of this file's content. `queued` bytes of the same transfer are in flight.
+    /// Reads an index or a piece of this file's content.
     Fetch {
         key: Key,
         need: Need,
-        queued: u64,
     },
 }
 

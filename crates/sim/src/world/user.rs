@@ -266,7 +266,7 @@ impl User {
         let Some(need) = download.walk.need() else {
             return Some(Told::Found(download.found, download.bytes.into()));
         };
-        let operation = Operation::Fetch { key: download.key.clone(), need: need.clone(), queued: 0 };
+        let operation = Operation::Fetch { key: download.key.clone(), need: need.clone() };
         self.start(now, id, operation, Stage::Fetching(download, need));
         None
     }

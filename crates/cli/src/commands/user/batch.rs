@@ -1,21 +1,20 @@
 //! Runs one job for each of many files, many at a time. A job that fails does not stop the others.
 
+use std::time::Instant;
+
 use anyhow::Result;
-use futures_util::{StreamExt, stream};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use keel_client::{Class, Error};
-use tokio::sync::Semaphore;
 
 use super::exit;
+use super::pace::Pace;
 use super::progress::Progress;
 use super::show::Line;
 use super::user_ctx::UserCtx;
 
 /// A save takes a wide-area round trip or two, so the rate is set by how many are in flight.
 const AT_ONCE: usize = 1024;
-/// The most content in flight, in KiB. A large file is streamed, and counts as at most half of this.
-const BUDGET: u32 = 32 * 1024;
-/// After this many unanswered requests the cluster counts as unreachable, and the remaining jobs are not started.
-const MOST_UNANSWERED: usize = 64;
 
 /// Runs the jobs and reports on them. See [`Batch::run`] and [`Batch::summarize`].
 pub async fn run(
@@ -46,26 +45,26 @@ impl<'a> Batch<'a> {
 
     /// Runs the jobs. Each comes with its file's size.
     pub async fn run(&mut self, jobs: Vec<(u64, impl Future<Output = Result<Line>>)>) {
-        let (mut left, budget) = (jobs.len(), &Semaphore::new(BUDGET as usize));
-        let within_budget = |(size, job): (u64, _)| async move {
-            let _room = budget.acquire_many((size / 1024).min(u64::from(BUDGET / 2)) as u32).await?;
-            job.await
-        };
         let progress = Progress::of(jobs.iter().map(|(size, _)| *size));
         let mut bar = Box::pin(progress.draw(self.user_ctx));
-        let mut results = stream::iter(jobs).map(within_budget).buffer_unordered(AT_ONCE);
-        let mut unanswered = 0;
-        while unanswered < MOST_UNANSWERED
-            && let Some(result) =
-                tokio::select! { result = results.next() => result, never = &mut bar => match never {} }
-        {
+        let (mut jobs, mut under_way, mut pace) = (jobs.into_iter(), FuturesUnordered::new(), Pace::new());
+        while !pace.is_hopeless() {
+            while under_way.len() < AT_ONCE
+                && pace.has_room()
+                && let Some((size, job)) = jobs.next()
+            {
+                let began = Instant::now();
+                pace.begin(size);
+                under_way.push(async move { (job.await, size, began.elapsed()) });
+            }
+            let next = tokio::select! { next = under_way.next() => next, never = &mut bar => match never {} };
+            let Some((result, size, took)) = next else { break };
             progress.count_one();
-            left -= 1;
             let class = result.as_ref().err().and_then(|error| error.downcast_ref()).map(Error::class);
-            unanswered += usize::from(class == Some(Class::Unavailable));
+            pace.end(Instant::now(), size, took, class != Some(Class::Unavailable));
             self.add(result);
         }
-        self.undone += left;
+        self.undone += jobs.len() + under_way.len();
     }
 
     /// Counts the result of a job that was done elsewhere.

@@ -13,6 +13,7 @@ mod log;
 mod ls;
 mod mv;
 mod outcome;
+mod pace;
 mod pipes;
 mod private;
 mod progress;

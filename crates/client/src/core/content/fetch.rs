@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keel_proof::content::{ChunkId, Need, Piece, Slice};
+use keel_proof::content::{CHUNK_BYTES, ChunkId, Need, Piece, Slice};
 use keel_proof::{Blob, Hash, Invalid, Key, ProjectId, PublicKey, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reads::{Span, ToReads};
@@ -14,11 +14,8 @@ use crate::core::session::Session;
 use crate::core::task::Ctx;
 use crate::{Error, PrivacyError, ServerError};
 
-/// A hedged fetch moves the bytes twice, so the hedge waits longer than for a small read. The server gets
-/// `DIAL_TIME` to connect to its source, and `BYTE_NANOS` for each byte that is queued ahead (2 MB a second).
-const DIAL_TIME: Duration = Duration::from_millis(300);
-const BYTE_NANOS: u64 = 500;
-const LONGEST_ALLOWANCE: Duration = Duration::from_secs(4);
+/// What an index is taken to weigh, since its size is not known in advance.
+const INDEX_BYTES: u64 = 16 * 1024;
 
 pub(crate) struct Fetch {
     session: Session,
@@ -33,12 +30,14 @@ impl Fetch {
         session: Session,
         key: &Key,
         need: Need,
-        queued: u64,
     ) -> Result<HedgedRequest<Self>, Error> {
         let ring = ctx.cluster_view.ring_of(key)?;
-        let allowance = DIAL_TIME + Duration::from_nanos(queued.saturating_mul(BYTE_NANOS));
+        let bytes = match &need {
+            Need::Index(_) => INDEX_BYTES,
+            Need::Data(piece) => piece.range.end.saturating_sub(piece.range.start).min(2 * CHUNK_BYTES),
+        };
         let fetch = Self { session, ring, project: key.project, need };
-        Ok(HedgedRequest::new(fetch, ring, false).allowing(allowance.min(LONGEST_ALLOWANCE)))
+        Ok(HedgedRequest::new(fetch, ring, false).of_chunk(bytes))
     }
 
     /// Such a piece is asked for with no end, so that an honest server's answer has the chunk's hash.

@@ -1,7 +1,7 @@
 //! Gathering receipts for large content from a quorum of the ring.
 //!
 //! Content of a single chunk is sent at the same time to the entry member, which relays it to the others. If that
-//! is late, the client sends the chunk to each member directly.
+//! is late, each further round sends it to another entry. Only one copy is on its way at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,13 +14,13 @@ use keel_wire::chunks;
 use keel_wire::reply::{Declined, Reply};
 
 use super::quorum_call::QuorumCall;
-use super::relays::Shape;
+use super::relays::{RelayPlan, Shape};
 use crate::core::operation::Done;
 use crate::core::session::Session;
 use crate::core::task::{Ctx, Step, Task};
 use crate::{Error, ServerError};
 
-/// The time allowed for each byte to be sent, relayed and synced: 5 MB a second.
+/// The time allowed for each byte to be relayed and synced: 5 MB a second.
 const BYTE_TIME: Duration = Duration::from_nanos(200);
 
 pub(crate) struct GetReceipts {
@@ -30,8 +30,13 @@ pub(crate) struct GetReceipts {
     began: Time,
     /// The content itself, if it is a single chunk that the members may not have yet.
     bytes: Option<Blob>,
-    /// The members that have confirmed that they hold `bytes`.
-    holders: BTreeSet<ServerId>,
+    /// The members that were sent `bytes`, and whether the last of them has confirmed that they arrived.
+    entries: BTreeSet<ServerId>,
+    has_arrived: bool,
+    /// The members that could not get the content in this round.
+    gave_up: BTreeSet<ServerId>,
+    /// When this round ends, unless a copy is still on its way.
+    round_ends: Instant,
     /// The members that lack part of the content, and could not fetch it from any peer.
     lacking_chunks: BTreeSet<ServerId>,
     receipts: BTreeMap<ServerId, Receipt>,
@@ -47,13 +52,66 @@ impl GetReceipts {
         bytes: Option<Blob>,
     ) -> Result<Self, Error> {
         let quorum_call = QuorumCall::new(ctx, session, key, Shape::Tree)?;
-        let (holders, lacking_chunks, receipts) = Default::default();
-        Ok(Self { quorum_call, content, began, bytes, holders, lacking_chunks, receipts })
+        let (entries, has_arrived, gave_up, round_ends, lacking_chunks, receipts) = Default::default();
+        Ok(Self {
+            quorum_call,
+            content,
+            began,
+            bytes,
+            entries,
+            has_arrived,
+            gave_up,
+            round_ends,
+            lacking_chunks,
+            receipts,
+        })
     }
 
-    fn put(&self, ctx: &mut Ctx, to: ServerId, relays: &[chunks::Relay]) {
-        if let Some(bytes) = self.bytes.clone() {
-            self.quorum_call.send(ctx, to, chunks::Step::Put { bytes, relays: relays.to_vec() });
+    fn ask(&self, ctx: &mut Ctx, server: ServerId) {
+        let age_ms = ctx.now.time.since(self.began).as_millis() as u64;
+        let source = self.quorum_call.relay_plan.source_of(server);
+        self.quorum_call.send(
+            ctx,
+            server,
+            chunks::Step::GetReceipt { content: self.content, source, age_ms },
+        );
+    }
+
+    /// How long the receipts should take, once the entry member has the content.
+    fn usual_time(&self, ctx: &Ctx) -> Duration {
+        let size = self.bytes.as_ref().map_or(0, |bytes| bytes.len() as u32);
+        self.quorum_call.relay_plan.quorum_time + BYTE_TIME * size + ctx.cluster_view.save_slack.allowed()
+    }
+
+    /// Begins a round, whose entry is a member that has not been sent the chunk, and sends the chunk there.
+    fn put_to_another(&mut self, ctx: &mut Ctx, bytes: Blob) {
+        let is_spent = |server| self.receipts.contains_key(&server) || ctx.cluster_view.is_down(server);
+        if self
+            .quorum_call
+            .committee
+            .servers()
+            .all(|server| self.entries.contains(&server) || is_spent(server))
+        {
+            self.entries.clear();
+        }
+        self.quorum_call
+            .next_round(ctx, |server| self.entries.contains(&server) || self.receipts.contains_key(&server));
+        let RelayPlan { entry, relays, .. } = &self.quorum_call.relay_plan;
+        self.entries.insert(*entry);
+        self.quorum_call.put(ctx, bytes, relays.clone());
+    }
+
+    /// If the last copy was on its way to this member, the round's time starts now. The members that gave up waiting
+    /// for that copy are asked again.
+    fn copy_ended(&mut self, ctx: &mut Ctx, server: ServerId, has_arrived: bool) {
+        if !self.quorum_call.copy_ended(ctx, server, has_arrived) {
+            return;
+        }
+        self.round_ends = self.round_ends.max(ctx.now.instant + self.usual_time(ctx));
+        self.quorum_call.wake = self.round_ends;
+        self.has_arrived = has_arrived;
+        if has_arrived {
+            std::mem::take(&mut self.gave_up).into_iter().for_each(|member| self.ask(ctx, member));
         }
     }
 
@@ -63,6 +121,7 @@ impl GetReceipts {
             return None;
         }
         self.receipts.insert(from, receipt);
+        self.copy_ended(ctx, from, true);
         let enough = self.receipts.len() == self.quorum_call.committee.quorum();
         enough.then(|| Ok(Done::Receipts(self.receipts.values().cloned().collect())))
     }
@@ -86,7 +145,12 @@ impl GetReceipts {
     }
 
     fn on_declined(&mut self, ctx: &mut Ctx, from: ServerId, why: Declined) -> Step {
-        self.holders.remove(&from);
+        // The request for a receipt overtakes the chunk, so these two refusals say nothing of the chunk.
+        if matches!(why, Declined::NoContent | Declined::Busy) {
+            self.gave_up.insert(from);
+        } else {
+            self.copy_ended(ctx, from, false);
+        }
         if why == Declined::NoContent && self.bytes.is_none() {
             self.lacking_chunks.insert(from);
         }
@@ -111,32 +175,30 @@ impl GetReceipts {
 
 impl Task for GetReceipts {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
+        if self.quorum_call.waits_for_copy(ctx) {
+            return None;
+        }
+        // Receipts that are late just once are more often due to a busy ring than to a faulty entry.
+        let mut needs_copy = self.quorum_call.rounds != 1 || !self.has_arrived;
         if self.quorum_call.is_outdated(ctx) {
-            self.receipts.clear();
+            (self.receipts, self.entries, needs_copy) = (BTreeMap::new(), BTreeSet::new(), true);
         } else if self.quorum_call.rounds == 1 && self.bytes.is_some() {
             self.quorum_call.blame(ctx, |server| self.receipts.contains_key(&server));
         }
-        self.quorum_call.next_round(ctx, |_| false);
-        let QuorumCall { committee, relay_plan, rounds, .. } = &self.quorum_call;
-        if *rounds == 1 {
-            self.put(ctx, relay_plan.entry, &relay_plan.relays);
+        match self.bytes.clone().filter(|_| needs_copy) {
+            Some(bytes) => self.put_to_another(ctx, bytes),
+            None => self.quorum_call.next_round(ctx, |_| false),
         }
-        let age_ms = ctx.now.time.since(self.began).as_millis() as u64;
-        for server in committee.servers().filter(|server| !self.receipts.contains_key(server)) {
-            if *rounds > 1 && !self.holders.contains(&server) && !ctx.cluster_view.is_down(server) {
-                self.put(ctx, server, &[]);
-            }
-            let source = relay_plan.source_of(server);
-            self.quorum_call.send(
-                ctx,
-                server,
-                chunks::Step::GetReceipt { content: self.content, source, age_ms },
-            );
+        self.gave_up.clear();
+        for server in
+            self.quorum_call.committee.servers().filter(|server| !self.receipts.contains_key(server))
+        {
+            self.ask(ctx, server);
         }
-        let size = self.bytes.as_ref().map_or(0, |bytes| bytes.len() as u32);
-        let usual = relay_plan.quorum_time + BYTE_TIME * size + ctx.cluster_view.save_slack.allowed();
-        let from = if *rounds == 1 { ctx.now.instant } else { self.quorum_call.after_a_pause(ctx) };
-        self.quorum_call.wake = from + usual;
+        let from =
+            if self.quorum_call.rounds == 1 { ctx.now.instant } else { self.quorum_call.after_a_pause(ctx) };
+        self.round_ends = from + self.usual_time(ctx);
+        self.quorum_call.wake = self.round_ends;
         None
     }
 
@@ -144,7 +206,7 @@ impl Task for GetReceipts {
         match reply {
             Reply::Receipt(receipt) => self.on_receipt(ctx, from, receipt),
             Reply::HeldChunks { .. } => {
-                self.holders.insert(from);
+                self.copy_ended(ctx, from, true);
                 None
             }
             Reply::Declined(why) => self.on_declined(ctx, from, why),
@@ -153,6 +215,7 @@ impl Task for GetReceipts {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        self.copy_ended(ctx, server, false);
         self.failed(ctx, server)
     }
 

@@ -4,7 +4,8 @@
 //! for the whole content, and [`Save`] submits the update with those receipts. For a file of one chunk the first
 //! two steps are combined, and take about one round trip. [`Fetch`] reads a chunk.
 //!
-//! A [`Window`] limits the bytes in flight, and [`Detours`] finds members that relay chunks too slowly.
+//! A [`Window`] limits the bytes in flight, [`Transit`] says when a chunk is late, and [`Detours`] finds members that
+//! relay chunks too slowly.
 
 mod detours;
 mod fetch;
@@ -13,6 +14,7 @@ mod put_chunk;
 mod quorum_call;
 mod relays;
 mod save;
+mod transit;
 mod window;
 
 pub(super) use detours::Detours;
@@ -20,4 +22,5 @@ pub(super) use fetch::Fetch;
 pub(super) use get_receipts::GetReceipts;
 pub(super) use put_chunk::PutChunk;
 pub(super) use save::Save;
+pub(super) use transit::Transit;
 pub use window::{Window, Windows};

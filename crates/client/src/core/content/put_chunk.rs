@@ -83,6 +83,7 @@ impl PutChunk {
     fn on_held_chunks(&mut self, ctx: &mut Ctx, from: ServerId, held: bool) -> Step {
         if held {
             self.holders.entry(from).or_insert(ctx.now.instant);
+            self.quorum_call.copy_ended(ctx, from, true);
         }
         let committee = &self.quorum_call.committee;
         if committee.servers().filter(|server| self.holders.contains_key(server)).count()
@@ -100,11 +101,7 @@ impl PutChunk {
             self.offer_to_the_rest(ctx);
         } else if self.stage == Stage::Offered {
             self.stage = Stage::Put;
-            self.quorum_call.send(
-                ctx,
-                from,
-                chunks::Step::Put { bytes: self.chunk.bytes.clone(), relays: Vec::new() },
-            );
+            self.quorum_call.put(ctx, self.chunk.bytes.clone(), Vec::new());
         } else {
             return None;
         }
@@ -148,6 +145,9 @@ impl PutChunk {
 
 impl Task for PutChunk {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
+        if self.quorum_call.waits_for_copy(ctx) {
+            return None;
+        }
         if self.quorum_call.rounds > 0 && !self.quorum_call.is_outdated(ctx) {
             self.quorum_call.blame(ctx, |server| self.holders.contains_key(&server));
         }
@@ -176,6 +176,7 @@ impl Task for PutChunk {
                 if matches!(why, Declined::Behind(_) | Declined::NoContent) {
                     self.behind.insert(from);
                 }
+                self.quorum_call.copy_ended(ctx, from, false);
                 self.quorum_call.declined(ctx, from, why);
             }
             _ => {}
@@ -188,6 +189,7 @@ impl Task for PutChunk {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        self.quorum_call.copy_ended(ctx, server, false);
         if server == self.quorum_call.relay_plan.entry || self.cannot_spread(ctx) {
             self.hurry(ctx);
         }

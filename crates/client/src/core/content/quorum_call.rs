@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_machine::Instant;
-use keel_proof::{Committee, Key, ProjectId, ServerId};
+use keel_proof::{Blob, Committee, Key, ProjectId, ServerId};
 use keel_wire::Message;
-use keel_wire::chunks::{Step, ToChunks, Uploader};
+use keel_wire::chunks::{Relay, Step, ToChunks, Uploader};
 use keel_wire::reply::Declined;
 
 use super::relays::{RelayPlan, Shape};
@@ -34,6 +34,8 @@ pub(super) struct QuorumCall {
     /// How many rounds have begun.
     pub rounds: u32,
     pub wake: Instant,
+    /// The member to which a copy of the chunk is on its way, and when that member's share of the time ends.
+    copy: Option<(ServerId, Instant)>,
     /// The members that refused in this round for a reason that is unlikely to go away, such as a full disk.
     refusers: BTreeSet<ServerId>,
     server_errors: ServerErrors,
@@ -50,6 +52,7 @@ impl QuorumCall {
             committee,
             rounds: 0,
             wake: ctx.now.instant,
+            copy: None,
             refusers: BTreeSet::new(),
             server_errors: ServerErrors::default(),
         })
@@ -92,6 +95,34 @@ impl QuorumCall {
             project: self.project,
         };
         ctx.send(to, Message::Chunks(ToChunks::Upload(uploader, step)));
+    }
+
+    /// Sends the chunk to this round's entry member, which is to push it along `relays`.
+    pub fn put(&mut self, ctx: &mut Ctx, bytes: Blob, relays: Vec<Relay>) {
+        let entry = self.relay_plan.entry;
+        ctx.cluster_view.uplink.begin(ctx.now.instant, ctx.tag, entry, bytes.len() as u64);
+        // The first f entries may be faulty, and the last one needs time for the receipts too.
+        self.copy = Some((entry, ctx.share_of_time(self.committee.faults() + 2)));
+        self.send(ctx, entry, Step::Put { bytes, relays });
+    }
+
+    /// Puts the next round off while the last copy may still be on its way. Returns whether it did.
+    pub fn waits_for_copy(&mut self, ctx: &Ctx) -> bool {
+        let due =
+            self.copy.and_then(|(to, share)| Some(ctx.cluster_view.uplink.due(ctx.tag, to)?.min(share)));
+        let due = due.filter(|due| ctx.now.instant < *due && !self.is_outdated(ctx));
+        due.inspect(|due| self.wake = *due).is_some()
+    }
+
+    /// Records that this member has the chunk, or else has refused or lost it. Returns whether the last copy was on
+    /// its way there.
+    pub fn copy_ended(&mut self, ctx: &mut Ctx, server: ServerId, has_arrived: bool) -> bool {
+        if has_arrived {
+            ctx.cluster_view.uplink.arrived(ctx.now.instant, ctx.tag, server);
+        } else {
+            ctx.cluster_view.uplink.end(ctx.tag, server);
+        }
+        self.copy.take_if(|(to, _)| *to == server).is_some()
     }
 
     pub fn note(&mut self, ctx: &mut Ctx, from: ServerId, server_error: ServerError) {

@@ -7,8 +7,13 @@ use std::time::Duration;
 use keel_machine::flow::{self, Feedback};
 
 const MIB: u64 = 1024 * 1024;
+
+/// Where a window starts, since nothing is known of the link. A client's transfers divide this among them, though each
+/// may have one chunk in flight.
 const NARROWEST: u64 = 2 * MIB;
-const FIRST: u64 = 8 * MIB;
+
+/// Enough for any path within a site.
+const AMPLE: u64 = 8 * MIB;
 
 /// Enough for 280 MB/s over a path of 300 ms. It also bounds the memory of all a client's transfers together.
 const WIDEST: u64 = 80 * MIB;
@@ -22,13 +27,18 @@ const NEAR: Duration = Duration::from_millis(25);
 /// Each chunk counts as at least this many bytes, so that a file of tiny chunks is not requested all at once.
 const LIGHTEST: u64 = 128 * 1024;
 
-/// All of one client's windows. Those that have grown share the widest size equally, and the `Arc` counts them.
+/// All of one client's windows. Each `Arc` counts the windows that hold it.
 #[derive(Default)]
-pub struct Windows(Arc<()>);
+pub struct Windows {
+    open: Arc<()>,
+    /// Those that have grown share the widest size equally.
+    grown: Arc<()>,
+}
 
 /// The window of one upload or download.
 pub struct Window<'a> {
     among: &'a Windows,
+    _open: Arc<()>,
     /// Held while this window has grown, so that [`Windows`] counts it.
     share: Option<Arc<()>>,
     flow: flow::Window,
@@ -36,12 +46,17 @@ pub struct Window<'a> {
 
 impl Windows {
     pub fn open(&self) -> Window<'_> {
-        Window { among: self, share: None, flow: flow::Window::new(FIRST, LIGHTEST) }
+        let _open = Arc::clone(&self.open);
+        Window { among: self, _open, share: None, flow: flow::Window::new(self.narrowest(), LIGHTEST) }
+    }
+
+    fn narrowest(&self) -> u64 {
+        LIGHTEST.max(NARROWEST / (Arc::strong_count(&self.open) as u64 - 1))
     }
 
     fn widest(&self) -> u64 {
-        let grown = Arc::strong_count(&self.0) as u64 - 1;
-        FIRST.max(WIDEST / grown.max(1))
+        let grown = Arc::strong_count(&self.grown) as u64 - 1;
+        AMPLE.max(WIDEST / grown.max(1))
     }
 }
 
@@ -50,24 +65,23 @@ impl Window<'_> {
         self.flow.has_room()
     }
 
-    /// Starts a chunk. Returns the total bytes now in flight.
-    pub fn begin(&mut self, bytes: u64) -> u64 {
+    /// Starts a chunk.
+    pub fn begin(&mut self, bytes: u64) {
         self.flow.begin(bytes);
-        self.flow.under_way()
     }
 
     /// Finishes a chunk, and adjusts the width by the time that the chunk took.
     pub fn end(&mut self, bytes: u64, took: Duration) {
         let (feedback, narrowest) = if took >= PROMPT {
-            (Feedback::Queued, NARROWEST)
-        } else if took < NEAR && self.flow.width() >= FIRST {
-            (Feedback::Ample, FIRST)
+            (Feedback::Queued, self.among.narrowest())
+        } else if took < NEAR && self.flow.width() >= AMPLE {
+            (Feedback::Ample, AMPLE)
         } else {
-            (Feedback::Prompt, NARROWEST)
+            (Feedback::Prompt, self.among.narrowest())
         };
         self.flow.end(bytes, feedback, narrowest..=self.among.widest());
-        let has_grown = self.flow.width() > FIRST && self.flow.under_way() >= FIRST / 2;
-        self.share = has_grown.then(|| Arc::clone(&self.among.0));
+        let has_grown = self.flow.width() > AMPLE && self.flow.under_way() >= AMPLE / 2;
+        self.share = has_grown.then(|| Arc::clone(&self.among.grown));
     }
 }
 
@@ -91,7 +105,15 @@ mod tests {
         let windows = Windows::default();
         let mut window = windows.open();
         let widths = [&[2][..], &[2, 2, 2, 150], &[2], &[3000], &[2]].map(|waits| after(&mut window, waits));
-        assert_eq!(widths, [FIRST, WIDEST, FIRST, NARROWEST, FIRST]);
+        assert_eq!(widths, [AMPLE, WIDEST, AMPLE, NARROWEST, AMPLE]);
+    }
+
+    #[test]
+    fn transfers_on_a_slow_link_have_little_in_flight_from_the_start() {
+        let windows = Windows::default();
+        let mut transfers = [(); 4].map(|()| windows.open());
+        assert_eq!(transfers[0].flow.width(), 2 * MIB);
+        assert_eq!(transfers.iter_mut().map(|window| after(window, &[3000])).sum::<u64>(), 2 * MIB);
     }
 
     #[test]

@@ -39,6 +39,9 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 /// This is the most doublings.
 const MOST_DOUBLINGS: usize = 3;
 
+/// The time that a server gets to connect to the source of a chunk.
+const DIAL_TIME: Duration = Duration::from_millis(300);
+
 /// The retries that need no pause. They are enough to get past every server at the reader's own site.
 const PROMPT_RETRIES: u32 = 4;
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -78,7 +81,9 @@ pub(crate) struct HedgedRequest<Q> {
     share_ends: Instant,
     refusals: u32,
     wake: Instant,
-    /// The extra time that each server gets for a large chunk. Zero for a small read.
+    /// The size of the answer, if it is a chunk.
+    chunk_bytes: Option<u64>,
+    /// The extra time that the last server got for a chunk. Zero for a small read.
     allowance: Duration,
     server_errors: ServerErrors,
 }
@@ -86,8 +91,13 @@ pub(crate) struct HedgedRequest<Q> {
 impl<Q: Question> Task for HedgedRequest<Q> {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
         if let (Some(server), Some(timer)) = (self.awaited, &mut self.timer) {
-            if let Err(allowed_at) = ctx.cluster_view.servers.hedges.hedge(ctx.now.instant, timer)
-                && ctx.now.instant < self.share_ends
+            let now = ctx.now.instant;
+            let hedge = match ctx.cluster_view.downlink.due(ctx.tag, server) {
+                Some(due) if now < due => Err(due),
+                _ => ctx.cluster_view.servers.hedges.hedge(now, timer),
+            };
+            if let Err(allowed_at) = hedge
+                && now < self.share_ends
             {
                 self.wake = allowed_at.min(self.share_ends);
                 return None;
@@ -101,11 +111,13 @@ impl<Q: Question> Task for HedgedRequest<Q> {
     fn hear(&mut self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Step {
         let server_error = match self.question.judge(ctx, from, reply) {
             Ok(result) => {
+                ctx.cluster_view.downlink.arrived(ctx.now.instant, ctx.tag, from);
                 self.found(ctx, from);
                 return Some(result);
             }
             Err(server_error) => server_error,
         };
+        ctx.cluster_view.downlink.end(ctx.tag, from);
         let idle = server_error == ServerError::Declined(Declined::Behind(None));
         self.server_errors.note(ctx, from, server_error);
         if self.awaited == Some(from) {
@@ -120,6 +132,7 @@ impl<Q: Question> Task for HedgedRequest<Q> {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        ctx.cluster_view.downlink.end(ctx.tag, server);
         if self.awaited == Some(server) {
             self.retry(ctx);
         }
@@ -154,14 +167,16 @@ impl<Q: Question> HedgedRequest<Q> {
             share_ends: Instant::default(),
             refusals: 0,
             wake: Instant::default(),
+            chunk_bytes: None,
             allowance: Duration::ZERO,
             server_errors: ServerErrors::default(),
         }
     }
 
-    /// Gives each server this much more time, to send a large chunk.
-    pub fn allowing(self, allowance: Duration) -> Self {
-        Self { allowance, ..self }
+    /// Says that the answer is a chunk of this size. A hedge would move those bytes twice, so it waits for as long as
+    /// they may be on their way.
+    pub fn of_chunk(self, bytes: u64) -> Self {
+        Self { chunk_bytes: Some(bytes), ..self }
     }
 
     /// Moves on after the awaited server has refused, lied or become unreachable.
@@ -187,8 +202,11 @@ impl<Q: Question> HedgedRequest<Q> {
             ctx.cluster_view.route(late_server.ring, late_server.fresh).0.missed(now, late_server.server);
         }
         let (route, servers) = ctx.cluster_view.route(self.ring, self.fresh);
-        let urgency =
-            Urgency { late: self.late.len(), is_bulk: !self.allowance.is_zero(), user: self.question.user() };
+        let urgency = Urgency {
+            late: self.late.len(),
+            is_bulk: self.chunk_bytes.is_some(),
+            user: self.question.user(),
+        };
         let Some(choice) = route.choose(now, servers, urgency, |server| self.asked_at(server).is_some())
         else {
             self.asked.clear();
@@ -200,6 +218,9 @@ impl<Q: Question> HedgedRequest<Q> {
         let probe = if is_first_request { route.probe(now, servers, urgency, choice.server) } else { None };
         for server in probe.into_iter().chain([choice.server]) {
             self.asked.push((server, now));
+            if let Some(bytes) = self.chunk_bytes {
+                self.allowance = DIAL_TIME + ctx.cluster_view.downlink.begin(now, ctx.tag, server, bytes);
+            }
             ctx.send(server, self.question.message(ctx, FIRST_PATIENCE * self.patience()));
         }
         let (expected, slack) = (now + choice.network + self.allowance, choice.slack * self.patience());

@@ -92,7 +92,7 @@ impl User {
             if size.is_some() {
                 kept.insert(chunk.hash);
             } else {
-                let index = self.fetch_chunk(key, Need::Index(chunk.hash), 0).await?.0;
+                let index = self.fetch_chunk(key, Need::Index(chunk.hash)).await?.0;
                 walk.open(&index).map_err(Error::Invalid)?;
             }
         }
@@ -103,7 +103,7 @@ impl User {
                 return Ok(false);
             }
             if matches!(need, Need::Index(_)) && !walk.skip_if(|subtree| !opened.insert(subtree)) {
-                let index = self.fetch_chunk(key, need, 0).await?.0;
+                let index = self.fetch_chunk(key, need).await?.0;
                 walk.open_decrypted(&self.decrypt_index(key.project, &index).await?)
                     .map_err(Error::Invalid)?;
             }
@@ -155,15 +155,12 @@ impl User {
         found: mpsc::Sender<Piece>,
     ) -> Result<(), Error> {
         self.require_readable(key.project, content)?;
-        // An index is fetched behind the pieces that were found before it, so its timeout allows for them.
-        let mut queued = 0;
         let mut walk = Walk::range(content, range).map_err(Error::Invalid)?;
         while let Some(need) = walk.need().filter(|_| !found.is_closed()) {
             if let Need::Data(piece) = need {
-                queued += piece.size;
                 found.send(piece).await.ok();
             } else {
-                let index = self.fetch_chunk(key, need, queued).await?.0;
+                let index = self.fetch_chunk(key, need).await?.0;
                 let opened = if key.project.is_private() {
                     walk.open_decrypted(&self.decrypt_index(key.project, &index).await?)
                 } else {
@@ -188,8 +185,8 @@ impl User {
             tokio::select! {
                 biased;
                 Some(piece) = pieces.recv(), if window.has_room() => {
-                    let queued = window.begin(piece.range.end - piece.range.start);
-                    under_way.push_back(self.fetch_piece(key, piece, queued));
+                    window.begin(piece.range.end - piece.range.start);
+                    under_way.push_back(self.fetch_piece(key, piece));
                 }
                 Some(fetched) = under_way.next() => {
                     let (bytes, took) = fetched?;
@@ -201,13 +198,13 @@ impl User {
         }
     }
 
-    async fn fetch_piece(&self, key: &Key, piece: Piece, queued: u64) -> Result<(Bytes, Duration), Error> {
+    async fn fetch_piece(&self, key: &Key, piece: Piece) -> Result<(Bytes, Duration), Error> {
         let wanted = stored_piece(key.project, &piece);
-        let (stored, took) = match self.fetch_chunk(key, Need::Data(wanted.clone()), queued).await {
+        let (stored, took) = match self.fetch_chunk(key, Need::Data(wanted.clone())).await {
             // Either the server or the writer has lied about a range of a private chunk. The whole chunk settles it.
             Err(Error::Invalid(Invalid::Content)) => {
                 let whole = Need::Data(Piece { range: 0..wanted.size, ..wanted });
-                let (chunk, took) = self.fetch_chunk(key, whole, queued).await?;
+                let (chunk, took) = self.fetch_chunk(key, whole).await?;
                 let Range { start, end } = wanted.range;
                 (chunk.0.slice(start.min(end) as usize..end as usize).into(), took)
             }
@@ -216,8 +213,8 @@ impl User {
         Ok((self.decrypt_data(key.project, piece.size, piece.range, stored).await?, took))
     }
 
-    async fn fetch_chunk(&self, key: &Key, need: Need, queued: u64) -> Result<(Blob, Duration), Error> {
-        let (began, operation) = (Instant::now(), Operation::Fetch { key: key.clone(), need, queued });
+    async fn fetch_chunk(&self, key: &Key, need: Need) -> Result<(Blob, Duration), Error> {
+        let (began, operation) = (Instant::now(), Operation::Fetch { key: key.clone(), need });
         let Done::Fetched(bytes) = self.run(key, operation, 3 * READ_PATIENCE).await? else {
             unreachable!("a fetch ends in bytes")
         };
