@@ -53,8 +53,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Open, with a test: [K41](K41.md). |
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Narrowed: [K42](K42.md). Expected failure: `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` in `net/src/accept/handshakes.rs`. |
 | K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open. |
-| K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open. |
-| K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Open. |
+| K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open: [K44](K44.md). |
+| K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Open: [K45](K45.md). |
 | K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | No bug. A passphrase would be a new feature: nothing promises one, and the runbook says that a backup is not encrypted. |
 | K49 | Any listed server can fetch every project that is not private. | Open: [K49](K49.md). Expected failure: `a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat` in `reads/tests/reads`. It does not try a secondary. |
 | K50 | A reader whose right was taken away can go on reading from a secondary that lags. | No bug. She sees only what she could read before. |

@@ -98,6 +98,20 @@ fn a_second_copy_fetches_only_what_changed() {
     assert!(nodes_sent_to(&world, MEMBER) < whole / 5);
 }
 
+// Known issue K45.
+#[test]
+#[should_panic(expected = "nothing was copied in 20 s")]
+fn a_copy_leaves_a_source_that_is_always_just_in_time() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    let mut slow = None;
+    world.meddler = Box::new(move |from, to, message| {
+        let is_nodes = to == MEMBER && matches!(between_mirrors(message), Some(ToMirror::Nodes { .. }));
+        Some(ms(if is_nodes && *slow.get_or_insert(from) == from { 1900 } else { 0 }))
+    });
+    copy(&mut world, false);
+}
+
 #[test]
 fn a_copy_survives_a_source_that_lies_and_one_that_stalls_and_still_ends_recent() {
     let mut world = with_files();

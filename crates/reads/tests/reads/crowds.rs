@@ -6,7 +6,7 @@ use keel_proof::{RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::reads::ToReads;
 
-use crate::world::{World, ms};
+use crate::world::{HOME, RING, World, ms};
 
 /// For each server, the others that it sent to, or was sent to by, about these rings.
 fn peers(world: &World, about: impl Fn(RingId) -> bool) -> BTreeMap<ServerId, BTreeSet<ServerId>> {
@@ -42,4 +42,17 @@ fn few_ask_the_catalogs_members_when_all_start_at_once() {
     assert_eq!(peers.len(), world.directory.servers.len());
     let most = peers.values().map(BTreeSet::len).max().unwrap();
     assert!(most < 128, "one server of {} had {most} peers", peers.len());
+}
+
+// Known issue K44.
+#[test]
+#[should_panic(expected = "primaries were not asked")]
+fn a_follower_soon_asks_every_primary_that_its_ring_could_have_moved_to() {
+    let mut world = World::with_primaries(12, 1);
+    let (members, follower) = (world.ring.members(), world.ranked(HOME)[0]);
+    world.silence(&members);
+    world.run(ms(30_000));
+    let asked = peers(&world, |ring| ring == RING).remove(&follower).unwrap();
+    let unasked = world.directory.primaries().filter(|primary| !asked.contains(&primary.id)).count();
+    assert!(unasked < members.len(), "{unasked} primaries were not asked");
 }
