@@ -29,17 +29,17 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Open. Not tried again since [M1](M1.md) changed the rules of `sync`. |
 | K18 | `keel status` can take a handover for a lost quorum. | Fixed: [K18](K18.md). |
 | K19 | After a split, saves are refused as over a quota that has room. | Same as M5. |
-| K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
+| K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open: [K20](K20.md), with an expected failure. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
 | K22 | After a short pause, the clients' retries never end. | Same as G5. |
 | K23 | Primaries that are short of cores collapse, and stay so. | Same as G4. |
 | K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Not traced. It may be G4. |
 | K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
-| K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open. |
+| K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open: [K26](K26.md), with an expected failure. |
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Open. Why the leaders are replaced is not traced. |
 | K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Fixed: [K28](K28.md). |
 | K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open: [K29](K29.md). Expected failure, for cold reads only: `one_readers_cold_lookups_leave_room_for_anothers` in `machine/src/prefetch.rs`. |
-| K30 | Any writer can fill the disks, whatever the quota. | Same as M7 for unsaved uploads. Open for empty files, delete markers, names, metadata, S3 tokens and new projects, which no quota counts. Expected failure: `a_quota_limits_the_room_that_empty_files_take` in `execution/tests/execution`. |
+| K30 | Any writer can fill the disks, whatever the quota. | Fixed for unsaved uploads: [M7](M7.md). Open for empty files, delete markers, names, metadata, S3 tokens and new projects, which no quota counts. Expected failure: `a_quota_limits_the_room_that_empty_files_take` in `execution/tests/execution`. |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Open. That this was the cause there is not proven. |
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that. |
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Narrowed: [K33](K33.md). The connections are fixed. The transfers' memory is open. |
@@ -64,7 +64,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open. |
 | K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed. The other two have no test. |
 | K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
-| K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Open. |
+| K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Open: [K57](K57.md), with an expected failure for the challenges. |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Open: see [K59](K59.md). |
 | K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open: see [K60](K60.md). |
 | K66 | A storm left one update unanswered. | Not traced. |
@@ -92,8 +92,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | Q2 | Twice after a second recovery, a primary accused an honest secondary. | Could not be reproduced: see [Q2](Q2.md). |
 | Q3 | By reading, a replayed fence with a lower header may hold up a recovery. | Fixed: see [Q3](Q3.md). |
 | Q4 | By reading, the check for a save that a recovery has dropped compares only heights. | Reproduced, and open: see [Q4](Q4.md). |
-| Q5 | One passing read error makes a server forget an intact chunk. | Open. It fetches the chunk again from the others. |
-| Q6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Not traced. |
+| Q5 | One passing read error makes a server forget an intact chunk. | Fixed: [Q5](Q5.md). |
+| Q6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Fixed: [Q6](Q6.md). |
 | Q7 | `--site` refuses a site that was added later. | Open. The name is looked up in the profile, before the catalog is read. |
 | Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Not traced. |
 | Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [I3](I3.md). The project's next takeover now ends it. |

@@ -54,9 +54,9 @@ pub enum Error {
     )]
     OtherAdministrators(RingId),
     #[error(
-        "ring {ring}: {server} has its seat, but lacks the content of {versions} versions; its disk is nearly full, or \
-         no member gives it them. Keep the servers that left running. If every server that had those versions is gone, \
-         they are lost"
+        "ring {ring}: {server} lacks the content of {versions} versions. If its disk is nearly full, add space or another \
+         server, and run this again. Otherwise no member gives it them: keep the servers that left running. If every \
+         server that had those versions is gone, they are lost"
     )]
     Lacking { ring: RingId, server: String, versions: u64 },
     #[error(

@@ -84,6 +84,22 @@ impl<T: Transport> Operator<T> {
     }
 }
 
+impl Survey {
+    /// Whether a server seems to have room for all of these rings. Those that it has begun to copy count as fitting,
+    /// unless it says that they do not.
+    pub fn has_room(&self, server: ServerId, rings: impl IntoIterator<Item = RingId>) -> bool {
+        let mut bytes = 0u64;
+        for ring in rings.into_iter().filter_map(|ring| self.rings.get(&ring)) {
+            match ring.seats.get(&server).filter(|seat| seat.activity != Activity::Retired) {
+                Some(seat) if seat.inventory.is_some_and(|counted| counted.lacks_room) => return false,
+                Some(_) => {}
+                None => bytes = bytes.saturating_add(ring.bytes()),
+            }
+        }
+        self.room.get(&server).is_none_or(|room| bytes <= *room)
+    }
+}
+
 impl<'a> Planner<'a> {
     pub fn new(directory: &'a Directory, survey: &'a Survey, barred: &'a [ServerId]) -> Self {
         let rings = survey.rings.iter().map(|(id, ring)| (*id, ring.committee().next_members())).collect();
@@ -139,7 +155,8 @@ impl<'a> Planner<'a> {
     }
 
     /// Adds the best server from a site where the ring has no member. Within a site, a server that is already
-    /// copying the ring is preferred.
+    /// copying the ring is preferred. A server without room is the last choice, but is not ruled out: a ring's size
+    /// counts shared chunks twice, so the ring may fit after all.
     fn fill(&mut self, ring: RingId, wanted: Option<SiteId>) -> Option<()> {
         let taken = |site| self.rings[&ring].iter().any(|next_member| next_member.site == site);
         let seats = &self.survey.rings[&ring].seats;
@@ -147,6 +164,7 @@ impl<'a> Planner<'a> {
             |server: &Server| seats.get(&server.id).is_none_or(|seat| seat.activity == Activity::Retired);
         let joiner = self.available().filter(|server| !taken(server.site)).min_by_key(|server| {
             (
+                !self.has_room(server.id, ring),
                 self.spared.contains(&server.id),
                 Some(server.site) != wanted,
                 self.directory.distance_from_home(ring, server.site),
@@ -156,6 +174,11 @@ impl<'a> Planner<'a> {
         })?;
         self.seat(ring, joiner);
         Some(())
+    }
+
+    /// Whether the server has room for this ring, beside the others that it is planned to join.
+    fn has_room(&self, server: ServerId, ring: RingId) -> bool {
+        self.survey.has_room(server, self.rings_of(server).filter(|other| *other != ring).chain([ring]))
     }
 
     fn seat(&mut self, ring: RingId, server: &Server) {
@@ -168,7 +191,7 @@ impl<'a> Planner<'a> {
         self.fill(ring, None)?;
         let joiner = *self.rings[&ring].last()?;
         let distance = |member: NextMember| self.directory.distance_from_home(ring, member.site);
-        let nearer = distance(joiner) < distance(farthest);
+        let nearer = distance(joiner) < distance(farthest) && self.has_room(joiner.server, ring);
         self.unseat(ring, if nearer { farthest.server } else { joiner.server });
         nearer.then_some(())
     }
@@ -183,7 +206,11 @@ impl<'a> Planner<'a> {
         let helps =
             |ring: &RingId| gap > self.load(fullest) / EVEN_ENOUGH && self.weight(*ring) <= gap / 4 * 3;
         let fit = |ring: &RingId| (self.weight(*ring).abs_diff(gap / 2), Reverse(*ring));
-        let ring = self.rings_of(fullest).filter(helps).min_by_key(fit)?;
+        let ring = self
+            .rings_of(fullest)
+            .filter(helps)
+            .filter(|ring| self.has_room(emptiest.id, *ring))
+            .min_by_key(fit)?;
         self.unseat(ring, fullest);
         self.seat(ring, emptiest);
         Some(())

@@ -28,6 +28,8 @@ pub struct Survey {
     pub rings: BTreeMap<RingId, RingSurvey>,
     /// For each primary, the other members that it says fail or ignore storage challenges.
     pub doubts: BTreeMap<ServerId, Vec<Doubt>>,
+    /// The bytes of content that each primary says it has room for. Only [`Operator::measure_room`] fills this in.
+    pub room: BTreeMap<ServerId, u64>,
 }
 
 #[derive(Clone)]
@@ -93,7 +95,19 @@ impl<T: Transport> Operator<T> {
             rings.insert(ring.epoch_chain.ring(), ring);
         }
         let doubts = reports.into_iter().map(|(server, report)| (server, report.doubts)).collect();
-        Survey { voting, endorsements: endorsed.into_values().collect(), rings, doubts }
+        Survey {
+            voting,
+            endorsements: endorsed.into_values().collect(),
+            rings,
+            doubts,
+            room: BTreeMap::new(),
+        }
+    }
+
+    /// Adds the primaries' free space, so that a plan can pass over those that have too little.
+    pub async fn measure_room(&self, survey: &mut Survey) {
+        let holdings = self.holdings(&Vec::from_iter(survey.voting.keys().copied())).await.into_iter();
+        survey.room = holdings.filter_map(|(server, (held, _))| Some((server, held.space?.room()))).collect();
     }
 
     /// The voting keys that a server offers, if it has signed them and proves that it holds them.

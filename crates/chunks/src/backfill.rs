@@ -12,7 +12,7 @@ use keel_proof::content::{Content, Visited};
 use keel_proof::{Block, ProjectId, RingId, Time};
 
 use crate::ctx::Ctx;
-use crate::gather::{Budget, Failure, Gathering, Options, Progress};
+use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress};
 
 /// The most saves that may wait. Beyond that, a reconciliation of the whole ring finds what is missing.
 const QUEUED: usize = 64 * 1024;
@@ -63,7 +63,7 @@ impl Backfill {
     }
 
     /// Returns the rings for which some chunk could not be fetched.
-    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) -> Vec<RingId> {
+    pub fn poll(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) -> Vec<(RingId, Gap)> {
         let mut failed = Vec::new();
         if self.deadline().is_none_or(|at| now < at) {
             return failed;
@@ -87,8 +87,8 @@ impl Backfill {
             match gathering.advance(now, &mut Budget::of(steps), visited, ctx, out) {
                 Ok(progress) => progress != Progress::Complete,
                 Err(Failure::Malformed(_)) => false,
-                Err(_) => {
-                    failed.push(gathering.ring);
+                Err(failure) => {
+                    failed.push((gathering.ring, gathering.gap(&failure)));
                     false
                 }
             }

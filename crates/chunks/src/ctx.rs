@@ -1,28 +1,43 @@
 //! The state that all the tasks of the chunks part share, and the messages that carry chunks between members.
 //!
-//! A chunk from another server is stored only after its hash is checked, and only if we asked for it or a fellow
-//! member pushed it.
+//! A chunk from another server is stored only after its hash is checked, only if we asked for it, and only if the disk
+//! has room (rule X3).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Action, Context, Instant, Lease, Notice, Peer};
 use keel_proof::content::{CHUNK_BYTES, ChunkId};
 use keel_proof::limits::RING_MEMBERS;
-use keel_proof::{Blob, Hash, Invalid, RingId, ServerId, Time};
+use keel_proof::{Blob, Hash, Invalid, ProjectId, RingId, ServerId, Time};
 use keel_wire::chunks::{Relay, Transfer};
 
 use crate::fetch::{Fetcher, transfer};
 use crate::local_chunks::LocalChunks;
 use crate::seats::Seats;
+use crate::unsaved::Unsaved;
+use crate::unstored::Unstored;
 
 /// How long a receipt is valid, which is well over a request's lifetime. Chunks are kept this long even if their
 /// version expires sooner.
 pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(300);
 
+/// Only an upload's lease outlasts a new receipt by this much, or that of a receipt whose gathering is very slow.
+/// Another ring's receipt may do so by a little.
+pub const LEASE_MARGIN: Duration = Duration::from_secs(60);
+
+/// The unfinished uploads that one leaver hands to us may take our free space divided by this. Nothing proves that a
+/// writer sent them.
+const HANDED_OVER_ONE_IN: u64 = 16;
+
 pub struct Ctx {
     pub seats: Seats,
     pub local_chunks: LocalChunks,
     pub fetcher: Fetcher,
+    pub unstored: Unstored,
+    pub unsaved: Unsaved,
+    /// For each leaver, the most that the chunks which we fetched at its request may take, and when they expire.
+    handed_over: BTreeMap<ServerId, (u64, Instant)>,
     /// The damaged chunks that are being fetched again.
     damaged: Vec<(RingId, ChunkId)>,
     /// The length of an upload's lease.
@@ -36,6 +51,9 @@ impl Ctx {
             seats: Seats::new(context),
             local_chunks,
             fetcher: Fetcher::default(),
+            unstored: Unstored::default(),
+            unsaved: Unsaved::default(),
+            handed_over: BTreeMap::new(),
             damaged: Vec::new(),
             lease,
         }
@@ -53,6 +71,16 @@ impl Ctx {
     /// When a receipt ends, if it is given now.
     pub fn receipt_end(&self, ring: RingId) -> Time {
         self.seats.time(ring).unwrap_or_default() + RECEIPT_LIFETIME
+    }
+
+    /// Whether the project's quota lets it upload more (rule X4).
+    pub fn admits(&mut self, now: Instant, ring: RingId, project: ProjectId) -> bool {
+        self.unsaved.admits(now, ring, project, &self.seats)
+    }
+
+    /// Goes on counting unsaved uploads. Returns the ring that should collect, if some were abandoned.
+    pub fn count_unsaved(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<RingId> {
+        self.seats.collector(self.unsaved.poll(now, self.lease, &self.seats, &self.local_chunks, out)?)
     }
 
     /// Starts fetching a chunk at `at`, unless it has arrived by then. `source` is asked first, if given. Returns
@@ -84,7 +112,30 @@ impl Ctx {
     /// Stores a chunk whose hash has been checked, and sends it on to the members that are waiting for it.
     pub fn keep(&mut self, now: Instant, ring: RingId, chunk: ChunkId, bytes: Blob, out: &mut Vec<Action>) {
         self.fetcher.arrived(chunk, &bytes, out);
+        self.unsaved.add(self.seats.time(ring).unwrap_or_default(), chunk, bytes.len() as u64);
         self.local_chunks.put(now, chunk, bytes, self.upload_lease(ring), out);
+    }
+
+    /// Stores a chunk that has been held in memory, if there is room for it. Returns whether it did.
+    pub fn claim(&mut self, now: Instant, ring: RingId, chunk: ChunkId, out: &mut Vec<Action>) -> bool {
+        let is_new =
+            |_: &Blob| self.local_chunks.size(&chunk).is_none() && !self.local_chunks.disk.nearly_full();
+        self.unstored
+            .get(&chunk)
+            .filter(is_new)
+            .map(|bytes| self.keep(now, ring, chunk, bytes, out))
+            .is_some()
+    }
+
+    /// Stores a chunk that was wanted, if there is room. The disk may have filled since we asked, and far more may be
+    /// wanted than its reserve holds. Only the replacement for a damaged chunk may use the reserve.
+    fn receive(&mut self, now: Instant, ring: RingId, chunk: ChunkId, bytes: Blob, out: &mut Vec<Action>) {
+        if self.local_chunks.disk.nearly_full() && self.damaged.iter().all(|(_, damaged)| *damaged != chunk) {
+            self.fetcher.arrived(chunk, &bytes, out);
+            self.unstored.hold(now, self.seats.me, chunk, bytes);
+        } else {
+            self.keep(now, ring, chunk, bytes, out);
+        }
     }
 
     /// Pushes a chunk to the members that the client's relay plan has us send it to, along with the rest of the
@@ -130,16 +181,16 @@ impl Ctx {
             }
             Transfer::Here(bytes) if self.fetcher.wants(&chunk) => {
                 self.fetcher.delivered(now, from, chunk);
-                self.keep(now, ring, chunk, bytes, out);
+                self.receive(now, ring, chunk, bytes, out);
             }
             Transfer::Here(_) | Transfer::Taken => {}
             Transfer::Take => self.take_over(now, from, ring, chunk, out),
             Transfer::Push { bytes, relays } => {
                 self.push(ring, chunk, &bytes, &relays, out);
-                // A push can arrive after its save. Storing a chunk that we have would then renew the lease of an
-                // upload that is over.
-                if !self.local_chunks.disk.nearly_full() && self.local_chunks.kept(&chunk).is_none() {
-                    self.keep(now, ring, chunk, bytes, out);
+                if self.fetcher.wants(&chunk) {
+                    self.receive(now, ring, chunk, bytes, out);
+                } else {
+                    self.unstored.hold(now, from, chunk, bytes);
                 }
             }
         }
@@ -160,7 +211,10 @@ impl Ctx {
         let Some(leaver) = leaver else { return };
         if self.local_chunks.kept(&chunk).is_some() {
             out.push(transfer(from, ring, chunk, Transfer::Taken));
-        } else if self.fetcher.has_room_to_spare() && !self.local_chunks.disk.nearly_full() {
+        } else if !self.fetcher.wants(&chunk)
+            && self.fetcher.has_room_to_spare()
+            && self.charge_leaver(now, from)
+        {
             self.fetcher.want(
                 now,
                 ring,
@@ -169,6 +223,18 @@ impl Ctx {
                 false,
             );
         }
+    }
+
+    /// Counts one more chunk from this leaver, unless it has had its share of our disk.
+    fn charge_leaver(&mut self, now: Instant, leaver: ServerId) -> bool {
+        self.handed_over.retain(|_, (_, expires)| now < *expires);
+        let (disk, (bytes, expires)) = (&self.local_chunks.disk, self.handed_over.entry(leaver).or_default());
+        if disk.nearly_full() || disk.space().is_some_and(|space| *bytes >= space.room() / HANDED_OVER_ONE_IN)
+        {
+            return false;
+        }
+        (*bytes, *expires) = (*bytes + CHUNK_BYTES, now + self.lease);
+        true
     }
 
     /// Answers a request for a chunk. With `wait`, a chunk that we are still fetching is sent on when it arrives.
@@ -182,7 +248,7 @@ impl Ctx {
         out: &mut Vec<Action>,
     ) {
         let listed = self.local_chunks.kept(&chunk).is_some();
-        let bytes = self.local_chunks.read(&chunk);
+        let bytes = self.local_chunks.read(&chunk).or_else(|| self.unstored.get(&chunk).filter(|_| !listed));
         if bytes.is_some() || wait && self.fetcher.promise(chunk, to) {
             out.push(transfer(to, ring, chunk, Transfer::Coming));
             out.extend(bytes.map(|bytes| transfer(to, ring, chunk, Transfer::Here(bytes))));

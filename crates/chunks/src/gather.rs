@@ -1,5 +1,8 @@
 //! Gathering: walking the chunk tree of some content, and fetching every chunk that this server lacks. The walk
 //! advances a bounded number of steps at a time. Receipts, backfill and reconciliation all use it.
+//!
+//! The walk over a saved version goes on past a chunk that it cannot get, since the chunks that we do have must still
+//! be marked or leased. It then fetches only index chunks, which a nearly full server holds in memory.
 
 use std::time::Duration;
 
@@ -7,14 +10,11 @@ use keel_machine::{Action, Instant, Lease};
 use keel_proof::content::{ChunkId, Content, DistinctWalk, Visited};
 use keel_proof::{Hash, Invalid, ProjectId, RingId, ServerId, Time};
 
-use crate::ctx::Ctx;
+use crate::ctx::{Ctx, LEASE_MARGIN};
 use crate::read_back::{Asker, Reading};
 
 /// The most chunks that one gathering waits for.
 const MISSING: usize = 64;
-
-/// Only an upload's lease outlasts a new receipt by this much. Another ring's receipt may do so by a little.
-const LEASE_MARGIN: Duration = Duration::from_secs(60);
 
 /// A receipt whose gathering has taken this long may expire before it can be used.
 const SLOW_RECEIPT: Duration = Duration::from_secs(30);
@@ -28,6 +28,9 @@ pub struct Gathering {
     missing: Vec<(Hash, Option<u64>)>,
     /// The chunks being read back, with their sizes likewise.
     readings: Vec<(Hash, Option<u64>, Reading)>,
+    /// Why the first chunk that the walk went past is missing.
+    passed_over: Option<Failure>,
+    is_cut_short: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,8 +72,18 @@ pub enum Failure {
     Busy,
     /// The disk is nearly full.
     Full,
+    /// The project has uploaded more than its quota, and not saved it.
+    OverQuota,
     /// The chunk tree is invalid. That is its author's fault, and trying again cannot help.
     Malformed(Invalid),
+}
+
+/// What a gathering that failed has left undone, besides fetching some chunk.
+#[derive(Clone, Copy, Default)]
+pub struct Gap {
+    pub lacks_room: bool,
+    /// The content's project, if the walk did not reach its end. Any chunk of that project may then be needed.
+    pub unwalked: Option<ProjectId>,
 }
 
 /// The steps that gatherings may still take in this poll, and the chunks that they have come across.
@@ -98,11 +111,13 @@ impl Gathering {
             options,
             missing: Vec::new(),
             readings: Vec::new(),
+            passed_over: None,
+            is_cut_short: false,
         })
     }
 
     /// Continues the walk. Subtrees under the index chunks in `visited` are skipped, because another gathering
-    /// covers them. A failure clears `visited`, since that is then no longer true.
+    /// covers them. A failure that cuts the walk short clears `visited`, since that is then no longer true.
     pub fn advance(
         &mut self,
         now: Instant,
@@ -111,7 +126,17 @@ impl Gathering {
         ctx: &mut Ctx,
         out: &mut Vec<Action>,
     ) -> Result<Progress, Failure> {
-        self.walk_on(now, budget, visited, ctx, out).inspect_err(|_| visited.clear())
+        let progress = self.walk_on(now, budget, visited, ctx, out).inspect_err(|_| {
+            visited.clear();
+            self.is_cut_short = true;
+        })?;
+        self.passed_over.clone().filter(|_| progress == Progress::Complete).map_or(Ok(progress), Err)
+    }
+
+    /// What this failure of [`Self::advance`] has left undone.
+    pub fn gap(&self, failure: &Failure) -> Gap {
+        let lacks_room = *failure == Failure::Full || self.passed_over == Some(Failure::Full);
+        Gap { lacks_room, unwalked: self.is_cut_short.then(|| self.walk.project()) }
     }
 
     fn walk_on(
@@ -129,10 +154,18 @@ impl Gathering {
             if ctx.fetcher.wants(&self.id(hash)) {
                 self.missing.push((hash, size));
             } else if !self.find_and_lease(hash, size, fetched, ctx, out)? {
-                return Err(Failure::Unavailable);
+                let has_arrived = ctx.unstored.get(&self.id(hash)).is_some();
+                if size.is_some() {
+                    let is_full = has_arrived || ctx.local_chunks.disk.nearly_full();
+                    self.pass_over(if is_full { Failure::Full } else { Failure::Unavailable })?;
+                } else if !has_arrived {
+                    return Err(Failure::Unavailable);
+                }
             }
         }
         self.collect_readings(now, ctx, out)?;
+        // No quota keeps out the chunks of a saved version.
+        let is_admitted = self.options.asker.is_none() || ctx.admits(now, self.ring, self.walk.project());
         while self.missing.len() + self.readings.len() < MISSING && !self.waits_for_index() {
             if budget.steps == 0 {
                 return Ok(Progress::OutOfSteps);
@@ -140,10 +173,25 @@ impl Gathering {
             budget.steps -= 1;
             let Some((ChunkId { hash, .. }, size)) = self.walk.need(visited) else { break };
             budget.seen.push(self.id(hash));
-            if !(self.find_and_lease(hash, size, self.options.lease, ctx, out)?
+            if !is_admitted && ctx.local_chunks.size(&self.id(hash)).is_none() {
+                return Err(Failure::OverQuota);
+            }
+            let lease =
+                if ctx.claim(now, self.ring, self.id(hash), out) { fetched } else { self.options.lease };
+            if !(self.find_and_lease(hash, size, lease, ctx, out)?
                 && (size.is_some() || self.open(hash, ctx)?))
             {
-                self.fetch(now, hash, size, ctx)?;
+                match ctx
+                    .unstored
+                    .get(&self.id(hash))
+                    .filter(|_| size.is_none() && ctx.local_chunks.disk.nearly_full())
+                {
+                    Some(index) => {
+                        self.pass_over(Failure::Full)?;
+                        self.walk.open(&index).map_err(Failure::Malformed)?;
+                    }
+                    None => self.fetch(now, hash, size, ctx)?,
+                }
             } else if !self.trusts(hash, ctx) {
                 self.readings.push((
                     hash,
@@ -188,7 +236,7 @@ impl Gathering {
                 Some(false) if ctx.local_chunks.is_recent(&id) => {
                     self.find_and_lease(hash, size, self.options.lease, ctx, out)?;
                 }
-                Some(false) if ctx.local_chunks.disk.keeps(&id) => return Err(Failure::Busy),
+                Some(false) if ctx.local_chunks.disk.keeps(&id) => self.pass_over(Failure::Busy)?,
                 Some(false) => self.fetch(now, hash, size, ctx)?,
             }
         }
@@ -224,12 +272,25 @@ impl Gathering {
 
     fn fetch(&mut self, now: Instant, hash: Hash, size: Option<u64>, ctx: &mut Ctx) -> Result<(), Failure> {
         if ctx.local_chunks.disk.nearly_full() {
-            return Err(Failure::Full);
+            self.pass_over(Failure::Full)?;
+        }
+        if size.is_some() && self.passed_over.is_some() {
+            return Ok(());
+        }
+        if !ctx.want(now.max(self.options.fetch_from), self.ring, self.id(hash), self.options.source) {
+            return if size.is_some() { self.pass_over(Failure::Busy) } else { Err(Failure::Busy) };
         }
         self.missing.push((hash, size));
-        let wanted =
-            ctx.want(now.max(self.options.fetch_from), self.ring, self.id(hash), self.options.source);
-        if wanted { Ok(()) } else { Err(Failure::Busy) }
+        Ok(())
+    }
+
+    /// Goes on without a chunk, and fails only at the end of the walk. The walk for a receipt fails at once.
+    fn pass_over(&mut self, failure: Failure) -> Result<(), Failure> {
+        if self.options.asker.is_some() {
+            return Err(failure);
+        }
+        self.passed_over.get_or_insert(failure);
+        Ok(())
     }
 
     fn waits_for_index(&self) -> bool {

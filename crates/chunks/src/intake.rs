@@ -1,7 +1,8 @@
 //! Uploads: the chunks that clients offer and send, and the receipts that they ask for.
 //!
 //! ⚠ The consensus part is asked to sign a receipt only after every chunk is synced, together with a lease that
-//! lasts as long as the receipt (rule X2). A chunk that was here before the upload is read back first.
+//! lasts as long as the receipt (rule X2). A chunk that was here before the upload is read back first. A
+//! gathering that takes too long for that is repeated with longer leases.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Event, Instant, Lease, Link, Notice, Part, Peer, Ticket};
 use keel_proof::content::{CHUNK_BYTES, ChunkId, Content, Visited};
-use keel_proof::{Blob, Hash, Invalid, PublicKey, RingId, ServerId};
+use keel_proof::{Blob, Hash, Invalid, PublicKey, RingId, ServerId, Time};
 use keel_wire::chunks::{OFFER_HASHES, Relay, Step, Uploader};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
@@ -27,6 +28,10 @@ const OFFERED: Quota = Quota { each: 2048, all: 16 * 1024 };
 /// read back since its upload began, or a large file would wait for its receipt as long again as its upload took.
 const READ_BACK_BYTES: u64 = 32 << 20;
 
+/// A receipt is given only if it has lost at most this much of its lifetime, which leaves a minute more than a
+/// request needs.
+const RECEIPT_AGE: Duration = Duration::from_secs(120);
+
 /// The gathering steps for all receipt requests in one poll. The users who have requests get equal shares.
 const POLL_STEPS: usize = 2 * RECEIPT_REQUESTS.all;
 
@@ -43,6 +48,9 @@ struct Quota {
 pub struct Intake {
     receipt_requests: BTreeMap<Client, ReceiptRequest>,
     requests_begun: u64,
+    /// The finished requests whose leases outlast a receipt. Members end a long gathering far apart, so the client may
+    /// ask the first of them again, and that must not start another.
+    finished: VecDeque<(Client, ReceiptRequest)>,
     /// The offers that wait for chunks to be read back.
     offers: Vec<Offer>,
     /// Whether some receipt request can make progress without waiting.
@@ -79,8 +87,41 @@ struct ReceiptRequest {
     rank: (bool, u64),
     gathering: Gathering,
     visited: Visited,
-    /// What to tell the consensus part once the content is synced.
-    stored: Event,
+    uploader: Uploader,
+    content: Content,
+    options: Options,
+    /// When the gathering began, and when the leases that it gives end. Both are by the ring's time.
+    began: Time,
+    leased_until: Time,
+}
+
+impl ReceiptRequest {
+    /// Begins the gathering again, with leases that outlast it even if it takes several times as long.
+    fn repeat(&mut self, ctx: &Ctx) -> Result<(), Failure> {
+        let Uploader { ring, project, .. } = self.uploader;
+        let time = ctx.seats.time(ring).unwrap_or_default();
+        let until = ctx.receipt_end(ring) + time.since(self.began) * 4;
+        (self.began, self.leased_until) = (time, until.min(ctx.upload_end(ring).max(ctx.receipt_end(ring))));
+        self.options.lease = Some(Lease::Firm(self.leased_until));
+        self.gathering =
+            Gathering::new(ring, project, self.content, self.options).map_err(Failure::Malformed)?;
+        self.visited.clear();
+        Ok(())
+    }
+
+    /// What to tell the consensus part once the content is synced. `None` if the leases end too soon for a receipt.
+    fn stored(&self, client: Client, ctx: &Ctx) -> Option<Event> {
+        let (Uploader { tag, ring, project, .. }, content) = (self.uploader, self.content);
+        let expires = self.leased_until.min(ctx.receipt_end(ring));
+        (expires + RECEIPT_AGE >= ctx.receipt_end(ring)).then_some(Event::Stored {
+            to: Peer::Client(client.0),
+            tag,
+            ring,
+            project,
+            content,
+            expires,
+        })
+    }
 }
 
 impl Client {
@@ -120,6 +161,9 @@ impl Intake {
                 Step::Offer { hashes, source } => self.offer(now, upload, hashes, source, ctx, out),
                 Step::Put { bytes, relays } => put(now, &upload, bytes, &relays, ctx, out),
                 Step::GetReceipt { content, source, age_ms } => {
+                    if self.renew_receipt(&upload, content, ctx, out) {
+                        return Ok(());
+                    }
                     self.get_receipt(now, &upload, content, source, Duration::from_millis(age_ms), ctx)
                 }
             }
@@ -171,8 +215,8 @@ impl Intake {
             let is_held = is_sound && ctx.local_chunks.lease(upload.chunk(hash), lease, out).is_some();
             if is_held { held.push(hash) } else { lacking.push(hash) }
         }
-        if !lacking.is_empty() && ctx.local_chunks.disk.nearly_full() {
-            return Err(Declined::Full);
+        if !lacking.is_empty() {
+            require_room(now, &upload, ctx)?;
         }
         let wanted = if source.is_some() { lacking.clone() } else { Vec::new() };
         out.push(upload.client.reply(Reply::HeldChunks { held, lacking }));
@@ -189,6 +233,26 @@ impl Intake {
             }
         }
         Ok(())
+    }
+
+    /// Has another receipt signed for a request that has finished, if its leases allow. Returns whether it did.
+    fn renew_receipt(
+        &mut self,
+        upload: &Upload,
+        content: Content,
+        ctx: &mut Ctx,
+        out: &mut Vec<Action>,
+    ) -> bool {
+        let is_same = |(client, request): &&(Client, ReceiptRequest)| {
+            (*client, request.uploader, request.content) == (upload.client, upload.uploader, content)
+        };
+        let finished =
+            self.finished.iter().rfind(is_same).filter(|_| self.unsynced.len() < RECEIPT_REQUESTS.all);
+        let Some(stored) = finished.and_then(|(client, request)| request.stored(*client, ctx)) else {
+            return false;
+        };
+        self.unsynced.push_back((ctx.local_chunks.sync(out), stored));
+        true
     }
 
     fn get_receipt(
@@ -209,7 +273,7 @@ impl Intake {
         {
             return Err(Declined::Busy);
         }
-        let Uploader { tag, ring, project, .. } = upload.uploader;
+        let Uploader { ring, project, .. } = upload.uploader;
         let expires = ctx.receipt_end(ring);
         let fetch_from = if content.depth == 0 { now + PUSH_TIME } else { now };
         let trust = if content.size <= READ_BACK_BYTES {
@@ -217,25 +281,27 @@ impl Intake {
         } else {
             Trust::LeasedPast(ctx.upload_end(ring) - age)
         };
-        let gathering = Gathering::new(
-            ring,
-            project,
-            content,
-            Options {
-                lease: Some(Lease::Firm(expires)),
-                source,
-                fetch_from,
-                trust,
-                asker: Some(upload.user),
-            },
-        )
-        .map_err(|why| ctx.seats.invalid(ring, &why))?;
-        let stored =
-            Event::Stored { to: Peer::Client(upload.client.0), tag, ring, project, content, expires };
+        let options = Options {
+            lease: Some(Lease::Firm(expires)),
+            source,
+            fetch_from,
+            trust,
+            asker: Some(upload.user),
+        };
         self.requests_begun += 1;
-        let (rank, visited) = ((content.depth > 1, self.requests_begun), Visited::default());
-        self.receipt_requests
-            .insert(upload.client, ReceiptRequest { user: upload.user, rank, gathering, visited, stored });
+        let request = ReceiptRequest {
+            user: upload.user,
+            rank: (content.depth > 1, self.requests_begun),
+            gathering: Gathering::new(ring, project, content, options)
+                .map_err(|why| ctx.seats.invalid(ring, &why))?,
+            visited: Visited::default(),
+            uploader: upload.uploader,
+            content,
+            options,
+            began: ctx.seats.time(ring).unwrap_or_default(),
+            leased_until: expires,
+        };
+        self.receipt_requests.insert(upload.client, request);
         self.can_advance = true;
         Ok(())
     }
@@ -258,11 +324,13 @@ impl Intake {
     /// Drops the offers and receipts that wait in a ring that we have left. Their chunks are about to be deleted.
     pub fn leave(&mut self, left: RingId) {
         self.offers.retain(|offer| offer.upload.uploader.ring != left);
+        self.finished.retain(|(_, request)| request.uploader.ring != left);
         self.unsynced.retain(|(_, stored)| !matches!(stored, Event::Stored { ring, .. } if *ring == left));
     }
 
     pub fn on_gone(&mut self, link: Link) {
         self.receipt_requests.retain(|client, _| client.0 != link);
+        self.finished.retain(|(client, _)| client.0 != link);
         self.offers.retain(|offer| offer.upload.client.0 != link);
     }
 
@@ -301,20 +369,30 @@ impl Intake {
         for (_, client) in order {
             let request = self.receipt_requests.get_mut(&client).expect("it was just listed");
             let share = shares.entry(request.user).or_insert_with(|| Budget::of(POLL_STEPS / users));
-            let progress = request.gathering.advance(now, share, &mut request.visited, ctx, out);
+            let mut progress = request.gathering.advance(now, share, &mut request.visited, ctx, out);
+            if progress == Ok(Progress::Complete) && request.stored(client, ctx).is_none() {
+                progress = request.repeat(ctx).map(|()| Progress::OutOfSteps);
+            }
             match &progress {
                 Ok(Progress::Waiting) => {}
                 Ok(Progress::OutOfSteps) => self.can_advance = true,
-                Ok(Progress::Complete) => complete.push(request.stored.clone()),
+                Ok(Progress::Complete) => complete.extend(request.stored(client, ctx)),
                 Err(failure) => out.push(client.reply(Reply::Declined(match failure {
                     Failure::Unavailable => Declined::NoContent,
                     Failure::Busy => Declined::Busy,
                     Failure::Full => Declined::Full,
+                    Failure::OverQuota => Declined::OverQuota,
                     Failure::Malformed(why) => ctx.seats.invalid(request.gathering.ring, why),
                 }))),
             }
-            if !matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps)) {
-                self.receipt_requests.remove(&client);
+            if !matches!(progress, Ok(Progress::Waiting | Progress::OutOfSteps))
+                && let Some(mut request) = self.receipt_requests.remove(&client)
+                && progress.is_ok()
+                && request.leased_until > ctx.receipt_end(request.uploader.ring)
+            {
+                request.visited.clear();
+                self.finished.push_back((client, request));
+                self.finished.drain(..self.finished.len().saturating_sub(RECEIPT_REQUESTS.all));
             }
         }
         if !complete.is_empty() {
@@ -322,6 +400,14 @@ impl Intake {
             self.unsynced.extend(complete.into_iter().map(|stored| (ticket, stored)));
         }
     }
+}
+
+/// Rules X3 and X4: declines a new chunk that the disk or the project's quota has no room for.
+fn require_room(now: Instant, Upload { uploader, .. }: &Upload, ctx: &mut Ctx) -> Result<(), Declined> {
+    if ctx.local_chunks.disk.nearly_full() {
+        return Err(Declined::Full);
+    }
+    ctx.admits(now, uploader.ring, uploader.project).then_some(()).ok_or(Declined::OverQuota)
 }
 
 /// Stores a chunk that a client sent, and pushes it on along the client's relay plan.
@@ -337,9 +423,7 @@ fn put(
     if bytes.len() as u64 > CHUNK_BYTES {
         return Err(ctx.seats.invalid(ring, &Invalid::Malformed("a chunk is too large")));
     }
-    if ctx.local_chunks.disk.nearly_full() {
-        return Err(Declined::Full);
-    }
+    require_room(now, upload, ctx)?;
     let chunk = upload.chunk(Hash::of_bytes(&bytes));
     ctx.push(ring, chunk, &bytes, relays, out);
     ctx.keep(now, ring, chunk, bytes, out);

@@ -5,7 +5,7 @@
 //! 1. The client sends each chunk to one member, with a plan for relaying it to the others (`intake`).
 //! 2. A file of one chunk is pushed along that plan, which is quickest. The chunks of a larger file are pulled, so
 //!    that each member sets its own pace. A chunk that does not arrive is requested from the other members in turn
-//!    (`fetch`).
+//!    (`fetch`). A pushed chunk waits in memory until the client asks for its receipt (`unstored`).
 //! 3. A member that has every chunk (`gather`) leases and syncs them, and its consensus part signs a receipt. A
 //!    chunk that it had before counts only once it has been read back (`read_back`).
 //!
@@ -13,6 +13,7 @@
 //!
 //! - fetches content that was saved on other members' receipts (`backfill`);
 //! - checks that it has every chunk of every version, and collects the chunks that no version needs (`reconcile`);
+//! - counts what each project with a quota has uploaded and not saved (`unsaved`);
 //! - reads its chunks back to find damage (`scrub`);
 //! - checks that the other members still have their chunks (`challenge`);
 //! - deletes the chunks of a ring that it has left (`purge`), after passing unfinished uploads on (`handoff`).
@@ -33,6 +34,8 @@ mod read_back;
 mod reconcile;
 mod scrub;
 mod seats;
+mod unsaved;
+mod unstored;
 mod window;
 
 use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Peer};
@@ -43,6 +46,7 @@ use keel_wire::chunks::{ToChunks, Transfer};
 use backfill::Backfill;
 use challenge::Challenger;
 use ctx::Ctx;
+use gather::Gap;
 use intake::Intake;
 pub use periods::Periods;
 use purge::Purge;
@@ -158,8 +162,14 @@ impl Machine for ChunkServer {
         ctx.local_chunks.count_discards(out);
         ctx.fetcher.give_up_on_silence(now, out);
         self.intake.poll(now, ctx, out);
-        for ring in [self.backfill.poll(now, ctx, out), ctx.take_unmended()].concat() {
-            self.reconciler.retry(now, ring, out);
+        for (ring, gap) in self.backfill.poll(now, ctx, out) {
+            self.reconciler.retry(now, ring, gap, out);
+        }
+        for ring in ctx.take_unmended() {
+            self.reconciler.retry(now, ring, Gap::default(), out);
+        }
+        if let Some(ring) = ctx.count_unsaved(now, out) {
+            self.reconciler.collect(now, ring);
         }
         self.scrub.poll(now, ctx, out);
         self.challenger.poll(now, ctx, out);
@@ -170,11 +180,13 @@ impl Machine for ChunkServer {
         ctx.fetcher.ask(now, out);
         ctx.local_chunks.readings.poll(out);
         ctx.local_chunks.tidy(now, out);
+        ctx.unstored.tidy(now);
     }
 
     fn deadline(&self) -> Option<Instant> {
         let checks = self.scrub.deadline().min(self.challenger.deadline());
-        let background = [self.backfill.deadline(), self.reconciler.deadline(), Some(checks)];
+        let background =
+            [self.backfill.deadline(), self.reconciler.deadline(), self.ctx.unsaved.deadline(), Some(checks)];
         let foreground =
             [self.intake.deadline(), self.ctx.fetcher.deadline(), self.ctx.local_chunks.deadline()];
         foreground.into_iter().chain(background).chain([self.purge.deadline()]).flatten().min()

@@ -1,8 +1,11 @@
 //! Reconciling a ring's chunks with its versions: fetching the chunks that are missing, and then collecting the
 //! garbage.
 //!
-//! A *pass* is a mark and sweep. It walks all the ring's versions and marks their chunks as needed. If nothing was
-//! missing, it then sweeps the disk and discards the unmarked chunks. A ring that drops many versions gets extra
+//! A *pass* is a mark and sweep. It walks all the ring's versions and marks their chunks as needed. It then sweeps
+//! the disk and discards the unmarked chunks, even if some chunks are missing, or a full disk could never be emptied.
+//! Only a project with a missing index chunk is left out, since that index may list any of its chunks.
+//!
+//! A ring that drops many versions gets extra
 //! passes that only collect. These do not look up files of one chunk on the disk, which is most of the cost of a
 //! full pass. After a member has left, one more pass reads every chunk back, since the leaver deletes its copy on
 //! our word (rule M3). It follows an ordinary pass, whose result is wanted sooner.
@@ -35,7 +38,7 @@ use keel_proof::{Block, Committee, Hash, Height, KeyRange, Move, Op, ProjectId, 
 use keel_wire::admin::Inventory;
 
 use crate::ctx::Ctx;
-use crate::gather::{Budget, Failure, Gathering, Options, Progress, Trust};
+use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress, Trust};
 use crate::periods::Periods;
 use crate::scrub::Scrub;
 
@@ -100,6 +103,8 @@ struct Pass {
     walks: VecDeque<(RingId, KeyRange)>,
     /// Whether the pass may have failed to mark some chunks, even if none is missing. It then must not sweep.
     in_doubt: bool,
+    /// The projects with a version that could not be walked to its end. The sweep leaves them out.
+    unwalked: BTreeSet<ProjectId>,
     /// The ring's total of released bytes when the pass began.
     released: u64,
     next_tick: Instant,
@@ -112,8 +117,7 @@ struct Pass {
     gatherings: VecDeque<Gathering>,
     visited: Visited,
     needed: Needed,
-    /// The bytes counted, and the number of contents that are missing. If any is missing, `needed` may be
-    /// incomplete.
+    /// The bytes counted, and the number of contents that are missing.
     found: Inventory,
     swept_to: Option<ChunkId>,
 }
@@ -209,16 +213,18 @@ impl Reconciler {
     /// Begins a new pass soon, for a ring with versions that we were never told of. A pass under way may have gone
     /// by them.
     pub fn start_over(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
+        self.doubt(ring);
         self.retract(ring, out);
         self.passes.retain(|pass| pass.ring != ring);
         self.schedule(ring, now + SOON);
     }
 
-    /// Schedules another pass, for a ring in which some content could not be fetched, and so was not leased either.
-    pub fn retry(&mut self, now: Instant, ring: RingId, out: &mut Vec<Action>) {
+    /// Schedules another pass, for a ring in which some content could not be fetched. What was not walked was not
+    /// leased either.
+    pub fn retry(&mut self, now: Instant, ring: RingId, gap: Gap, out: &mut Vec<Action>) {
         self.retract(ring, out);
-        if let Some(pass) = self.passes.iter_mut().find(|pass| pass.ring == ring) {
-            pass.found.lacking += 1;
+        for pass in self.passes.iter_mut().filter(|pass| pass.ring.founded() == ring.founded()) {
+            pass.note(ring, gap);
         }
         self.expedite(now, ring);
     }
@@ -226,6 +232,11 @@ impl Reconciler {
     /// Brings the ring's next pass forward. One chunk was found missing, so others may be missing too.
     pub fn expedite(&mut self, now: Instant, ring: RingId) {
         self.schedule(ring, now + AFTER_FAILURE.min(self.periods.rest));
+    }
+
+    /// Schedules a pass that only collects.
+    pub fn collect(&mut self, now: Instant, ring: RingId) {
+        self.collection_due.entry(ring).or_insert(now);
     }
 
     pub fn has_counted(&self, ring: RingId) -> bool {
@@ -246,8 +257,9 @@ impl Reconciler {
             }
             self.last.insert(pass.ring, (pass.released, pass.found.bytes));
         }
-        let whole = pass.found.lacking == 0 && !pass.in_doubt;
-        if pass.is_counting() || (whole && (!pass.walks.is_empty() || pass.sweep(&snapshot, ctx, out))) {
+        let may_sweep = !pass.in_doubt;
+        let whole = may_sweep && pass.found.lacking == 0 && pass.unwalked.is_empty();
+        if pass.is_counting() || (may_sweep && (!pass.walks.is_empty() || pass.sweep(&snapshot, ctx, out))) {
             self.passes.push_back(pass);
         } else if !whole {
             self.expedite(now, pass.ring);
@@ -294,7 +306,6 @@ impl Reconciler {
 
     /// Withdraws the result of the ring's last pass.
     fn retract(&mut self, ring: RingId, out: &mut Vec<Action>) {
-        self.doubt(ring);
         self.unsynced.remove(&ring);
         self.counted.remove(&ring);
         self.read_back_due.remove(&ring);
@@ -351,6 +362,7 @@ impl Reconciler {
             time: ctx.seats.settled_time(committee),
             walks,
             in_doubt: false,
+            unwalked: BTreeSet::new(),
             released: ctx.seats.get(ring)?.state.released_bytes().unwrap_or_default(),
             next_tick: Instant::default(),
             earned: 0,
@@ -401,13 +413,23 @@ impl Pass {
             self.moved.extend(moves.iter().map(|moved| (request.key.project, moved.content)));
         } else {
             self.found.lacking += 1;
+            self.in_doubt = true;
+        }
+    }
+
+    /// Notes that some content of this ring, or of a neighbour, is missing.
+    fn note(&mut self, ring: RingId, Gap { lacks_room, unwalked }: Gap) {
+        self.unwalked.extend(unwalked);
+        if ring == self.ring {
+            self.found.lacking += 1;
+            self.found.lacks_room |= lacks_room;
         }
     }
 
     /// Gathers and marks the next versions, if any remain.
     fn walk(&mut self, now: Instant, ctx: &mut Ctx, out: &mut Vec<Action>) {
         let Some((ring, range)) = self.walks.front().cloned() else { return };
-        let (mut bytes, mut lacking) = (0, 0);
+        let (mut bytes, mut gaps) = (0, Vec::new());
         let reads_back = self.purpose == Purpose::ReadBack && ring == self.ring;
         let options =
             Options { trust: if reads_back { Trust::Nothing } else { Trust::Listed }, ..Options::default() };
@@ -430,7 +452,10 @@ impl Pass {
                             }
                         }
                     }
-                    None => lacking += 1,
+                    None => {
+                        self.in_doubt = true;
+                        gaps.push(Gap::default());
+                    }
                 }
             } else if !self.moved.is_empty() {
                 let moved = std::iter::from_fn(|| self.moved.pop_first()).take(STEPS / 2);
@@ -450,8 +475,8 @@ impl Pass {
                     self.in_doubt = true;
                     false
                 }
-                Err(_) => {
-                    lacking += 1;
+                Err(failure) => {
+                    gaps.push(gathering.gap(&failure));
                     false
                 }
             }
@@ -459,10 +484,8 @@ impl Pass {
         budget.seen.iter().for_each(|chunk| self.needed.insert(chunk));
         if ring == self.ring {
             self.found.bytes = self.found.bytes.saturating_add(bytes);
-            self.found.lacking += lacking;
-        } else {
-            self.in_doubt |= lacking > 0;
         }
+        gaps.into_iter().for_each(|gap| self.note(ring, gap));
     }
 
     /// Looks at the next chunks on the disk, and discards those that are unmarked and no longer leased. Returns
@@ -477,7 +500,8 @@ impl Pass {
         let ours = page
             .iter()
             .filter(|(chunk, kept)| ctx.seats.collector(chunk.project) == Some(self.ring) && kept.size > 0);
-        for (chunk, kept) in ours.filter(|(chunk, _)| !self.needed.contains(chunk)) {
+        let may_be_needed = |chunk| self.needed.contains(chunk) || self.unwalked.contains(&chunk.project);
+        for (chunk, kept) in ours.filter(|(chunk, _)| !may_be_needed(chunk)) {
             if kept.lease == Some(Kept::LOST_LEASE) {
                 out.push(Action::Write(Write::Lease(*chunk, ctx.upload_lease(self.ring))));
             } else if kept.lease < Some(self.time) {

@@ -169,6 +169,11 @@ impl Seats {
         KnownUser::in_project(&snapshot.state, uploader.project, user).map_err(behind)
     }
 
+    /// The largest save that the project's quota could allow. `None` if it has no quota.
+    pub fn largest_save(&self, ring: RingId, project: ProjectId) -> Option<u64> {
+        self.get(ring)?.state.ledger(project).ok()?.largest_save()
+    }
+
     /// The refusal to send for an invalid upload.
     pub fn invalid(&self, ring: RingId, why: &Invalid) -> Declined {
         let epoch = self.get(ring).map(|snapshot| snapshot.epoch_chain.committee().epoch);

@@ -46,6 +46,11 @@ pub trait Disk: Send + Sync {
     /// Whether so little space is left that new content should be declined.
     fn nearly_full(&self) -> bool;
 
+    /// Whether so little space is left that the server must take no content at all, even if it then falls behind.
+    fn is_exhausted(&self) -> bool {
+        self.nearly_full() && self.space().is_some_and(Space::is_exhausted)
+    }
+
     /// Whether reads have lately had to wait for the device. Only then is prefetching worth its cost.
     fn is_cold(&self) -> bool {
         false

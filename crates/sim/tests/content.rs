@@ -281,6 +281,34 @@ fn a_liars_receipt_that_lasts_too_long_spoils_no_save() {
     saved(&mut sim, call);
 }
 
+/// Members end the gathering of a huge file minutes apart. Here the first receipt is short, and the others are late.
+#[test]
+fn a_receipt_that_has_aged_while_the_others_came_is_asked_for_again() {
+    let (mut sim, bytes) = (cluster(Shape::tolerating(1)), noise(0, ONE_CHUNK));
+    let (project, content) = (sim.projects[0], Content::of_chunk(&bytes));
+    let expires = keel_sim::START_TIME + sim.now() + secs(124);
+    let statement = sim.committee(RingId(1)).statement(Claim::Receipt { project, content, expires });
+    let batch_signature = BatchSignature::alone(&key("voting", HOME.0), &statement);
+    let short = Receipt { server: HOME, epoch: Epoch(0), expires, batch_signature };
+    let tags = Rc::new(RefCell::new(Vec::new()));
+    let withheld = Rc::clone(&tags);
+    sim.lose(move |_, _, message| match message {
+        Message::Reply(tag, Reply::Receipt(it)) if it.expires != expires => {
+            withheld.borrow_mut().push(*tag);
+            true
+        }
+        _ => false,
+    });
+    begin_save(&mut sim, &bytes);
+    assert!(sim.run_until(secs(3), |_| !tags.borrow().is_empty()));
+    sim.forge(HOME, Node::User(USER), Message::Reply(tags.take()[0], Reply::Receipt(short)));
+    sim.run_for(secs(10));
+    sim.reconnect();
+    let receipts = hold_back_updates(&mut sim);
+    assert!(sim.run_until(secs(15), |_| !receipts.borrow().is_empty()));
+    assert!(receipts.take().iter().all(|receipt| receipt.expires > expires));
+}
+
 #[test]
 fn an_expired_file_goes_with_its_receipts_while_an_unsaved_upload_stays() {
     let mut shape = Shape { secondaries: Vec::new(), ..Shape::tolerating(1) };
@@ -599,9 +627,7 @@ fn a_receipt_outlasts_a_request_after_a_short_walk() {
     ask_for_a_receipt_after_a_walk(2);
 }
 
-// Known issue C9.
 #[test]
-#[should_panic(expected = "no client takes a receipt")]
 fn a_receipt_outlasts_a_request_however_long_its_walk_took() {
     ask_for_a_receipt_after_a_walk(8);
 }

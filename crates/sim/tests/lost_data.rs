@@ -165,3 +165,28 @@ fn the_scrub_mends_a_node_that_nobody_reads() {
     assert_eq!(sim.check(), Ok(()));
     assert!(sim.drop_nodes_with(HOLDER, "seldom-read") > 0);
 }
+
+// Known issue K57.
+#[test]
+#[should_panic(expected = "challenges were for the file that has nearly all the bytes")]
+fn a_large_file_is_challenged_more_often_than_a_small_one() {
+    use keel_wire::{Message, chunks::ToChunks};
+    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    for (nth, size) in [5_000_000].into_iter().chain([100; 50]).enumerate() {
+        let bytes = sim.rng.bytes(size).into();
+        sim.call(0, Ask::Save(sim.file(&format!("file-{nth}")), bytes, keel_proof::Condition::Always));
+    }
+    let offsets = std::rc::Rc::<std::cell::RefCell<Vec<u64>>>::default();
+    let seen = offsets.clone();
+    sim.lose(move |_, _, message| {
+        if let Message::Chunks(ToChunks::Challenge(_, challenge)) = message {
+            seen.borrow_mut().push(challenge.offset);
+        }
+        false
+    });
+    sim.run_for(Duration::from_secs(120));
+    let (large, all) = (offsets.borrow().iter().filter(|at| **at >= 100).count(), offsets.borrow().len());
+    assert!(all > 50);
+    assert!(large > all / 4, "{large} of {all} challenges were for the file that has nearly all the bytes");
+}

@@ -12,9 +12,6 @@ use rustix::io::Errno;
 
 use crate::page_cache;
 
-/// A disk is nearly full below this much free space, or below a tenth of its size if that is less.
-const RESERVE_BYTES: u64 = 2 << 30;
-
 #[derive(Clone, Copy, Default)]
 pub struct Device {
     pub sync_delay: Duration,
@@ -75,8 +72,7 @@ pub fn space_under(folder: &Path) -> Option<Space> {
 }
 
 pub fn nearly_full(folder: &Path) -> bool {
-    rustix::fs::statvfs(folder)
-        .is_ok_and(|disk| disk.f_bavail < (RESERVE_BYTES / disk.f_frsize.max(1)).min(disk.f_blocks / 10))
+    space_under(folder).is_some_and(|space| space.total > 0 && space.room() == 0)
 }
 
 /// Punches a hole in a file: the range's space is freed, and the range then reads as zeros.

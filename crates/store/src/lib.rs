@@ -155,7 +155,7 @@ impl Store {
     pub fn write(&self, part: Part, write: Write) {
         let (queue, kept) = (self.queue(part), &self.shared.kept);
         match &write {
-            Write::Chunk(id, bytes) => kept.queue(*id, bytes.clone()),
+            Write::Chunk(id, bytes) => self.shared.queue_chunk(*id, bytes),
             Write::Cache(id, bytes) => {
                 self.shared.hot.insert(*id, bytes.clone());
                 if !self.shared.cache.has_room() || queue.is_busy() {

@@ -32,8 +32,8 @@ pub struct Shared {
     pub nodes: Arc<Nodes>,
     pub report: Box<dyn Fn(Completion) + Send + Sync>,
     page_cache: Arc<PageCache>,
-    /// When the file system was last asked, and whether it was nearly full.
-    space_check: Mutex<Option<(Instant, bool)>>,
+    /// When the file system was last asked, and how much of its room is not yet spoken for.
+    space_check: Mutex<Option<(Instant, u64)>>,
 }
 
 impl Shared {
@@ -65,6 +65,21 @@ impl Shared {
             page_cache,
             space_check: Mutex::default(),
         })
+    }
+
+    /// Queues a chunk, which takes its room from now on. The queues may hold more than a small disk's reserve.
+    pub fn queue_chunk(&self, id: ChunkId, bytes: &Blob) {
+        self.kept.queue(id, bytes.clone());
+        if let Some((_, room)) = &mut *self.space_check.lock() {
+            *room = room.saturating_sub(bytes.len() as u64);
+        }
+    }
+
+    fn measure_room(&self) -> u64 {
+        let queued = self.kept.queued_bytes();
+        self.space()
+            .filter(|space| space.total > 0)
+            .map_or(u64::MAX, |space| space.room().saturating_sub(queued))
     }
 }
 
@@ -107,7 +122,7 @@ impl Disk for Shared {
     fn nearly_full(&self) -> bool {
         let mut check = self.space_check.lock();
         check.take_if(|(at, _)| at.elapsed() >= SPACE_CHECK_SPACING);
-        check.get_or_insert_with(|| (Instant::now(), device::nearly_full(&self.folder))).1
+        check.get_or_insert_with(|| (Instant::now(), self.measure_room())).1 == 0
     }
 
     fn is_cold(&self) -> bool {
@@ -124,5 +139,24 @@ impl Disk for Shared {
 
     fn space(&self) -> Option<Space> {
         device::space_under(&self.folder)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::{Hash, ProjectId, Role};
+
+    use super::*;
+
+    #[test]
+    fn a_queued_chunk_takes_its_room_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), Box::new(drop)).unwrap();
+        *shared.space_check.lock() = Some((Instant::now() + Duration::from_secs(3600), 1000));
+        assert!(!shared.nearly_full());
+        let bytes = Blob::from(vec![0; 1000]);
+        shared.queue_chunk(ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) }, &bytes);
+        assert!(shared.nearly_full());
+        assert_eq!(shared.kept.queued_bytes(), 1000);
     }
 }

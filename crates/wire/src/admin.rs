@@ -115,6 +115,8 @@ pub struct Inventory {
     pub bytes: u64,
     /// The number of versions for which the member could not get every chunk.
     pub lacking: u64,
+    /// Whether the member's disk was too full for some of those chunks.
+    pub lacks_room: bool,
 }
 
 impl Inventory {
@@ -139,6 +141,23 @@ pub struct Holdings {
 pub struct Space {
     pub free: u64,
     pub total: u64,
+}
+
+impl Space {
+    /// The free space that new content may take. The rest is a reserve of 2 GiB, or a tenth of a smaller disk, for
+    /// the log, the state and the rewriting of packs.
+    pub fn room(self) -> u64 {
+        self.free.saturating_sub(self.reserve())
+    }
+
+    /// Whether only a quarter of the reserve is left, which not even the content inside blocks may take.
+    pub fn is_exhausted(self) -> bool {
+        self.free < self.reserve() / 4
+    }
+
+    fn reserve(self) -> u64 {
+        (self.total / 10).min(2 << 30)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

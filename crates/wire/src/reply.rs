@@ -85,4 +85,8 @@ pub enum Declined {
     /// From the leader or a witness, which has kept the update: the leader says that it has a backlog.
     #[error("says that the leader is busy")]
     LeaderIsBusy,
+    #[error(
+        "holds more unsaved uploads than the project's quota, and drops them after two minutes without any"
+    )]
+    OverQuota,
 }

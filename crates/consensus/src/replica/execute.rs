@@ -160,6 +160,17 @@ impl Replica {
         if is_from_a_cheat || is_over_the_limit || self.blocks.holds(hash) {
             return None;
         }
+        // Rule X3. A failed write would stop the server, and only a server that runs can collect its garbage. We fall
+        // behind instead, and then copy the state without the content.
+        let disk = &ctx.context.disk;
+        let is_new = |entry: &keel_proof::Entry| {
+            let request = &entry.signed.request;
+            let chunk = |content: Content| ChunkId { project: request.key.project, hash: content.root };
+            request.inline_content().is_some_and(|content| content.size > 0 && !disk.keeps(&chunk(content)))
+        };
+        if disk.is_exhausted() && orphan.full_block.block.batch.entries.iter().any(is_new) {
+            return None;
+        }
         self.rules_for(ctx, &orphan.full_block.block)
     }
 

@@ -148,7 +148,10 @@ impl Replica {
     pub fn on_counted(&mut self, counted: Option<(Inventory, Height)>) {
         self.membership.inventory = counted.map(|counted| self.membership.with_later_saves(counted));
         match self.membership.inventory {
-            Some(Inventory { lacking: 0, .. }) => self.membership.failed_searches = 0,
+            // Content that we had no room for is not gone.
+            Some(Inventory { lacking: 0, .. } | Inventory { lacks_room: true, .. }) => {
+                self.membership.failed_searches = 0
+            }
             Some(_) => self.membership.failed_searches += 1,
             None => {}
         }

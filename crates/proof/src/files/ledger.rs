@@ -97,6 +97,12 @@ impl Settings {
 
 /// The sums saturate, since a version may claim any size.
 impl Ledger {
+    /// The largest save that the quota could allow, however it is divided among rings. A save may free all that the
+    /// ring keeps, and is then allowed even over the quota. `None` if there is no quota.
+    pub fn largest_save(&self) -> Option<u64> {
+        Some(self.settings.quota.into_iter().chain(self.cap.bytes).min()?.max(self.bytes()))
+    }
+
     /// The sizes of all kept versions. Bytes that two of them share count twice.
     pub fn bytes(&self) -> u64 {
         self.live_bytes.saturating_add(self.old_bytes)

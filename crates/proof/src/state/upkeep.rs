@@ -26,6 +26,12 @@ pub struct Reached {
     pub time: Time,
 }
 
+impl super::State {
+    pub fn ledger(&self, project: ProjectId) -> Result<Ledger, MissingNode> {
+        Ok(self.0.reader().get(&section(project, Part::Ledger), &[])?.unwrap_or_default())
+    }
+}
+
 impl Changes {
     pub fn ledger(&self, project: ProjectId) -> Result<Ledger, MissingNode> {
         Ok(self.map.get(&section(project, Part::Ledger), &[])?.unwrap_or_default())

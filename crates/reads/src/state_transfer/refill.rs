@@ -4,6 +4,9 @@
 //! decides that a chunk is not needed. Once every member has denied having a chunk, except at most f silent
 //! members, the transfer goes on and leaves the search to the chunks part. That part goes by the ring's current
 //! state, and a departing member deletes nothing while that part lacks a chunk.
+//!
+//! Content that a nearly full disk has no room for is left to the chunks part too. Only a server that has the current
+//! state can collect its garbage, so the transfer must end whether or not there is room.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -118,12 +121,18 @@ impl Refill {
     }
 
     fn keep(&mut self, ctx: &mut Ctx, chunk: ChunkId, bytes: Blob) {
-        self.bytes_kept += bytes.len() as u64;
-        ctx.out.push(Action::Write(Write::Chunk(chunk, bytes)));
+        if !ctx.topology.context.disk.nearly_full() {
+            self.bytes_kept += bytes.len() as u64;
+            ctx.out.push(Action::Write(Write::Chunk(chunk, bytes)));
+        }
     }
 
     pub fn poll(&mut self, ctx: &mut Ctx, epoch_chain: &EpochChain) {
         let (committee, mut cost) = (epoch_chain.committee(), 0);
+        if !self.queue.is_empty() && ctx.topology.context.disk.nearly_full() {
+            self.queue.clear();
+            self.visited.clear();
+        }
         while cost < POLL_BYTES && self.can_go_on() {
             cost += LOOKUP_BYTES + self.step(ctx, &committee.range);
         }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use keel_machine::{Disk, Kept, Lease, Leases, Lookup, Recovered, Snapshot, Write};
+use keel_machine::{Disk, Kept, Lease, Leases, Lookup, Recovered, Snapshot, Space, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::{Blob, Directory, Epoch, Hash, Height, RingId, Time, Verifier};
@@ -57,6 +57,8 @@ struct Contents {
     /// The epoch and height of each ring's checkpoint, if it verified at the last start or was made since.
     heights: BTreeMap<RingId, (Epoch, Height)>,
     nearly_full: bool,
+    /// The size of the disk, of which only chunks take any. `None` is without limit.
+    capacity: Option<u64>,
     scrubbed: Option<Blob>,
     /// `None` if all of the disk fits in memory.
     page_cache: Option<PageCache>,
@@ -263,6 +265,14 @@ impl SimulatedDisk {
         self.contents.lock().nearly_full = true;
     }
 
+    pub fn resize(&self, bytes: u64) {
+        self.contents.lock().capacity = Some(bytes);
+    }
+
+    pub fn used(&self) -> u64 {
+        self.contents.lock().chunks.values().map(|chunk| chunk.bytes.len() as u64).sum()
+    }
+
     pub fn damage(&self, damage: Damage, rng: &mut SeededRng) {
         let contents = &mut *self.contents.lock();
         match damage {
@@ -356,7 +366,12 @@ impl Disk for SimulatedDisk {
     }
 
     fn nearly_full(&self) -> bool {
-        self.contents.lock().nearly_full
+        self.space().is_some_and(|space| space.room() == 0) || self.contents.lock().nearly_full
+    }
+
+    fn space(&self) -> Option<Space> {
+        let total = self.contents.lock().capacity?;
+        Some(Space { free: total.saturating_sub(self.used()), total })
     }
 
     fn is_cold(&self) -> bool {

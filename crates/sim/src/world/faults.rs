@@ -168,6 +168,11 @@ impl Sim {
         self.change(server, |host| host.disk.fill());
     }
 
+    pub fn resize_disk(&mut self, server: ServerId, bytes: u64) {
+        self.trace_fault(format_args!("s{server}'s disk now holds {bytes} bytes"));
+        self.change(server, |host| host.disk.resize(bytes));
+    }
+
     /// Drops every chunk from the disk, without telling the running server.
     pub fn drop_chunks(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server}'s disk drops every chunk"));

@@ -5,6 +5,7 @@ mod announced_handover;
 mod backdating_leader;
 mod catalog_joiner_ahead;
 mod fetches;
+mod full_disks;
 mod leavers;
 mod lost_votes;
 mod moves;

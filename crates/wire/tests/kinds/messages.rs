@@ -194,6 +194,7 @@ fn replies(pins: &mut Pins) {
         Declined::Invalid(EPOCH, "why".into()),
         Declined::Lacking,
         Declined::LeaderIsBusy,
+        Declined::OverQuota,
     ]);
     use Activity::*;
     pins.variants([Voting, CatchingUp, Copying, AwaitingEpoch, Fenced, Retired]);

@@ -243,7 +243,7 @@ pub fn report() -> Report {
         evidence: vec![evidence()],
         view: VIEW,
         activity: Activity::Copying,
-        inventory: Some(Inventory { epoch: EPOCH, read_back: EPOCH, bytes: 1, lacking: 2 }),
+        inventory: Some(Inventory { epoch: EPOCH, read_back: EPOCH, bytes: 1, lacking: 2, lacks_room: true }),
         updates: 3,
         is_censored: true,
         unheard: vec![SERVER],

@@ -48,6 +48,7 @@ pub async fn replace(admin_ctx: &AdminCtx, args: &Replace) -> Result<()> {
 }
 
 async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[ServerId]) -> Result<()> {
+    admin_ctx.operator.measure_room(&mut survey).await;
     let (drained, mut stuck) = (survey.drained(), 0);
     // A ring that cannot move does not stop the other rings from moving.
     let moves = loop {
@@ -63,6 +64,7 @@ async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[Se
     for name in joiners_among(admin_ctx, &drained, &moves) {
         say!("{name} was drained, but no other server can take these seats. Name it too to keep it empty.");
     }
+    warn_of_full_joiners(admin_ctx, &survey, &moves);
     if stuck == 0 || !moves.is_empty() {
         carry_out(admin_ctx, &moves, leavers).await?;
     }
@@ -94,12 +96,28 @@ pub async fn await_release(
 }
 
 pub async fn rebalance(admin_ctx: &AdminCtx, args: &Rebalance) -> Result<()> {
-    let (barred, survey) = (admin_ctx.servers(&args.except)?, admin_ctx.operator.survey_and_watch().await);
+    let (barred, mut survey) =
+        (admin_ctx.servers(&args.except)?, admin_ctx.operator.survey_and_watch().await);
+    admin_ctx.operator.measure_room(&mut survey).await;
     let moves = admin_ctx.operator.plan_rebalance(&survey, &barred);
     for name in joiners_among(admin_ctx, &survey.drained(), &moves) {
         say!("{name} was drained, and gets seats again. `--except {name}` keeps it empty.");
     }
+    warn_of_full_joiners(admin_ctx, &survey, &moves);
     carry_out(admin_ctx, &moves, &[]).await
+}
+
+fn warn_of_full_joiners(admin_ctx: &AdminCtx, survey: &Survey, moves: &[Move]) {
+    for server in survey.voting.keys() {
+        let changes = moves.iter().map(|planned| &planned.member_change);
+        let joined = changes.filter(|change| change.joiners().any(|joiner| joiner.server == *server));
+        if !survey.has_room(*server, joined.map(|change| change.ring)) {
+            let name = admin_ctx.directory().server_name(*server);
+            say!(
+                "{name} may lack the room for its new seats, and takes none until the ring fits. No other server can."
+            );
+        }
+    }
 }
 
 fn joiners_among(admin_ctx: &AdminCtx, servers: &[ServerId], moves: &[Move]) -> Vec<String> {

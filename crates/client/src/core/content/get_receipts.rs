@@ -120,6 +120,8 @@ impl GetReceipts {
             self.quorum_call.note(ctx, from, server_error);
             return None;
         }
+        // Members may end a long gathering minutes apart. The next round asks again for a receipt that has aged.
+        self.receipts.retain(|_, earlier| earlier.expires >= ctx.now.time + REQUEST_LIFETIME);
         self.receipts.insert(from, receipt);
         self.copy_ended(ctx, from, true);
         let enough = self.receipts.len() == self.quorum_call.committee.quorum();

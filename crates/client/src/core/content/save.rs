@@ -93,7 +93,7 @@ fn is_reply_to_an_upload(reply: &Reply) -> bool {
         reply,
         Reply::HeldChunks { .. }
             | Reply::Receipt(_)
-            | Reply::Declined(Declined::NoContent | Declined::NotWriter)
+            | Reply::Declined(Declined::NoContent | Declined::NotWriter | Declined::OverQuota)
     )
 }
 

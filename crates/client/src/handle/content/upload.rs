@@ -19,7 +19,9 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::core::{Done, Operation};
 use crate::handle::updates::UPDATE_PATIENCE;
 use crate::private::encoder::{Builder, Encoder, Outgoing, Roots};
-use crate::{Error, FailureReport, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE};
+use crate::{
+    Certified, Error, FailureReport, Md5, PrivacyError, Recency, ServerError, SignedUpdate, User, WHOLE,
+};
 
 /// The rate allowed for when waiting for receipts. A member that fell behind may still have to fetch the whole
 /// content.
@@ -27,6 +29,9 @@ const BYTES_A_SECOND: u64 = 5_000_000;
 
 /// After this long, an upload checks whether its user may write to the project at all.
 const CHECK_RIGHT_AFTER: Duration = Duration::from_secs(2);
+
+/// How long an upload waits to learn its project's quota.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Content that is ready to be saved in the project for which it was staged.
 #[derive(Clone, Debug)]
@@ -72,7 +77,7 @@ impl User {
         let staged = if bytes.len() as u64 <= Encoder::chunk_bytes(key.project) {
             self.stage_chunk(key, bytes).await?
         } else {
-            Box::pin(self.stage(key, &bytes[..])).await?
+            Box::pin(self.stage_sized(key, Some(bytes.len() as u64), &bytes[..])).await?
         };
         self.prepare_staged(key, staged, condition, metadata).await
     }
@@ -106,7 +111,17 @@ impl User {
     }
 
     /// Stages all the bytes of `source`.
-    pub async fn stage(&self, key: &Key, mut source: impl AsyncRead + Unpin) -> Result<Staged, Error> {
+    pub async fn stage(&self, key: &Key, source: impl AsyncRead + Unpin) -> Result<Staged, Error> {
+        self.stage_sized(key, None, source).await
+    }
+
+    /// As [`Self::stage`]. `size` is given only for the content of a plain save, and not for a part of an upload.
+    async fn stage_sized(
+        &self,
+        key: &Key,
+        size: Option<u64>,
+        mut source: impl AsyncRead + Unpin,
+    ) -> Result<Staged, Error> {
         let mut start = Vec::new();
         (&mut source).take(CHUNK_BYTES + 1).read_to_end(&mut start).await.map_err(unreadable)?;
         if start.len() as u64 <= Encoder::chunk_bytes(key.project) {
@@ -114,7 +129,7 @@ impl User {
         }
         let began = keel_net::now();
         let stored = tokio::select! {
-            stored = self.put_chunks(key, start, source) => stored,
+            stored = self.put_chunks(key, size, start, source) => stored,
             denial = self.denial(key) => return Err(denial),
         };
         match stored {
@@ -153,10 +168,13 @@ impl User {
             }
             Opened::Stream(file, before) => (tokio::fs::File::from_std(file), before),
         };
-        let staged = self.stage(key, md5.watch(file)).await.map_err(|error| match error {
-            Error::Io { cause, .. } => failed()(cause),
-            error => error,
-        })?;
+        let staged =
+            self.stage_sized(key, Some(before.len()), md5.watch(file)).await.map_err(
+                |error| match error {
+                    Error::Io { cause, .. } => failed()(cause),
+                    error => error,
+                },
+            )?;
         check_unchanged(path, &before).map(|()| staged).map_err(failed())
     }
 
@@ -176,13 +194,24 @@ impl User {
     async fn put_chunks(
         &self,
         key: &Key,
+        known_size: Option<u64>,
         mut buffer: Vec<u8>,
         mut source: impl AsyncRead + Unpin,
     ) -> Result<Roots, Error> {
         let (mut builder, mut window) =
             (Builder::new(&self.encoder(key.project).await?), self.client.0.windows.open());
         let (mut chunks, mut under_way) = (Vec::new(), FuturesUnordered::new());
+        let largest_save = |recency| self.largest_save(key, known_size.is_some(), recency);
+        let (mut read, mut room) = (0, largest_save(Recency::NEVER_BACKWARD).await);
         loop {
+            read += buffer.len() as u64;
+            let size = known_size.unwrap_or(0).max(read);
+            if size > room {
+                room = largest_save(Recency::Fresh).await;
+                if size > room {
+                    return Err(Error::Refused(Refusal::Quota));
+                }
+            }
             builder.push(&self.encoder(key.project).await?, &buffer, &mut chunks);
             buffer.clear();
             for chunk in chunks.drain(..) {
@@ -206,6 +235,18 @@ impl User {
         under_way.extend(chunks.into_iter().map(|chunk| self.put_chunk(key, chunk)));
         while under_way.next().await.transpose()?.is_some() {}
         Ok(roots)
+    }
+
+    /// The size above which the project's quota is sure to refuse a save. If that cannot be read, the members decide.
+    async fn largest_save(&self, key: &Key, is_plain_save: bool, recency: Recency) -> u64 {
+        let Ok(Ok(Certified { value: ledger, .. })) =
+            tokio::time::timeout(LEDGER_PATIENCE, Box::pin(self.ledger_at(key, recency))).await
+        else {
+            return u64::MAX;
+        };
+        // Without a limit on their number, a plain save drops no version.
+        let stays = if is_plain_save && ledger.settings.keep_versions.is_none() { ledger.bytes() } else { 0 };
+        ledger.largest_save().map_or(u64::MAX, |most| most - stays)
     }
 
     /// Stores one chunk on a quorum. Returns the chunk's size, and the time that it took.

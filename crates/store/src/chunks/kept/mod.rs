@@ -134,6 +134,12 @@ impl Kept {
         self.unindexed.lock().entry(id).or_insert(Unindexed::Queued(bytes));
     }
 
+    pub fn queued_bytes(&self) -> u64 {
+        let size =
+            |chunk: &Unindexed| if let Unindexed::Queued(bytes) = chunk { bytes.len() as u64 } else { 0 };
+        self.unindexed.lock().values().map(size).sum()
+    }
+
     pub fn size(&self, id: &ChunkId) -> Option<u64> {
         let unindexed = self.unindexed.lock().get(id).cloned();
         match unindexed {
@@ -282,9 +288,12 @@ impl Kept {
         )
     }
 
-    /// Returns the bytes if the read found this chunk, and drops the chunk if it found damage.
+    /// Returns the bytes if the read found this chunk, and drops the chunk if it found damage. An error may pass, and
+    /// this may be the last good copy, so damage counts only if a second read from the device finds it too.
     fn judge(&self, id: &ChunkId, place: Place, read: io::Result<Option<(ChunkId, Blob)>>) -> Option<Blob> {
-        match read {
+        let seems_damaged = read.as_ref().map_or_else(device::is_damage, Option::is_none);
+        let again = || place.read_stored(&self.page_cache, &device::numbered(&self.folder, place.pack));
+        match if seems_damaged { again() } else { read } {
             Ok(Some((found, bytes))) if found == *id => return Some(bytes),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             // Running out of file descriptors, say, is no reason to forget a chunk.

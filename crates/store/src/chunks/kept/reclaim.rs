@@ -80,6 +80,7 @@ impl Kept {
         self.index.sync()?;
         for place in places {
             match device::punch(&device::numbered(&self.folder, place.pack), place.content()) {
+                Ok(()) => self.count_hole(*place)?,
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     tracing::warn!("cannot free the space of a chunk in pack {}: {error}", place.pack);
                 }
@@ -102,12 +103,25 @@ impl Kept {
         guard.discarding.is_some()
     }
 
+    /// A discarded chunk is waste until its hole has been punched. So if a kill comes first, or the file system cannot
+    /// punch holes, the compactor frees the space.
     fn count_loss(&self, batch: &mut Batch, place: Place) {
         let mut loss: Loss = self.index.get(Table::Losses, &place.pack).unwrap_or_default();
-        let bytes = place.end() - u64::from(place.offset);
-        let holes = if place.is_worth_a_hole() { bytes - EDGE_BYTES } else { 0 };
-        (loss.waste, loss.holes) = (loss.waste + bytes - holes, loss.holes + holes);
+        loss.waste += place.end() - u64::from(place.offset);
         batch.insert(Table::Losses, &place.pack, &loss);
+    }
+
+    fn count_hole(&self, place: Place) -> io::Result<()> {
+        let _indexing = self.indexing.lock();
+        let Some(Loss { waste, holes }) =
+            self.index.get(Table::Losses, &place.pack).filter(|_| self.exists(place))
+        else {
+            return Ok(());
+        };
+        let (mut batch, hole) =
+            (self.index.batch(), (place.end() - u64::from(place.offset) - EDGE_BYTES).min(waste));
+        batch.insert(Table::Losses, &place.pack, &Loss { waste: waste - hole, holes: holes + hole });
+        batch.commit()
     }
 
     /// Points the index at synced copies, except where a chunk was discarded or written again meanwhile.
@@ -144,6 +158,11 @@ impl Place {
 }
 
 impl Loss {
+    /// Whether the live chunks of a pack of this length can be copied into half of this free space.
+    fn fits(self, length: u64, free: u64) -> bool {
+        length.saturating_sub(self.waste + self.holes) <= free / 2
+    }
+
     /// The waste relative to the threshold for a rewrite. A pack of this length is worth rewriting at 1 or more.
     fn share_of(self, length: u64) -> f64 {
         (self.waste * WASTE_ONE_IN) as f64 / length.saturating_sub(self.holes).max(1) as f64
@@ -177,13 +196,11 @@ impl Compactor {
             kept.close(writer.number, writer.length);
         }
         // Rewriting takes space before it frees any, and a write that fails stops the server.
-        if device::space_under(&kept.folder).is_some_and(|space| space.free < 2 * PACK_BYTES) {
-            return None;
-        }
+        let free = device::space_under(&kept.folder).map_or(u64::MAX, |space| space.free);
         let share = |(pack, loss): (u64, Loss)| {
             let length =
                 kept.lengths.lock().get(&pack).copied().filter(|length| ![0, OPEN].contains(length))?;
-            Some((loss.share_of(length), pack)).filter(|(share, _)| *share >= 1.0)
+            Some((loss.share_of(length), pack)).filter(|(share, _)| *share >= 1.0 && loss.fits(length, free))
         };
         let losses = kept.index.all(Table::Losses).filter(|(pack, _)| !self.doubtful.contains(pack));
         let (_, pack) = losses.filter_map(share).max_by(|a, b| a.0.total_cmp(&b.0))?;
@@ -241,6 +258,46 @@ mod tests {
     use keel_proof::{Hash, ProjectId, encode};
 
     use super::*;
+
+    /// A store with one large chunk.
+    fn with_a_chunk(folder: &std::path::Path) -> (std::sync::Arc<Kept>, ChunkId) {
+        let (device, bytes) = (device::Device::default(), vec![7; 100_000]);
+        let index = crate::index::Index::open(folder.join("index"), device, 16 << 20).unwrap();
+        let page_cache = crate::page_cache::PageCache::under(folder).into();
+        let kept = std::sync::Arc::new(Kept::open(folder.join("packs"), device, page_cache, index).unwrap());
+        let id = ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) };
+        let mut packer = super::super::Packer::new(kept.clone());
+        packer.append(id, &bytes).unwrap();
+        packer.write_out().unwrap();
+        kept.index(packer.synced(true).unwrap()).unwrap();
+        (kept, id)
+    }
+
+    #[test]
+    fn a_chunk_whose_hole_was_never_punched_is_left_to_the_compactor() {
+        let folder = tempfile::tempdir().unwrap();
+        let (kept, id) = with_a_chunk(folder.path());
+        let place = kept.discard(&id, Time(1)).unwrap().unwrap();
+        assert!(kept.is_wasteful(place.pack, 2 * place.end()));
+        kept.free(&[place]).unwrap();
+        assert!(!kept.is_wasteful(place.pack, 2 * place.end()));
+    }
+
+    #[test]
+    fn a_read_error_that_passes_drops_no_chunk() {
+        let folder = tempfile::tempdir().unwrap();
+        let (kept, id) = with_a_chunk(folder.path());
+        for read in [Ok(None), Err(rustix::io::Errno::IO.into())] {
+            assert!(kept.judge(&id, kept.indexed(&id).unwrap(), read).is_some());
+        }
+        assert!(kept.is_sound(&id));
+    }
+
+    #[test]
+    fn a_pack_needs_free_space_only_for_its_live_chunks() {
+        let mostly_waste = Loss { waste: PACK_BYTES - 1000, holes: 0 };
+        assert!(mostly_waste.fits(PACK_BYTES, 2000) && !mostly_waste.fits(PACK_BYTES, 1000));
+    }
 
     /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]

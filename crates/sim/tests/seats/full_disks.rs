@@ -1,0 +1,288 @@
+//! Disks that are nearly full, and servers that try to fill them.
+
+use keel_machine::RareEvent;
+use keel_proof::content::{Chunk, ChunkId, split};
+use keel_proof::{Blob, Condition, Hash, Op, ServerId, Setting};
+use keel_sim::{Ask, Capacity, Detail, Node, Shape, Sim, SiteLink};
+use keel_wire::Message;
+use keel_wire::chunks::{Relay, Step, ToChunks, Transfer};
+
+use crate::{JOB, RING, begin_replacing, cluster, replace, save, saved, secs, servers};
+
+const MB: u64 = 1_000_000;
+const SMALL: ServerId = ServerId(3);
+
+/// A cluster whose project keeps no history.
+fn without_history(spares: &[u16]) -> Sim {
+    drop_history(cluster(1, spares.iter().copied()))
+}
+
+fn drop_history(mut sim: Sim) -> Sim {
+    sim.run_for(secs(3));
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![Setting::KeepVersions(Some(0))])));
+    saved(&mut sim, call);
+    sim
+}
+
+fn save_as(sim: &mut Sim, name: &str, bytes: &Blob) {
+    let call = sim.ask(1, Ask::Save(sim.file(name), bytes.clone(), Condition::Always));
+    saved(sim, call);
+}
+
+fn save_new(sim: &mut Sim, name: &str, size: u64) -> Blob {
+    let bytes = sim.rng.bytes(size as usize).into();
+    save_as(sim, name, &bytes);
+    bytes
+}
+
+fn delete(sim: &mut Sim, name: &str) {
+    let call = sim.ask(1, Ask::Delete(sim.file(name), Condition::Always));
+    saved(sim, call);
+}
+
+fn held_chunks(sim: &Sim, server: ServerId, bytes: &Blob) -> Vec<Hash> {
+    let hashes = split(bytes.clone()).1.into_iter().map(|chunk| chunk.hash);
+    hashes.filter(|hash| sim.holds(server, sim.projects[0], *hash)).collect()
+}
+
+#[test]
+fn a_copy_stops_at_the_reserve_and_the_member_catches_up_once_there_is_room() {
+    let mut sim = without_history(&[]);
+    sim.resize_disk(SMALL, 20 * MB);
+    sim.kill(SMALL);
+    save_new(&mut sim, "large", 30 * MB);
+    for _ in 0..60 {
+        save(&mut sim, 1, 100);
+        sim.run_for(secs(1));
+    }
+    let (copies, started) = (sim.rare.get(&RareEvent::CopiedState).copied(), sim.now());
+    sim.start(SMALL);
+    sim.run_for(secs(70));
+    save(&mut sim, 1, 100);
+    assert!(sim.rare.get(&RareEvent::CopiedState).copied() > copies && sim.has_voted_since(SMALL, started));
+    assert!(sim.disk_used(SMALL) < 20 * MB, "{} bytes are on a disk of 20 MB", sim.disk_used(SMALL));
+    sim.resize_disk(SMALL, 40 * MB);
+    assert!(sim.run_until(secs(60), |sim| sim.holds_all(SMALL)));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_joiner_without_room_takes_no_seat_until_it_has_room() {
+    let mut sim = without_history(&[3]);
+    let joiner = sim.shape.spare(0);
+    sim.resize_disk(joiner, 20 * MB);
+    save_new(&mut sim, "large", 30 * MB);
+    let job = begin_replacing(&mut sim, servers([3]));
+    sim.finish(&job, 4 * JOB).expect("the job ends").unwrap_err();
+    sim.run_for(secs(120));
+    assert!(!sim.members(RING).contains(&joiner), "a server has a seat that it has no room for");
+    assert!(sim.disk_used(joiner) < 20 * MB);
+    sim.resize_disk(joiner, 40 * MB);
+    assert!(sim.run_until(secs(60), |sim| sim.members(RING).contains(&joiner) && sim.holds_all(joiner)));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_plan_passes_over_a_server_without_room() {
+    let mut sim = without_history(&[3, 3]);
+    save_new(&mut sim, "large", 5 * MB);
+    sim.run_for(secs(15));
+    for (small, large) in [(0, 1), (1, 0)].map(|(a, b)| (sim.shape.spare(a), sim.shape.spare(b))) {
+        sim.resize_disk(small, 5 * MB);
+        sim.resize_disk(large, 50 * MB);
+        let job = sim.operate(async |operator| {
+            let mut survey = operator.survey().await;
+            operator.measure_room(&mut survey).await;
+            operator.plan_replacement(&survey, &[SMALL]).unwrap()
+        });
+        let moves = sim.finish(&job, JOB).unwrap();
+        let planned = moves.iter().find(|planned| planned.member_change.ring == RING).unwrap();
+        assert!(planned.member_change.joiners().all(|joiner| joiner.server == large));
+    }
+}
+
+/// The member lacks the index of `edited`, most of whose chunks it has from a file that is deleted. Large saves go on
+/// all the while.
+#[test]
+fn a_full_member_that_lacks_content_collects_its_garbage_and_nothing_else() {
+    let mut sim = without_history(&[]);
+    let garbage = save_new(&mut sim, "garbage", 3 * MB);
+    let original = save_new(&mut sim, "original", 5 * MB);
+    sim.run_for(secs(5));
+    sim.fill_disk(SMALL);
+    let edited: Blob = [&sim.rng.bytes(2 * MB as usize)[..], &original].concat().into();
+    save_as(&mut sim, "edited", &edited);
+    let shared = held_chunks(&sim, SMALL, &edited);
+    assert!(!shared.is_empty());
+    ["garbage", "original"].into_iter().for_each(|name| delete(&mut sim, name));
+    for _ in 0..35 {
+        save_new(&mut sim, "busy", 100_000);
+        sim.run_for(secs(10));
+    }
+    assert_eq!(held_chunks(&sim, SMALL, &garbage), [], "a full member has freed nothing");
+    assert_eq!(held_chunks(&sim, SMALL, &edited), shared);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn nothing_is_collected_that_a_missing_index_may_list() {
+    let mut sim = without_history(&[]);
+    let original = save_new(&mut sim, "original", 5 * MB);
+    sim.run_for(secs(5));
+    sim.lose(|_, to, message| to == Node::Server(SMALL) && matches!(message, Message::Chunks(_)));
+    let edited: Blob = [&original[..], b"more"].concat().into();
+    save_as(&mut sim, "edited", &edited);
+    let shared = held_chunks(&sim, SMALL, &edited);
+    delete(&mut sim, "original");
+    sim.run_for(secs(400));
+    assert!(!shared.is_empty() && held_chunks(&sim, SMALL, &edited) == shared, "needed chunks are gone");
+}
+
+fn set_quota(sim: &mut Sim, bytes: u64) {
+    let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![Setting::Quota(Some(bytes))])));
+    saved(sim, call);
+    sim.run_for(secs(1));
+}
+
+/// The simulator's client does not look at the quota before it uploads.
+#[test]
+fn unsaved_uploads_are_bounded_by_the_quota_and_then_make_way() {
+    let mut shape = Shape::tolerating(1);
+    shape.periods.lease = secs(48 * 3600);
+    let mut sim = drop_history(Sim::new(1, shape, Detail::Faults));
+    set_quota(&mut sim, 2 * MB);
+    let kept = save_new(&mut sim, "kept", MB);
+    for round in 0..8 {
+        let bytes = sim.rng.bytes(6 * MB as usize).into();
+        sim.call(1, Ask::Save(sim.file("refused"), bytes, Condition::Always));
+        let most = servers(0..4).into_iter().map(|server| sim.disk_used(server)).max();
+        assert!(most < Some(32 * MB), "a member keeps {most:?} bytes after {round} refused saves");
+    }
+    sim.run_for(secs(130));
+    save_new(&mut sim, "fits", MB / 2);
+    sim.run_for(secs(330));
+    assert!(servers(0..4).into_iter().all(|server| !held_chunks(&sim, server, &kept).is_empty()));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn saved_uploads_do_not_count_as_unsaved() {
+    let mut sim = without_history(&[]);
+    set_quota(&mut sim, 4 * MB);
+    (0..12).for_each(|_| _ = save_new(&mut sim, "replaced", 4 * MB));
+    assert!(sim.now() < secs(60), "the saves waited until {:?}", sim.now());
+}
+
+fn junk(sim: &mut Sim) -> (ChunkId, Blob) {
+    let Chunk { hash, bytes, .. } = Chunk::new(sim.rng.bytes(MB as usize).into());
+    (ChunkId { project: sim.projects[0], hash }, bytes)
+}
+
+fn forge(sim: &mut Sim, to: ServerId, chunk: ChunkId, message: Transfer) {
+    sim.forge(SMALL, Node::Server(to), Message::Chunks(ToChunks::Member { ring: RING, chunk, message }));
+    sim.run_for(secs(1) / 5);
+}
+
+#[test]
+fn a_push_that_no_writer_names_is_not_stored() {
+    let mut sim = without_history(&[]);
+    for _ in 0..5 {
+        let ((chunk, bytes), relays) = (junk(&mut sim), vec![Relay { from: ServerId(0), to: ServerId(1) }]);
+        forge(&mut sim, ServerId(0), chunk, Transfer::Push { bytes, relays });
+    }
+    assert!(servers(0..2).into_iter().all(|server| sim.disk_used(server) < MB));
+}
+
+#[test]
+fn a_leaver_hands_over_only_its_share_of_a_disk() {
+    let (mut sim, member) = (without_history(&[3]), ServerId(0));
+    sim.resize_disk(member, 100 * MB);
+    replace(&mut sim, vec![SMALL]);
+    sim.kill(SMALL);
+    for _ in 0..20 {
+        let (chunk, bytes) = junk(&mut sim);
+        forge(&mut sim, member, chunk, Transfer::Take);
+        forge(&mut sim, member, chunk, Transfer::Here(bytes));
+    }
+    assert!((MB..7 * MB).contains(&sim.disk_used(member)), "it keeps {} bytes", sim.disk_used(member));
+}
+
+/// Small files come inside blocks, so a member cannot decline them.
+#[test]
+fn small_files_do_not_take_the_last_of_a_members_disk() {
+    for member in [SMALL, ServerId(1)] {
+        let mut sim = without_history(&[]);
+        sim.resize_disk(member, 4 * MB);
+        for nth in 0..100 {
+            save_new(&mut sim, &format!("small-{nth}"), 50_000);
+            sim.run_for(secs(1) / 4);
+        }
+        assert!(sim.disk_used(member) < 4 * MB, "{} bytes are on a disk of 4 MB", sim.disk_used(member));
+        (0..90).for_each(|nth| delete(&mut sim, &format!("small-{nth}")));
+        let collected = sim.run_until(secs(400), |sim| sim.disk_used(member) < MB && sim.holds_all(member));
+        assert!(collected, "it keeps {} bytes", sim.disk_used(member));
+        let since = sim.now();
+        save(&mut sim, 1, 50_000);
+        sim.run_for(secs(5));
+        assert!(sim.has_voted_since(member, since));
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+/// The upload begins with the bytes of a file that is saved again, which ends their lease, and is then deleted.
+// Known issue K20.
+#[test]
+#[should_panic(expected = "an upload has lost chunks")]
+fn an_upload_keeps_the_chunks_that_it_shares_with_a_version_that_expires() {
+    let mut sim = without_history(&[]);
+    let shared: Blob = sim.rng.bytes(3 * MB as usize).into();
+    let upload: Blob = [&shared[..], b"more"].concat().into();
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Chunks(ToChunks::Upload(_, Step::GetReceipt { .. })))
+    });
+    sim.call(2, Ask::Save(sim.file("upload"), upload.clone(), Condition::Always));
+    sim.reconnect();
+    let sent = held_chunks(&sim, SMALL, &upload);
+    save_as(&mut sim, "shared", &shared);
+    delete(&mut sim, "shared");
+    sim.run_for(secs(400));
+    assert!(held_chunks(&sim, SMALL, &upload) == sent, "an upload has lost chunks before its lease was over");
+}
+
+// Known issue K26.
+#[test]
+#[should_panic(expected = "has not caught up")]
+fn a_member_whose_link_is_faster_than_its_ring_catches_up() {
+    let shape = Shape { links: Some(Capacity::default()), ..Shape::tolerating(1) };
+    let mut sim = drop_history(Sim::new(1, shape, Detail::Faults));
+    // The ring keeps 6 MB, and replaces them at 2.1 Mbit/s, which is less than the member's link carries.
+    let save_many = |sim: &mut Sim, round: usize| {
+        let ask = |nth| {
+            let bytes = sim.rng.bytes(60_000).into();
+            sim.ask(1, Ask::Save(sim.file(&format!("file-{}-{nth}", round % 20)), bytes, Condition::Always))
+        };
+        Vec::from_iter((0..5).map(ask)).into_iter().for_each(|call| _ = saved(sim, call));
+        sim.run_for(secs(1));
+    };
+    sim.kill(SMALL);
+    (0..60).for_each(|round| save_many(&mut sim, round));
+    sim.degrade(keel_proof::SiteId(3), Some(SiteLink { mbit_s: Some(3), loss_percent: 0.0 }));
+    sim.start(SMALL);
+    let started = sim.now();
+    (0..200).for_each(|round| save_many(&mut sim, round));
+    assert!(sim.has_voted_since(SMALL, started), "the member has not caught up");
+}
+
+// Known issue C2a.
+#[test]
+#[should_panic(expected = "a full disk takes a state")]
+fn a_joiner_with_no_space_at_all_copies_no_state() {
+    let mut sim = without_history(&[3]);
+    let joiner = sim.shape.spare(0);
+    save_new(&mut sim, "a-name-to-look-for", 100);
+    sim.run_for(secs(60));
+    sim.resize_disk(joiner, 0);
+    let _job = begin_replacing(&mut sim, servers([3]));
+    sim.run_for(secs(30));
+    assert_eq!(sim.drop_nodes_with(joiner, "a-name-to-look-for"), 0, "a full disk takes a state");
+}
