@@ -40,5 +40,3 @@ None of this was measured under load.
 - A recovery that is told of too many lost members may drop a change that later rings have applied. Later changes still reach them.
   `keel status` and those changes' commands report the difference until the owners have ended it, but nothing ends it for them.
 - An owner with many keys can fill the log faster than later rings apply it ([H20d](bugs/H20d.md)).
-- A cap that was ordered just before a later ring split is refused there. The command fails, and someone must run it again.
-  Until the cap is set again, the owners' changes apply and report an error, and the quota is not divided anew.

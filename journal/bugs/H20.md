@@ -1,6 +1,6 @@
 # H20: a killed `unshare` or `project set` left a split project's later rings behind
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -38,9 +38,9 @@ Planted: `propagation-forgets-a-difference`, `propagation-status-ignores-a-lost-
 A later ring that splits while a cap is being signed refuses that cap. Since the digest, the owners' changes then report an error too, until the administrators set the cap again, and `project show`, to which the error points, showed no difference.
 It now does, and names the command. Test: `a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_made_again`. Planted: `propagation-hides-a-differing-cap`.
 
-**Open:** [H20a](H20a.md). **Held:** a split of the first ring in the middle of the log. By reading, so did a recovery of a later ring, and f members who vouch falsely. A ring follows one project's log at most, so the polling grows with rings and not with projects.
+**Found:** [H20a](H20a.md). **Held:** a split of the first ring in the middle of the log. By reading, so did a recovery of a later ring, and f members who vouch falsely. A ring follows one project's log at most, so the polling grows with rings and not with projects.
 
-## Still open
+## The cap during a split
 
-A later ring that splits while a cap is being signed refuses that cap.
-The test `a_cap_reaches_a_later_ring_that_split_while_it_was_being_signed` in `execution/tests/execution/orders.rs` is marked as expected to fail.
+A later ring that split while a cap was being signed refused that cap. It now takes a part of its parent's share, as for a quota ([H20c](H20c.md)), and a save moves room where it is needed ([M5](M5.md)).
+The test is `a_cap_reaches_a_later_ring_that_split_while_it_was_being_signed` in `execution/tests/execution/orders.rs`, and the planted bug is `later-ring-that-split-refuses-a-cap`.

@@ -19,6 +19,8 @@ A `set-owner` order whose run failed now ends with the project's next takeover, 
 
 **Still open.** The keys in a change that a threshold signed and then abandoned can deceive whoever has not read the catalog since that change expired, and an offline check of a certificate. A ring that was down during a true
 change must be recoverable by the new administrators, and an epoch chain alone cannot tell the two cases apart. A proof of publication would need the catalog's epoch chain in the order, and would be circular for the catalog's own recovery.
+No check of the order alone can do it: the signers of an abandoned change and of a published one sign the same bytes. So only the catalog's certificate could, and every proven order and exported certificate would have to carry the
+catalog's founders and epochs, which grow without bound, in at most 64 KiB. A recovery of the catalog that lost the publication would still leave two true stories. That was not built.
 A second signature after publication would leave a cluster with no recovery if the command died between the two.
 
 ## Cost

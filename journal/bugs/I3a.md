@@ -22,7 +22,16 @@ Whoever has both a project's first ring and a threshold of retired keys can now 
 
 In `execution/tests/execution/orders.rs`, `a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_administrators`. The planted bug is `later-ring-judges-the-administrators`.
 
+## Narrowed
+
+A later ring obeyed retired keys for ever, against P49 and P56. It now does so for 10 minutes of its steady time after it has taken the new appointment. The test is
+`a_stolen_first_ring_and_long_retired_keys_take_over_no_later_ring`, and the planted bug is `later-ring-obeys-retired-keys-for-ever`.
+
+That costs a note in each ring's state. And a later ring passes a true order over if it can read no copy of the first ring's log in those 10 minutes, or is recovered under new administrators before it has applied the order.
+The order's command has then failed, `keel status` reports the ring, and the same order from the new administrators mends it.
+
 ## Still open
 
-A stolen first ring, together with retired keys, takes over the project's other rings, against P49 and P56.
+Within those minutes the takeover works. The ring sees the same as when a true order was applied just before the change: the thief can sign any date, and certify any time. To refuse both would bring back the first bug whenever the two
+fall close together. To take the appointment only after the first ring has would let the thief keep the retired keys in office.
 The test `a_stolen_first_ring_and_retired_keys_take_over_no_later_ring` in `execution/tests/execution/orders.rs` is marked as expected to fail.

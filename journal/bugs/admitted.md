@@ -15,7 +15,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K3 | Two recoveries of one ring could fork it, and an old order could be used again. | Narrowed: [H19](H19.md) and [H2](H2.md). The rest is the same as H2 and H19a. |
 | K4 | A server forgot its votes in a ring that its `founding.keel` did not list. | Fixed: [K4](K4.md) and [H15](H15.md). |
 | K5 | `sync` loses a local write through an open file, on NFS, or just as it swaps the file. | Same as M2, whose script shows only the open file. |
-| K6 | A killed change of rights or settings never reached a split project's later rings. | Fixed: [H20](H20.md). An owner can still delay one, which is H20a. |
+| K6 | A killed change of rights or settings never reached a split project's later rings. | Fixed: [H20](H20.md). An owner with many keys can still delay one, which is H20d. |
 | K7 | A revocation held only in the rings that its command reached. | Fixed: [H9](H9.md). |
 | K8 | A recovery from a handover left silent joiners unfenced. | Fixed: [B2](B2.md). |
 | K9 | A retried `CreateBucket` or `DeleteBucket` could apply twice. | Fixed: [H21](H21.md). |
@@ -28,7 +28,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K16 | A writer's malformed private file got honest servers accused. | Fixed: [M4](M4.md). |
 | K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Open. Not tried again since [M1](M1.md) changed the rules of `sync`. |
 | K18 | `keel status` can take a handover for a lost quorum. | Fixed: [K18](K18.md). |
-| K19 | After a split, saves are refused as over a quota that has room. | Same as M5. |
+| K19 | After a split, saves are refused as over a quota that has room. | Fixed: [M5](M5.md). What is left is M5a. |
 | K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open: [K20](K20.md), with an expected failure. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
 | K22 | After a short pause, the clients' retries never end. | Same as G5. |
@@ -96,7 +96,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | Q6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Fixed: [Q6](Q6.md). |
 | Q7 | `--site` refuses a site that was added later. | Open. The name is looked up in the profile, before the catalog is read. |
 | Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Not traced. |
-| Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [I3](I3.md). The project's next takeover now ends it. |
+| Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [Q9](Q9.md). The project's next takeover ends it. |
 | Q10 | A private project can be shared with a group, by giving the group's key in hex. | Fixed: [Q10](Q10.md). |
 | Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Fixed: [Q11](Q11.md). |
 | Q12 | By reading, 16 idle connections block `/health`. | Fixed: [Q12](Q12.md). |

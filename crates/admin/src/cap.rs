@@ -9,7 +9,7 @@ use crate::{Authority, Error, Operator, Remote};
 
 impl Operator<Remote> {
     /// Sets or lifts the cap in every ring of the project. The cap is divided among the rings according to
-    /// `ledgers`, which has one ledger for each ring. The first ring decides, and the others follow. If a ring
+    /// `ledgers`, which has one ledger for each ring. The first ring decides, and the others follow. If the first
     /// splits meanwhile, this fails, and must be called again.
     pub async fn set_cap(
         &self,

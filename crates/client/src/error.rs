@@ -30,6 +30,11 @@ pub enum Error {
     /// The update was refused and will never apply. The inner error is about the attempt to cancel the removal.
     #[error("not saved: someone began to remove the project, and cancelling that failed; try again: {0}")]
     StillFrozen(Box<Error>),
+    /// The update was refused and will never apply, though the project may be within its quota.
+    #[error(
+        "not saved: this ring's share of the quota is full, and no room could be brought from the project's other rings; try again: {0}"
+    )]
+    RoomElsewhere(Box<Error>),
     /// The content did not reach a quorum, so the update was not submitted.
     #[error("not saved: too few of the ring's members took the content: {0}")]
     NotStored(FailureReport),
@@ -148,6 +153,7 @@ impl Error {
             | Self::RingLacksChange(_)
             | Self::RingDiffers(_)
             | Self::StillFrozen(_)
+            | Self::RoomElsewhere(_)
             | Self::Refused(Refusal::Frozen)
             | Self::NotStored(_)
             | Self::Unavailable(_) => Class::Unavailable,

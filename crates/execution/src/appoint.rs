@@ -7,11 +7,17 @@
 //! not enough. And the catalog must have published it, so an order that was signed and then abandoned is not enough
 //! either.
 
+use std::time::Duration;
+
 use keel_proof::catalog::{Record, rotation_key};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Hash, Order, Refusal, RingId};
+use keel_proof::{Committee, Hash, Order, Refusal, RingId, Time};
 
 use crate::execution::{Execution, Step, require};
+
+/// How long a project's later ring has, after a change of administrators, to apply what the first ring took from the
+/// retired ones. It needs about a second.
+const CATCHING_UP: Duration = Duration::from_secs(600);
 
 impl Execution {
     /// Ends the epoch, with the last of these orders as the next committee's appointment. If the ring has that
@@ -26,8 +32,18 @@ impl Execution {
         let verdict =
             self.rules.verifier.rotations(current.cluster, founders, current.appointment, rotations);
         verdict.map_err(|_| Refusal::Denied)?;
-        self.successors.push(Committee { appointment, ..current.successor(self.view) });
+        let next = Committee { appointment, ..current.successor(self.view) };
+        let retired = [self.lately_retired()?, vec![(current.appointment, self.steady_time())]].concat();
+        self.state.set_note(Note::Retired, &retired)?;
+        self.successors.push(next);
         Ok(())
+    }
+
+    /// The appointments that the ring gave up within [`CATCHING_UP`], each with the time at which it did.
+    pub(crate) fn lately_retired(&self) -> Step<Vec<(Option<Hash>, Time)>> {
+        let mut retired: Vec<(_, Time)> = self.state.note(Note::Retired)?.unwrap_or_default();
+        retired.retain(|(_, time)| self.steady_time() <= *time + CATCHING_UP);
+        Ok(retired)
     }
 
     /// The digest of the order that the catalog has published for this generation of administrators. The catalog

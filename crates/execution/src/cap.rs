@@ -3,6 +3,8 @@
 //! The order itself divides the cap among the project's rings. So whoever submits the order, who may be the
 //! project's owner, cannot give every ring the whole cap.
 
+use keel_proof::propagation::QuotaShares;
+use keel_proof::room::Limit;
 use keel_proof::{Cap, Command, Ledger, ProvenOrder, Refusal, Request, SetCap, Time};
 
 use crate::execution::{Execution, Step, require};
@@ -23,12 +25,19 @@ impl Execution {
             return Ok(());
         }
         require(ledger.cap.order_expires < *expires && time <= *expires, Refusal::Outdated)?;
-        // A ring that has split since the order was made has no share in it.
-        let (_, share) =
-            shares.iter().find(|(range, _)| *range == self.rules.committee.range).ok_or(Refusal::Outdated)?;
-        let reserved = bytes.unwrap_or(0).saturating_sub(*share);
+        // If the first ring has split since the order was made, it refuses, and nothing changes. A later ring must follow
+        // the first, so it takes a part of the share of the ring that it split from.
+        let (ours, first) = (&self.rules.committee.range, self.rules.committee.range.first_key(project.id));
+        let is_later = ours.continued_project() == Some(project.id);
+        let has_share = shares.iter().any(|(range, _)| range == ours || is_later && range.contains(&first));
+        require(has_share, Refusal::Outdated)?;
+        let shares = shares.iter().map(|(range, share)| (range.first_key(project.id).path, *share));
+        let division = QuotaShares { quota: bytes.unwrap_or(0), shares: shares.collect() };
+        let reserved = division.quota.saturating_sub(division.of(&first.path, &self.cuts(project.id)?));
         let cap = Cap { bytes: *bytes, reserved, order_expires: *expires };
-        self.ledgers.insert(project.id, Ledger { cap, ..ledger });
+        let mut ledger = Ledger { cap, ..ledger };
+        self.note_division(request, Limit::Cap, &mut ledger)?;
+        self.ledgers.insert(project.id, ledger);
         self.has_changed_project = true;
         Ok(())
     }

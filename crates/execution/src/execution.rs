@@ -233,6 +233,8 @@ impl Execution {
                 self.set_cap(request, proven_order, self.time_for(proven_order))?
             }
             Op::Vouch { after, change } => self.vouch(request, *after, change)?,
+            Op::GiveRoom(give) => self.give_room(request, give)?,
+            Op::TakeRoom(take) => self.take_room(request, take)?,
             Op::Freeze(history) => self.freeze(request, *history)?,
             Op::Remove(proof) => self.remove(id, request, proof)?,
             Op::CancelRemoval(proof) => self.cancel_removal(id, request, proof)?,
@@ -279,6 +281,7 @@ impl Execution {
         self.sweep(self.time.since(self.parent.time), self.outcomes.len())?;
         self.write_ledgers()?;
         self.renew_keys()?;
+        self.log_recovery()?;
         if new_second {
             self.shed()?;
         }

@@ -11,20 +11,19 @@
 //! membership replaces an earlier one.
 
 use keel_proof::catalog::{Fact, Record};
+use keel_proof::map::MissingNode;
 use keel_proof::propagation::{News, Watermark};
 use keel_proof::state::Note;
 use keel_proof::{
     Answer, Committee, Epoch, EpochChange, Found, Hash, Key, ProjectId, Query, Refusal, Request, RingId,
+    Version,
 };
 
 use crate::execution::{Execution, Step, Stop, require};
 
 impl Execution {
     pub(crate) fn import(&mut self, request: &Request, fact: &Fact) -> Step {
-        let query = Query::Latest(Key::new(ProjectId::CATALOG, &fact.path));
-        let (catalog, Found::Version(Some(version))) = self.catalogs_answer(&query, &fact.answer)? else {
-            return Err(Refusal::Invalid.into());
-        };
+        let (catalog, version) = self.version_in(fact)?;
         match Record::from_metadata(&version.metadata) {
             Some(Record::Project(project)) if project.id == request.key.project => {
                 self.create_project(project.id, project.owner)?;
@@ -43,12 +42,16 @@ impl Execution {
 
     /// Applies a page of the catalog's log. The page may begin before the watermark, but must leave no gap after it
     /// (rule W2). It needs the catalog's certificate, so anyone may submit it (rule W3).
+    ///
+    /// After a recovery of the catalog, the ring reads the log again from its start, and then ends the memberships that
+    /// it did not find there (rule W11).
     pub(crate) fn import_news(&mut self, after: u64, answer: &Answer) -> Step {
         let reached = self.state.watermark(ProjectId::CATALOG)?.number;
         require(after <= reached, Refusal::Outdated)?;
         let (catalog, Found::News(page)) = self.catalogs_answer(&Query::News { after }, answer)? else {
             return Err(Refusal::Invalid.into());
         };
+        let mut must_reread = false;
         for (number, news) in page.into_iter().filter(|(number, _)| *number > reached) {
             match news {
                 News::Revoked(user) => self.state.revoke(&user)?,
@@ -63,10 +66,33 @@ impl Execution {
                     }
                 }
                 News::Removal(_) => {}
+                News::Recovered(epoch) if reached == 0 || self.state.note(Note::Reread)? == Some(epoch) => {
+                    self.state.end_memberships_before(epoch)?
+                }
+                News::Recovered(epoch) => {
+                    self.state.set_note(Note::Reread, &epoch)?;
+                    must_reread = true;
+                }
             }
             self.state.set_watermark(ProjectId::CATALOG, Watermark { number, differs: false })?;
         }
+        if must_reread {
+            self.state.set_watermark(ProjectId::CATALOG, Watermark::default())?;
+        }
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
+    }
+
+    /// In the catalog's first block after a recovery, tells the other rings of that. A cluster without groups is spared it.
+    pub(crate) fn log_recovery(&mut self) -> Result<(), MissingNode> {
+        let Committee { ring, epoch, recovered_from, .. } = *self.rules.committee;
+        if ring == RingId::CATALOG
+            && recovered_from.is_some()
+            && self.parent.epoch != epoch
+            && self.state.has_groups()?
+        {
+            self.state.add_news(epoch, "recovery", &News::Recovered(epoch))?;
+        }
+        Ok(())
     }
 
     pub(crate) fn follow_catalog(&mut self, epoch_changes: &[EpochChange]) -> Step {
@@ -117,6 +143,15 @@ impl Execution {
     pub(crate) fn catalog_as_founded(&self) -> Committee {
         let plan = self.rules.directory.founding.rings.iter().find(|plan| plan.ring == RingId::CATALOG);
         plan.expect("a directory has a catalog").committee(self.rules.committee.cluster)
+    }
+
+    /// Verifies a fact. Also returns the catalog's committee that certified it.
+    pub(crate) fn version_in(&self, fact: &Fact) -> Step<(Committee, Version)> {
+        let query = Query::Latest(Key::new(ProjectId::CATALOG, &fact.path));
+        let (catalog, Found::Version(Some(version))) = self.catalogs_answer(&query, &fact.answer)? else {
+            return Err(Refusal::Invalid.into());
+        };
+        Ok((catalog, version))
     }
 
     /// Verifies the catalog's answer to a query. Also returns the catalog's committee that certified it.

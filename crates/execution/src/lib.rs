@@ -34,6 +34,7 @@ mod removal;
 mod renewal;
 mod retention;
 mod rollback;
+mod room;
 mod settings;
 mod sharing;
 mod split;

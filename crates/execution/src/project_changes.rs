@@ -112,11 +112,11 @@ impl Execution {
             Op::Share { grants } | Op::AppendToKeyring { grants, .. } => {
                 self.change_rights(project, grants)?
             }
-            Op::Configure(changes) => self.change_settings(project, changes, None)?,
-            Op::ConfigureRings(changes, shares) => self.change_settings(project, changes, Some(shares))?,
+            Op::Configure(changes) => self.change_settings(request, changes, None)?,
+            Op::ConfigureRings(changes, shares) => self.change_settings(request, changes, Some(shares))?,
             Op::Call(call) => match **call {
                 Call { action: Action::Configure(setting), .. } => {
-                    self.change_settings(project, &[setting], None)?
+                    self.change_settings(request, &[setting], None)?
                 }
                 _ => return Err(Refusal::Invalid.into()),
             },

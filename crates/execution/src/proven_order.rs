@@ -7,8 +7,8 @@ use keel_proof::{Command, ProjectId, ProvenOrder, Refusal, RingId, Time};
 use crate::execution::{Execution, Step, require};
 
 impl Execution {
-    /// Verifies an order for a project. Only the project's first ring judges whether its signers are in office. Its
-    /// other rings take each appointment at other moments, and must still apply what the first has applied (rule W4).
+    /// Verifies an order for a project. Its later rings take each appointment at other moments than the first, and must
+    /// still apply what that has applied. So they accept later administrators, and those who have only just retired (rule W4).
     pub(crate) fn verify_project_order<'a>(
         &self,
         project: ProjectId,
@@ -18,7 +18,9 @@ impl Execution {
         if current.range.continued_project() != Some(project) {
             return self.verify_proven_order(order);
         }
-        let command = self.rules.verifier.proven_order(current.cluster, None, order);
+        let earliest =
+            self.lately_retired()?.first().map_or(current.appointment, |(appointment, _)| *appointment);
+        let command = self.rules.verifier.proven_order(current.cluster, earliest, order);
         Ok(command.map_err(|_| Refusal::Denied)?.into_inner())
     }
 

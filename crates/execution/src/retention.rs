@@ -6,7 +6,7 @@
 //! - The limit on the number of versions is applied by the save that crosses it. It counts the versions that are
 //!   still kept. The limit on age, and a limit on number that has been lowered, are applied by `sweep`.
 //! - Rings never wait for each other, so each ring has its own part of a project's quota. The parts add up to no
-//!   more than the quota.
+//!   more than the quota, and [a writer can move room between them](crate::room).
 //! - A ledger is written once for each batch, however many of its project's files changed.
 
 use keel_proof::map::MissingNode;

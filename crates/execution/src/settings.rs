@@ -1,7 +1,8 @@
 //! A project's settings. Its first ring decides each change, and [its other rings follow](crate::project_changes).
 
 use keel_proof::propagation::QuotaShares;
-use keel_proof::{Key, Ledger, ProjectId, Refusal, Request, Setting, Settings, Versioning};
+use keel_proof::room::Limit;
+use keel_proof::{Ledger, Refusal, Request, Setting, Settings, Versioning};
 
 use crate::execution::{Execution, Step, require};
 
@@ -13,16 +14,17 @@ impl Execution {
         shares: Option<&QuotaShares>,
     ) -> Step {
         self.authorize_decision(request)?;
-        self.change_settings(request.key.project, changes, shares)
+        self.change_settings(request, changes, shares)
     }
 
     /// Stores new settings. New limits also apply to existing versions, so a sweep starts at once.
     pub(crate) fn change_settings(
         &mut self,
-        project: ProjectId,
+        request: &Request,
         changes: &[Setting],
         shares: Option<&QuotaShares>,
     ) -> Step {
+        let project = request.key.project;
         let before = self.ledger(project)?;
         let mut settings = changes.iter().copied().fold(before.settings, Settings::with);
         // Versioning cannot go back to `Never`, because S3 shows no history below a version that was made without
@@ -31,12 +33,15 @@ impl Execution {
         require(is_unset(before.settings) || !is_unset(settings), Refusal::Invalid)?;
         if let Some(shares) = shares {
             require(settings.quota == Some(shares.quota), Refusal::Outdated)?;
-            let first = self.rules.committee.range.start.clone().max(Key::new(project, ""));
+            let first = self.rules.committee.range.first_key(project);
             settings.reserved = shares.quota.saturating_sub(shares.of(&first.path, &self.cuts(project)?));
         } else if settings.quota.is_none() {
             settings.reserved = 0;
         }
         let mut ledger = Ledger { settings, ..before };
+        if shares.is_some() {
+            self.note_division(request, Limit::Quota, &mut ledger)?;
+        }
         self.queue_sweep(project, &mut ledger, self.steady_time(), None)?;
         self.ledgers.insert(project, ledger);
         self.has_changed_project = true;

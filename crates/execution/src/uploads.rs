@@ -11,13 +11,6 @@ use keel_proof::{Key, Ledger, Metadata, Refusal, Request, RequestId, Right, Vers
 use crate::execution::{Execution, Step, require};
 use crate::retention::require_room;
 
-/// A quota allows one upload or part for every this many bytes. That is more than such a record takes with its path
-/// and metadata.
-const BYTES_PER_RECORD: u64 = 8 * 1024;
-
-/// Even the smallest quota allows this many uploads and parts.
-const LEAST_RECORDS: u64 = 1000;
-
 impl Execution {
     pub(crate) fn begin_upload(
         &mut self,
@@ -104,6 +97,7 @@ impl Execution {
 /// Refuses a change that exceeds the number of uploads and parts that the quota allows. They never expire, and may
 /// have no bytes to count, so their number needs a limit of its own.
 fn require_room_for_records(before: &Ledger, after: &Ledger) -> Step {
-    let most = before.allowance().map_or(u64::MAX, |bytes| LEAST_RECORDS.max(bytes / BYTES_PER_RECORD));
-    require(after.upload_records <= most.max(before.upload_records), Refusal::Quota)
+    let fits =
+        before.allowance().is_none_or(|most| Ledger::allowance_for_records(after.upload_records) <= most);
+    require(fits || after.upload_records <= before.upload_records, Refusal::Quota)
 }

@@ -53,7 +53,7 @@ pub use files::query::{Answer, Found, Listed, Proof, Query};
 pub use files::request::{Condition, Entry, Op, Outcome, Refusal, Request, RequestKey, Right, SignedRequest};
 pub use files::save_proof::{ProvenSave, SaveProof};
 pub use files::version::{Metadata, Restored, StackInfo, Version, Versioning};
-pub use files::{call, guard, propagation, removal, upload};
+pub use files::{call, guard, propagation, removal, room, upload};
 pub use ids::{
     ClusterId, Epoch, Height, ProjectId, RequestId, RingId, ServerId, SiteId, VersionNumber, View,
 };

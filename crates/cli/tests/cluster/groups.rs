@@ -133,6 +133,8 @@ async fn administrators_see_the_size_of_a_project_that_they_cannot_read_and_cap_
 
     administrator.run("admin set-quota demo 10kB --yes");
     assert!(owner.run("project set demo --quota 1GB").contains("the administrators allow 10.0 kB"));
+    // The cap has room for one more copy, though neither ring's share has.
+    owner.run("cp small keel://demo/a");
     ["a", "z"].iter().for_each(|path| owner.fails(&format!("cp small keel://demo/{path}"), 6, "quota"));
     administrator.run("admin set-quota demo unlimited --yes");
     owner.run("cp small keel://demo/z");

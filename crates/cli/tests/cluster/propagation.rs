@@ -306,10 +306,10 @@ async fn a_change_that_a_ring_refuses_is_an_error_and_is_reported_until_it_is_ma
     shell.run("admin split --at demo/m --yes");
     let project = owner.client().project("demo").await.unwrap();
     let ledgers = owner.ledgers(project.id, Recency::Fresh).await.unwrap();
-    // The order names no share for either half of the second ring.
+    // The order names no share for the second ring, and so none for either of its halves.
     shell.run("admin split --at demo/t --yes");
     let signers = vec![shell.profile.key().clone()];
-    assert!(Operator::remote(owner).set_cap(&signers, project, &ledgers, Some(1000)).await.is_err());
+    assert!(Operator::remote(owner).set_cap(&signers, project, &ledgers[..1], Some(1000)).await.is_err());
     let status = || String::from_utf8(shell.command("status").output().unwrap().stdout).unwrap();
     assert!(status().contains("refused the last change"));
     // Until then the owner's changes report the difference too, so she must be told who can end it.

@@ -125,3 +125,38 @@ async fn each_change_that_a_client_makes_keeps_out_one_that_was_held_up() {
         assert_eq!(owner.submit(&held_up).await.unwrap().value, Outcome::Refused(Refusal::Overtaken));
     }
 }
+
+#[test]
+fn a_split_project_can_use_all_of_its_quota_in_any_ring_and_no_more() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel project set reef --quota 1001kB; keel admin set-quota reef 1000kB --yes
+         for at in f m t; do keel admin split --at reef/$at --yes; done
+         head -c 50000 /dev/urandom > small; head -c 400000 /dev/urandom > large
+         keel cp large keel://reef/z; keel cp large keel://reef/a
+         for name in g1 g2 g3; do keel cp small keel://reef/$name; done",
+    );
+    shell.fails("cp large keel://reef/n", 6, "quota");
+    shell.run("cp small keel://reef/y");
+    shell.fails("cp small keel://reef/b", 6, "quota");
+}
+
+#[tokio::test]
+async fn room_that_a_writer_left_between_two_rings_is_not_lost() {
+    use keel_proof::room::{GiveRoom, Limit};
+
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; for at in f m; do keel admin split --at reef/$at --yes; done
+         keel project set reef --quota 30kB; head -c 30000 /dev/urandom > all",
+    );
+    let (owner, fresh) = (shell.profile.connect().unwrap(), keel_client::Recency::Fresh);
+    let project = owner.project("reef", fresh).await.unwrap().id;
+    let middle = owner.ledgers(project, fresh).await.unwrap()[1].certificate.header.ring;
+    let to = owner.prove(keel_proof::catalog::announcement_key(middle), fresh).await.unwrap();
+    let give = keel_proof::Op::GiveRoom(GiveRoom { limit: Limit::Quota, keep: 0, to }.into());
+    owner.decide(project, give).await.unwrap().saved().unwrap();
+    shell.run("cp all keel://reef/z");
+}

@@ -14,6 +14,7 @@ mod private;
 mod propagation;
 mod reads;
 mod removal;
+mod room;
 mod save_proof;
 mod settings;
 mod turns;

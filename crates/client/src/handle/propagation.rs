@@ -72,11 +72,17 @@ impl User {
         }
         let mut key = range.start.clone();
         while range.contains(&key) {
-            let (reached, provenance) = self.watermarks(&key, Recency::Fresh).await?.split();
-            let mut reached = provenance.with(reached.news);
-            while reached.value < end {
-                let ring = reached.certificate.header.ring;
-                reached = self.import_news(&key, reached.value).await?.ok_or(Error::RingLacksChange(ring))?;
+            let mut reached = self.watermarks(&key, Recency::Fresh).await?;
+            while reached.news < end {
+                let (ring, after) = (reached.certificate.header.ring, reached.news);
+                let imported = self.import_news(&key, after).await;
+                // After a recovery of the catalog, a page may have sent the ring back to the log's start (rule W11).
+                if matches!(imported, Ok(Some(_)) | Err(Error::Refused(Refusal::Outdated))) {
+                    reached = self.watermarks(&key, Recency::NEVER_BACKWARD).await?;
+                }
+                if reached.news == after {
+                    imported?.ok_or(Error::RingLacksChange(ring))?;
+                }
             }
             key = reached.certificate.header.range.end.clone();
         }

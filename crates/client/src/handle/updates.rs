@@ -11,13 +11,14 @@ use keel_proof::{Blob, Condition, Invalid, Key, Metadata, Op, Order, Outcome, Pr
 
 use super::User;
 use super::reads::READ_PATIENCE;
+use super::room::is_share_full;
 use crate::core::{Done, Operation};
 use crate::{Certified, Error, SignedUpdate, Ticket};
 
 pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
 
-/// How often a request that a frozen project refused is replaced by a new one, its *successor*. More would be needed
-/// only if an owner kept trying to remove the project.
+/// How often a request that a frozen project or a full ring refused is replaced by a new one, its *successor*. More would
+/// be needed only if an owner kept trying to remove the project, or other writers kept taking the room.
 const SUCCESSORS: usize = 3;
 
 impl User {
@@ -47,24 +48,35 @@ impl User {
 
     /// Submits a signed update. It may be called again for the same request, which then gets its first outcome.
     ///
-    /// If the project is frozen for a removal, the removal is cancelled, and the refused request's successor is
-    /// submitted. A request has only one successor, so the update still applies at most once.
+    /// If the project is frozen for a removal, the removal is cancelled. If the ring's share of a quota is full, room
+    /// is brought from the project's other rings. The refused request's successor is then submitted. A request has only
+    /// one successor, so the update still applies at most once.
     pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
-        let (mut signed_update, mut thawed) = (signed_update.clone(), Ok(()));
+        let (mut signed_update, mut thawed, mut has_room) = (signed_update.clone(), Ok(()), Ok(true));
+        let project = signed_update.request().key.project;
         for _ in 0..SUCCESSORS {
             let outcome = self.submit_once(&signed_update).await?;
-            if outcome.value != Outcome::Refused(Refusal::Frozen) {
+            // The successor is submitted even if neither helps, since an earlier call may have got it applied.
+            if outcome.value == Outcome::Refused(Refusal::Frozen) {
+                if thawed.is_ok() {
+                    thawed = Box::pin(self.thaw(&signed_update.request().key)).await;
+                }
+            } else if !is_share_full(&outcome, project) {
                 return Ok(outcome);
-            }
-            // The successor is submitted even if the thaw fails, since an earlier call may have got it applied.
-            if thawed.is_ok() {
-                thawed = Box::pin(self.thaw(&signed_update.request().key)).await;
+            } else if has_room.is_ok() {
+                has_room = Box::pin(self.make_room_for(signed_update.request())).await;
             }
             signed_update = self.session.successor(&signed_update);
         }
         match (self.submit_once(&signed_update).await?, thawed) {
             (outcome, Err(why)) if outcome.value == Outcome::Refused(Refusal::Frozen) => {
                 Err(Error::StillFrozen(Box::new(why)))
+            }
+            (outcome, _) if is_share_full(&outcome, project) => {
+                if has_room? && Box::pin(self.make_room_for(signed_update.request())).await? {
+                    return Err(Error::RoomElsewhere(Box::new(Error::Refused(Refusal::Overtaken))));
+                }
+                Ok(outcome)
             }
             (outcome, _) => Ok(outcome),
         }

@@ -281,6 +281,45 @@ fn a_group_makes_nobody_an_owner_and_gives_a_revoked_member_nothing() {
     assert_eq!(ring.right_of(GUEST), None);
 }
 
+impl Ring {
+    /// Imports pages until the ring is level with the catalog, as its members do.
+    fn read_all_news_of(&mut self, catalog: &Self) {
+        while self.news_watermark() < catalog.news_watermark() {
+            assert_eq!(self.run(GUEST, file(""), catalog.news_after(self.news_watermark())), DONE);
+        }
+    }
+}
+
+#[test]
+fn a_recovery_of_the_catalog_ends_no_membership_that_it_kept_and_brings_back_none_that_had_ended() {
+    let cases: [(&[bool], &[bool], bool); 4] = [
+        (&[true], &[], true),
+        (&[true], &[false, true], true),
+        (&[true], &[false], false),
+        (&[true, false], &[true], false),
+    ];
+    for (past, lost, is_member) in cases {
+        let ([mut catalog, recovered], mut ring) = (catalog_and_recovered(past), Ring::with_project());
+        ring.share_with_lab(Right::Write);
+        lost.iter().for_each(|is_member| _ = catalog.guest_in_lab(*is_member));
+        ring.read_all_news_of(&catalog);
+        ring.read_all_news_of(&recovered);
+        assert_eq!(ring.right_of(GUEST).is_some(), is_member, "after {past:?}, and the lost {lost:?}");
+    }
+}
+
+// Known issue H9a.
+#[test]
+#[should_panic(expected = "the catalog lists a member who has no right")]
+fn a_ring_that_is_level_with_a_recovered_catalog_has_each_member_whom_the_catalog_lists() {
+    let ([mut catalog, recovered], mut ring) = (catalog_and_recovered(&[true]), Ring::with_project());
+    ring.share_with_lab(Right::Write);
+    catalog.guest_in_lab(false);
+    ring.read_all_news_of(&catalog);
+    ring.read_all_news_of(&recovered);
+    assert!(ring.right_of(GUEST).is_some(), "the catalog lists a member who has no right");
+}
+
 /// Two catalogs with one past. The second stands for the first after a recovery that lost its later changes.
 fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
     let [catalog, mut recovered] = [(); 2].map(|()| {
@@ -288,8 +327,15 @@ fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
         past.iter().for_each(|is_member| _ = catalog.guest_in_lab(*is_member));
         catalog
     });
-    assert_eq!(recovered.rekey(60), DONE);
+    let (ended, last) = (recovered.rules.committee.clone(), recovered.tip.header.clone());
+    let next = Committee { recovered_from: Some(last.hash()), ..ended.successor(VIEW) };
+    let order = Order::new(ended.cluster, Command::Recover { last: last.into(), next: next.clone().into() });
+    let order = order.signed_by(&key(ADMINISTRATORS[0])).signed_by(&key(ADMINISTRATORS[1]));
+    let summary = recovered.rules.directory.founding.founding_summary();
+    recovered.epoch_changes.push(EpochChange::Recovery(ProvenOrder::new(summary, Vec::new(), order).into()));
+    recovered.rules.committee = next.into();
     recovered.wait(Duration::from_secs(1));
+    recovered.commit(recovered.draft());
     [catalog, recovered]
 }
 
@@ -322,17 +368,14 @@ fn a_removal_from_a_group_that_the_catalog_lost_holds_until_a_manager_decides_ot
 }
 
 /// `status` compares only the watermarks.
-// Known issue H9.
 #[test]
-#[should_panic(expected = "she still has the group's right")]
 fn a_ring_that_is_level_with_a_recovered_catalog_has_no_member_whom_the_catalog_lacks() {
     let ([mut catalog, mut recovered], mut ring) = (catalog_and_recovered(&[]), Ring::with_project());
     ring.share_with_lab(Right::Write);
     catalog.guest_in_lab(true);
     assert_eq!(ring.run(GUEST, file(""), catalog.news_after(0)), DONE);
     assert_eq!(recovered.publish(&[(0, user(NEWCOMER, true))]), DONE);
-    assert_eq!(ring.run(GUEST, file(""), recovered.news_after(0)), DONE);
-    assert_eq!(ring.news_watermark(), recovered.news_watermark());
+    ring.read_all_news_of(&recovered);
     assert_eq!(ring.right_of(GUEST), None, "she still has the group's right");
 }
 

@@ -428,10 +428,8 @@ fn a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_admini
     }
 }
 
-// Known issue I3a.
-#[test]
-#[should_panic(expected = "retired keys have taken the project over")]
-fn a_stolen_first_ring_and_retired_keys_take_over_no_later_ring() {
+/// The thief strikes this long after the later ring has taken the new administrators.
+fn take_over_with_retired_keys(delay: Duration) {
     let mut cluster = Cluster::new();
     assert_eq!(cluster.ring.split(Some("m")), DONE);
     let mut second = cluster.ring.child_ring();
@@ -444,16 +442,39 @@ fn a_stolen_first_ring_and_retired_keys_take_over_no_later_ring() {
     assert_eq!(ops.map(|op| second.run(GUEST, file("m"), op)), [DONE; 2]);
 
     // The thief keeps the appointment from the first ring, and signs only now.
-    cluster.wait(SECOND);
+    cluster.wait(delay);
+    second.wait(delay - SECOND);
     let takeover = cluster.ring.takeover_of(project(), &ADMINISTRATORS);
     assert_eq!(cluster.ring.run(GUEST, file(""), takeover), DONE);
     second.follow_log_of(&cluster.ring);
     assert_eq!(second.guests_right(), None, "retired keys have taken the project over");
 }
 
-// Known issue H20.
 #[test]
-#[should_panic(expected = "the ring that split has refused the cap")]
+fn a_stolen_first_ring_and_long_retired_keys_take_over_no_later_ring() {
+    take_over_with_retired_keys(602 * SECOND);
+}
+
+/// The later ring cannot tell this from a true order that the first ring applied just before the change.
+// Known issue I3a.
+#[test]
+#[should_panic(expected = "retired keys have taken the project over")]
+fn a_stolen_first_ring_and_retired_keys_take_over_no_later_ring() {
+    take_over_with_retired_keys(SECOND);
+}
+
+// Known issue Q9.
+#[test]
+#[should_panic(expected = "the order of the failed run has applied")]
+fn an_order_to_set_an_owner_does_not_outlast_the_run_that_failed_to_deliver_it() {
+    let mut cluster = Cluster::new();
+    let order = cluster.sign(cluster.set_owner(GUEST));
+    cluster.wait(3600 * SECOND);
+    cluster.submit(&order);
+    assert_eq!(cluster.ring.guests_right(), None, "the order of the failed run has applied");
+}
+
+#[test]
 fn a_cap_reaches_a_later_ring_that_split_while_it_was_being_signed() {
     let mut cluster = Cluster::new();
     assert_eq!(cluster.ring.split(Some("m")), DONE);
@@ -466,6 +487,7 @@ fn a_cap_reaches_a_later_ring_that_split_while_it_was_being_signed() {
     second.follow_log_of(&cluster.ring);
     assert_eq!(second.watermark().number, cluster.ring.watermark().number);
     assert_eq!(second.cap_at("m").bytes, Some(1000), "the ring that split has refused the cap");
+    assert_eq!((second.cap_at("m").reserved, second.watermark().differs), (750, false));
 }
 
 /// These are the orders of two `add` commands, each of which has checked the addresses before either was submitted.

@@ -4,10 +4,18 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::room::Limit;
 use crate::upload::Upload;
 use crate::{Time, Version, Versioning};
 
 const THIRTY_DAYS: u64 = 30 * 24 * 3600;
+
+/// A quota allows one upload or part for every this many bytes. That is more than such a record takes with its path
+/// and metadata.
+const BYTES_PER_RECORD: u64 = 8 * 1024;
+
+/// Even the smallest quota allows this many uploads and parts.
+const LEAST_RECORDS: u64 = 1000;
 
 /// The settings that a project's owners choose. An old version is kept only while both limits allow it. The latest
 /// version is always kept.
@@ -66,6 +74,8 @@ pub struct Ledger {
     /// When the ring next looks for expired versions in this project. `None` if the project is not in the queue of
     /// sweeps.
     pub next_sweep: Option<Time>,
+    /// For each [`Limit`], whether it has been divided since the ring last split.
+    pub is_divided: [bool; 2],
 }
 
 impl Default for Settings {
@@ -110,21 +120,49 @@ impl Ledger {
 
     /// The most that [`Self::bytes`] may grow to in this ring.
     pub fn allowance(&self) -> Option<u64> {
-        let share = |limit: Option<u64>, reserved| Some(limit?.saturating_sub(reserved));
-        let shares =
-            [share(self.settings.quota, self.settings.reserved), share(self.cap.bytes, self.cap.reserved)];
-        shares.into_iter().flatten().min()
+        Limit::BOTH.into_iter().filter_map(|limit| self.share(limit)).min()
     }
 
-    /// Gives up some of this ring's part of the quota, and of the cap.
+    /// This ring's part of a limit, if that is set.
+    pub fn share(&self, limit: Limit) -> Option<u64> {
+        match limit {
+            Limit::Quota => Some(self.settings.quota?.saturating_sub(self.settings.reserved)),
+            Limit::Cap => Some(self.cap.bytes?.saturating_sub(self.cap.reserved)),
+        }
+    }
+
+    /// What is unused of this ring's part of a limit. 0 if that is not set.
+    pub fn room(&self, limit: Limit) -> u64 {
+        self.share(limit).unwrap_or(0).saturating_sub(self.bytes())
+    }
+
+    /// How much of a limit belongs to the project's other rings.
+    pub fn reserved_mut(&mut self, limit: Limit) -> &mut u64 {
+        match limit {
+            Limit::Quota => &mut self.settings.reserved,
+            Limit::Cap => &mut self.cap.reserved,
+        }
+    }
+
+    /// The least allowance under which the ring may have this many uploads and parts.
+    pub fn allowance_for_records(count: u64) -> u64 {
+        if count <= LEAST_RECORDS { 0 } else { count.saturating_mul(BYTES_PER_RECORD) }
+    }
+
+    /// Gives up the room of versions that went to the other half of a split, which has that room too. A division since
+    /// the split has given each byte of the limit to one ring only, so then there is nothing to give up.
     pub fn cede(&mut self, bytes: u64) {
-        self.settings.reserved = self.settings.reserved.saturating_add(bytes);
-        self.cap.reserved = self.cap.reserved.saturating_add(bytes);
+        for limit in Limit::BOTH {
+            if !self.is_divided[limit as usize] {
+                *self.reserved_mut(limit) = self.reserved_mut(limit).saturating_add(bytes);
+            }
+        }
     }
 
     /// Gives up half of the room that is left under the quota, and half of the room under the cap.
     pub fn cede_half_of_the_room(&mut self) {
         let held = self.bytes();
+        self.is_divided = [false; 2];
         let limits =
             [(self.settings.quota, &mut self.settings.reserved), (self.cap.bytes, &mut self.cap.reserved)];
         for (limit, reserved) in limits {

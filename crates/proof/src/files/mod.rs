@@ -8,6 +8,7 @@ pub mod propagation;
 pub(crate) mod query;
 pub mod removal;
 pub(crate) mod request;
+pub mod room;
 pub(crate) mod save_proof;
 pub mod upload;
 pub(crate) mod version;

@@ -31,6 +31,8 @@ pub enum News {
     Membership(Membership, VersionNumber),
     /// A removal was committed or cancelled.
     Removal(Removal),
+    /// The catalog was recovered into this epoch, and may have lost memberships that rings have applied (rule W11).
+    Recovered(Epoch),
 }
 
 /// A change of a split project's rights, settings or cap, as its first ring applied it.

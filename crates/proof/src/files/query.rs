@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::map::Node;
 use crate::propagation::{News, ProjectChange, Watermarks};
+use crate::room::{Limit, Transfers};
 use crate::upload::{PartsPage, UploadId, UploadsPage};
 use crate::{
     Blob, Certificate, EpochChange, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right,
@@ -78,6 +79,8 @@ pub enum Query {
         project: ProjectId,
         after: u64,
     },
+    /// The room that the ring has given to the other rings of the key's project, and taken. The path only picks the ring.
+    Transfers(Key, Limit),
 }
 
 /// The result of a [`Query`].
@@ -113,6 +116,7 @@ pub enum Found {
     /// Each entry with its number.
     News(Vec<(u64, News)>),
     NextChange(Option<ProjectChange>),
+    Transfers(Transfers),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,6 +155,7 @@ impl Query {
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Transfers(key, _)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Parts { key, .. } => Some(key.clone()),
@@ -173,6 +178,7 @@ impl Query {
             | Self::Version(key, _)
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Transfers(key, _)
             | Self::Members { key, .. } => Some(key.project),
             Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
             Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
@@ -210,6 +216,7 @@ impl Query {
             | Self::History { key, .. }
             | Self::Ledger(key)
             | Self::Takeovers(key)
+            | Self::Transfers(key, _)
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Parts { key, .. } => range.contains(key),

@@ -17,6 +17,7 @@ use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::propagation::{ProjectChange, QuotaShares};
 use crate::removal::{FreezeProof, History};
+use crate::room::{GiveRoom, TakeRoom};
 use crate::{
     Answer, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
     VersionNumber,
@@ -137,6 +138,10 @@ pub enum Op {
     VouchForCatalog(Box<Committee>),
     /// A change of rights, settings or a group, unless a later one has come first. Clients send each of those this way.
     Guarded(Box<Guarded>),
+    /// A writer has this ring give up room under the project's quota.
+    GiveRoom(Box<GiveRoom>),
+    /// A writer has this ring take the room that another has given up.
+    TakeRoom(Box<TakeRoom>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.

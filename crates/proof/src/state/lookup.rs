@@ -26,6 +26,9 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Watermarks(key) => propagation::watermarks(map, key.project).map(Found::Watermarks),
         Query::News { after } => propagation::news(map, *after),
         Query::NextChange { project, after } => propagation::next_change(map, *project, *after),
+        Query::Transfers(key, limit) => {
+            propagation::transfers(map, key.project, *limit).map(Found::Transfers)
+        }
         Query::Takeovers(key) => Ok(Found::Takeovers(
             long_values::get(map, &section(key.project, Part::Ledger), schema::TAKEOVERS)?
                 .unwrap_or_default(),

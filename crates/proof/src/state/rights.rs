@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::schema::{MEMBERSHIPS, Part, REVOKED, section};
+use super::schema::{MEMBERS_SINCE, MEMBERSHIPS, Part, REVOKED, WATERMARKS, section};
 use super::{Changes, long_values};
 use crate::group::Membership;
 use crate::map::{Editor, Fetch, MissingNode, Reader};
@@ -56,7 +56,9 @@ pub(super) fn right(
     let mut right = map.entry(&grants, &user.0)?;
     if right < Some(Right::Write) {
         let groups: Groups = long_values::get(map, MEMBERSHIPS, &user.0)?.unwrap_or_default();
-        for (group, _) in groups.iter().filter(|(_, known)| known.is_member) {
+        let since = if groups.is_empty() { None } else { map.entry(WATERMARKS, MEMBERS_SINCE)? };
+        for (group, _) in groups.iter().filter(|(_, known)| known.is_member && since <= Some(known.shown_in))
+        {
             right = right.max(map.entry(&grants, &group.0)?.min(Some(Right::Write)));
         }
     }
@@ -70,11 +72,16 @@ impl Changes {
         right(&mut &self.map, project, user)
     }
 
+    /// Ends every membership that the catalog has not shown the ring in this epoch or a later one.
+    pub fn end_memberships_before(&mut self, epoch: Epoch) -> Result<(), MissingNode> {
+        self.map.insert(WATERMARKS, MEMBERS_SINCE, &epoch)
+    }
+
     /// Takes in this version of the catalog's record, unless the ring has seen a later one.
     ///
     /// A recovery of the catalog may lose versions, and use their numbers again. So what the catalog has decided in a
     /// later epoch than the ring last heard from counts whatever its number. Only an entry of the log says when it was
-    /// decided.
+    /// decided. And a member stays one only as long as each later epoch that speaks of her says so.
     pub fn learn_membership(
         &mut self,
         news: Membership,
@@ -84,7 +91,11 @@ impl Changes {
     ) -> Result<(), MissingNode> {
         let mut groups: Groups =
             long_values::get(&mut &self.map, MEMBERSHIPS, &news.user.0)?.unwrap_or_default();
-        let is_later = |known: &KnownMembership| known.version < version || Some(known.shown_in) < decided_in;
+        let is_later = |known: &KnownMembership| {
+            known.version < version
+                || Some(known.shown_in) < decided_in
+                || known.is_member && known.shown_in < shown_in
+        };
         if !groups.get(&news.group).is_none_or(is_later) {
             return Ok(());
         }

@@ -21,18 +21,21 @@
 //! | a project's applied changes | request id | nothing |
 //! | a project's decisions | digest of a `Subject` | the `Moment` of its last change |
 //! | a project's decisions | `pace`, owner | until when that owner's changes have used up their allowance |
+//! | a project's decisions | `room`, limit | `Transfers` |
 //! | sweeps | when it is due, project | `Sweep` |
 //! | calls | period, hash of author, file and token | `Effect` |
 //! | watermarks | project | `Watermark` |
+//! | watermarks | `members` | the epoch of the catalog since which a membership must have been shown |
 //! | news | number | the number, and `News` |
 //! | news by record | the record's path | the number of its entry |
 //!
-//! Notes, memberships and takeovers can grow without a limit, so they are stored as `long_values`.
+//! Notes, memberships, transfers and takeovers can grow without a limit, so they are stored as `long_values`.
 //!
 //! Rights have a section of their own because a user without a right is shown the proof of that, which must reveal no
 //! files.
 
 use crate::group::Inviter;
+use crate::room::Limit;
 use crate::upload::UploadId;
 use crate::{Hash, ProjectId, PublicKey, RequestKey, ServerId, Time, VersionNumber};
 
@@ -51,6 +54,9 @@ pub(super) const NEWS_BY_RECORD: &[u8] = &[9];
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";
 pub(super) const RIGHTS_CHECKSUM: &[u8] = b"rights";
 pub(super) const VOUCHERS: &[u8] = b"vouchers";
+
+/// A key in the section of watermarks.
+pub(super) const MEMBERS_SINCE: &[u8] = b"members";
 
 /// The prefix of the owners' keys in a project's section of decisions.
 pub(super) const PACE: &[u8] = b"pace";
@@ -112,6 +118,10 @@ pub enum Note {
     Invited(Hash),
     /// The paths at which this ring, and the rings that it split from, have cut a project in two.
     Cuts(ProjectId),
+    /// The appointments that the ring has lately given up, each with the steady time at which it did.
+    Retired,
+    /// The last recovery of the catalog for which the ring has begun to read the catalog's log again.
+    Reread,
 }
 
 impl Note {
@@ -156,6 +166,10 @@ pub(super) fn outcome_key(request: &RequestKey) -> [u8; 40] {
     key[..8].copy_from_slice(&expiry_key(request.expires));
     key[8..].copy_from_slice(&request.id.0.0);
     key
+}
+
+pub(super) fn transfers_key(limit: Limit) -> Vec<u8> {
+    [&b"room"[..], &[limit as u8]].concat()
 }
 
 pub(super) fn expiry_key(expires: Time) -> [u8; 8] {
@@ -214,6 +228,8 @@ mod tests {
             Dismissals(Inviter { group: PublicKey([9; 32]), manager: PublicKey([9; 32]) }),
             Invited(Hash([9; 32])),
             Cuts(ProjectId(9)),
+            Retired,
+            Reread,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -231,6 +247,8 @@ mod tests {
                 Dismissals(_) => [&[12][..], &[9; 64]].concat(),
                 Invited(_) => [&[13][..], &[9; 32]].concat(),
                 Cuts(_) => [&[14, 9][..], &[0; 15]].concat(),
+                Retired => vec![15],
+                Reread => vec![16],
             };
             assert_eq!(crate::encode(&note), pinned);
         }

@@ -70,11 +70,18 @@ fn requests(pins: &mut Pins) {
         Op::ImportNews { after: 1, answer: Box::new(answer()) },
         Op::VouchForCatalog(Box::new(committee())),
         Op::SetMember(MEMBERSHIP).guarded(keel_proof::guard::Moment { epoch: EPOCH, height: Height(3) }),
+        Op::GiveRoom(Box::new(room::GiveRoom { limit: room::Limit::Quota, keep: 1, to: fact() })),
+        Op::TakeRoom(Box::new(room::TakeRoom {
+            limit: room::Limit::Cap,
+            from: fact(),
+            transfers: (answer().certificate, answer().proof),
+        })),
     ]);
     pins.variants([
         News::Revoked(USER),
         News::Membership(MEMBERSHIP, NUMBER),
         News::Removal(Removal::begin(PROJECT, 1)),
+        News::Recovered(EPOCH),
     ]);
     pins.structure(Watermark { number: 1, differs: true });
     pins.variants([History::MustBeEmpty, History::Erase]);
@@ -108,6 +115,7 @@ fn requests(pins: &mut Pins) {
         Query::Watermarks(key()),
         Query::News { after: 1 },
         Query::NextChange { project: PROJECT, after: 1 },
+        Query::Transfers(key(), room::Limit::Cap),
     ]);
 }
 
@@ -177,6 +185,7 @@ fn state(pins: &mut Pins) {
         old_bytes: 7,
         upload_records: 10,
         next_sweep: Some(TIME),
+        is_divided: [true, false],
     });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
     pins.variants([Right::Read, Right::Write, Right::Own]);

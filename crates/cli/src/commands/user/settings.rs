@@ -121,8 +121,7 @@ fn line(name: &str, parts: &[Certified<Ledger>]) -> Line {
     );
     let divided = match Vec::from_iter(room.iter().copied().map(show::size)).join(", ") {
         sizes if room.len() > 1 => {
-            let remedy = if cap.bytes.is_some() { "`keel admin set-quota`" } else { "`keel project set`" };
-            format!("; its rings have room for {sizes}. {remedy} evens that out")
+            format!("; its rings have room for {sizes}, which a save moves where it is needed")
         }
         _ => String::new(),
     };

@@ -1,0 +1,93 @@
+//! Rule W10: any writer may move room under a quota between a project's rings. See [`keel_proof::room`].
+
+use keel_proof::catalog::{Fact, Record};
+use keel_proof::map::MissingNode;
+use keel_proof::room::{GiveRoom, Limit, PartName, TakeRoom, Transfers};
+use keel_proof::state::Note;
+use keel_proof::{Committee, Found, Ledger, ProjectId, Query, Refusal, Request, Right};
+
+use crate::execution::{Execution, Step, require};
+
+impl Execution {
+    pub(crate) fn give_room(&mut self, request: &Request, GiveRoom { limit, keep, to }: &GiveRoom) -> Step {
+        self.authorize(request, Right::Write)?;
+        let project = request.key.project;
+        let (catalog, other) = self.other_ring(project, to)?;
+        let mut ledger = self.ledger(project)?;
+        let given = ledger.room(*limit).saturating_sub(*keep);
+        *ledger.reserved_mut(*limit) += given;
+        self.ledgers.insert(project, ledger);
+        let route = (self.rules.committee.range.part_name(project), other.range.part_name(project));
+        self.count_transfer(project, *limit, route, given)?;
+        Ok(self.state.set_note(Note::Catalog, &catalog)?)
+    }
+
+    pub(crate) fn take_room(&mut self, request: &Request, take: &TakeRoom) -> Step {
+        self.authorize(request, Right::Write)?;
+        let (project, TakeRoom { limit, from, transfers: (certificate, proof) }) =
+            (request.key.project, take);
+        let (catalog, other) = self.other_ring(project, from)?;
+        require(other.epoch == certificate.header.epoch, Refusal::Outdated)?;
+        let query = Query::Transfers(other.range.first_key(project), *limit);
+        let verified = self.rules.verifier.certificate(&other, certificate.clone());
+        let found = verified.and_then(|certificate| certificate.lookup(&query, proof));
+        let Ok(Found::Transfers(theirs)) = found.map(|found| found.into_inner()) else {
+            return Err(Refusal::Invalid.into());
+        };
+        let (ours, mut ledger) = (self.state.transfers(project, *limit)?, self.ledger(project)?);
+        require(theirs.division == ours.division, Refusal::Outdated)?;
+
+        let (from, to) = (other.range.part_name(project), self.rules.committee.range.part_name(project));
+        let reserved = ledger.reserved_mut(*limit);
+        let taken = theirs.total(from, to).saturating_sub(ours.total(from, to)).min(*reserved);
+        *reserved -= taken;
+        self.ledgers.insert(project, ledger);
+        self.count_transfer(project, *limit, (from, to), taken)?;
+        Ok(self.state.set_note(Note::Catalog, &catalog)?)
+    }
+
+    /// Notes that this request has given each of a split project's rings a new share of the limit.
+    pub(crate) fn note_division(
+        &mut self,
+        request: &Request,
+        limit: Limit,
+        ledger: &mut Ledger,
+    ) -> Result<(), MissingNode> {
+        if self.has_split(request.key.project) {
+            ledger.is_divided[limit as usize] = true;
+            // The first ring runs the request without its guard, and the others have it with.
+            let division = Request { op: request.op.unguarded().clone(), ..request.clone() }.id().0;
+            let transfers = Transfers { division, ..Transfers::default() };
+            self.state.set_transfers(request.key.project, limit, &transfers)?;
+        }
+        Ok(())
+    }
+
+    fn count_transfer(
+        &mut self,
+        project: ProjectId,
+        limit: Limit,
+        route: (PartName, PartName),
+        bytes: u64,
+    ) -> Step {
+        let mut transfers = self.state.transfers(project, limit)?;
+        // A child ring begins with its parent's totals, which are not its own.
+        let here = self.rules.committee.range.part_name(project);
+        transfers.totals.retain(|(from, to), _| *from == here || *to == here);
+        let total = transfers.totals.entry(route).or_default();
+        *total = total.saturating_add(bytes);
+        Ok(self.state.set_transfers(project, limit, &transfers)?)
+    }
+
+    /// The catalog's committee that certified this announcement, and that of the project's other ring which it names.
+    fn other_ring(&self, project: ProjectId, fact: &Fact) -> Step<(Committee, Committee)> {
+        let (catalog, version) = self.version_in(fact)?;
+        let Some(Record::Announcement(announced)) = Record::from_metadata(&version.metadata) else {
+            return Err(Refusal::Invalid.into());
+        };
+        let (ours, theirs) = (&self.rules.committee.range, &announced.committee.range);
+        let is_other = theirs.meets(project) && theirs.first_key(project) != ours.first_key(project);
+        require(is_other, Refusal::Invalid)?;
+        Ok((catalog, announced.committee))
+    }
+}

@@ -1,0 +1,129 @@
+//! Writers move room under a quota between a project's rings.
+
+use keel_proof::catalog::{Fact, Record, announcement_key};
+use keel_proof::propagation::QuotaShares;
+use keel_proof::room::{GiveRoom, Limit, TakeRoom};
+use keel_proof::*;
+
+use crate::ring::*;
+
+/// A project with a quota of 100 bytes, which has split at `m`.
+struct Halves {
+    catalog: Ring,
+    lower: Ring,
+    upper: Ring,
+}
+
+impl Halves {
+    /// The lower half holds this many bytes. Neither half has shed anything.
+    fn holding(bytes: usize) -> Self {
+        let (mut catalog, mut lower) = (Ring::catalog(), Ring::with_project());
+        assert_eq!(lower.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(100))])), DONE);
+        assert_eq!(lower.run(OWNER, file("a"), save(Condition::Always, &vec![0; bytes])), saved(1));
+        assert_eq!(lower.split(Some("m")), DONE);
+        let upper = lower.child_ring();
+        let announce = Op::Announce { ring: RingId(1), epoch_changes: lower.epoch_changes.clone() };
+        assert_eq!(catalog.run(GUEST, Key::new(ProjectId::CATALOG, ""), announce), DONE);
+        Self { catalog, lower, upper }
+    }
+
+    fn announcement(&self, ring: &Ring) -> Fact {
+        let version = self.catalog.tip.state.latest(&announcement_key(ring.rules.committee.ring));
+        self.catalog.fact(&Record::from_metadata(&version.unwrap().unwrap().metadata).unwrap())
+    }
+
+    fn give(&self, keep: u64, to: &Ring) -> Op {
+        Op::GiveRoom(GiveRoom { limit: Limit::Quota, keep, to: self.announcement(to) }.into())
+    }
+
+    /// Has the lower half give room, and returns the request by which the upper takes it.
+    fn give_upwards(&mut self, keep: u64) -> TakeRoom {
+        assert_eq!(self.lower.run(OWNER, file(""), self.give(keep, &self.upper)), DONE);
+        let transfers = self.lower.evidence(&Query::Transfers(file(""), Limit::Quota));
+        TakeRoom { limit: Limit::Quota, from: self.announcement(&self.lower), transfers }
+    }
+
+    fn take(&mut self, take: &TakeRoom) -> Outcome {
+        self.upper.run(OWNER, file("m"), Op::TakeRoom(take.clone().into()))
+    }
+
+    fn divide(&mut self, lower: u64, upper: u64) {
+        let shares = QuotaShares { quota: 100, shares: vec![("".into(), lower), ("m".into(), upper)] };
+        let op = Op::ConfigureRings(Vec::new(), shares).guarded(guard::Moment::of(&self.lower.tip.header));
+        assert_eq!(self.lower.run(OWNER, file(""), op), DONE);
+        self.upper.follow_log_of(&self.lower);
+    }
+
+    fn shares(&self) -> [u64; 2] {
+        [&self.lower, &self.upper].map(share_of)
+    }
+}
+
+fn share_of(ring: &Ring) -> u64 {
+    ring.tip.state.change().ledger(project().id).unwrap().allowance().unwrap()
+}
+
+#[test]
+fn room_that_one_ring_has_given_up_is_taken_once_however_late() {
+    let mut halves = Halves::holding(0);
+    let [first, _, last] = [30, 30, 10].map(|keep| halves.give_upwards(keep));
+    assert_eq!(halves.shares(), [10, 50]);
+    for (take, share) in [(&first, 70), (&first, 70), (&last, 90), (&first, 90), (&last, 90)] {
+        assert_eq!((halves.take(take), halves.shares()), (DONE, [10, share]));
+    }
+}
+
+#[test]
+fn a_ring_gives_only_free_room_and_only_to_another_ring_and_for_a_writer() {
+    let mut halves = Halves::holding(20);
+    let [to_itself, upwards] = [&halves.lower, &halves.upper].map(|to| halves.give(0, to));
+    assert_eq!(halves.lower.run(OWNER, file(""), to_itself), INVALID);
+    assert_eq!(halves.lower.run(GUEST, file(""), upwards), DENIED);
+    halves.give_upwards(0);
+    assert_eq!(share_of(&halves.lower), 20);
+}
+
+#[test]
+fn room_that_was_given_before_a_new_division_or_without_a_quorum_is_not_taken() {
+    let mut halves = Halves::holding(0);
+    let kept_back = halves.give_upwards(0);
+    let mut forged = kept_back.clone();
+    let mut certificate = QuorumCert::clone(&forged.transfers.0.0);
+    certificate.votes.pop();
+    forged.transfers.0 = Certificate(certificate.into());
+    assert_eq!(halves.take(&forged), INVALID);
+    halves.divide(50, 50);
+    assert_eq!((halves.take(&kept_back), halves.shares()), (OUTDATED, [50, 50]));
+    let take = halves.give_upwards(0);
+    assert_eq!((halves.take(&take), halves.shares()), (DONE, [0, 100]));
+}
+
+#[test]
+fn only_one_half_of_a_ring_that_has_split_takes_what_the_ring_was_given() {
+    let mut halves = Halves::holding(0);
+    let take = halves.give_upwards(0);
+    assert_eq!(halves.upper.split(Some("t")), DONE);
+    let mut last = halves.upper.child_ring();
+    assert_eq!([halves.take(&take), last.run(OWNER, file("t"), Op::TakeRoom(take.into()))], [DONE; 2]);
+    assert_eq!((halves.shares(), share_of(&last)), ([0, 75], 25));
+}
+
+#[test]
+fn a_quota_that_is_divided_while_both_halves_count_a_file_loses_no_room() {
+    let mut halves = Halves::holding(20);
+    halves.divide(50, 50);
+    halves.upper.idle(3);
+    assert_eq!(halves.shares(), [50, 50]);
+}
+
+// Known issue M5a.
+#[test]
+#[should_panic(expected = "room was lost")]
+fn a_ring_that_splits_again_before_it_has_shed_what_a_division_counted_loses_no_room() {
+    let mut halves = Halves::holding(20);
+    halves.divide(50, 50);
+    assert_eq!(halves.upper.split(Some("t")), DONE);
+    let mut last = halves.upper.child_ring();
+    [&mut halves.upper, &mut last].into_iter().for_each(|ring| ring.idle(3));
+    assert_eq!(share_of(&halves.upper) + share_of(&last), 50, "room was lost");
+}
