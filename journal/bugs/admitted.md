@@ -58,7 +58,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | No bug. A passphrase would be a new feature: nothing promises one, and the runbook says that a backup is not encrypted. |
 | K49 | Any listed server can fetch every project that is not private. | Open: [K49](K49.md). Expected failure: `a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat` in `reads/tests/reads`. It does not try a secondary. |
 | K50 | A reader whose right was taken away can go on reading from a secondary that lags. | No bug. She sees only what she could read before. |
-| K51 | In a private project, more than f liars can show one file under another's name. | Open. Expected failure: `servers_cannot_show_one_file_under_the_name_of_another` in `client/tests/core`. |
+| K51 | In a private project, more than f liars can show one file under another's name. | Fixed: [K51](K51.md). |
 | K52 | `unshare NAME` in a private project believes the catalog about whose key that is. | Fixed: [K52](K52.md). |
 | K53 | The gateway uses s3s 0.14. Two of its flaws are patched in front of it, and other later fixes are missing. | Open. |
 | K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open. |

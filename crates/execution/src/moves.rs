@@ -1,6 +1,6 @@
 //! Moving files. All the saves and deletes of one request are in one block, so a reader sees all of them or none.
 
-use keel_proof::{Key, Metadata, Move, Outcome, Refusal, Request, RequestId, Right};
+use keel_proof::{Hash, Key, Metadata, Move, Outcome, PATH_LABEL, Refusal, Request, RequestId, Right};
 
 use crate::execution::{Execution, Step, require};
 use crate::files::{conflict_with, number_of};
@@ -12,7 +12,7 @@ impl Execution {
         let project = request.key.project;
         // Each element is a file's key, its latest version, and its next version.
         let mut writes = Vec::new();
-        for Move { from, version, content, to, replaces } in moves {
+        for Move { from, version, content, to, replaces, path_tag } in moves {
             let (from, to) = (Key::new(project, from), Key::new(project, to));
             let range = &self.rules.committee.range;
             require(range.contains(&from) && range.contains(&to), Refusal::SpansRings)?;
@@ -24,8 +24,15 @@ impl Execution {
                 return Ok(conflict_with(target.as_ref()));
             }
             require(moved.content == Some(*content), Refusal::Invalid)?;
-            let saved =
-                self.next_version(id, request, target.as_ref(), moved.content, moved.metadata.clone())?;
+            let mut metadata = moved.metadata.clone();
+            // With its old tag, nobody could read the file at its new path.
+            if let Some(tag) = metadata
+                .get_mut(PATH_LABEL)
+                .filter(|tag| project.is_private() && tag.len() == size_of::<Hash>())
+            {
+                *tag = path_tag.ok_or(Refusal::Invalid)?.0.to_vec().into();
+            }
+            let saved = self.next_version(id, request, target.as_ref(), moved.content, metadata)?;
             let deleted = self.next_version(id, request, Some(moved), None, Metadata::new())?;
             writes.extend([(to, target, saved), (from, source, deleted)]);
         }

@@ -48,7 +48,7 @@ pub use crypto::keys::{PublicKey, SecretKey, Signature};
 pub use crypto::possession::OfferedKey;
 pub use crypto::work::Work;
 pub use files::ledger::{Cap, Ledger, Setting, Settings};
-pub use files::moves::Move;
+pub use files::moves::{Move, PATH_LABEL};
 pub use files::query::{Answer, Found, Listed, Proof, Query};
 pub use files::request::{Condition, Entry, Op, Outcome, Refusal, Request, RequestKey, Right, SignedRequest};
 pub use files::save_proof::{ProvenSave, SaveProof};

@@ -150,7 +150,14 @@ fn content_that_moves_behind_a_reconciliation_is_spared() {
         }
         sim.run_for(wait + secs(45));
         let (version, content) = (VersionNumber(2), keel_proof::content::Content::of_chunk(b"moved"));
-        let moved = Move { from: "z".into(), version, content, to: "a".into(), replaces: VersionNumber(0) };
+        let moved = Move {
+            from: "z".into(),
+            version,
+            content,
+            to: "a".into(),
+            replaces: VersionNumber(0),
+            path_tag: None,
+        };
         let call = sim.ask(1, Ask::Administer(sim.file("a"), Op::Move(vec![moved])));
         saved(&mut sim, call);
         keeps_for(&mut sim, tick * 8, 4, &[b"moved"]);

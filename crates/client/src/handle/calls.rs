@@ -35,7 +35,7 @@ impl User {
         call: Call,
         staged: Option<Staged>,
     ) -> Result<Certified<Applied>, Error> {
-        let call = self.seal_call(key.project, call, staged.as_ref().map(Staged::roots)).await?;
+        let call = self.seal_call(key, call, staged.as_ref().map(Staged::roots)).await?;
         let (key, op) = (key.clone(), Op::Call(Box::new(call)));
         let signed_update = match staged {
             Some(staged) => self.sign_staged(key, op, staged)?,
@@ -150,7 +150,7 @@ impl User {
         token: Option<Hash>,
     ) -> Result<(), Error> {
         let call = Call { token, alias: None, action: Action::Configure(change) };
-        let op = Op::Call(Box::new(self.seal_call(project, call, None).await?));
+        let op = Op::Call(Box::new(self.seal_call(&Key::new(project, ""), call, None).await?));
         if applied(self.submit_change(project, op).await?)?.next_part(project).is_some() {
             self.await_rings(project).await.map_err(Error::unfinished)?;
         }
@@ -171,7 +171,7 @@ impl User {
         let Found::Parts(mut page) = reading.found else { unreachable!("parts were looked up") };
         if let Some(PartsPage { upload, parts, .. }) = &mut page {
             self.open_upload(key.project, upload).await??;
-            self.open_all(key.project, parts.iter_mut().collect()).await?;
+            self.open_all(key, parts.iter_mut().collect()).await?;
         }
         Ok(page)
     }

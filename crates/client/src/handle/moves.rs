@@ -3,10 +3,10 @@
 use futures_util::future::try_join_all;
 use keel_proof::content::Content;
 use keel_proof::limits::{ENTRY_BYTES, MOVED_FILES, PATH_BYTES};
-use keel_proof::{Key, Move, Op, Outcome, ProjectId, RingId, encode};
+use keel_proof::{Hash, Key, Move, Op, Outcome, ProjectId, RingId, encode};
 
 use super::{Client, User};
-use crate::private::encoder::Roots;
+
 use crate::{Certified, Error, Pick, Recency};
 
 /// The bytes of moves in one request. The rest is room for the request's own key, author and signature.
@@ -32,14 +32,19 @@ impl User {
         self.submit(&self.prepare(key, Op::Move(moves))?).await
     }
 
-    /// Replaces the move's content with its stored form, which is all that the ring knows of a private file.
+    /// Replaces the move's content with its stored form, which is all that the ring knows of a private file, and
+    /// gives such a file the tag for its new path.
     async fn name_stored_content(&self, project: ProjectId, next: &mut Move) -> Result<(), Error> {
-        if let Some(roots) = Roots::of(project, next.content) {
-            next.content = roots.stored;
+        if !project.is_private() {
             return Ok(());
         }
-        let found =
-            self.stat_stored(&Key::new(project, &next.from), Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        let from = Key::new(project, &next.from);
+        let found = self.stat_stored(&from, Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        if let Some(stored) =
+            found.value.as_ref().filter(|it| it.number == next.version && it.content.is_some())
+        {
+            next.path_tag = Some(self.retag(&from, stored, &next.to).await?);
+        }
         // If the latest version is not the one to be moved, the ring reports a conflict before it looks at the
         // content.
         next.content = found.value.and_then(|latest| latest.content).unwrap_or(Content::of_chunk(&[]));
@@ -51,7 +56,7 @@ impl User {
 pub fn moves_that_fit(moves: impl IntoIterator<Item = Move>) -> usize {
     let mut bytes = 0;
     let fits = |next: &Move| {
-        bytes += encode(next).len();
+        bytes += encode(&Move { path_tag: Some(Hash::default()), ..next.clone() }).len();
         bytes <= MOVE_BYTES
     };
     moves.into_iter().take(MOVED_FILES).take_while(fits).count()

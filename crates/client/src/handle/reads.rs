@@ -100,7 +100,7 @@ impl User {
         let span = Span { start, end };
         let (reading, provenance) = self.ask(key, pick.query(key), Some(span), recency).await?;
         let mut version = version_in(reading.found)?;
-        self.open_all(key.project, Vec::from_iter(&mut version)).await?;
+        self.open_all(key, Vec::from_iter(&mut version)).await?;
         let bytes = match (reading.bytes, &version) {
             (Some(stored), Some(version)) => {
                 Some(self.decrypt_data(key.project, version.size(), range, stored).await?)
@@ -118,7 +118,7 @@ impl User {
         recency: Recency,
     ) -> Result<Certified<Option<Version>>, Error> {
         let mut found = self.stat_stored(key, pick, recency).await?;
-        self.open_all(key.project, Vec::from_iter(&mut found.value)).await?;
+        self.open_all(key, Vec::from_iter(&mut found.value)).await?;
         Ok(found)
     }
 
@@ -146,7 +146,9 @@ impl User {
         let query = Query::History { key: key.clone(), before, limit };
         let (reading, provenance) = self.ask(key, query, None, recency).await?;
         let Found::History(mut versions) = reading.found else { unreachable!("a history was looked up") };
-        _ = self.open_each(key.project, versions.iter_mut().collect()).await?;
+        _ = self
+            .open_each(key.project, versions.iter_mut().map(|version| (&*key.path, version)).collect())
+            .await?;
         Ok(provenance.with(versions))
     }
 
@@ -164,7 +166,7 @@ impl User {
         let (reading, provenance) = self.ask(&key, query, None, recency).await?;
         let Found::Page { mut items, next } = reading.found else { unreachable!("a page was looked up") };
         let versions = items.iter_mut().filter_map(|item| match item {
-            Listed::File { version, .. } => Some(version),
+            Listed::File { path, version } => Some((&**path, version)),
             Listed::Folder { .. } => None,
         });
         _ = self.open_each(prefix.project, versions.collect()).await?;

@@ -188,7 +188,7 @@ impl Keys {
             .ok_or(PrivacyError::Undecryptable)
     }
 
-    fn key_of(&self, segments: &[u8]) -> Result<&ProjectKey, PrivacyError> {
+    pub(super) fn key_of(&self, segments: &[u8]) -> Result<&ProjectKey, PrivacyError> {
         self.0.get(generation_of(segments) as usize).map(Arc::as_ref).ok_or(PrivacyError::Undecryptable)
     }
 }

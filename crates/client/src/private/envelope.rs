@@ -1,13 +1,15 @@
-//! The envelope is the only metadata label of a private version. It holds the user's metadata and the root of the
+//! The envelope is the main metadata label of a private version. It holds the user's metadata and the root of the
 //! readers' tree, encrypted.
 //!
 //! The stored content's root is the envelope's associated data. So a holder of the key authenticates the whole
 //! file, and not only each chunk.
+//!
+//! The only other label is a tag, which ties the envelope to its path. It is apart so that a move need replace no more.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Content;
 use keel_proof::limits::METADATA_BYTES;
-use keel_proof::{Hash, Invalid, Metadata, Version, encode};
+use keel_proof::{Hash, Invalid, Metadata, PATH_LABEL, Version, encode};
 
 use super::PrivacyError;
 use super::cipher::{Keys, Kind, LEAST_PADDING_BYTES, ProjectKey, generation_of};
@@ -21,7 +23,7 @@ const USERS_BYTES: usize = METADATA_BYTES - 196;
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Plain {
     /// Random, so that equal metadata does not give equal envelopes.
-    nonce: Hash,
+    nonce: [u8; 16],
     /// `None` for an unfinished upload.
     content: Option<Content>,
     metadata: Metadata,
@@ -30,6 +32,7 @@ struct Plain {
 /// The metadata that the servers are given in place of the user's.
 pub(crate) fn seal(
     key: &ProjectKey,
+    path: &str,
     nonce: Hash,
     roots: Option<Roots>,
     metadata: Metadata,
@@ -37,14 +40,35 @@ pub(crate) fn seal(
     if metadata.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>() > USERS_BYTES {
         return Err(Invalid::Malformed("metadata may have at most 3900 bytes in a private project"));
     }
+    let nonce = std::array::from_fn(|index| nonce.0[index]);
     let mut plain = encode(&Plain { nonce, content: roots.map(|roots| roots.readers), metadata });
     plain.resize(plain.len().next_multiple_of(LEAST_PADDING_BYTES as usize), 0);
     let envelope = key.encrypt(Kind::Envelope(roots.map(|roots| roots.stored)), &plain);
-    Ok(Metadata::from([(LABEL.to_owned(), envelope.into())]))
+    let tag = path_tag(key, &envelope, path).0.to_vec();
+    Ok(Metadata::from([(LABEL.to_owned(), envelope.into()), (PATH_LABEL.to_owned(), tag.into())]))
+}
+
+fn path_tag(key: &ProjectKey, envelope: &[u8], path: &str) -> Hash {
+    Hash(key.derive("path", &(envelope, path)))
+}
+
+/// Fails unless a holder of the key put this envelope at this path.
+fn check_path(keys: &Keys, sealed: &Metadata, path: &str) -> Result<(), PrivacyError> {
+    let envelope = sealed.get(LABEL).ok_or(PrivacyError::Undecryptable)?;
+    // This hash compares in constant time.
+    let expected = blake3::Hash::from(path_tag(keys.key_of(envelope)?, envelope, path).0);
+    let is_tagged = sealed.get(PATH_LABEL).is_some_and(|tag| expected == tag[..]);
+    if is_tagged { Ok(()) } else { Err(PrivacyError::Undecryptable) }
+}
+
+/// The tag with which a version that belongs at `from` belongs at `to`.
+pub(crate) fn retag(keys: &Keys, sealed: &Metadata, from: &str, to: &str) -> Result<Hash, PrivacyError> {
+    check_path(keys, sealed, from)?;
+    Ok(path_tag(keys.key_of(&sealed[LABEL])?, &sealed[LABEL], to))
 }
 
 pub(crate) fn is_sealed(metadata: &Metadata) -> bool {
-    metadata.len() == 1 && metadata.contains_key(LABEL)
+    metadata.keys().eq([LABEL, PATH_LABEL])
 }
 
 /// The generation of the key that opens this envelope.
@@ -76,11 +100,14 @@ pub(crate) fn open(
 /// loses its metadata, and gets content that [`is_unreadable`](super::encoder::is_unreadable). A delete has no envelope.
 pub(crate) fn open_version(
     keys: Result<&Keys, PrivacyError>,
+    path: &str,
     version: &mut Version,
 ) -> Result<(), PrivacyError> {
     let sealed = std::mem::take(&mut version.metadata);
     let Some(stored) = version.content else { return Ok(()) };
     version.content = Some(Content { root: UNREADABLE_ROOT, ..stored });
-    (version.content, version.metadata) = open(keys?, Some(stored), &sealed)?;
+    let keys = keys?;
+    check_path(keys, &sealed, path)?;
+    (version.content, version.metadata) = open(keys, Some(stored), &sealed)?;
     Ok(())
 }

@@ -165,7 +165,8 @@ fn an_envelope_opens_only_with_its_own_content_and_fits_in_a_version() {
     let keys = keys(1);
     let [ours, other] = [&b"ours"[..], b"other"].map(|bytes| build(&keys, bytes).0);
     let metadata = |size| Metadata::from([("a".into(), vec![7; size].into())]);
-    let seal = |nonce, size| envelope::seal(keys.current(), Hash([nonce; 32]), Some(ours), metadata(size));
+    let seal =
+        |nonce, size| envelope::seal(keys.current(), "a", Hash([nonce; 32]), Some(ours), metadata(size));
     let sealed = seal(0, 3891).unwrap();
     assert!(sealed.iter().map(|(name, value)| 8 + name.len() + value.len()).sum::<usize>() <= METADATA_BYTES);
     assert!(seal(0, 3892).is_err() && seal(1, 3891).unwrap() != sealed);

@@ -399,7 +399,7 @@ fn no_mix_of_changes_drops_a_version_that_the_limit_on_versions_has_room_for() {
             }
             (5, Some(content)) if other != path => {
                 let (from, to, replaces) = (path.into(), other.into(), ring.latest(other).number);
-                let moved = Move { from, version: latest.number, content, to, replaces };
+                let moved = Move { from, version: latest.number, content, to, replaces, path_tag: None };
                 assert!(matches!(ring.run(OWNER, file(other), Op::Move(vec![moved])), Outcome::Saved(_)));
             }
             _ => _ = ring.put(path, 1),

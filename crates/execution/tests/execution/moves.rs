@@ -11,7 +11,14 @@ const BYTES: &[u8] = b"ten bytes!";
 /// Moves version 1 of `from` to a path that never had a file.
 fn first(from: &str, to: &str) -> Move {
     let (version, replaces) = (VersionNumber(1), VersionNumber(0));
-    Move { from: from.into(), version, content: Content::of_chunk(BYTES), to: to.into(), replaces }
+    Move {
+        from: from.into(),
+        version,
+        content: Content::of_chunk(BYTES),
+        to: to.into(),
+        replaces,
+        path_tag: None,
+    }
 }
 
 impl Ring {

@@ -6,7 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::content::Content;
 use crate::limits::{MOVED_FILES, PATH_BYTES};
-use crate::{Invalid, VersionNumber};
+use crate::{Hash, Invalid, VersionNumber};
+
+/// The label by which a holder of a private project's key vouches that a version belongs at its path.
+pub const PATH_LABEL: &str = "path";
 
 /// One file's move: a save of its content and metadata at `to`, and a delete at `from`. It names the latest
 /// version at both paths, so it destroys nothing that its author has not seen.
@@ -19,6 +22,8 @@ pub struct Move {
     pub to: String,
     /// The latest version at `to`, which may be a delete or 0.
     pub replaces: VersionNumber,
+    /// In a private project, the new version's [`PATH_LABEL`]. The ring cannot make it, or check it.
+    pub path_tag: Option<Hash>,
 }
 
 impl Move {

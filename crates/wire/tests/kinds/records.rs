@@ -61,6 +61,7 @@ fn requests(pins: &mut Pins) {
             content: CONTENT,
             to: "b".into(),
             replaces: NUMBER,
+            path_tag: Some(HASH),
         }]),
         Op::AppendToKeyring { position: 1, entry: blob(), grants: vec![(USER, Some(Right::Own))] },
         Op::Invite(Box::new(invitation())),

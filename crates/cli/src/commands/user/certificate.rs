@@ -71,7 +71,7 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
     }
     let proven = Verifier::default().save_proof(&save_proof).map_err(|why| unsound(&why))?.into_inner();
     if let Some(path) = local
-        && !is_of_file(&proven, path, options)?
+        && !is_of_file(&proven, &save_proof.path, path, options)?
     {
         return mismatch(format!(
             "the certificate is sound, but it is not shown to be of {}",
@@ -84,6 +84,7 @@ pub fn check(Check { file, local, cluster }: &Check, options: &Options) -> Resul
 /// Whether the local file has the proven version's bytes. It needs no profile, unless the project is private.
 fn is_of_file(
     ProvenSave { project, version, .. }: &ProvenSave,
+    saved_at: &str,
     path: &Path,
     options: &Options,
 ) -> Result<bool> {
@@ -93,7 +94,10 @@ fn is_of_file(
     }
     let open = || {
         let user = options.profile()?.connect()?;
-        anyhow::Ok((user.open_version(project.id, version.clone())?.content, user))
+        anyhow::Ok((
+            user.open_version(&keel_proof::Key::new(project.id, saved_at), version.clone())?.content,
+            user,
+        ))
     };
     let (content, user) =
         open().context("a private file can be compared only in a profile that has read it")?;

@@ -241,6 +241,7 @@ impl Item {
             content: file.content,
             to: to.path.clone(),
             replaces: *replaces,
+            path_tag: None,
         }
     }
 }

@@ -89,7 +89,7 @@ impl User {
         condition: Condition,
         metadata: Metadata,
     ) -> Result<SignedUpdate, Error> {
-        let metadata = self.seal(key.project, Some(staged.roots()), metadata).await?;
+        let metadata = self.seal(key, Some(staged.roots()), metadata).await?;
         self.sign_staged(key.clone(), Op::Save { condition, content: staged.stored, metadata }, staged)
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use keel_proof::call::{Action, Call};
 use keel_proof::content::{CHUNK_BYTES, Content, Piece};
 use keel_proof::upload::Upload;
-use keel_proof::{Blob, Hash, Metadata, ProjectId, Version};
+use keel_proof::{Blob, Hash, Key, Metadata, ProjectId, Version};
 
 use crate::private::cipher::{Kind, generation_of, stored_range, stored_size};
 use crate::private::encoder::{Builder, Encoder, Roots, is_unreadable};
@@ -19,25 +19,25 @@ impl User {
     /// The metadata to send with this content. `roots` is `None` at the start of a multipart upload.
     pub(in crate::handle) async fn seal(
         &self,
-        project: ProjectId,
+        Key { project, path }: &Key,
         roots: Option<Roots>,
         metadata: Metadata,
     ) -> Result<Metadata, Error> {
         if !project.is_private() {
             return Ok(metadata);
         }
-        let key = self.current_key(project).await?;
-        envelope::seal(&key, keel_net::entropy(), roots, metadata).map_err(Error::Invalid)
+        let key = self.current_key(*project).await?;
+        envelope::seal(&key, path, keel_net::entropy(), roots, metadata).map_err(Error::Invalid)
     }
 
     /// Seals a call. `roots` are those of the staged content that the call names, if any.
     pub(in crate::handle) async fn seal_call(
         &self,
-        project: ProjectId,
+        key: &Key,
         mut call: Call,
         roots: Option<Roots>,
     ) -> Result<Call, Error> {
-        if !project.is_private() {
+        if !key.project.is_private() {
             return Ok(call);
         }
         // A token is derived from an ETag, so it must be hidden. The secret is the user's own key, so that a retry
@@ -47,24 +47,26 @@ impl User {
         match &mut call.action {
             Action::Save { content, metadata, .. } | Action::SavePart { content, metadata, .. } => {
                 let roots = roots.filter(|roots| roots.readers == *content).ok_or(PrivacyError::Bypassed)?;
-                *metadata = self.seal(project, Some(roots), std::mem::take(metadata)).await?;
+                *metadata = self.seal(key, Some(roots), std::mem::take(metadata)).await?;
                 *content = roots.stored;
             }
             Action::BeginUpload { metadata } => {
-                *metadata = self.seal(project, None, std::mem::take(metadata)).await?
+                *metadata = self.seal(key, None, std::mem::take(metadata)).await?
             }
             _ => {}
         }
         Ok(call)
     }
 
-    /// Opens each of these versions, and fails if one does not open.
+    /// Opens each of these versions of one file, and fails if one does not open.
     pub(in crate::handle) async fn open_all(
         &self,
-        project: ProjectId,
+        key: &Key,
         versions: Vec<&mut Version>,
     ) -> Result<(), Error> {
-        Ok(self.open_each(project, versions).await??)
+        Ok(self
+            .open_each(key.project, versions.into_iter().map(|version| (&*key.path, version)).collect())
+            .await??)
     }
 
     /// Opens versions for a listing, which one bad version must not spoil. A version that does not open is marked,
@@ -72,14 +74,18 @@ impl User {
     pub(in crate::handle) async fn open_each(
         &self,
         project: ProjectId,
-        versions: Vec<&mut Version>,
+        versions: Vec<(&str, &mut Version)>,
     ) -> Result<Result<(), PrivacyError>, Error> {
-        let saves = versions.iter().filter(|version| project.is_private() && version.content.is_some());
+        let saves = versions
+            .iter()
+            .map(|(_, version)| version)
+            .filter(|version| project.is_private() && version.content.is_some());
         let Some(generation) = saves.map(|version| envelope::generation(&version.metadata)).max() else {
             return Ok(Ok(()));
         };
         let keys = self.keys_up_to(project, generation).await?;
-        let open = |version| envelope::open_version(keys.as_deref().map_err(Clone::clone), version);
+        let open =
+            |(path, version)| envelope::open_version(keys.as_deref().map_err(Clone::clone), path, version);
         Ok(versions.into_iter().map(open).fold(Ok(()), Result::and))
     }
 
@@ -101,11 +107,26 @@ impl User {
     }
 
     /// Opens a version that did not come from a read, such as an exported certificate's. Nothing is sent.
-    pub fn open_version(&self, project: ProjectId, mut version: Version) -> Result<Version, Error> {
+    pub fn open_version(&self, Key { project, path }: &Key, mut version: Version) -> Result<Version, Error> {
         if project.is_private() {
-            envelope::open_version(self.known_keys(project).as_deref().map_err(Clone::clone), &mut version)?;
+            envelope::open_version(
+                self.known_keys(*project).as_deref().map_err(Clone::clone),
+                path,
+                &mut version,
+            )?;
         }
         Ok(version)
+    }
+
+    /// The tag with which a private version, as the servers have it at `from`, belongs at `to`.
+    pub(in crate::handle) async fn retag(
+        &self,
+        from: &Key,
+        stored: &Version,
+        to: &str,
+    ) -> Result<Hash, Error> {
+        let keys = self.keys_up_to(from.project, envelope::generation(&stored.metadata)).await??;
+        Ok(envelope::retag(&keys, &stored.metadata, &from.path, to)?)
     }
 
     /// Refuses the content of a listed version that did not open.
