@@ -69,12 +69,15 @@ fn a_quota_is_divided_among_the_rings(cluster: &Cluster) {
     let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();
     let held = ["live_bytes", "old_bytes"].map(|it| shown[it].as_u64().unwrap()).iter().sum::<u64>();
     succeeds(&mut cluster.keel(&["project", "set", "demo", "--quota", &format!("{}B", held + 12)]));
-    for address in ["keel://demo/dir/a", "keel://demo/zebra"] {
+    // Each ring has room for one save, and the last of these takes that of the middle ring.
+    for address in ["keel://demo/dir/a", "keel://demo/zebra", "keel://demo/dir/a"] {
         succeeds(&mut cluster.keel(&["cp", "source", address]));
+    }
+    for address in ["keel://demo/dir/a", "keel://demo/dir/z", "keel://demo/zebra"] {
         fails(&mut cluster.keel(&["cp", "source", address]), 6, "quota");
     }
     let shown = succeeds(&mut cluster.keel(&["project", "show", "demo"]));
-    assert!(shown.contains("room for 0 B, 4 B, 0 B"), "{shown}");
+    assert!(shown.contains("room for 0 B, 0 B, 0 B"), "{shown}");
 }
 
 fn certificates_reach_every_ring(cluster: &Cluster) {
