@@ -18,7 +18,7 @@ and does not stop a client from following the first order. It was not built. Sin
 
 No rule closes it. Take two runs. In one, the three are gone for good, and the order's committee must begin without them. In the other, the survivor is gone for good, and the three must resume after their power cut. Now put the two
 halves of those runs on either side of a partition. Each side sees just what it saw before, and so both save. Only giving up one of those two recoveries prevents that. What could still be narrowed is the case in which the two sides can talk
-when the order is handed out.
+when the order is handed out. Having the old members refuse it was tried, and does not help, since they are not the ones who begin. The joiners would have to ask them first.
 
 ## Cost
 
