@@ -15,7 +15,7 @@ A member ignored a certificate above a recovery's cut, but not one above the han
 One test, `EpochChain::has_lost`, now decides wherever a certificate of an ended epoch comes in: from a peer's answer to SYNC, with a range of blocks, or with an offer of a state to copy.
 A member that took such a certificate before it knew of the handover forgets it on entering the next epoch, and no longer waits for that height under rule R1.
 
-A certificate of an ended epoch that is no higher than its end is still believed, since a member that is behind catches up by those. So past keys can send such a member along a false chain up to that height. It must then copy a state of the present epoch. That was reasoned, and not tried.
+A certificate of an ended epoch that is no higher than its end is still believed, since a member that is behind catches up by those. That is the open bug [B8a](B8a.md).
 
 ## Cost
 

@@ -1,0 +1,24 @@
+# B8a: the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
+
+**State:** open
+
+## How it showed
+
+It was found while [B8](B8.md) was being fixed. A member knows of a handover, and has not yet fetched the blocks up to it. It is shown a forged certificate of that epoch for a lower block, which a lying leader had proposed to it, and makes that block final.
+By reading, a present member that lies can do the same with its answer to a fetch of a range. It takes 2f+1 keys of the ended epoch.
+
+## Cause
+
+A certificate of an ended epoch is believed if it is no higher than that epoch's end. A member that is far behind catches up by those, from the bottom up, and cannot tell until the end whether they lead to the handover.
+
+## Fix
+
+None was tried. Such a member could fetch only by hash from the handover down, or copy a state. That changes how every member catches up across an epoch, and how the log is replayed.
+
+## Cost
+
+None.
+
+## Tests
+
+`e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_is_behind_onto_a_fork` in `consensus/tests/member/epochs.rs`, which is expected to fail.
