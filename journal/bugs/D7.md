@@ -27,6 +27,9 @@ We did not queue operations in the core with their clocks stopped. A signed requ
 | one file of 20 MB down at 5 Mbit/s | failed | 36 s, 20 MB |
 | `sync` of 135 MB at 50 Mbit/s | failed, 452 MB | 35 s, 143 MB |
 
+Folders of files of 100 bytes, 60 kB, 900 kB and several MB were then copied both ways at 5, 30 and 100 Mbit/s, once each. All 24 copies finished. Every download, and every upload of files over 64 KiB,
+moved its bytes about once. Smaller saves did not: see [D7a](D7a.md).
+
 ## Cost
 
 None of this was timed on a fast link. By arithmetic:

@@ -7,6 +7,8 @@
 By reading, while [D7](D7.md) was fixed. `keel s3` asks for an object's version and bytes in one read. If the object is one chunk, of up to 1 MiB, a link of 5 Mbit/s takes 1.7 s over the answer,
 and the read has asked other servers by then. Likewise, a late save of up to 64 KiB is sent to one more member at each retry. The commands' batches are paced, but a gateway's requests are not.
 
+At 5, 30 and 100 Mbit/s, `keel cp -r` of files of 60 kB finished, but sent each a little over 4 times, counting the copies that the witnesses always get. 2,000 files of 100 bytes moved 29 MB at 5 Mbit/s, and 2 MB at 100.
+
 ## Cause
 
 The client does not know the answer's size in advance, nor that it has begun to arrive. Allowing every such read 2 s would make a silent cache cost that much.
