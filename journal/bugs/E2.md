@@ -37,7 +37,10 @@ There were four more ways through a link, and each is closed.
 A link that another tool made counts as the user's own. So does another profile's, where the folder has no such attribute, or two commands wrote it at the same instant.
 The tests are the one above and `a_link_that_takes_the_place_of_the_top_is_not_followed` in `folder/path.rs`. Planted: `upload-goes-through-a-downloaded-link`, `download-reopens-its-folder`.
 
-## Still open
+## Without extended attributes
 
-Another profile's link is followed where its folder has no extended attributes, against P66.
-The test `another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attributes` in `cli/tests/cluster/folders.rs` is marked as expected to fail.
+Another profile's link was followed where its folder had no such attributes. A downloaded link now also has the start of 2100 as its access time, which Linux leaves alone while it is in the future.
+That needs no attribute, stays with the link when it is moved, and is seen by other users and machines. A hidden file in the folder would have shown up in every other tool, and a mark in the link's
+modification time would have broken the promise to keep times.
+
+The test is `another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attributes`. Planted: `link-is-known-only-by-its-folder`. A link that has lost both marks is [E2a](E2a.md).

@@ -39,3 +39,11 @@ that lets an edit through can refuse it. A mark in an extended attribute would n
 `sync::a_backup_that_is_edited_before_any_sync_sees_it_replaces_nothing` is expected to fail.
 
 A file that goes back to earlier bytes on purpose, as `.git/HEAD` does at a change of branch, is a conflict at each sync until it changes again or is forced. That is the price of this fix.
+
+## Why the rest has no fix
+
+Take two users. One copies last week's file over the synced one, and adds a line. The other decides to go back to last week's text, and adds the same line. They may make the very same system calls, so the disk
+and Keel are in the same state for both, and `sync` must do the same for both. The second's edit has to be saved, so the first's is too.
+
+Two signs that some restores leave were weighed, and not used. A folder whose change time has moved and whose modification time has not is also left by every `rsync -a` or `cp -a` of new work into it, and is wiped by the next new file.
+A file that begins with a former version's bytes is also any log that was cut back to its header. Each would turn everyday work into conflicts, and teach people `--force`, which protects nothing.

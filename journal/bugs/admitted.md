@@ -26,7 +26,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K14 | A killed `project rm` left old versions readable. | Fixed: [M3](M3.md). |
 | K15 | An S3 part that is replaced during a completion gets 200, and is not in the object. A retried copy may get no ETag. | No bug. The object has the part that the completion named. The ETag is missing only if the copy has gone since. |
 | K16 | A writer's malformed private file got honest servers accused. | Fixed: [M4](M4.md). |
-| K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Open. Not tried again since [M1](M1.md) changed the rules of `sync`. |
+| K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Narrowed: [K17](K17.md). |
 | K18 | `keel status` can take a handover for a lost quorum. | Fixed: [K18](K18.md). |
 | K19 | After a split, saves are refused as over a quota that has room. | Fixed: [M5](M5.md). What is left is M5a. |
 | K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open: [K20](K20.md), with an expected failure. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
@@ -94,8 +94,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | Q4 | By reading, the check for a save that a recovery has dropped compares only heights. | Reproduced, and open: see [Q4](Q4.md). |
 | Q5 | One passing read error makes a server forget an intact chunk. | Fixed: [Q5](Q5.md). |
 | Q6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Fixed: [Q6](Q6.md). |
-| Q7 | `--site` refuses a site that was added later. | Open. The name is looked up in the profile, before the catalog is read. |
-| Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Not traced. |
+| Q7 | `--site` refuses a site that was added later. | Fixed: [Q7](Q7.md). |
+| Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Fixed: [Q8](Q8.md). |
 | Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [Q9](Q9.md). The project's next takeover ends it. |
 | Q10 | A private project can be shared with a group, by giving the group's key in hex. | Fixed: [Q10](Q10.md). |
 | Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Fixed: [Q11](Q11.md). |

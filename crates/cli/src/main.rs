@@ -7,7 +7,6 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::eprintln;
 use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
 
@@ -66,7 +65,7 @@ fn main() -> ExitCode {
             .with_context(|| format!("cannot write in {}", folder.display())),
     };
     result.unwrap_or_else(|error| {
-        eprintln!("keel: {error:#}");
+        commands::user::exit::note!("keel: {error:#}");
         ExitCode::FAILURE
     })
 }

@@ -9,6 +9,9 @@ pub const INLINE_BYTES: u64 = 64 * 1024;
 /// The longest path. It is S3's limit, so that every object key is a valid path.
 pub const PATH_BYTES: usize = 1024;
 
+/// The largest query that a server answers. It holds a prefix, a start and a delimiter that are each as long as a path.
+pub const QUERY_BYTES: usize = 4096;
+
 /// The names and values of one version's metadata, together.
 pub const METADATA_BYTES: usize = 4096;
 

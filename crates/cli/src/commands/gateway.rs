@@ -3,12 +3,12 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anstream::eprintln;
 use anyhow::Result;
 use keel_client::Profile;
 use keel_s3::Tls;
 
 use super::user::Options;
+use crate::commands::user::exit::note;
 
 #[derive(clap::Args)]
 pub struct GatewayArgs {
@@ -42,7 +42,7 @@ impl GatewayArgs {
             return Some(Tls { certificates: certificates.clone(), key: key.clone() });
         }
         if !listen.ip().is_loopback() {
-            eprintln!("keel: without --tls-cert, anyone on the way to {listen} can {risk}");
+            note!("keel: without --tls-cert, anyone on the way to {listen} can {risk}");
         }
         None
     }

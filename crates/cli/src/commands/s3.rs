@@ -3,13 +3,14 @@
 use std::net::SocketAddr;
 use std::process::ExitCode;
 
-use anstream::{eprintln, println};
+use anstream::println;
 use anyhow::Result;
 use keel_s3::{AccessKey, Gateway};
 use serde_json::json;
 
 use super::gateway::GatewayArgs;
 use super::user::Options;
+use crate::commands::user::exit::note;
 
 /// Serve your projects as S3 buckets, verifying every answer for the tools that cannot.
 ///
@@ -45,7 +46,7 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
             println!("# For the user of {}:\n{}\n", user.folder().display(), what_to_paste(&gateway, key));
         }
     }
-    eprintln!("Serving S3 at {}. Press Ctrl-C to stop.", gateway.url());
+    note!("Serving S3 at {}. Press Ctrl-C to stop.", gateway.url());
     // The gateway holds no state that a signal could lose, so it just runs until it is killed.
     loop {
         std::thread::park();

@@ -3,13 +3,14 @@
 use std::net::SocketAddr;
 use std::process::ExitCode;
 
-use anstream::{eprintln, println};
+use anstream::println;
 use anyhow::Result;
 use keel_web::Site;
 use serde_json::json;
 
 use super::gateway::GatewayArgs;
 use super::user::Options;
+use crate::commands::user::exit::note;
 
 /// Show your files and the cluster's health in a browser. It verifies everything that it shows.
 ///
@@ -41,7 +42,7 @@ pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
                 println!("For the user of {}, open\n\n  {url}\n", user.folder().display());
             }
         }
-        eprintln!("Serving the site at {}. Press Ctrl-C to stop.", site.url());
+        note!("Serving the site at {}. Press Ctrl-C to stop.", site.url());
         // The site holds no state that a signal could lose, so it just runs until it is killed.
         std::future::pending().await
     })

@@ -207,16 +207,96 @@ fn no_folder_is_named_through_a_link_that_a_download_made() {
     shell.script("keel cp -r keel://demo/s own/; keel sync keel://demo/s own/new");
 }
 
-// Known issue E2.
+#[test]
+fn a_file_or_folder_that_the_user_names_keeps_its_permissions() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    plant(&cluster, &[("s/", "40777", ""), ("s/f", "100755", "x")]);
+    for mode in ["664", "660", "600", "444"] {
+        let script = format!(
+            "umask 022; rm -f f; touch f; chmod {mode} f; keel cp keel://demo/s/f f >&2; stat -c %a f"
+        );
+        assert_eq!(shell.script(&script).trim(), mode);
+    }
+    let script = "mkdir -m 700 home; cd home; keel cp -r keel://demo/s '' >&2 || echo $?; stat -c %a .";
+    assert_eq!(shell.script(script), "2\n700\n");
+}
+
+#[test]
+fn an_object_with_bytes_and_a_folders_name_is_never_dropped_and_stops_no_other_file() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let objects = ["x/", "x/a", "x/sub/", "x/sub/b"];
+    plant(&cluster, &objects.map(|path| (path, "100644", "precious")));
+    shell.run("project create other");
+    shell.fails("mv -r keel://demo/x keel://other", 2, "nothing was moved");
+    assert_eq!(shell.run("cat keel://demo/x/"), "precious");
+    for (command, folder) in [("sync", "synced"), ("cp -r", "copied")] {
+        shell.fails(&format!("{command} keel://demo/x {folder}"), 1, "named like a folder");
+        assert_eq!(shell.script(&format!("cat {folder}/a {folder}/sub/b")), "preciousprecious");
+    }
+}
+
+#[test]
+fn no_message_lets_a_name_drive_the_terminal_or_fails_on_a_full_disk() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let name = "x\x1b]0;owned\x07";
+    shell.write(&format!("{name}/a"), "");
+    for line in [format!("cp {name} keel://demo/"), format!("verify keel://demo/hello.txt --local {name}/b")]
+    {
+        // With this variable, standard error is written as if it were a terminal.
+        let said = shell.command(&line).env("CLICOLOR_FORCE", "1").output().unwrap().stderr;
+        assert!(!said.is_empty() && !said.contains(&0x1b), "{line}: {}", said.escape_ascii());
+    }
+    let script =
+        "exec 2>/dev/full; keel cat keel://demo/none || echo $?; keel --json cat keel://demo/none || echo $?
+                  keel restore -r --at 0s keel://demo >/dev/null || echo $?";
+    assert_eq!(shell.script(script), "3\n3\n");
+}
+
+#[test]
+fn a_copy_to_standard_output_under_any_name_has_only_the_files_bytes() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("seq 1000 > sent; keel cp sent keel://demo/");
+    for name in ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1", "/dev/fd/3"] {
+        shell.script(&format!("keel cp keel://demo/sent {name} > got 3>&1; cmp sent got"));
+    }
+}
+
+#[test]
+fn restoring_a_folder_that_never_existed_fails() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("cp keel://demo/hello.txt keel://demo/results/a");
+    for command in ["restore -r", "restore -r --at 1s"] {
+        shell.fails(&format!("{command} keel://demo/reslts"), 3, "never been such a folder");
+        shell.fails(&format!("{command} keel://demo/results/a"), 3, "never been such a folder");
+        shell.run(&format!("{command} keel://demo/results"));
+    }
+}
+
+#[test]
+fn another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attributes() {
+    download_through_another_profiles_link("true");
+}
+
+// Known issue E2a.
 #[test]
 #[should_panic(expected = "the download went through the link")]
-fn another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attributes() {
+fn another_profiles_link_is_not_followed_once_it_has_lost_its_access_time_too() {
+    download_through_another_profiles_link("touch -h -a work/data");
+}
+
+fn download_through_another_profiles_link(first: &str) {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     plant(&cluster, &[("links/data", "120777", "../outside"), ("s/key", "100644", "x")]);
     shell.script("mkdir -p outside/sub; keel sync keel://demo/links work");
     // This fails on a file system that has none to begin with.
     _ = rustix::fs::removexattr(shell.path("work"), "user.keel.links");
+    shell.script(&format!("ls work/data/ work/data/sub; {first}"));
     let line = format!("cp keel://demo/s/key {}/", shell.path("work/data/sub").display());
     Shell::elsewhere(&cluster).command(&line).output().unwrap();
     assert!(!shell.path("outside/sub/key").exists(), "the download went through the link");

@@ -41,6 +41,33 @@ fn a_reader_sees_a_folder_move_whole_or_not_at_all() {
     shell.run("verify -r keel://demo/f/6 --local t --read");
 }
 
+/// Moves a folder back and forth across 2,500 other files, and returns how many of its names each listing had.
+fn names_seen_during_moves(shell: &Shell) -> Vec<usize> {
+    shell.script("mkdir -p f/a; cd f; touch a/x $(seq -f m%g 2500); keel cp -r . keel://demo/f");
+    std::thread::scope(|threads| {
+        let mover = threads.spawn(|| {
+            shell.script(
+                "for _ in $(seq 40); do
+                   keel mv -r keel://demo/f/a keel://demo/f/z; keel mv -r keel://demo/f/z keel://demo/f/a
+                 done",
+            )
+        });
+        let mut seen = Vec::new();
+        while !mover.is_finished() {
+            for line in ["ls -r keel://demo/f/", "ls keel://demo/f/"] {
+                seen.push(shell.run(line).lines().filter(|name| !name.starts_with("f/m")).count());
+            }
+        }
+        seen
+    })
+}
+
+#[test]
+fn a_listing_of_many_pages_sees_a_move_whole_or_not_at_all() {
+    let seen = names_seen_during_moves(&Shell::new(&Cluster::start()));
+    assert!(seen.iter().all(|names| *names == 1), "half of a move was seen: {seen:?}");
+}
+
 #[test]
 fn of_two_moves_of_one_file_at_once_only_one_happens() {
     let cluster = Cluster::start();

@@ -74,6 +74,22 @@ fn users_and_administrators_come_and_go() {
 }
 
 #[test]
+fn a_user_can_work_from_a_site_that_joined_after_the_login() {
+    let mut cluster = Installation::running();
+    let text = save_as_a_new_user(&cluster);
+    cluster.sites.push("e");
+    cluster.prepare("e-1", &[]);
+    succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+    cluster.install("e-1");
+    cluster.await_all_well();
+    assert_eq!(succeeds(&mut cluster.keel("una", &["--site", "e", "cat", FILE])), text);
+    assert!(
+        succeeds(&mut cluster.keel("una", &["--site", "e", "--json", "whoami"])).contains(r#""site":"e""#)
+    );
+    fails(&mut cluster.keel("una", &["--site", "f", "cat", FILE]), 2, "no site is named");
+}
+
+#[test]
 fn a_cluster_grows_and_shrinks_until_no_founder_is_left() {
     let mut cluster = Installation::running();
     let text = save_as_a_new_user(&cluster);

@@ -271,17 +271,135 @@ fn a_retry_whose_body_is_damaged_is_not_told_that_its_call_failed() {
     assert_eq!([attempt(1, "dat?"), attempt(2, "dat?"), attempt(3, "data")], [400, 503, 200]);
 }
 
-// Known issue F9a.
 #[test]
-#[should_panic(expected = "the late attempt applied")]
-fn a_call_that_was_told_that_there_is_no_bucket_does_not_apply_in_a_later_one() {
+fn a_call_that_may_yet_apply_in_a_later_bucket_is_not_told_that_it_failed() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    assert_eq!(gateway.attempt("DELETE /reef/a", 2), 404);
-    shell.script("keel project create reef; echo precious | keel cp - keel://reef/a");
-    gateway.attempt("DELETE /reef/a", 1);
-    assert_eq!(gateway.status("HEAD /reef/a", &[], ""), 200, "the late attempt applied");
+    for line in ["DELETE /reef/a", "PUT /reef/a", "POST /reef/a?uploads=", "DELETE /reef"] {
+        assert_eq!([gateway.attempt(line, 1), gateway.attempt(line, 2)], [404, 503], "{line}");
+    }
+    assert_eq!(gateway.attempt("GET /reef/a", 2), 404);
+    // The gateway still has this project's name when the retry comes.
+    shell.run("project create reef");
+    assert_eq!(gateway.status("HEAD /reef", &[], ""), 200);
+    Shell::elsewhere(&cluster).run("project rm reef");
+    assert_eq!(gateway.attempt("DELETE /reef/b", 2), 503);
+}
+
+// Known issue K17.
+#[test]
+#[should_panic(expected = "exit status: 7")]
+fn the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let (gateway, parts) = (Gateway::start(&shell, ""), ["a".repeat((5 << 20) + 1), "b".repeat(2 << 20)]);
+    let begun = gateway.ask("POST /demo/joined?uploads=", &[], "").1;
+    let upload = begun.split_once("<UploadId>").unwrap().1.split_once('<').unwrap().0;
+    let mut list = String::new();
+    for (number, part) in (1..).zip(&parts) {
+        assert_eq!(
+            gateway.status(&format!("PUT /demo/joined?partNumber={number}&uploadId={upload}"), &[], part),
+            200
+        );
+        shell.write("part", part);
+        let etag = &shell.script("md5sum part")[..32];
+        list += &format!("<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>");
+    }
+    let list = format!("<CompleteMultipartUpload>{list}</CompleteMultipartUpload>");
+    assert_eq!(gateway.status(&format!("POST /demo/joined?uploadId={upload}"), &[], &list), 200);
+    shell.write("joined", parts.concat());
+    shell.run("certificate export keel://demo/joined proof");
+    shell.run("certificate check proof --local joined");
+}
+
+// Known issue F9b.
+#[test]
+#[should_panic(expected = "the bucket was made twice")]
+fn a_creation_whose_gateway_stopped_before_it_was_noted_applies_once() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    // A first attempt leaves just this, if its gateway stops before the new ring has noted the call.
+    shell.script("keel project create reef; keel project rm reef");
+    gateway.attempt("PUT /reef", 2);
+    assert_eq!(gateway.status("HEAD /reef", &[], ""), 404, "the bucket was made twice");
+}
+
+#[test]
+fn a_project_with_a_name_that_s3_does_not_allow_can_be_copied_from() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create my_lab; echo old | keel cp - 'keel://my_lab/a b+c'; echo new | keel cp - keel://my_lab/a");
+    let (mut gateway, source) = (Gateway::start(&shell, ""), "x-amz-copy-source:my_lab/a");
+    assert_eq!(gateway.status("PUT /my_lab/b", &["x-amz-copy-source:/my_lab%2Fa%20b%2Bc"], ""), 200);
+    assert_eq!(gateway.status("PUT /demo/b", &[source], ""), 200);
+    assert_eq!(shell.run("cat keel://my_lab/b") + &shell.run("cat keel://demo/b"), "old\nnew\n");
+    let begun = gateway.ask("POST /demo/c?uploads=", &[], "").1;
+    let upload = begun.split_once("<UploadId>").unwrap().1.split_once('<').unwrap().0;
+    let part = gateway.ask(&format!("PUT /demo/c?partNumber=1&uploadId={upload}"), &[source], "");
+    assert!(part.0 == 200 && part.1.contains("<CopyPartResult"), "{part:?}");
+
+    assert_eq!(gateway.status("PUT /demo/d", &["x-amz-copy-source:my_lab/none"], ""), 404);
+    assert_eq!(gateway.status("PUT /demo/d", &[source, "x-amz-copy-source-if-match:other"], ""), 412);
+    assert_eq!(gateway.status("PUT /demo/d?tagging=", &[source], ""), 501);
+    assert_eq!(gateway.status("PUT /demo/d?encryption=", &[source], ""), 501);
+    gateway.secret.push('x');
+    assert_eq!(gateway.status("PUT /demo/d", &[source], ""), 403);
+    shell.fails("cat keel://demo/d", 3, "no such file");
+}
+
+#[test]
+fn requests_with_much_xml_do_not_fill_the_gateways_memory() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let complete = |part: &str, count| {
+        let body = format!("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", part.repeat(count));
+        gateway.ask("POST /no-such-bucket/a?uploadId=1", &[], &body)
+    };
+    let real = "<Part><PartNumber>1</PartNumber><ETag>a</ETag><ChecksumCRC32>a</ChecksumCRC32></Part>";
+    assert_eq!(complete(real, 10_000).0, 404);
+    assert!(complete("<Part/>", 125_000).1.contains("at most 10,000 parts"));
+    thread::scope(|threads| {
+        (0..64).for_each(|_| _ = threads.spawn(|| assert_eq!(complete("<Part/>", 120_000).0, 404)));
+    });
+    let status = std::fs::read_to_string(format!("/proc/{}/status", gateway._process.0.id())).unwrap();
+    let kib: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(kib < 600 << 10, "the gateway took {} MiB", kib >> 10);
+}
+
+#[test]
+fn a_key_that_is_too_long_is_refused_as_such() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let long = "a".repeat(1025);
+    for line in ["PUT /demo/_", "GET /demo/_", "DELETE /demo/_", "POST /demo/_?uploads="] {
+        assert_eq!(gateway.status(&line.replace('_', &long), &[], ""), 400, "{line}");
+    }
+    assert_eq!(gateway.status("PUT /demo/a", &[&format!("x-amz-copy-source:demo/{long}")], ""), 400);
+    let deleted = gateway.ask(
+        "POST /demo?delete=",
+        &[],
+        &format!("<Delete><Object><Key>{long}</Key></Object></Delete>"),
+    );
+    assert!(deleted.1.contains("<Code>InvalidArgument<"), "{deleted:?}");
+    for (long, expected) in [(long, 200), ("a".repeat(5000), 400)] {
+        for query in [
+            "prefix=",
+            "marker=",
+            "delimiter=",
+            "list-type=2&start-after=",
+            "versions=&prefix=",
+            "uploads=&prefix=",
+            "uploads=&key-marker=",
+            "versions=&version-id-marker=1&key-marker=",
+        ] {
+            let mut parameters = Vec::from_iter((query.to_owned() + &long).split('&').map(str::to_owned));
+            parameters.sort();
+            let status = gateway.status(&format!("GET /demo?{}", parameters.join("&")), &[], "");
+            assert_eq!(status, expected, "{query}");
+        }
+    }
 }
 
 #[test]

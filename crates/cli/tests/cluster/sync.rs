@@ -153,6 +153,42 @@ fn later_work_on_a_backup_does_not_hide_that_it_came_back() {
     assert_eq!(shell.run("ls -r keel://demo/d"), "d/a\nd/new\n");
 }
 
+#[test]
+fn a_file_that_a_program_has_open_to_write_is_neither_replaced_nor_deleted() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir d; echo 0 | tee d/replaced d/read > d/deleted; keel sync d keel://demo/d");
+    shell.script("echo 1 > new; keel cp new keel://demo/d/replaced; keel cp new keel://demo/d/read; keel rm keel://demo/d/deleted");
+    // The files are opened by a shell, since a descriptor of this process may live on in another test's child.
+    let said = shell.script(
+        "exec 3>>d/replaced 4>>d/deleted 5<d/read
+         keel sync --delete keel://demo/d d 3>&- 4>&- 2>&1 || echo exit $?
+         echo late >&3; echo later >&4",
+    );
+    assert_eq!(shell.script("cat d/replaced d/deleted d/read || true"), "0\nlate\n0\nlater\n1\n");
+    assert!(said.contains("exit 4") && said.contains("has it open to write"), "{said}");
+}
+
+#[test]
+fn a_first_sync_does_not_undo_a_newer_change_of_permissions() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir old; echo 1 > old/a; chmod 644 old/a; cp -a old new; chmod 600 new/a; keel cp -r new keel://demo/d");
+    shell.fails("sync old keel://demo/d", 4, "no sync has copied it");
+    assert_eq!(shell.script("keel cp -r keel://demo/d back >&2; stat -c %a back/a"), "600\n");
+}
+
+// Known issue K17.
+#[test]
+#[should_panic(expected = "no sync has copied it")]
+fn a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later() {
+    let cluster = Cluster::start();
+    // The copy leaves what such a sync does: the file in Keel, and nothing in the record.
+    Shell::new(&cluster).script(
+        "mkdir d; echo 1 > d/a; keel cp -r d keel://demo/d; echo 2 >> d/a; keel sync d keel://demo/d",
+    );
+}
+
 // Known issue M1.
 #[test]
 #[should_panic(expected = "the edit of the backup replaced the newer work")]

@@ -2,15 +2,16 @@
 //!
 //! Every edit writes a text that no other edit does. A text may vanish only if a person who had a copy
 //! overwrote or deleted it. After every sync, each other text must still be somewhere. Meanwhile folders come back
-//! from backups, copies fail, syncs are killed, and links lead to a folder that no sync may touch.
+//! from backups, copies fail, syncs are killed, programs keep files open, and links lead to a folder that no sync may touch.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
+use std::io::{Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use keel_proof::Hash;
@@ -133,12 +134,32 @@ fn choose_sync(shell: &Shell, folder: &str, shared: &str, rng: &mut SeededRng) -
     }
 }
 
+/// Has a program open one of a folder's files, if it has any. The program overwrites it with what it is given later,
+/// which has the length of every text. Also returns the file's name and its text.
+fn open_a_file(
+    shell: &Shell,
+    folder: &str,
+    rng: &mut SeededRng,
+) -> Option<(&'static str, BTreeSet<String>, Child)> {
+    let top = shell.path(folder);
+    let is_file = |name: &&str| {
+        top.join(name).is_file() && !Path::new(name).ancestors().any(|it| top.join(it).is_symlink())
+    };
+    let name = NAMES.into_iter().cycle().skip(rng.below(NAMES.len())).take(NAMES.len()).find(is_file)?;
+    let mut command = Command::new("sh");
+    command.args(["-ec", "exec 3<>\"$0\"; echo; cat >&3"]).arg(top.join(name));
+    let mut writer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    writer.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+    Some((name, texts(&top.join(name)), writer))
+}
+
 fn unstorable(shell: &Shell, folder: &str) -> PathBuf {
     shell.path(folder).join(OsStr::from_bytes(b"\xe9"))
 }
 
-fn run(shell: &Shell, seed: u64) {
+fn run(shell: &Shell, seed: u64, keeps_files_open: bool) {
     let (mut rng, mut wanted) = (SeededRng { seed, throws: 0 }, BTreeSet::new());
+    let mut writers_rng = SeededRng { seed: !seed, throws: 0 };
     let (shared, names) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
     let mut folders = names.clone().map(|name| Folder { name, lost: Vec::new(), backups: 0 });
     let [first, second] = &names;
@@ -157,6 +178,9 @@ fn run(shell: &Shell, seed: u64) {
             (0..rng.below(3)).for_each(|_| edit(shell, folder, &mut rng, &mut wanted));
             choose_sync(shell, &folder.name, &shared, &mut rng)
         });
+        let writers = names
+            .each_ref()
+            .map(|name| keeps_files_open.then(|| open_a_file(shell, name, &mut writers_rng)).flatten());
         let start = |line| shell.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         for (mut sync, codes) in syncs.each_ref().map(|(line, codes)| (start(line), codes)) {
             if rng.below(10) == 0 {
@@ -168,6 +192,17 @@ fn run(shell: &Shell, seed: u64) {
             let ended = sync.wait_with_output().unwrap();
             let is_expected = ended.status.code().is_some_and(|code| codes.contains(&code));
             assert!(is_expected, "seed {seed}, round {round}: {ended:?}");
+        }
+        // What is written through an open file replaces its text, as any edit does.
+        for (folder, writer) in folders.iter().zip(writers) {
+            if let Some((name, old, mut writer)) = writer {
+                let text = format!("open{seed}-{round:02}{}", &folder.name[..2]);
+                writer.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
+                assert!(writer.wait().unwrap().success());
+                let lost = folder.lost.iter().flat_map(|top| texts(&top.join(name)));
+                lost.chain(old).for_each(|text| _ = wanted.remove(&text));
+                wanted.insert(text);
+            }
         }
         names.iter().for_each(|name| _ = fs::remove_file(unstorable(shell, name)));
         let kept = kept();
@@ -185,5 +220,12 @@ fn run(shell: &Shell, seed: u64) {
 fn no_series_of_edits_and_syncs_loses_an_edit() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    (0..SEEDS).for_each(|seed| run(&shell, seed));
+    (0..SEEDS).for_each(|seed| run(&shell, seed, false));
+}
+
+#[test]
+fn no_series_of_edits_and_syncs_loses_a_write_through_an_open_file() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..SEEDS).for_each(|seed| run(&shell, seed, true));
 }

@@ -5,15 +5,14 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use keel_proof::content::Content;
+use keel_client::WHOLE;
+use keel_proof::content::{Content, Indexer};
 use keel_proof::{Condition, Hash, Key, Metadata, encode};
 
 use crate::harness::{Cluster, PATIENCE, Process};
 
 /// The source has 260 GB, in chunks of one byte.
-// Known issue F7.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "MiB, and goes on")]
 async fn a_copy_of_a_file_of_tiny_chunks_does_not_fill_the_gateways_memory() {
     let cluster = Cluster::start();
     let user = cluster.profile().connect().unwrap().with_patience(PATIENCE);
@@ -57,6 +56,42 @@ async fn a_copy_of_a_file_of_tiny_chunks_does_not_fill_the_gateways_memory() {
         // A copy of 9 GiB in ordinary chunks takes about 150 MiB.
         assert!(mib < 256, "one request took {mib} MiB, and goes on");
         tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// The source has 2 TB, and no server has the index of its second half, so the join can never list all its chunks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_sends_its_indexes_as_it_goes() {
+    let cluster = Cluster::start();
+    let user = cluster.profile().connect().unwrap().with_patience(PATIENCE);
+    let key = Key::new(user.client().project("demo").await.unwrap().id, "source");
+    let save = async |bytes: Vec<u8>| {
+        user.save(&key, bytes.into(), Condition::Always).await.unwrap().saved().unwrap()
+    };
+    let leaf = Content::of_chunk(&[7; 1 << 20]);
+    save(vec![7; 1 << 20]).await;
+    let mut content = leaf;
+    for _ in 0..3 {
+        let index = encode(&vec![(content.root, content.size); 100]);
+        content =
+            Content { size: content.size * 100, root: Hash::of_bytes(&index), depth: content.depth + 1 };
+        save(index).await;
+    }
+    let top = encode(&vec![(content.root, content.size), (Hash([1; 32]), content.size)]);
+    let content = Content { size: content.size * 2, root: Hash::of_bytes(&top), depth: content.depth + 1 };
+    save(top).await;
+    let (mut indexer, mut indexes) = (Indexer::default(), Vec::new());
+    (0..1000).for_each(|_| indexer.push(leaf, &mut indexes));
+    let first = Content::of_chunk(&indexes[0].bytes);
+
+    let arrives = async {
+        let hasty = user.with_patience(Duration::from_secs(1));
+        while hasty.fetch(&key, first, WHOLE).await.is_err() {}
+    };
+    let ranges = [(content, WHOLE)];
+    tokio::select! {
+        ended = user.stage_joined(&key, &ranges, &key) => panic!("{:?}", ended.err()),
+        arrived = tokio::time::timeout(PATIENCE, arrives) => arrived.expect("no index was sent"),
     }
 }
 

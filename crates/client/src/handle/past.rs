@@ -1,7 +1,7 @@
 //! Finding what a folder held earlier, and restoring it. A restore saves a new version, so it loses nothing.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_proof::{Condition, Key, Listed, Outcome, Time, Version, VersionNumber};
+use keel_proof::{Condition, Key, Listed, Outcome, ProjectId, Time, Version, VersionNumber};
 
 use super::User;
 use crate::{Certified, Error, Page, Paging, Recency};
@@ -46,14 +46,6 @@ pub enum Earlier {
     Unknown,
 }
 
-/// One page of changed files. A page may be short or empty without being the last.
-#[derive(Clone, Debug)]
-pub struct ChangesPage {
-    pub changes: Vec<Change>,
-    /// The `from` of the following page.
-    pub next: Option<String>,
-}
-
 impl User {
     /// One page of the deleted files whose path starts with `prefix.path`, from the path `from` on.
     pub async fn deleted_files(
@@ -62,14 +54,24 @@ impl User {
         from: &str,
         recency: Recency,
     ) -> Result<DeletedPage, Error> {
-        let (mut files, next) = self.latest_versions(prefix, from, recency).await?;
+        let paging = Paging { deleted: true, ..Paging::starting_at(from) };
+        let Page { items, next } = self.list(prefix, paging, recency).await?.value;
+        Ok(DeletedPage { files: self.deleted_among(prefix.project, items).await?, next })
+    }
+
+    /// The deleted files among items that this user has listed.
+    pub async fn deleted_among(
+        &self,
+        project: ProjectId,
+        items: Vec<Listed>,
+    ) -> Result<Vec<DeletedFile>, Error> {
+        let mut files = files_among(items);
         files.retain(|(_, latest)| latest.content.is_none());
         let search = |(path, delete): (String, Version)| async move {
-            let last_kept = self.last_kept(&Key::new(prefix.project, &path), &delete).await?;
+            let last_kept = self.last_kept(&Key::new(project, &path), &delete).await?;
             Ok::<_, Error>(DeletedFile { path, delete, last_kept })
         };
-        let files = stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await?;
-        Ok(DeletedPage { files, next })
+        stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await
     }
 
     /// The newest kept version below `latest` that has content. This user must have read `latest`.
@@ -77,18 +79,17 @@ impl User {
         Ok(self.search_history(key, latest, |version| version.content.is_some()).await?.0)
     }
 
-    /// One page of the files whose path starts with `prefix.path`, and that are not as they were at `moment`.
+    /// The files that are not as they were at `moment`, among items that this user has listed, deletes included.
     pub async fn changes_since(
         &self,
-        prefix: &Key,
+        project: ProjectId,
+        items: Vec<Listed>,
         moment: Time,
-        from: &str,
-        recency: Recency,
-    ) -> Result<ChangesPage, Error> {
-        let (mut files, next) = self.latest_versions(prefix, from, recency).await?;
+    ) -> Result<Vec<Change>, Error> {
+        let mut files = files_among(items);
         files.retain(|(_, latest)| latest.time > moment);
         let search = |(path, latest): (String, Version)| async move {
-            let key = Key::new(prefix.project, &path);
+            let key = Key::new(project, &path);
             let earlier = self.file_at(&key, &latest, moment).await?;
             let is_unchanged = match (&earlier, latest.content) {
                 (Earlier::Live(then), Some(now)) if then.metadata == latest.metadata => {
@@ -101,8 +102,7 @@ impl User {
         };
         let changes: Vec<_> =
             stream::iter(files).map(search).buffered(HISTORIES_AT_ONCE).try_collect().await?;
-        let changes = changes.into_iter().flatten().collect();
-        Ok(ChangesPage { changes, next })
+        Ok(changes.into_iter().flatten().collect())
     }
 
     /// What the file was at `moment`, by its ring's clock. This user must have read `latest`.
@@ -134,20 +134,6 @@ impl User {
         self.submit(&self.prepare_staged(key, staged, condition, old.metadata.clone()).await?).await
     }
 
-    /// One page of files with their latest versions, deletes included, and the `from` of the following page.
-    async fn latest_versions(
-        &self,
-        prefix: &Key,
-        from: &str,
-        recency: Recency,
-    ) -> Result<(Vec<(String, Version)>, Option<String>), Error> {
-        let paging = Paging { deleted: true, ..Paging::starting_at(from) };
-        let Page { items, next } = self.list(prefix, paging, recency).await?.value;
-        let file =
-            |item| if let Listed::File { path, version } = item { Some((path, version)) } else { None };
-        Ok((items.into_iter().filter_map(file).collect(), next))
-    }
-
     /// The newest kept version below `latest` that is `wanted`, and the number of the oldest version that was
     /// skipped.
     async fn search_history(
@@ -173,4 +159,9 @@ impl User {
         }
         Ok((None, passed))
     }
+}
+
+fn files_among(items: Vec<Listed>) -> Vec<(String, Version)> {
+    let file = |item| if let Listed::File { path, version } = item { Some((path, version)) } else { None };
+    items.into_iter().filter_map(file).collect()
 }

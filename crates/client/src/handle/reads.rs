@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use keel_proof::limits::PAGE_ITEMS;
-use keel_proof::{Found, Key, Listed, ProjectId, PublicKey, Query, Right, Version, VersionNumber};
+use keel_proof::limits::{PAGE_ITEMS, QUERY_BYTES};
+use keel_proof::{
+    Found, Invalid, Key, Listed, ProjectId, PublicKey, Query, Right, Time, Version, VersionNumber,
+};
 use keel_wire::reads::Span;
 
 use super::User;
@@ -152,16 +154,31 @@ impl User {
         Ok(provenance.with(versions))
     }
 
-    /// One page of the files whose path starts with `prefix.path`.
+    /// One page of the files whose path starts with `prefix.path`. Several such pages may show half of a move, which
+    /// those of a [`Lister`](super::Lister) do not.
     pub async fn list(
         &self,
         prefix: &Key,
         paging: Paging<'_>,
         recency: Recency,
     ) -> Result<Certified<Page>, Error> {
+        self.list_at(prefix, paging, None, recency).await
+    }
+
+    /// Like [`Self::list`]. With a `moment`, the files are as they were then.
+    pub(super) async fn list_at(
+        &self,
+        prefix: &Key,
+        paging: Paging<'_>,
+        moment: Option<Time>,
+        recency: Recency,
+    ) -> Result<Certified<Page>, Error> {
         let Paging { from, delimiter, deleted, limit } = paging;
         let (from, delimiter) = (from.to_owned(), delimiter.map(str::to_owned));
-        let query = Query::List { prefix: prefix.clone(), from, delimiter, deleted, limit };
+        let query = match moment {
+            None => Query::List { prefix: prefix.clone(), from, delimiter, deleted, limit },
+            Some(moment) => Query::ListAt { prefix: prefix.clone(), from, delimiter, deleted, limit, moment },
+        };
         let key = query.key().unwrap_or_else(|| prefix.clone());
         let (reading, provenance) = self.ask(&key, query, None, recency).await?;
         let Found::Page { mut items, next } = reading.found else { unreachable!("a page was looked up") };
@@ -201,6 +218,10 @@ impl User {
         span: Option<Span>,
         recency: Recency,
     ) -> Result<(Reading, Certified<()>), Error> {
+        // Servers do not answer such a query, so waiting for one would look like an outage.
+        if !borsh::object_length(&query).is_ok_and(|bytes| bytes <= QUERY_BYTES) {
+            return Err(Error::Invalid(Invalid::Malformed("a path may have at most 1024 bytes")));
+        }
         let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
         Ok(reading.split())

@@ -5,6 +5,7 @@
 //! are encrypted. The stored tree is an ordinary tree whose leaves are the encrypted chunks of both kinds, so
 //! servers keep, copy and collect a private file as they do any other.
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -78,6 +79,29 @@ impl Encoder {
         };
         let readers = Content { size, root: chunk.hash, depth: 0 };
         (Roots { readers, stored: Content { size: chunk.bytes.len() as u64, ..readers } }, Outgoing(chunk))
+    }
+
+    /// The data chunks that a [`Builder`] cuts these bytes into. It blocks.
+    pub fn data_chunks(&self, mut source: impl Read) -> io::Result<Vec<Content>> {
+        let chunker = self.0.as_deref().map(Chunker::new);
+        let most = if chunker.is_some() { MOST_PLAIN_BYTES } else { CHUNK_BYTES as usize };
+        let (mut chunks, mut uncut) = (Vec::new(), Vec::new());
+        loop {
+            source.by_ref().take((most + 1 - uncut.len()) as u64).read_to_end(&mut uncut)?;
+            if uncut.len() <= most {
+                chunks.push(self.chunk(uncut.into()).0.readers);
+                return Ok(chunks);
+            }
+            let rest = uncut.split_off(chunker.as_ref().map_or(most, |chunker| chunker.boundary(&uncut)));
+            chunks.push(self.chunk(std::mem::replace(&mut uncut, rest).into()).0.readers);
+        }
+    }
+
+    /// The roots of the trees over these data chunks, of which there must be at least one.
+    pub fn roots_over(&self, chunks: &[Content]) -> Roots {
+        let mut trees = Trees::default();
+        chunks.iter().for_each(|chunk| trees.push(self, *chunk, &mut Vec::new()));
+        trees.finish(self, &mut Vec::new())
     }
 
     fn key(&self) -> &ProjectKey {

@@ -156,6 +156,7 @@ fn to_reads(message: &ToReads) -> Row {
             if matches!(
                 read.query,
                 Query::List { .. }
+                    | Query::ListAt { .. }
                     | Query::History { .. }
                     | Query::Keyring { .. }
                     | Query::News { .. }

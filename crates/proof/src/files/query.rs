@@ -15,7 +15,7 @@ use crate::upload::{PartsPage, UploadId, UploadsPage};
 use crate::{
     Blob, Certificate, EpochChange, Invalid, Key, KeyRange, Outcome, ProjectId, PublicKey, RequestKey, Right,
 };
-use crate::{Directory, Ledger, Takeover, Verified, Version, VersionNumber, state};
+use crate::{Directory, Ledger, Takeover, Time, Verified, Version, VersionNumber, state};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -81,6 +81,16 @@ pub enum Query {
     },
     /// The room that the ring has given to the other rings of the key's project, and taken. The path only picks the ring.
     Transfers(Key, Limit),
+    /// Like `List`, but each file is as it was at `moment`, which is the time of an earlier header (rule Q5). A file
+    /// whose version of that moment is no longer kept is listed as it is now.
+    ListAt {
+        prefix: Key,
+        from: String,
+        delimiter: Option<String>,
+        deleted: bool,
+        limit: u32,
+        moment: Time,
+    },
 }
 
 /// The result of a [`Query`].
@@ -159,7 +169,9 @@ impl Query {
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Parts { key, .. } => Some(key.clone()),
-            Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
+            Self::List { prefix, from, .. }
+            | Self::ListAt { prefix, from, .. }
+            | Self::Uploads { prefix, from: (from, _) } => {
                 Some(Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Right(project, _) | Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
@@ -180,7 +192,9 @@ impl Query {
             | Self::Takeovers(key)
             | Self::Transfers(key, _)
             | Self::Members { key, .. } => Some(key.project),
-            Self::History { key, .. } | Self::List { prefix: key, .. } => Some(key.project),
+            Self::History { key, .. } | Self::List { prefix: key, .. } | Self::ListAt { prefix: key, .. } => {
+                Some(key.project)
+            }
             Self::Parts { key, .. } | Self::Uploads { prefix: key, .. } => Some(key.project),
             Self::Right(project, _) | Self::Keyring { project, .. } | Self::NextChange { project, .. } => {
                 Some(*project)
@@ -220,7 +234,9 @@ impl Query {
             | Self::Members { key, .. }
             | Self::Watermarks(key)
             | Self::Parts { key, .. } => range.contains(key),
-            Self::List { prefix, from, .. } | Self::Uploads { prefix, from: (from, _) } => {
+            Self::List { prefix, from, .. }
+            | Self::ListAt { prefix, from, .. }
+            | Self::Uploads { prefix, from: (from, _) } => {
                 range.contains(&Key::new(prefix.project, from.max(&prefix.path)))
             }
             Self::Outcome(_) => true,

@@ -1,11 +1,11 @@
 //! The answer to each query. The server that proves and the client that verifies both run this code.
 
-use super::schema::{self, OUTCOMES, Part, section};
-use super::{keyring, long_values, propagation, rights, uploads};
+use super::schema::{self, OUTCOMES, Part, RING, section};
+use super::{Note, Timeline, keyring, long_values, propagation, rights, uploads};
 use crate::limits::{PAGE_ITEMS, PAGE_PROOF_BYTES};
 use crate::map::{Fetch, MissingNode, Reader};
 use crate::{Found, Key, KeyRange, Listed, Outcome, ProjectId, PublicKey, Query, RequestKey};
-use crate::{Version, VersionNumber};
+use crate::{Time, Version, VersionNumber, encode};
 
 type Lookup<T> = Result<T, MissingNode>;
 
@@ -14,10 +14,12 @@ pub(super) fn answer(map: &mut Reader<impl Fetch>, range: &KeyRange, query: &Que
         Query::Latest(key) => latest(map, key).map(Found::Version),
         Query::Version(key, number) => version(map, key, *number),
         Query::History { key, before, limit } => history(map, key, *before, *limit).map(Found::History),
-        Query::List { prefix, from, delimiter, deleted, limit } => {
+        Query::List { prefix, from, delimiter, deleted, limit }
+        | Query::ListAt { prefix, from, delimiter, deleted, limit, .. } => {
+            let moment = if let Query::ListAt { moment, .. } = query { Some(*moment) } else { None };
             let end = (range.end.project == prefix.project).then_some(range.end.path.as_str());
             let delimiter = delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
-            Listing { prefix, delimiter, deleted: *deleted, end }.page(map, from, *limit)
+            Listing { prefix, delimiter, deleted: *deleted, end, moment }.page(map, from, *limit)
         }
         Query::Outcome(request) => outcome(map, request).map(Found::Outcome),
         Query::Right(project, user) => rights::right(map, *project, user).map(Found::Right),
@@ -100,6 +102,36 @@ fn history(
     Ok(versions)
 }
 
+/// The version that was a file's latest at `moment`, or `latest` if that one is no longer kept. The search halves
+/// the numbers, so a long history cannot make the proof large.
+fn version_at(
+    map: &mut Reader<impl Fetch>,
+    key: &Key,
+    latest: Version,
+    moment: Time,
+) -> Lookup<Option<Version>> {
+    let timeline: Timeline = long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default();
+    let is_newer = |version: &Version| version.time > moment && timeline.is_present(version.time);
+    if !is_newer(&latest) {
+        return Ok(Some(latest));
+    }
+    let prefix = schema::history_prefix(&key.path);
+    // No kept version up to `low` is newer, and `found` is the last of them. Version `high` is newer.
+    let (mut low, mut high, mut found) = (0, latest.number.0, None);
+    while low + 1 < high {
+        let middle = low.midpoint(high);
+        let mut cursor = map.section(&section(key.project, Part::History))?;
+        let item = cursor.seek(map, &schema::history_key(&key.path, VersionNumber(middle)))?;
+        let kept = item.filter(|item| item.key().starts_with(&prefix)).map(|item| item.decode());
+        match kept.transpose()? {
+            Some(kept) if is_newer(&kept) => high = kept.number.0.min(middle),
+            kept => (low, found) = (middle, kept),
+        }
+    }
+    let is_kept = found.as_ref().map_or(0, |found| found.number.0) == low;
+    Ok(if is_kept { found } else { Some(latest) })
+}
+
 /// Whether a page should end. The proof's size counts too, since a deleted file adds to the proof and adds no item.
 pub(super) fn is_full(map: &Reader<impl Fetch>, items: usize, limit: u32) -> bool {
     items >= limit.clamp(1, PAGE_ITEMS) as usize || map.fetched_bytes() > PAGE_PROOF_BYTES
@@ -111,6 +143,8 @@ struct Listing<'a> {
     deleted: bool,
     /// The first path that belongs to another ring.
     end: Option<&'a str>,
+    /// If set, the files are listed as they were then.
+    moment: Option<Time>,
 }
 
 impl Listing<'_> {
@@ -126,17 +160,25 @@ impl Listing<'_> {
             if is_full(map, items.len(), limit) {
                 return Ok(Found::Page { items, next: Some(path.to_owned()) });
             }
-            let version: Version = file.decode()?;
-            item = if version.content.is_none() && !self.deleted {
-                cursor.next(map)?
-            } else if let Some(folder) = self.folder_of(path) {
-                // No path has the byte 255, so this is past all that the folder holds.
-                let past = [folder.as_bytes(), &[u8::MAX]].concat();
-                items.push(Listed::Folder { path: folder.to_owned() });
-                cursor.seek(map, &past)?
-            } else {
-                items.push(Listed::File { path: path.to_owned(), version });
-                cursor.next(map)?
+            let mut version: Option<Version> = Some(file.decode()?);
+            if let Some(moment) = self.moment
+                && let Some(latest) = version.take_if(|latest| latest.time > moment)
+            {
+                version = version_at(map, &Key::new(self.prefix.project, path), latest, moment)?;
+            }
+            let shown = version.filter(|version| version.content.is_some() || self.deleted);
+            item = match (shown, self.folder_of(path)) {
+                (None, _) => cursor.next(map)?,
+                (Some(_), Some(folder)) => {
+                    // No path has the byte 255, so this is past all that the folder holds.
+                    let past = [folder.as_bytes(), &[u8::MAX]].concat();
+                    items.push(Listed::Folder { path: folder.to_owned() });
+                    cursor.seek(map, &past)?
+                }
+                (Some(version), None) => {
+                    items.push(Listed::File { path: path.to_owned(), version });
+                    cursor.next(map)?
+                }
             };
         }
         // A folder that goes on in the next ring is listed once.

@@ -88,6 +88,12 @@ impl Timeline {
         start.unwrap_or_default().steady_at(time)
     }
 
+    /// Whether a header's `time` is of the present span. A greater time may be of an older header, after a fall.
+    pub(super) fn is_present(&self, time: Time) -> bool {
+        let present = self.present.time;
+        present <= time && !self.past.iter().any(|span| present < span.start.time && span.start.time <= time)
+    }
+
     /// The time by which outcomes and leases may end, under a header at `time`. Just after a leap, that is the time
     /// which it would be without the leap, so the ring can go back there at once.
     pub fn settled(&self, time: Time) -> Time {

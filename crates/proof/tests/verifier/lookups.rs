@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use keel_proof::limits::PAGE_PROOF_BYTES;
 use keel_proof::map::MemoryNodes;
-use keel_proof::state::{Bookmark, State, contents_of};
+use keel_proof::state::{Bookmark, Note, State, Timeline, contents_of};
 use keel_proof::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -26,11 +26,16 @@ struct Ring {
 impl Ring {
     /// Each write is a path and whether it is a save. Another project has a secret.
     fn new(writes: impl IntoIterator<Item = (String, bool)>) -> Self {
+        Self::timed(writes, |_| version(1, true).time)
+    }
+
+    /// `time_of` gives the time of each write, by its number from 1.
+    fn timed(writes: impl IntoIterator<Item = (String, bool)>, time_of: fn(u64) -> Time) -> Self {
         let mut changes = State::empty(Arc::new(MemoryNodes::default())).change();
         let mut files = BTreeMap::<_, Vec<_>>::new();
-        for (path, live) in writes {
+        for (time, (path, live)) in (1..).map(time_of).zip(writes) {
             let versions = files.entry(path.clone()).or_default();
-            let next = version(versions.len() as u64 + 1, live);
+            let next = Version { time, ..version(versions.len() as u64 + 1, live) };
             changes.add_version(&file(&path), versions.last(), &next).unwrap();
             versions.push(next);
         }
@@ -266,6 +271,55 @@ fn deleted_files_cannot_make_a_page_costly() {
         (listed, from) = ring.page("", &start, None, 9);
     }
     assert_eq!(listed, ring.plain_listing("", None));
+}
+
+fn list_at(moment: Time, delimiter: Option<&str>) -> Query {
+    let (prefix, from, delimiter) = (file(""), String::new(), delimiter.map(Into::into));
+    Query::ListAt { prefix, from, delimiter, deleted: false, limit: 99, moment }
+}
+
+/// Rule Q5.
+#[test]
+fn a_listing_at_a_moment_shows_what_the_ring_had_then() {
+    let write = |n: u8| {
+        let drawn = Hash::of("write", &n).0;
+        (["a", "b/c", "b/d", "e/f"][usize::from(drawn[0] % 4)].to_owned(), drawn[1] < 128)
+    };
+    let ring = Ring::timed((0..60).map(write), Time);
+    for (count, delimiter) in (0..=60).flat_map(|count| [(count, None), (count, Some("/"))]) {
+        let items = Ring::timed((0..count).map(write), Time).plain_listing("", delimiter);
+        assert_eq!(ring.ask(list_at(Time(count.into()), delimiter)), Found::Page { items, next: None });
+    }
+}
+
+#[test]
+fn a_listing_at_a_moment_shows_a_file_that_was_saved_while_the_clocks_were_ahead() {
+    let (now, ahead) = (Time(1 << 40), Time(1 << 50));
+    let mut ring = Ring::timed([("a".into(), true)], |_| Time(1 << 50));
+    let timeline = Timeline::default().then(Time(0), ahead).and_then(|leapt| leapt.then(ahead, now)).unwrap();
+    let mut changes = ring.state.change();
+    changes.set_note(Note::Timeline, &timeline).unwrap();
+    ring.state = changes.finish().unwrap();
+    ring.certificate = certify(&ring.state, committee(1).range);
+    assert_eq!(ring.ask(list_at(now, None)), Found::Page { items: ring.plain_listing("", None), next: None });
+}
+
+// Known issue E10a.
+#[test]
+#[should_panic(expected = "the file has neither name")]
+fn a_listing_at_a_moment_shows_a_moved_file_whose_old_version_is_not_kept() {
+    let mut ring = Ring::timed([("old".into(), true)], Time);
+    let mut changes = ring.state.change();
+    for (path, number, live) in [("old", 2, false), ("new", 1, true)] {
+        changes.add_version(&file(path), None, &version(number, live)).unwrap();
+    }
+    ring.state = changes.finish().unwrap();
+    ring.certificate = certify(&ring.state, committee(1).range);
+    assert_ne!(
+        ring.ask(list_at(Time(1), None)),
+        Found::Page { items: vec![], next: None },
+        "the file has neither name"
+    );
 }
 
 #[test]

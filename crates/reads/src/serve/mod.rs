@@ -18,6 +18,7 @@ use keel_machine::admission::{Account, KnownUser};
 use keel_machine::{Action, Instant, Link, Notice, Peer, Snapshot};
 use keel_proof::catalog::{Record, user_key};
 use keel_proof::content::ChunkId;
+use keel_proof::limits::QUERY_BYTES;
 use keel_proof::map::MissingNode;
 use keel_proof::{
     Answer, Delegation, Epoch, Found, Freshness, Header, Height, Invalid, ProjectId, PublicKey, Query,
@@ -40,9 +41,6 @@ const HOLD: Duration = Duration::from_millis(500);
 const WAITING: usize = 16_384;
 /// If our header is older than this, we are far behind, and a read that needs a newer header is declined at once.
 const HOLD_AGE: Duration = Duration::from_secs(2);
-/// The largest query: three paths, with room to spare.
-const QUERY_BYTES: usize = 4096;
-
 /// The reads of one ring that are under way.
 pub struct Reads {
     /// The reads that wait for a newer header, each with its deadline, oldest first.

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use http::HeaderMap;
+use http::{Extensions, HeaderMap};
 use keel_client::Error;
 use s3s::dto::{CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource};
 use s3s::dto::{MetadataDirective, UploadPartCopyInput, UploadPartCopyOutput};
 use s3s::{S3ErrorCode, S3Request, S3Response};
 use tokio_util::io::InspectWriter;
 
+use super::Forwarded;
 use super::get::{Found, find};
 use super::multipart::part_number;
 use super::render;
@@ -19,7 +20,8 @@ use crate::checksum::{Algorithm, Checksum, Hasher, with_checksum};
 use crate::failure::{Result, fail};
 
 pub async fn copy_object(account: &Account, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
-    let S3Request { input, headers, .. } = request;
+    let S3Request { mut input, headers, extensions, .. } = request;
+    restore_bucket(&mut input.copy_source, &extensions);
     let bucket = account.fresh_bucket(&input.bucket).await?;
     let (key, conditions) = (bucket.key(&input.key), Conditions::of(&headers, "")?);
     let (attempt, mut own) = (Attempt::of(&headers, &input.copy_source.format_to_string()), None);
@@ -90,7 +92,8 @@ pub async fn upload_part_copy(
     account: &Account,
     request: S3Request<UploadPartCopyInput>,
 ) -> Reply<UploadPartCopyOutput> {
-    let S3Request { input, headers, .. } = request;
+    let S3Request { mut input, headers, extensions, .. } = request;
+    restore_bucket(&mut input.copy_source, &extensions);
     let (bucket, number) = (account.fresh_bucket(&input.bucket).await?, part_number(input.part_number)?);
     let key = bucket.key(&input.key);
     let what = format!("part {} {number} {}", input.upload_id, input.copy_source.format_to_string());
@@ -130,6 +133,15 @@ pub async fn upload_part_copy(
         copy_source_version_id: render::id(source_id),
         ..Default::default()
     }))
+}
+
+/// Puts back the name of the source's bucket, if the front end took it out.
+fn restore_bucket(source: &mut CopySource, request: &Extensions) {
+    if let (CopySource::Bucket { bucket, .. }, Some(Forwarded { source_bucket, .. })) =
+        (source, request.get())
+    {
+        *bucket = source_bucket.as_str().into();
+    }
 }
 
 /// Finds the source of a copy and checks its conditions. Also returns whether the request named a version of it.

@@ -17,6 +17,7 @@ mod versions;
 mod xml;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
@@ -29,15 +30,25 @@ use named::NamedBuckets;
 pub use xml::{XmlBody, escape_returns};
 
 /// The accounts, by their access key's id.
-pub struct Api(BTreeMap<String, Account>);
+#[derive(Clone)]
+pub struct Api(Arc<BTreeMap<String, Account>>);
+
+/// Marks a copy that the front end has passed on, after it checked the signature and took out the source's bucket.
+#[derive(Clone)]
+pub struct Forwarded {
+    pub access_key: String,
+    pub source_bucket: String,
+}
 
 impl Api {
     pub fn new(accounts: impl IntoIterator<Item = (String, Account)>) -> Self {
-        Self(accounts.into_iter().collect())
+        Self(Arc::new(accounts.into_iter().collect()))
     }
 
     fn account<T>(&self, request: &S3Request<T>) -> S3Result<&Account> {
-        let account = request.credentials.as_ref().and_then(|signer| self.0.get(&signer.access_key));
+        let forwarded = request.extensions.get::<Forwarded>().map(|forwarded| &forwarded.access_key);
+        let key = request.credentials.as_ref().map(|signer| &signer.access_key).or(forwarded);
+        let account = key.and_then(|key| self.0.get(key));
         account.ok_or_else(|| s3_error!(AccessDenied, "this gateway has no such access key"))
     }
 }
@@ -49,7 +60,7 @@ macro_rules! operations {
             $(async fn $name(&self, request: S3Request<$input>) -> S3Result<S3Response<$output>> {
                 XmlBody::check(&request).map_err(|failure| failure.0)?;
                 let (account, names) = (self.account(&request)?, NamedBuckets::by(&request));
-                let answer = names.recheck_if_denied(account, $module::$name(account, request));
+                let answer = names.run(account, $module::$name(account, request));
                 account.serve(answer).await.map_err(|failure| failure.0)
             })*
         }

@@ -6,28 +6,59 @@
 use keel_client::Recency;
 use s3s::{S3ErrorCode, S3Request};
 
-use crate::bucket::Account;
+use super::Forwarded;
+use crate::bucket::{Account, Attempt};
 use crate::failure::{Result, fail};
 
 /// The bucket of a request, and that of its source if it is a copy.
-pub struct NamedBuckets([Option<String>; 2]);
+pub struct NamedBuckets {
+    names: [Option<String>; 2],
+    /// Whether the request is a write, of which another attempt may be in transit.
+    is_retried_write: bool,
+}
 
 impl NamedBuckets {
     pub fn by<T>(request: &S3Request<T>) -> Self {
         let source = request.headers.get("x-amz-copy-source").and_then(|source| source.to_str().ok());
         let bucket = |path: &str| path.split('/').find(|part| !part.is_empty()).map(str::to_owned);
-        Self([bucket(request.uri.path()), source.and_then(bucket)])
+        let forwarded = request.extensions.get::<Forwarded>().map(|copy| copy.source_bucket.clone());
+        Self {
+            names: [bucket(request.uri.path()), forwarded.or(source.and_then(bucket))],
+            is_retried_write: !request.method.is_safe() && Attempt::of(&request.headers, "").is_retry,
+        }
+    }
+
+    /// Runs the operation, with [`Self::recheck_if_denied`].
+    ///
+    /// ⚠ Only a bucket's ring can cancel a call. Without one, an attempt that is in transit may yet apply in a later
+    /// bucket of that name. So a retry is told that its outcome is not known, and never that it has failed.
+    pub async fn run<T>(self, account: &Account, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let has_no_ring =
+            || self.names[0].as_ref().is_some_and(|name| account.user.client().known_project(name).is_none());
+        match self.recheck_if_denied(account, operation).await {
+            Err(failure)
+                if *failure.0.code() == S3ErrorCode::NoSuchBucket
+                    && self.is_retried_write
+                    && has_no_ring() =>
+            {
+                fail!(
+                    ServiceUnavailable,
+                    "there is no such bucket; an earlier attempt may yet apply if one is made"
+                )
+            }
+            result => result,
+        }
     }
 
     /// Runs the operation. If it is denied because a bucket's name now stands for no project or for another,
     /// returns the error for that case.
-    pub async fn recheck_if_denied<T>(
-        self,
+    async fn recheck_if_denied<T>(
+        &self,
         account: &Account,
         operation: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let client = account.user.client();
-        let known = self.0.map(|name| client.known_project(&name?));
+        let known = self.names.each_ref().map(|name| client.known_project(name.as_ref()?));
         let failure = match operation.await {
             Err(failure)
                 if matches!(failure.0.code(), S3ErrorCode::AccessDenied | S3ErrorCode::NoSuchBucket) =>

@@ -45,7 +45,7 @@ pub async fn list_object_versions(
         }
     }
     let mut listing = Listing::new(bucket, bucket.key(prefix), after);
-    (listing.delimiter, listing.deleted) = (delimiter, true);
+    (listing.delimiter, listing.deleted, listing.wanted) = (delimiter, true, size as u32 + 1);
     while !page.is_truncated {
         match listing.next().await? {
             Some(Listed::File { path, version }) => {

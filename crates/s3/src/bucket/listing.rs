@@ -2,57 +2,40 @@
 
 use std::collections::VecDeque;
 
-use keel_client::{Page, Paging, Recency};
+use keel_client::Lister;
+use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::{Key, Listed};
 
 use super::Bucket;
 use crate::failure::Result;
 
 pub struct Listing<'a> {
-    bucket: Bucket<'a>,
-    prefix: Key,
+    lister: Lister<'a>,
     pub delimiter: Option<&'a str>,
     /// Whether deleted files are listed too.
     pub deleted: bool,
-    /// How many names the caller expects to take.
+    /// How many names the caller expects to take. Those of them that are in one ring are of one moment.
     pub wanted: u32,
     /// Only names that sort after this one are listed. A folder that contains this name is not.
     after: &'a str,
     page: VecDeque<Listed>,
-    from: Option<String>,
-    /// The recency that the read of the next page asks for.
-    recency: Recency,
 }
 
 impl<'a> Listing<'a> {
     pub fn new(bucket: Bucket<'a>, prefix: Key, after: &'a str) -> Self {
-        let (page, from) = (VecDeque::new(), Some(after.to_owned()));
-        Self {
-            recency: bucket.recency,
-            bucket,
-            prefix,
-            delimiter: None,
-            deleted: false,
-            wanted: u32::MAX,
-            after,
-            page,
-            from,
-        }
+        let lister = Lister::new(bucket.user, prefix, after, bucket.recency);
+        Self { lister, delimiter: None, deleted: false, wanted: 0, after, page: VecDeque::new() }
     }
 
     pub async fn next(&mut self) -> Result<Option<Listed>> {
+        (self.lister.delimiter, self.lister.deleted) = (self.delimiter, self.deleted);
         while self.page.is_empty() {
-            let Some(from) = self.from.take() else { return Ok(None) };
             // One extra name is requested, since the first may be `after` itself.
-            let limit = self.wanted.saturating_add(1);
-            let paging = Paging { from: &from, delimiter: self.delimiter, deleted: self.deleted, limit };
-            let page = self.bucket.user.list(&self.prefix, paging, self.recency).await?;
-            self.recency = page.next_recency(&self.prefix, self.bucket.recency);
-            let Page { items, next } = page.value;
+            let wanted = if self.wanted == 0 { PAGE_ITEMS } else { self.wanted + 1 };
+            let Some(items) = self.lister.next_of(wanted as usize).await? else { return Ok(None) };
             let is_above =
                 |(Listed::File { path, .. } | Listed::Folder { path }): &Listed| path.as_str() > self.after;
             self.page = items.into_iter().filter(is_above).collect();
-            self.from = next;
         }
         self.wanted = self.wanted.saturating_sub(1);
         Ok(self.page.pop_front())

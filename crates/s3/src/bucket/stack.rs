@@ -173,7 +173,6 @@ impl<'a> Bucket<'a> {
             if Object::current(version).is_some() {
                 return Ok(true);
             }
-            files.wanted = u32::MAX;
         }
         Ok(false)
     }

@@ -1,13 +1,16 @@
 //! The gateway's HTTP front end: the listener, the access keys, and the checks that come before any operation.
 
 mod errors;
+mod keel_source;
 mod keys;
 mod length;
 mod quirks;
 mod signed;
 mod supported;
+mod xml_limit;
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::thread;
 
 use http::Request;
@@ -15,6 +18,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use keel_client::{Error, Profile};
 use keel_http::{Listener, Options};
+use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::Runtime;
@@ -24,6 +28,7 @@ use crate::bucket::Account;
 pub use keys::AccessKey;
 pub use keys::REGION;
 use quirks::Quirks;
+use xml_limit::{Tags, XmlBudget};
 
 const MOST_THREADS: usize = 8;
 
@@ -60,9 +65,13 @@ impl Gateway {
             gateway.keys.push(key);
         }
 
-        let mut service = S3ServiceBuilder::new(Api::new(accounts));
+        let (api, mut config) = (Api::new(accounts), S3Config::default());
+        config.xml_max_body_size = xml_limit::MOST_BYTES;
+        let mut service = S3ServiceBuilder::new(api.clone());
+        service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+        service.set_route(keel_source::KeelSource::new(api));
         service.set_auth(keys::Secrets::of(&gateway.keys));
-        service.set_access(supported::Supported);
+        service.set_access(supported::Supported(XmlBudget::new()));
         service.set_validation(supported::ProjectNames);
         let service = service.build();
         runtime.spawn(listener.serve(service_fn(move |request| answer(service.clone(), request))));
@@ -128,8 +137,14 @@ impl Drop for Gateway {
 
 async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpResponse, Infallible> {
     let (quirks, resource) = (Quirks::of(request.headers()), request.uri().path().to_owned());
+    let tags = Tags::default();
     let response = match admit(request.map(Body::from)).await {
-        Ok(request) => service.call(request).await.ok(),
+        Ok(request) => match service.call(tags.watch(request)).await {
+            _ if tags.are_too_many() => {
+                s3_error!(MalformedXML, "name at most 10,000 parts, or 1,000 objects").to_http_response().ok()
+            }
+            response => response.ok(),
+        },
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let response = response.or_else(|| s3_error!(InternalError).to_http_response().ok());

@@ -3,15 +3,17 @@
 //! s3s takes a request that it does not know for the plain operation of its method, so `DELETE ?annotation` arrives
 //! as `DeleteObject`. S3 keeps gaining operations, so the lists here say what is taken, and never what is refused.
 
+use http::{HeaderMap, Uri};
 use s3s::S3Result;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::validation::NameValidation;
 
+use super::xml_limit::XmlBudget;
 use crate::checksum::Algorithm;
 use crate::failure::fail;
 
 /// The parameters that sign a presigned URL.
-const PRESIGNING: [&str; 8] = [
+pub(super) const PRESIGNING: [&str; 8] = [
     "X-Amz-Algorithm",
     "X-Amz-Content-Sha256",
     "X-Amz-Credential",
@@ -22,7 +24,7 @@ const PRESIGNING: [&str; 8] = [
     "X-Amz-SignedHeaders",
 ];
 
-pub(super) struct Supported;
+pub(super) struct Supported(pub XmlBudget);
 
 #[async_trait::async_trait]
 impl S3Access for Supported {
@@ -32,21 +34,26 @@ impl S3Access for Supported {
         }
         keel_http::keep_connection(request.extensions_mut());
         let operation = request.s3_op().name();
-        for (name, value) in request.headers() {
-            if !takes_header(operation, name.as_str(), &String::from_utf8_lossy(value.as_bytes())) {
-                fail!(NotImplemented, "{operation} does not support {name}, or not with that value");
-            }
-        }
-        for (name, value) in form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes()) {
-            if !takes_parameter(operation, &name, &value) {
-                fail!(
-                    NotImplemented,
-                    "{name:?} in the URL asks for something that the gateway does not support"
-                );
-            }
+        check(operation, request.uri(), request.headers())?;
+        if !matches!(operation, "PutObject" | "UploadPart") {
+            self.0.reserve(XmlBudget::length(request.headers()), request.extensions_mut()).await;
         }
         Ok(())
     }
+}
+
+pub(super) fn check(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
+    for (name, value) in headers {
+        if !takes_header(operation, name.as_str(), &String::from_utf8_lossy(value.as_bytes())) {
+            fail!(NotImplemented, "{operation} does not support {name}, or not with that value");
+        }
+    }
+    for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
+        if !takes_parameter(operation, &name, &value) {
+            fail!(NotImplemented, "{name:?} in the URL asks for something that the gateway does not support");
+        }
+    }
+    Ok(())
 }
 
 fn takes_parameter(operation: &str, name: &str, value: &str) -> bool {

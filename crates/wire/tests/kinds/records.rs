@@ -117,6 +117,14 @@ fn requests(pins: &mut Pins) {
         Query::News { after: 1 },
         Query::NextChange { project: PROJECT, after: 1 },
         Query::Transfers(key(), room::Limit::Cap),
+        Query::ListAt {
+            prefix: key(),
+            from: "from".into(),
+            delimiter: None,
+            deleted: true,
+            limit: 1,
+            moment: TIME,
+        },
     ]);
 }
 

@@ -7,7 +7,7 @@ use keel_proof::{Directory, PublicKey, ServerId};
 use super::keyring::Keyring;
 use super::signing::{Signing, confirm};
 use crate::commands::user::Options;
-use crate::commands::user::exit::usage;
+use crate::commands::user::exit::{note, usage};
 use crate::commands::user::user_ctx::UserCtx;
 
 pub struct AdminCtx {
@@ -22,7 +22,7 @@ impl AdminCtx {
         let user_ctx = UserCtx::open(options)?;
         // This is only a warning, since a recovery must work while the catalog is down.
         if user_ctx.user.client().refresh_layout().await.is_err() {
-            eprintln!("keel: the catalog does not answer; going on with the layout that was last read");
+            note!("keel: the catalog does not answer; going on with the layout that was last read");
         }
         user_ctx.remember()?;
         let keyring = Keyring::open(&user_ctx.profile, user_ctx.user.clone(), &signing.keys)?;

@@ -12,7 +12,7 @@ use keel_proof::balance::{Limits, Policy};
 use keel_proof::catalog::Record;
 
 use super::admin_ctx::AdminCtx;
-use crate::commands::user::exit::usage;
+use crate::commands::user::exit::{note, usage};
 use crate::commands::user::show::date;
 
 /// Have Keel split busy rings, even out its primaries and replace dead ones by itself.
@@ -97,7 +97,7 @@ pub async fn except(admin_ctx: &AdminCtx, servers: &[ServerId]) {
             say!("Balancing now gives no seat to {names}; `keel admin balance set --except` changes that.")
         }
         Err(error) => {
-            eprintln!("keel: balancing may give seats to {names} again; run this once more later: {error}")
+            note!("keel: balancing may give seats to {names} again; run this once more later: {error}")
         }
     }
 }

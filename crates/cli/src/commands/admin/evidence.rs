@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::admin_ctx::AdminCtx;
 use crate::commands::files;
+use crate::commands::user::exit::note;
 use crate::commands::user::show::Line;
 
 /// List, export or check proofs that a member signed two conflicting statements.
@@ -50,7 +51,7 @@ pub async fn run(command: &Command, open: impl AsyncFnOnce() -> Result<AdminCtx>
         });
     }
     if lines.is_empty() {
-        eprintln!("None of the {} primaries that answered has any evidence.", survey.voting.len());
+        note!("None of the {} primaries that answered has any evidence.", survey.voting.len());
     }
     admin_ctx.user_ctx.show(lines)
 }

@@ -19,6 +19,7 @@ use keel_proof::{Administrators, Command, Directory, Document, Hash, Order, Secr
 use super::signing::Signing;
 use super::words;
 use crate::commands::files;
+use crate::commands::user::exit::note;
 
 const FOLDER: &str = "orders";
 const POLL: Duration = Duration::from_millis(200);
@@ -184,7 +185,7 @@ impl Keyring {
         let grounds = if shortfall.is_some() { self.grounds(&orders) } else { Grounds::default() };
         files::write(&file, &Orders { orders: orders.clone(), grounds }.to_text())?;
         if let Some(short) = shortfall {
-            eprintln!(
+            note!(
                 "This needs more administrators' signatures: {short}.\n\
                  Have them run `keel admin sign` on a copy of this file, one after another, and put it back:\n  {}\n\
                  Waiting for that.",

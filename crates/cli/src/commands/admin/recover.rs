@@ -6,7 +6,7 @@ use keel_proof::{Directory, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
 use super::{seats, words};
-use crate::commands::user::exit::{unavailable, usage};
+use crate::commands::user::exit::{note, unavailable, usage};
 use crate::commands::user::show::date;
 
 /// Bring back the rings that have stopped saving for good. It says what is at risk before it acts.
@@ -39,7 +39,7 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     for plan in planned.into_values() {
         match plan {
             Ok(plan) => say!("{}\n", findings(directory, plans.push_mut(plan))),
-            Err(error) => eprintln!("keel: {error}"),
+            Err(error) => note!("keel: {error}"),
         }
     }
     let mut failed = stopped - plans.len();
@@ -52,7 +52,7 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
                 }
                 Err(error) => {
                     failed += 1;
-                    eprintln!("keel: {error}");
+                    note!("keel: {error}");
                 }
             }
         }

@@ -9,7 +9,7 @@ use keel_proof::{Directory, ServerId};
 
 use super::admin_ctx::AdminCtx;
 use super::{balance, words};
-use crate::commands::user::exit::unavailable;
+use crate::commands::user::exit::{note, unavailable};
 use crate::commands::user::show::size;
 
 /// The least time between two lines of progress about one copy.
@@ -39,7 +39,7 @@ pub async fn replace(admin_ctx: &AdminCtx, args: &Replace) -> Result<()> {
         let result = replace_by_plan(admin_ctx, survey, &leavers).await;
         match result.as_ref().err().and_then(|error| error.downcast_ref()) {
             Some(refusal @ Error::Refused { server, .. }) => {
-                eprintln!("keel: {refusal}; planning again without it");
+                note!("keel: {refusal}; planning again without it");
                 unwilling.extend(admin_ctx.servers(std::slice::from_ref(server))?);
             }
             _ => return result,
@@ -54,7 +54,7 @@ async fn replace_by_plan(admin_ctx: &AdminCtx, mut survey: Survey, leavers: &[Se
     let moves = loop {
         match admin_ctx.operator.plan_replacement(&survey, leavers) {
             Err(error @ (Error::NoJoiner { ring, .. } | Error::NoQuorum(ring))) => {
-                eprintln!("keel: {error}");
+                note!("keel: {error}");
                 survey.rings.remove(&ring);
                 stuck += 1;
             }
@@ -89,7 +89,7 @@ pub async fn await_release(
     let waiting = || {
         if shown.elapsed() >= QUIET {
             shown = Instant::now();
-            eprintln!("  waiting until enough members have all content, and have read it back");
+            note!("  waiting until enough members have all content, and have read it back");
         }
     };
     admin_ctx.operator.await_release(leavers, at_most, waiting).await
@@ -174,7 +174,7 @@ pub fn ticker(directory: &Directory) -> impl FnMut(&[Progress]) {
             });
             if !known && stage != Stage::Idle {
                 shown.insert((ring, server), (stage, Instant::now()));
-                eprintln!("  ring {ring}: {} {}", directory.server_name(server), words::stage(progress));
+                note!("  ring {ring}: {} {}", directory.server_name(server), words::stage(progress));
             }
         }
     }

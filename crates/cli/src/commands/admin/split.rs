@@ -8,7 +8,7 @@ use keel_proof::{Key, RingId, Split};
 
 use super::admin_ctx::AdminCtx;
 use super::words;
-use crate::commands::user::exit::usage;
+use crate::commands::user::exit::{note, usage};
 
 /// Split a ring's keys between it and a new ring of the same members. `rebalance` can then move either.
 #[derive(clap::Args)]
@@ -43,7 +43,7 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
             Ok(Halves { lower, upper, at }) => {
                 say!("Ring {lower} has split: ring {upper} begins at {}.", name(admin_ctx, &at).await);
             }
-            Err(error) => failure.replace(error).into_iter().for_each(|earlier| eprintln!("keel: {earlier}")),
+            Err(error) => failure.replace(error).into_iter().for_each(|earlier| note!("keel: {earlier}")),
         }
     }
     failure.map_or(Ok(()), |error| Err(error.into()))

@@ -14,7 +14,7 @@ use super::admin_ctx::AdminCtx;
 use super::{cluster_spec, words};
 use crate::commands::files;
 use crate::commands::user::address::project_name;
-use crate::commands::user::exit::{unavailable, usage};
+use crate::commands::user::exit::{note, unavailable, usage};
 use crate::commands::user::group::invitee;
 use crate::commands::user::show::{Line, date, printable};
 
@@ -162,7 +162,7 @@ async fn spread(admin_ctx: &AdminCtx, users: &[User]) -> Result<()> {
     let mut open = Vec::new();
     for User { key, .. } in users {
         for (ring, error) in admin_ctx.user_ctx.user.spread_revocation(key).await? {
-            eprintln!("keel: {}: {error}", words::ring(admin_ctx.directory(), ring));
+            note!("keel: {}: {error}", words::ring(admin_ctx.directory(), ring));
             open.push(format!("`keel admin revoke {key}`"));
         }
     }
@@ -195,7 +195,7 @@ pub async fn rotate(admin_ctx: &AdminCtx, args: &Rotate) -> Result<()> {
 pub async fn retire_administrators(admin_ctx: &AdminCtx) -> Result<()> {
     let missed = admin_ctx.operator.spread_appointment().await?;
     for (ring, error) in &missed {
-        eprintln!("keel: {}: {error}", words::ring(admin_ctx.directory(), *ring));
+        note!("keel: {}: {error}", words::ring(admin_ctx.directory(), *ring));
     }
     admin_ctx.operator.announce_appointment().await?;
     if !missed.is_empty() {

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{env, io, iter};
 
-use anstream::{eprintln, println};
+use anstream::println;
 use anyhow::{Context, Result, bail};
 use keel_client::HOME_VARIABLE;
 use keel_s3::Gateway;
@@ -20,6 +20,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::founding::Demo;
 use self::processes::{Scratch, Servers};
+use crate::commands::user::exit::note;
 
 /// A shell reports this plus the signal's number for a process that a signal ended.
 const SIGNALLED: i32 = 128;
@@ -65,7 +66,7 @@ async fn show(args: &Args, demo: &Demo, servers: &mut Servers) -> Result<i32> {
     let address = &site.sign_in_urls()[0];
     let report = async {
         loop {
-            eprintln!("keel: {}", servers.next_stopped().await);
+            note!("keel: {}", servers.next_stopped().await);
         }
     };
     let Some((program, arguments)) = args.command.split_first() else {
@@ -73,7 +74,7 @@ async fn show(args: &Args, demo: &Demo, servers: &mut Servers) -> Result<i32> {
         return report.await;
     };
     if io::stderr().is_terminal() {
-        eprintln!("The demo's web site is at {address}");
+        note!("The demo's web site is at {address}");
     }
     tokio::select! {
         code = run_command(program, arguments, demo, &gateway, address) => code,

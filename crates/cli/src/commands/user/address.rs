@@ -92,6 +92,7 @@ impl FromStr for Place {
 
     fn from_str(text: &str) -> Result<Self, String> {
         match text {
+            "" => Err("a path may not be empty; the current folder is .".into()),
             "-" => Ok(Self::Standard),
             // A mistyped address must not become a local folder named "keel:".
             _ if text.starts_with("keel:") => text.parse().map(Self::Keel),

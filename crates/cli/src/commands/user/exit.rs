@@ -1,10 +1,10 @@
 //! Exit codes, which scripts rely on.
 
-use std::io;
+use std::fmt;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anstream::eprintln;
-use keel_client::{Class, Error};
+use keel_client::{Class, Error, printable};
 
 use super::folder::Conflict;
 
@@ -66,10 +66,26 @@ pub fn warn(error: &anyhow::Error, json: bool) {
         if let Some(Error::Unknown { request, .. }) = error.downcast_ref() { Some(request) } else { None };
     if json {
         let (message, request) = (format!("{error:#}"), unknown.map(ToString::to_string));
-        eprintln!("{}", serde_json::json!({ "error": message, "code": code(error), "request": request }));
+        let line = serde_json::json!({ "error": message, "code": code(error), "request": request });
+        _ = writeln!(io::stderr(), "{line}");
     } else {
-        eprintln!("keel: {error:#}{}", unknown.map_or("", |_| "; `keel outcome ADDRESS REQUEST` asks again"));
+        note!("keel: {error:#}{}", unknown.map_or("", |_| "; `keel outcome ADDRESS REQUEST` asks again"));
     }
+}
+
+/// Prints a message on standard error, with [`write_note`].
+macro_rules! note {
+    ($($message:tt)+) => {
+        $crate::commands::user::exit::write_note(format_args!($($message)+))
+    };
+}
+pub(crate) use note;
+
+/// Escapes the message, which may hold a name that someone else chose. A failure to write it, as on a full disk, must
+/// not stop the work or change the exit code.
+pub fn write_note(message: fmt::Arguments) {
+    let lines: Vec<_> = message.to_string().split('\n').map(|line| printable(line) + "\n").collect();
+    _ = io::stderr().write_all(lines.concat().as_bytes());
 }
 
 fn class(error: &anyhow::Error) -> Option<Class> {

@@ -1,7 +1,7 @@
 //! `keel ls`
 
 use anyhow::{Context, Result};
-use keel_client::{DeletedFile, DeletedPage, Identity};
+use keel_client::{DeletedFile, Identity};
 use keel_proof::Listed;
 use serde_json::json;
 
@@ -75,13 +75,12 @@ async fn list(user_ctx: &UserCtx, args: &Args, prefix: &Address) -> Result<usize
 }
 
 async fn list_deleted(user_ctx: &UserCtx, folder: &Address) -> Result<()> {
-    let (prefix, mut from) = (user_ctx.key(folder).await?, Some(String::new()));
-    while let Some(start) = from {
-        let page = user_ctx.user.deleted_files(&prefix, &start, user_ctx.recency).await;
-        let DeletedPage { files, next } = page.with_context(|| folder.to_string())?;
+    let (project, mut lister) =
+        (user_ctx.key(folder).await?.project, user_ctx.lister_with_deleted(folder).await?);
+    while let Some(items) = lister.next().await.with_context(|| folder.to_string())? {
+        let files = user_ctx.user.deleted_among(project, items).await.with_context(|| folder.to_string())?;
         let authors = user_ctx.user.identities(files.iter().map(|file| file.delete.author)).await;
         user_ctx.show(files.iter().map(|file| deleted_line(folder, file, &authors[&file.delete.author])))?;
-        from = next;
     }
     Ok(())
 }

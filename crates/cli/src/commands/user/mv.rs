@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use anstream::eprintln;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keel_client::{Certified, Error, Pick, Recency, moves_that_fit};
@@ -11,7 +10,8 @@ use keel_proof::{Condition, Key, Move, Outcome, VersionNumber};
 use super::address::Address;
 use super::batch::Batch;
 use super::cp::{Source, save};
-use super::exit::usage;
+use super::exit::{note, usage};
+use super::folder::Kind;
 use super::rm;
 use super::show::{self, Line};
 use super::user_ctx::{Stored, UserCtx};
@@ -61,6 +61,12 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     // A project's root has no marker, so the marker of a folder that moves there is only deleted.
     let (markers, pairs): (Vec<_>, Vec<_>) =
         pairs(user_ctx, args).await?.into_iter().partition(|(_, to)| to.path.is_empty());
+    if let Some((file, _)) = markers.iter().find(|(file, _)| file.attributes().kind != Kind::Folder) {
+        return usage(format!(
+            "{} holds bytes, and a project's root cannot, so nothing was moved; move the folder to a folder",
+            file.address
+        ));
+    }
     let lookups =
         stream::iter(pairs).map(|(file, to)| look_at_destination(user_ctx, file, to, args.if_absent));
     let (requests, copies) = divide(user_ctx, lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?)?;
@@ -176,12 +182,12 @@ fn divide(user_ctx: &UserCtx, items: Vec<Item>) -> Result<(Vec<Vec<Item>>, Vec<I
 
 fn warn_unless_atomic(requests: usize, copies: usize) {
     if copies > 0 {
-        eprintln!(
+        note!(
             "keel: this move is not atomic. It crosses to another project or ring, so each such file ({copies} in all) is \
              copied and then deleted. If it is cut short, a file may have both names; run it again."
         );
     } else if requests > 1 {
-        eprintln!(
+        note!(
             "keel: this move takes {requests} steps, each of them atomic. If it is cut short, every file has one of its \
              names; run it again."
         );

@@ -1,16 +1,16 @@
 //! `keel restore`
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use keel_client::{Change, ChangesPage, DeletedPage, Earlier, Pick};
+use keel_client::{Change, Earlier, Pick};
 use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{Condition, Time, Version, VersionNumber};
 use serde_json::json;
 
 use super::address::Address;
 use super::batch::Batch;
-use super::exit::usage;
+use super::exit::{note, usage};
 use super::rm;
 use super::show::{self, Line};
 use super::user_ctx::{UserCtx, not_found};
@@ -31,7 +31,8 @@ pub struct Args {
     /// Work on this folder, and all below it.
     #[arg(short, short_alias = 'R', long)]
     recursive: bool,
-    /// Bring back what was there at this time in UTC, as `keel log` shows times, or this long ago (90m, 2d).
+    /// Bring back what was there at this time, or this long ago (90m, 2d). A time with no offset is in UTC, as in
+    /// `keel log`.
     #[arg(long, value_name = "TIME", value_parser = moment)]
     at: Option<Time>,
     /// Also delete the files that were not there at that time, once every other file has come back.
@@ -64,7 +65,7 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     if !batch.has_errors() {
         carry_out(user_ctx, &deletes, "deleted", args.dry_run, &mut batch).await?;
     } else if !deletes.is_empty() && !user_ctx.json {
-        eprintln!("keel: nothing is deleted, because not every file can be brought back");
+        note!("keel: nothing is deleted, because not every file can be brought back");
     }
     batch.finish()
 }
@@ -111,10 +112,12 @@ async fn plan_file(user_ctx: &UserCtx, Args { address, version, at, .. }: &Args)
 }
 
 async fn plan_deleted(user_ctx: &UserCtx, folder: &Address) -> Result<Vec<Step>> {
-    let (prefix, mut steps, mut from) = (user_ctx.key(folder).await?, Vec::new(), Some(String::new()));
-    while let Some(start) = from {
-        let DeletedPage { files, next } =
-            user_ctx.user.deleted_files(&prefix, &start, user_ctx.recency).await?;
+    let (project, mut lister) =
+        (user_ctx.key(folder).await?.project, user_ctx.lister_with_deleted(folder).await?);
+    let (mut steps, mut count) = (Vec::new(), 0);
+    while let Some(items) = lister.next().await? {
+        count += items.len();
+        let files = user_ctx.user.deleted_among(project, items).await?;
         for file in files.into_iter().filter(|file| file.last_kept.is_some()) {
             steps.push(Step {
                 address: folder.with_path(file.path),
@@ -122,9 +125,16 @@ async fn plan_deleted(user_ctx: &UserCtx, folder: &Address) -> Result<Vec<Step>>
                 latest: file.delete.number,
             });
         }
-        from = next;
     }
-    Ok(steps)
+    require_folder(folder, count).map(|()| steps)
+}
+
+/// Fails unless the folder has ever had a file. `count` is that of its names, live or deleted.
+fn require_folder(folder: &Address, count: usize) -> Result<()> {
+    if count == 0 && !folder.path.is_empty() {
+        return Err(not_found(folder, "there has never been such a folder; without -r, a file is restored"));
+    }
+    Ok(())
 }
 
 /// A file whose version of that moment is no longer known is left alone, and counts as a failure in `batch`.
@@ -138,13 +148,14 @@ async fn plan_folder(
     if !user_ctx.json {
         // Print the exact time, since an age such as 2h would mean another moment in a second run.
         let exact = humantime::format_rfc3339_micros(UNIX_EPOCH + moment.since(Time(0)));
-        eprintln!("keel: going back to {exact}");
+        note!("keel: going back to {exact}");
     }
-    let (prefix, mut from) = (user_ctx.key(folder).await?, Some(String::new()));
-    let (mut steps, mut newer) = (Vec::new(), 0);
-    while let Some(start) = from {
-        let ChangesPage { changes, next } =
-            user_ctx.user.changes_since(&prefix, moment, &start, user_ctx.recency).await?;
+    let (project, mut lister) =
+        (user_ctx.key(folder).await?.project, user_ctx.lister_with_deleted(folder).await?);
+    let (mut steps, mut newer, mut count) = (Vec::new(), 0, 0);
+    while let Some(items) = lister.next().await? {
+        count += items.len();
+        let changes = user_ctx.user.changes_since(project, items, moment).await?;
         for Change { path, latest, earlier } in changes {
             let (address, latest) = (folder.with_path(path), latest.number);
             match earlier {
@@ -154,12 +165,10 @@ async fn plan_folder(
                 Earlier::Unknown => batch.add(Err(no_longer_known(&address))),
             }
         }
-        from = next;
     }
+    require_folder(folder, count)?;
     if newer > 0 && !user_ctx.json {
-        eprintln!(
-            "keel: files that were not there at that time stay ({newer} of them); --delete deletes them"
-        );
+        note!("keel: files that were not there at that time stay ({newer} of them); --delete deletes them");
     }
     Ok(steps)
 }
@@ -197,11 +206,55 @@ fn moment(text: &str) -> Result<Time, String> {
     if let Ok(ago) = humantime::parse_duration(text) {
         return Ok(keel_net::now() - ago);
     }
-    let time = humantime::parse_rfc3339_weak(text).ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let time =
-        Time(0) + time.ok_or("give a time in UTC such as 2027-03-01T09:00:00Z, or an age such as 2h")?;
+    let time = Time(0)
+        + since_1970(text).ok_or(
+            "give a time such as 2027-03-01T09:00:00Z or 2027-03-01T18:00:00+09:00, or an age such as 2h",
+        )?;
     if time > keel_net::now() + CLOCK_TOLERANCE {
         return Err(format!("that is in the future; in UTC it is now {}", show::date(keel_net::now())));
     }
     Ok(if text.contains('.') { time } else { Time(time.0 + 999_999) })
+}
+
+/// Parses a time that is in UTC, or ends in its offset from UTC.
+fn since_1970(text: &str) -> Option<Duration> {
+    // The date has dashes of its own.
+    let sign = text.rfind(['+', '-']).filter(|at| *at > "2027-03-01".len());
+    let (local, offset) = text.split_at(sign.unwrap_or(text.len()));
+    // humantime skips whatever follows a plus, and a time that says Z can have no offset.
+    if local.contains('+')
+        || local.trim_end_matches('Z').contains('Z')
+        || sign.is_some() && local.contains('Z')
+    {
+        return None;
+    }
+    let local = humantime::parse_rfc3339_weak(local).ok()?.duration_since(UNIX_EPOCH).ok()?;
+    let Some((sign, offset)) = offset.split_at_checked(1) else { return Some(local) };
+    let offset = humantime::parse_rfc3339(&format!("1970-01-01T{offset}:00Z"))
+        .ok()?
+        .duration_since(UNIX_EPOCH)
+        .ok()?;
+    if sign == "+" { local.checked_sub(offset) } else { local.checked_add(offset) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_taken_with_its_offset() {
+        for fraction in ["", ".250000"] {
+            let at = |time: &str, zone: &str| moment(&format!("2020-03-01T{time}:00{fraction}{zone}"));
+            let utc = Ok(at("09:00", "Z").unwrap());
+            for (time, zone) in [("09:00", ""), ("09:00", "+00:00"), ("18:00", "+09:00"), ("05:30", "-03:30")]
+            {
+                assert_eq!(at(time, zone), utc, "{time}{fraction}{zone}");
+            }
+            for zone in
+                ["+", "+09", "+0900", "+hello", "+25:00", "Z+09:00", "+09:00Z", "+09:00+09:00", " CET"]
+            {
+                assert!(at("09:00", zone).is_err(), "{fraction}{zone}");
+            }
+        }
+    }
 }

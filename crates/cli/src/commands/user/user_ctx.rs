@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_client::{Certified, Error, Page, Paging, Pick, Profile, Recency, User};
+use keel_client::{Certified, Error, Lister, Pick, Profile, Recency, User};
 use keel_proof::catalog::Project;
 use keel_proof::content::Content;
 use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SiteId, Time, Version, VersionNumber};
@@ -71,8 +71,8 @@ impl Stored {
 impl Options {
     pub fn profile(&self) -> Result<Profile> {
         let profile = Profile::open(Profile::usual_place()?)?;
-        let site =
-            self.site.as_ref().map_or(Ok(profile.site()), |name| site_named(profile.directory(), name))?;
+        let Some(name) = &self.site else { return Ok(profile) };
+        let site = profile.directory().site_named(name).map_or_else(|| later_site(&profile, name), Ok)?;
         Ok(profile.at(site))
     }
 
@@ -144,18 +144,21 @@ impl UserCtx {
         delimiter: Option<&str>,
         mut take: impl FnMut(Vec<Listed>) -> Result<()>,
     ) -> Result<usize> {
-        let key = self.key(prefix).await?;
-        let (mut count, mut from, mut recency) = (0, Some(String::new()), self.recency);
-        while let Some(start) = from {
-            let page =
-                self.user.list(&key, Paging { delimiter, ..Paging::starting_at(&start) }, recency).await;
-            let page = page.with_context(|| prefix.to_string())?;
-            recency = page.next_recency(&key, self.recency);
-            let Page { items, next } = page.value;
-            (count, from) = (count + items.len(), next);
+        let mut lister = Lister::new(&self.user, self.key(prefix).await?, "", self.recency);
+        lister.delimiter = delimiter;
+        let mut count = 0;
+        while let Some(items) = lister.next().await.with_context(|| prefix.to_string())? {
+            count += items.len();
             take(items)?;
         }
         Ok(count)
+    }
+
+    /// A listing of a folder and all below it, with the deleted files.
+    pub async fn lister_with_deleted(&self, folder: &Address) -> Result<Lister<'_>> {
+        let mut lister = Lister::new(&self.user, self.key(folder).await?, "", self.recency);
+        lister.deleted = true;
+        Ok(lister)
     }
 
     /// Every file, link and folder marker in a folder and below it. A folder with none of these does not exist.
@@ -195,6 +198,22 @@ pub fn site_named(directory: &Directory, name: &str) -> Result<SiteId> {
     directory
         .site_named(name)
         .map_or_else(|| usage(format!("no site is named {name:?}; there are {}", names.join(", "))), Ok)
+}
+
+/// Finds a site that has joined since the profile was made. It takes a thread of its own, since the caller may or may
+/// not be in a runtime.
+fn later_site(profile: &Profile, name: &str) -> Result<SiteId> {
+    let find = async {
+        let user = profile.connect()?;
+        if user.client().directory().site_named(name).is_none() {
+            user.client().refresh_layout().await?;
+            profile.remember(&user)?;
+        }
+        site_named(&user.client().directory(), name)
+    };
+    let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(find);
+    std::thread::scope(|threads| threads.spawn(run).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Parses a duration. A bare number means seconds.

@@ -4,11 +4,10 @@
 //! through.
 
 use std::ops::Range;
-use std::pin::pin;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keel_proof::Key;
 use keel_proof::content::{CHUNK_BYTES, Content, Piece};
+use keel_proof::{Invalid, Key};
 use tokio::sync::mpsc;
 
 use crate::private::encoder::{Encoder, Roots, Trees};
@@ -16,6 +15,11 @@ use crate::{Error, Staged, User};
 
 /// How many ranges are walked at a time, and how many indexes are sent at a time.
 const AT_ONCE: usize = 32;
+
+/// A range may have one chunk for each 4 KiB, and this many more, which is two cuts for each of S3's 10,000 parts.
+/// Each chunk costs 40 bytes of index, so smaller ones would let a writer make others upload more than the file has.
+const SPARE_CHUNKS: u64 = 20_000;
+const LEAST_MEAN_CHUNK_BYTES: u64 = 4096;
 
 impl User {
     /// Stages these ranges of content from the project of `from`, one after another.
@@ -62,28 +66,59 @@ impl User {
         tokio::try_join!(read, self.stage(to, reader)).map(|((), staged)| staged)
     }
 
-    /// Makes the indexes over the ranges' chunks, and puts them on a quorum.
+    /// Makes the indexes over the ranges' chunks, and puts them on a quorum. A few indexes can describe any number of
+    /// chunks, so each chunk is taken as it is found, and each new index is sent as it is made.
     async fn index(&self, key: &Key, ranges: Vec<(Content, Range<u64>)>) -> Result<Roots, Error> {
-        let walked = stream::iter(ranges).map(|(content, range)| self.chunks_of(key, content, range));
-        let mut walked = pin!(walked.buffered(AT_ONCE));
-        let (mut trees, mut indexes) = (Trees::default(), Vec::new());
-        while let Some(chunks) = walked.try_next().await? {
-            let encoder = self.encoder(key.project).await?;
-            chunks.into_iter().for_each(|chunk| trees.push(&encoder, chunk, &mut indexes));
-        }
-        let roots = trees.finish(&self.encoder(key.project).await?, &mut indexes);
-        let stored = stream::iter(indexes).map(|index| self.put_chunk(key, index));
-        stored.buffer_unordered(AT_ONCE).try_for_each(|_| async { Ok(()) }).await?;
-        Ok(roots)
+        let ((begun, mut walks), (made, mut indexes)) = (mpsc::unbounded_channel(), mpsc::channel(AT_ONCE));
+        // The walks run together, and their chunks are taken in the order in which they began.
+        let walk = stream::iter(ranges).map(move |(content, range)| {
+            let (found, chunks) = mpsc::channel(AT_ONCE);
+            begun.send(chunks).ok();
+            self.chunks_of(key, content, range, found)
+        });
+        let walk = walk.buffer_unordered(AT_ONCE).try_for_each(|()| async { Ok(()) });
+        let build = async move {
+            let (mut trees, mut new) = (Trees::default(), Vec::new());
+            let mut encoder = self.encoder(key.project).await?;
+            while let Some(mut chunks) = walks.recv().await {
+                while let Some(chunk) = chunks.recv().await {
+                    trees.push(&encoder, chunk, &mut new);
+                    for index in new.drain(..) {
+                        made.send(index).await.ok();
+                        encoder = self.encoder(key.project).await?;
+                    }
+                }
+            }
+            let roots = trees.finish(&self.encoder(key.project).await?, &mut new);
+            for index in new {
+                made.send(index).await.ok();
+            }
+            Ok(roots)
+        };
+        let puts = stream::poll_fn(|cx| indexes.poll_recv(cx)).map(|index| self.put_chunk(key, index));
+        let put = puts.buffer_unordered(AT_ONCE).try_for_each(|_| async { Ok(()) });
+        tokio::try_join!(biased; walk, build, put).map(|((), roots, ())| roots)
     }
 
-    /// The data chunks that make up a range. If the range cuts through a chunk, that piece is uploaded as a new
+    /// Sends the data chunks that make up a range. If the range cuts through a chunk, that piece is uploaded as a new
     /// chunk.
-    async fn chunks_of(&self, key: &Key, content: Content, range: Range<u64>) -> Result<Vec<Content>, Error> {
+    async fn chunks_of(
+        &self,
+        key: &Key,
+        content: Content,
+        range: Range<u64>,
+        chunks: mpsc::Sender<Content>,
+    ) -> Result<(), Error> {
         let (found, mut pieces) = mpsc::channel(AT_ONCE);
-        let gather = async move {
-            let mut chunks = Vec::new();
+        let pass_on = async {
+            let (mut count, mut bytes) = (0, 0);
             while let Some(Piece { hash, size, range, .. }) = pieces.recv().await {
+                (count, bytes) = (count + 1, bytes + (range.end - range.start));
+                if count > SPARE_CHUNKS + bytes / LEAST_MEAN_CHUNK_BYTES {
+                    return Err(Error::Invalid(Invalid::Malformed(
+                        "its writer cut the file into chunks that are too small to join; download it, and save it again",
+                    )));
+                }
                 let mut chunk = Content { size, root: hash, depth: 0 };
                 if range != (0..size) {
                     let bytes = self.fetch(key, chunk, range).await?;
@@ -91,10 +126,10 @@ impl User {
                     chunk = roots.readers;
                     self.put_chunk(key, cut).await?;
                 }
-                chunks.push(chunk);
+                chunks.send(chunk).await.ok();
             }
-            Ok(chunks)
+            Ok(())
         };
-        tokio::try_join!(self.walk(key, content, range, found), gather).map(|((), chunks)| chunks)
+        tokio::try_join!(self.walk(key, content, range, found), pass_on).map(drop)
     }
 }

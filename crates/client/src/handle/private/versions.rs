@@ -195,16 +195,20 @@ impl User {
         stored: Content,
         mut source: impl Read + Seek,
     ) -> io::Result<bool> {
-        for encoder in self.past_encoders(project) {
-            let roots = roots_under(&encoder, &mut source)?;
-            if roots.readers == content && roots.stored == stored {
+        let (encoders, is_it) =
+            (self.past_encoders(project), |roots: Roots| roots.readers == content && roots.stored == stored);
+        for encoder in &encoders {
+            source.rewind()?;
+            let chunks = encoder.data_chunks(&mut source)?;
+            // A copy or a restore after a change of key has the old chunks under new indexes.
+            if encoders.iter().any(|of_indexes| is_it(of_indexes.roots_over(&chunks))) {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Every content for which [`Self::is_content_of`] holds: one for each key that the project has had.
+    /// The contents that saving these bytes may have given: one for each key that the project has had.
     pub fn contents_of(&self, project: ProjectId, mut source: impl Read + Seek) -> io::Result<Vec<Content>> {
         self.past_encoders(project)
             .iter()

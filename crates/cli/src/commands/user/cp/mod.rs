@@ -14,7 +14,7 @@ use super::exit::usage;
 use super::folder::{Excludes, Expect, State};
 use super::show::Line;
 use super::user_ctx::UserCtx;
-use plan::{Copy, Plan};
+use plan::{Copy, Plan, is_stream};
 
 pub use download::{download, local_line};
 pub use upload::{Source, save, upload};
@@ -111,7 +111,14 @@ impl Args {
 
     /// Whether the bytes go to standard output, where any message of ours would corrupt them.
     fn writes_out(&self) -> bool {
-        [Place::Standard, Place::Local("/dev/stdout".into())].contains(&self.destination)
+        match &self.destination {
+            Place::Local(path) if is_stream(path) => {
+                let [named, out] = [rustix::fs::stat(path), rustix::fs::fstat(std::io::stdout())]
+                    .map(|file| file.map(|file| (file.st_dev, file.st_ino)));
+                named.is_ok() && named == out
+            }
+            place => *place == Place::Standard,
+        }
     }
 
     fn condition(&self) -> Condition {

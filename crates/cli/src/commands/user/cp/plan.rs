@@ -94,7 +94,8 @@ impl Plan {
             Place::Local(path) => {
                 // A link at the name of one file is replaced, and not followed.
                 let folder = links.open(path.parent().unwrap_or(path))?;
-                let name = path.file_name().with_context(|| format!("{} names no file", path.display()))?;
+                let name =
+                    path.file_name().with_context(|| format!("{} names no file", LocalPath::top(path)))?;
                 for file in sources.files.into_values().map(in_keel) {
                     plan.copies.push(match is_stream(path) {
                         true => Copy::Stream(file, path.clone()),
@@ -150,7 +151,11 @@ impl Sources {
         match (source, &args.destination) {
             (Place::Standard, _) => self.add_file(String::new(), Source::Standard),
             (Place::Keel(folder), _) if args.recursive => {
-                self.add_folder(Listing::of_keel(user_ctx, folder, &args.excludes).await?)
+                let mut listing = Listing::of_keel(user_ctx, folder, &args.excludes).await?;
+                if matches!(args.destination, Place::Local(_)) {
+                    self.failures.extend(listing.fit_to_disk());
+                }
+                self.add_folder(listing)
             }
             (Place::Keel(folder), _) if folder.is_folder() => usage(format!("{folder} is a folder; use -r")),
             (Place::Keel(address), _) => {
@@ -162,7 +167,7 @@ impl Sources {
                 self.add_folder(Listing::of_local(&top, to, &args.excludes)?)
             }
             (Place::Local(path), _) if path.is_dir() => {
-                usage(format!("{} is a folder; use -r", path.display()))
+                usage(format!("{} is a folder; use -r", LocalPath::top(path)))
             }
             (Place::Local(path), _) => {
                 DownloadedLinks::of(&user_ctx.profile).check(path)?;
@@ -216,7 +221,7 @@ fn names_a_folder(destination: &Place) -> Result<bool> {
 }
 
 /// Whether the user named a device or a pipe, which is to be written to rather than replaced.
-fn is_stream(path: &Path) -> bool {
+pub(super) fn is_stream(path: &Path) -> bool {
     let is_the_systems = path.parent().is_some_and(|folder| STREAM_FOLDERS.map(Path::new).contains(&folder));
     path.symlink_metadata().is_ok_and(|file| if file.is_symlink() { is_the_systems } else { !file.is_file() })
 }
@@ -225,8 +230,8 @@ fn typed(path: &Path) -> Result<Source> {
     match fs::metadata(path) {
         Ok(file) => Ok(Source::Typed { path: path.into(), size: file.is_file().then_some(file.len()) }),
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            Err(Error::NotFound(format!("{}: there is no such local file", path.display())).into())
+            Err(Error::NotFound(format!("{}: there is no such local file", LocalPath::top(path))).into())
         }
-        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", LocalPath::top(path))),
     }
 }

@@ -32,6 +32,8 @@ pub enum Conflict {
     Added,
     #[error("left alone, because it changed during the sync; run the sync again")]
     Raced,
+    #[error("left alone, because a program has it open to write; close it there, and sync again")]
+    Open,
     #[error(
         "left alone, because what the destination has under that name cannot be read; --force replaces it"
     )]

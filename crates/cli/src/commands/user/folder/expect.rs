@@ -1,17 +1,18 @@
 //! Replaces or removes a local file on condition that nobody has changed it.
 //!
 //! A file system has no conditional rename. So the old file is checked, moved aside in one step, and checked again.
-//! If a write came between the two checks, the old file is put back.
+//! If a write came between the two checks, or a program has the old file open to write, that file is put back.
 
 use std::ffi::OsStr;
 use std::io;
 use std::os::fd::OwnedFd;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use keel_client::Draft;
-use rustix::fs::{AtFlags, RenameFlags, renameat, renameat_with, unlinkat};
+use rustix::fs::{AtFlags, RenameFlags, linkat, renameat, renameat_with, unlinkat};
 use rustix::io::Errno;
 
+use super::writers::has_writer;
 use super::{Conflict, LocalEntry, LocalPath, Stamp};
 
 /// What must be at a local path for a change to go ahead: the counterpart of a ring's `Condition`.
@@ -42,13 +43,22 @@ impl Target<'_> {
 
     /// Renames `new`, which is in the same folder, to this path.
     pub fn replace(&self, new: &str, expect: Expect) -> Result<()> {
-        self.check(expect)?;
+        self.check_unused(expect)?;
         self.replace_checked(new, expect)
     }
 
     pub fn remove(&self, expect: Expect) -> Result<()> {
-        self.check(expect)?;
+        self.check_unused(expect)?;
         self.remove_checked(expect)
+    }
+
+    fn check_unused(&self, expect: Expect) -> Result<()> {
+        self.check(expect)?;
+        ensure!(
+            !matches!(expect, Expect::Unchanged(_)) || !has_writer(self.folder, self.name),
+            Conflict::Open
+        );
+        Ok(())
     }
 
     fn replace_checked(&self, new: &str, expect: Expect) -> Result<()> {
@@ -56,57 +66,76 @@ impl Target<'_> {
             Expect::Anything => {
                 Ok(renameat(self.folder, new, self.folder, self.name).map_err(io::Error::from)?)
             }
-            Expect::Nothing => self.take_name(new, RenameFlags::NOREPLACE).map(drop),
+            Expect::Nothing => self.take_name(new),
             Expect::Unchanged(stamp) => {
                 // Use a unique name, so that the old file does not end up under the draft's name, where the next
                 // download would open it.
                 let aside = self.aside();
                 renameat(self.folder, new, self.folder, &aside).map_err(io::Error::from)?;
-                let exchanged = self.take_name(&aside, RenameFlags::EXCHANGE);
-                let is_raced = matches!(exchanged, Ok(true)) && !self.is_unchanged(&aside, stamp);
-                if is_raced {
-                    self.put_back(&aside, RenameFlags::EXCHANGE)?;
-                }
+                let replaced = match self.exchange(&aside) {
+                    Ok(()) => {
+                        let checked = self.check_aside(&aside, stamp);
+                        if checked.is_err() {
+                            self.exchange(&aside).with_context(|| kept_as(&aside))?;
+                        }
+                        checked
+                    }
+                    Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
+                        self.replace_in_two_steps(&aside, expect)
+                    }
+                    Err(errno) => Err(failure(errno)),
+                };
                 _ = unlinkat(self.folder, &aside, AtFlags::empty());
-                ensure!(!is_raced, Conflict::Raced);
-                exchanged.map(drop)
+                replaced
             }
         }
     }
 
+    /// For a file system that cannot exchange two files, such as NFS. The name is free for an instant, and a file
+    /// that takes it then stays.
+    fn replace_in_two_steps(&self, new: &str, expect: Expect) -> Result<()> {
+        self.remove_then(expect, || self.take_name(new))
+    }
+
     fn remove_checked(&self, expect: Expect) -> Result<()> {
+        self.remove_then(expect, || Ok(()))
+    }
+
+    /// Moves the file aside, checks it, runs `then`, and unlinks the file. After any failure it is put back.
+    fn remove_then(&self, expect: Expect, then: impl FnOnce() -> Result<()>) -> Result<()> {
         let aside = self.aside();
         renameat(self.folder, self.name, self.folder, &aside).map_err(io::Error::from)?;
-        let removed = match expect {
-            Expect::Unchanged(stamp) if !self.is_unchanged(&aside, stamp) => Err(Conflict::Raced.into()),
-            _ => {
-                unlinkat(self.folder, &aside, AtFlags::empty()).map_err(|errno| io::Error::from(errno).into())
-            }
-        };
+        let checked =
+            if let Expect::Unchanged(stamp) = expect { self.check_aside(&aside, stamp) } else { Ok(()) };
+        let unlink = |()| Ok(unlinkat(self.folder, &aside, AtFlags::empty()).map_err(io::Error::from)?);
+        let removed = checked.and_then(|()| then()).and_then(unlink);
         if removed.is_err() {
-            self.put_back(&aside, RenameFlags::NOREPLACE)?;
+            self.take_name(&aside).with_context(|| kept_as(&aside))?;
         }
         removed
     }
 
-    /// Renames `from` to this path. Returns whether the file system honoured the flags. NFS does not, and there
-    /// only the first check protects the file.
-    fn take_name(&self, from: &str, flags: RenameFlags) -> Result<bool> {
-        match renameat_with(self.folder, from, self.folder, self.name, flags) {
-            Ok(()) => Ok(true),
-            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
-                renameat(self.folder, from, self.folder, self.name).map_err(io::Error::from)?;
-                Ok(false)
-            }
-            Err(Errno::EXIST | Errno::NOENT) => bail!(Conflict::Raced),
-            Err(error) => Err(io::Error::from(error).into()),
+    fn exchange(&self, other: &str) -> Result<(), Errno> {
+        renameat_with(self.folder, other, self.folder, self.name, RenameFlags::EXCHANGE)
+    }
+
+    /// Renames `from` to this path, unless something is there.
+    fn take_name(&self, from: &str) -> Result<()> {
+        match renameat_with(self.folder, from, self.folder, self.name, RenameFlags::NOREPLACE) {
+            Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => self.take_name_by_link(from),
+            renamed => renamed.map_err(failure),
         }
     }
 
-    fn put_back(&self, aside: &str, flags: RenameFlags) -> Result<()> {
-        let kept =
-            || format!("an earlier copy is kept beside it as {aside}, which `sync --delete` would remove");
-        self.take_name(aside, flags).map(drop).with_context(kept)
+    /// NFS takes no flags in a rename, but a hard link never replaces a file. Without links too, only a check is left.
+    fn take_name_by_link(&self, from: &str) -> Result<()> {
+        match linkat(self.folder, from, self.folder, self.name, AtFlags::empty()) {
+            Err(Errno::PERM | Errno::NOSYS | Errno::NOTSUP) => {
+                self.check(Expect::Nothing)?;
+                renameat(self.folder, from, self.folder, self.name).map_err(failure)
+            }
+            linked => linked.and_then(|()| unlinkat(self.folder, from, AtFlags::empty())).map_err(failure),
+        }
     }
 
     /// A hidden name that no other download uses. If the command is killed, the file there counts as a draft.
@@ -115,13 +144,29 @@ impl Target<'_> {
         Draft::hidden_name(OsStr::new(&unique))
     }
 
-    fn is_unchanged(&self, renamed: &str, stamp: Stamp) -> bool {
-        matches!(self.stamp_of(OsStr::new(renamed)), Ok(Some(now)) if now.is_renamed_from(stamp))
+    /// Checks a file that has been moved aside, where no more programs can open it. Writers are looked for first,
+    /// since one may write and close at any moment. That also opens the file, which makes NFS fetch its stamp anew.
+    fn check_aside(&self, aside: &str, stamp: Stamp) -> Result<()> {
+        let aside = OsStr::new(aside);
+        ensure!(!has_writer(self.folder, aside), Conflict::Open);
+        ensure!(matches!(self.stamp_of(aside), Ok(Some(now)) if now.is_renamed_from(stamp)), Conflict::Raced);
+        Ok(())
     }
 
     fn stamp_of(&self, name: &OsStr) -> Result<Option<Stamp>> {
         Ok(LocalEntry::in_folder(self.folder, name, self.path)?.map(|entry| entry.stamp))
     }
+}
+
+fn failure(errno: Errno) -> anyhow::Error {
+    match errno {
+        Errno::EXIST | Errno::NOENT => Conflict::Raced.into(),
+        _ => io::Error::from(errno).into(),
+    }
+}
+
+fn kept_as(aside: &str) -> String {
+    format!("an earlier copy is kept beside it as {aside}, which `sync --delete` would remove")
 }
 
 #[cfg(test)]
@@ -150,10 +195,37 @@ mod tests {
     }
 
     fn replace(target: &Target, expect: Expect) -> Result<()> {
+        with_draft(target, || target.replace_checked("draft", expect))
+    }
+
+    fn with_draft(target: &Target, change: impl FnOnce() -> Result<()>) -> Result<()> {
         fs::write(target.path.to_path().with_file_name("draft"), "downloaded").unwrap();
-        target
-            .replace_checked("draft", expect)
-            .inspect_err(|_| _ = unlinkat(target.folder, "draft", AtFlags::empty()))
+        change().inspect_err(|_| _ = unlinkat(target.folder, "draft", AtFlags::empty()))
+    }
+
+    fn replace_as_on_nfs(target: &Target, expect: Expect) -> Result<()> {
+        with_draft(target, || target.replace_in_two_steps("draft", expect))
+    }
+
+    #[test]
+    fn a_write_just_after_the_check_survives_where_a_rename_takes_no_flags() {
+        let create = |target: &Target, _| with_draft(target, || target.take_name_by_link("draft"));
+        for change in [replace_as_on_nfs, create] {
+            let (changed, files) = race(|path| fs::write(path, "edited").unwrap(), change);
+            assert!(changed.unwrap_err().is::<Conflict>());
+            assert_eq!(files, ["a: edited"]);
+        }
+        assert_eq!(race(|_| {}, replace_as_on_nfs).1, ["a: downloaded"]);
+    }
+
+    #[test]
+    fn a_file_that_is_opened_just_after_the_check_stays() {
+        let open = |path: &Path| std::mem::forget(fs::File::options().append(true).open(path).unwrap());
+        for change in [replace, replace_as_on_nfs, |target: &Target, expect| target.remove_checked(expect)] {
+            let (changed, files) = race(open, change);
+            assert!(matches!(changed.unwrap_err().downcast_ref(), Some(Conflict::Open)));
+            assert_eq!(files, ["a: old"]);
+        }
     }
 
     #[test]

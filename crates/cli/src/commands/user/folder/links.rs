@@ -5,10 +5,12 @@
 //! same when the folder that holds the link is moved or copied.
 //!
 //! For the sake of other profiles, the folder that holds such links also lists them in an extended attribute, if its
-//! file system has those. The list is a Bloom filter, so no number of links can overflow it.
+//! file system has those. The list is a Bloom filter, so no number of links can overflow it. And each link
+//! has [`MARK_TIME`] as its access time, which needs no such attribute.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{env, io};
@@ -26,6 +28,10 @@ const FOLDER: &str = "links";
 const ATTRIBUTE: &str = "user.keel.links";
 /// With 100 downloaded links in a folder, one in a thousand of the user's own links there is taken for one.
 const FILTER_BYTES: usize = 256;
+
+/// The start of the year 2100, in seconds. Linux leaves an access time alone while it is in the future, unless the
+/// file system is mounted with `strictatime`.
+pub(super) const MARK_TIME: i64 = 4_102_444_800;
 
 /// The most links that Linux follows in one path.
 const MOST_LINKS: usize = 40;
@@ -70,7 +76,8 @@ impl DownloadedLinks {
                 continue;
             };
             let mark = mark(part.as_os_str(), target.as_os_str());
-            if self.0.join(mark.to_string()).try_exists()? || is_in_filter(&reached, mark) {
+            let has_mark_time = path.symlink_metadata().is_ok_and(|link| link.atime() == MARK_TIME);
+            if self.0.join(mark.to_string()).try_exists()? || is_in_filter(&reached, mark) || has_mark_time {
                 let [link, target] = [&path, &target].map(|path| LocalPath::top(path));
                 return usage(format!(
                     "{link} is a link to {target}, which came from Keel; remove it, or name what you \

@@ -6,7 +6,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use keel_client::{Draft, Error};
 use keel_proof::limits::PATH_BYTES;
 use rustix::fs::{Access, AtFlags, Dir};
@@ -59,6 +59,18 @@ impl Listing {
             entries.insert(name, Entry::Keel(file));
         }
         Ok(Self { entries, excluded, ..Self::default() })
+    }
+
+    /// S3 lets an object that is named like a folder hold bytes, which a disk does not. This takes each such object
+    /// for its folder, so that the files in there can be copied, and returns an error for its bytes.
+    pub fn fit_to_disk(&mut self) -> Vec<anyhow::Error> {
+        let misfits = self
+            .entries
+            .iter_mut()
+            .filter(|(name, entry)| (name.is_empty() || name.ends_with('/')) && !entry.is_folder());
+        let files =
+            misfits.filter_map(|(_, entry)| std::mem::replace(entry, Entry::Implied).stored().cloned());
+        files.map(|file| anyhow!("{}: its name is not safe as a local path, since it holds bytes and is named like a folder; `keel cat` reads it", file.address)).collect()
     }
 
     /// Lists a local folder, and follows no link below it. `in_keel` is the folder's address in Keel, which

@@ -12,6 +12,7 @@ mod links;
 mod listing;
 mod path;
 mod write;
+mod writers;
 
 pub use attributes::{Attributes, Kind, Timestamp};
 pub use conflict::Conflict;

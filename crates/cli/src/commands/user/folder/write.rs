@@ -4,13 +4,15 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::{MetadataExt, fchown};
 
 use anyhow::{Result, bail};
 use keel_client::Draft;
-use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 
 use super::expect::{Expect, Target};
+use super::links::MARK_TIME;
 use super::{Attributes, Kind, LocalEntry, LocalPath, Timestamp};
 
 const OWNER_ALL: u32 = 0o700;
@@ -18,23 +20,24 @@ const OWNER_READ_WRITE: u32 = 0o600;
 
 impl LocalPath {
     /// Opens the draft of a download to this path. Only its owner can read the draft until it gets its
-    /// `attributes`. If those have no permissions, it takes the permissions of the file that it replaces, so a
-    /// private file stays private.
+    /// `attributes`. If those have no permissions, it later takes those of the file that it replaces, so a private
+    /// file stays private.
     pub fn open_draft(&self, attributes: Attributes) -> Result<Draft> {
         let (folder, name) = self.open_parent()?;
         let mode = match (attributes.mode, LocalEntry::in_folder(&folder, &name, self).ok().flatten()) {
             (_, Some(old)) if old.attributes.kind == Kind::Folder => bail!("it is a folder"),
             (Some(_), _) => OWNER_READ_WRITE,
-            (None, Some(old)) if old.attributes.kind == Kind::File => old.attributes.mode.unwrap_or_default(),
+            (None, Some(old)) if old.attributes.kind == Kind::File => OWNER_READ_WRITE,
             (None, _) => 0o666,
         };
-        Ok(Draft::open(folder, &name, mode | OWNER_READ_WRITE)?)
+        Ok(Draft::open(folder, &name, mode)?)
     }
 
     /// Puts a complete, synced draft at this path. A draft that cannot go there is discarded.
     pub fn publish(&self, draft: Draft, attributes: Attributes, expect: Expect) -> Result<LocalEntry> {
         let rename = || {
-            apply(draft.file(), attributes)?;
+            let mode = attributes.mode.or_else(|| inherit(&draft));
+            apply(draft.file(), Attributes { mode, ..attributes })?;
             let written = self.entry_of(draft.file())?;
             self.target(draft.folder(), draft.name()).replace(&Draft::hidden_name(draft.name()), expect)?;
             anyhow::Ok(written)
@@ -63,7 +66,8 @@ impl LocalPath {
         let link = || {
             remove_hidden();
             rustix::fs::symlinkat(target, &folder, &hidden).map_err(io::Error::from)?;
-            let times = times(attributes.modified);
+            let last_access = Timespec { tv_sec: MARK_TIME, tv_nsec: 0 };
+            let times = Timestamps { last_access, ..times(attributes.modified) };
             if_supported(rustix::fs::utimensat(&folder, &hidden, &times, AtFlags::SYMLINK_NOFOLLOW))?;
             let stat = rustix::fs::statat(&folder, &hidden, AtFlags::SYMLINK_NOFOLLOW);
             self.target(&folder, &name).replace(&hidden, expect)?;
@@ -138,9 +142,19 @@ impl LocalPath {
     }
 }
 
-fn open_file(folder: &OwnedFd, name: &OsStr) -> io::Result<File> {
+pub(super) fn open_file(folder: &OwnedFd, name: &OsStr) -> io::Result<File> {
     let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
     Ok(rustix::fs::openat(folder, name, flags, Mode::empty())?.into())
+}
+
+/// Gives a draft the group of the file that it will replace, and returns the permissions that it should take from that
+/// file. If the group cannot be kept, the new one gets no more than everybody has.
+fn inherit(draft: &Draft) -> Option<u32> {
+    let old = rustix::fs::statat(draft.folder(), draft.name(), AtFlags::SYMLINK_NOFOLLOW).ok();
+    let old = old.filter(|old| FileType::from_raw_mode(old.st_mode).is_file())?;
+    _ = fchown(draft.file(), None, Some(old.st_gid));
+    let has_its_group = draft.file().metadata().is_ok_and(|new| new.gid() == old.st_gid);
+    Some(old.st_mode & if has_its_group { 0o777 } else { 0o707 | (old.st_mode & 0o7) << 3 })
 }
 
 fn apply(file: &File, attributes: Attributes) -> io::Result<()> {

@@ -71,6 +71,9 @@ impl Judge<'_> {
         let undoes_chmod = last.is_some_and(|last| has_other_mode(old, &last.destination));
         self.protect(undoes_chmod && source.attributes().mode_differs(old.attributes()), Conflict::Changed)?;
         match (shared, last) {
+            (Some(_), None) if !self.force && has_newer_mode(old, source) => {
+                return Err(Conflict::Unseen.into());
+            }
             (Some(content), _) => return Ok(Action::SetAttributes(content)),
             _ if self.force => {}
             (None, Some(last)) => {
@@ -195,4 +198,13 @@ fn has_other_mode(entry: &Entry, earlier: &State) -> bool {
     let ignored = if earlier.attributes.kind == Kind::Folder { OWNER_ALL } else { 0 };
     let modes = entry.attributes().mode.zip(earlier.attributes.mode);
     modes.is_some_and(|(now, then)| now | ignored != then | ignored)
+}
+
+/// Whether a file has other permissions than the source, and was changed after it. With no record of a sync, that is
+/// all that shows a `chmod` at the destination.
+fn has_newer_mode(old: &Entry, source: &Entry) -> bool {
+    let [old, source] = [old, source].map(|entry| entry.state(Content::of_chunk(&[])));
+    old.attributes.kind == Kind::File
+        && old.attributes.mode_differs(source.attributes)
+        && old.changed > source.changed
 }

@@ -84,10 +84,12 @@ impl Plan {
             None => record.names().cloned().collect(),
         };
         let mut destination = destination.unwrap_or_default();
+        let errors =
+            if matches!(args.destination, Place::Local(_)) { source.fit_to_disk() } else { Vec::new() };
         leave_top_alone(args, &mut source, &mut destination);
 
         let doubted = judge.dated_back(&source, &destination);
-        let mut plan = Self { forgotten, doubted, ..Self::default() };
+        let mut plan = Self { forgotten, doubted, errors, ..Self::default() };
         if matches!(args.destination, Place::Local(_)) {
             plan.keep_one_kind(&mut source, &destination);
         }

@@ -9,13 +9,13 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anstream::eprintln;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::content::Content;
 use keel_proof::{Hash, encode};
 
 use crate::commands::user::address::Place;
+use crate::commands::user::exit::note;
 use crate::commands::user::folder::{State, folders_above};
 use crate::commands::user::user_ctx::UserCtx;
 
@@ -78,7 +78,7 @@ impl Record {
         let lock = File::create(path.with_extension("lock"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                eprintln!("keel: waiting for another sync of these folders");
+                note!("keel: waiting for another sync of these folders");
                 lock.lock()?;
             }
             locked => locked?,

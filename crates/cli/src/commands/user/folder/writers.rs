@@ -1,0 +1,83 @@
+//! Whether a program has a local file open to write. If such a file is unlinked, the program's later writes succeed,
+//! and are in no file.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use super::write::open_file;
+
+/// The `statfs` types of NFS, CIFS and SMB 2, which may refuse a lease on a file that nobody has open.
+const REMOTE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+
+/// Linux's `F_SETSIG`, which libc lacks.
+const SET_SIGNAL: libc::c_int = 10;
+
+const OWNER_WRITES: u32 = 0o200;
+
+/// It misses a program on another machine. In a file that gets no lease, it also misses other users' programs.
+pub(super) fn has_writer(folder: &OwnedFd, name: &OsStr) -> bool {
+    // A link cannot be opened, and has no writers.
+    let Ok(file) = open_file(folder, name) else { return false };
+    let is_remote = rustix::fs::fstatfs(&file).is_ok_and(|it| REMOTE.contains(&(it.f_type as u32)));
+    match try_lease(&file) {
+        Ok(()) => false,
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && !is_remote => true,
+        Err(_) => has_visible_writer(&file),
+    }
+}
+
+/// Takes a read lease, which ends when the file is closed. Linux grants that only to the file's owner, and only while
+/// nobody has the file open or mapped to write.
+#[expect(unsafe_code, reason = "rustix has no leases")]
+fn try_lease(file: &File) -> io::Result<()> {
+    // A writer that comes meanwhile is announced by a signal. The usual one would end this process, and SIGURG is
+    // ignored.
+    for (command, argument) in [(SET_SIGNAL, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK)] {
+        // SAFETY: the descriptor is open while `file` is borrowed, and both commands take an integer.
+        if unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
+/// Searches the descriptors of every process that this user may look at. They are compared by name, since following
+/// one may hang on a dead server.
+fn has_visible_writer(file: &File) -> bool {
+    let Ok(name) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())) else { return false };
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let writes =
+        |link: &Path| link.symlink_metadata().is_ok_and(|it| it.permissions().mode() & OWNER_WRITES != 0);
+    entries(Path::new("/proc"))
+        .flat_map(|process| entries(&process.join("fd")))
+        .any(|link| fs::read_link(&link).is_ok_and(|target| target == name) && writes(&link))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_writer_is_found_without_a_lease_and_a_reader_is_not() {
+        let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+        let reader = File::open(&path).unwrap();
+        assert!(has_visible_writer(&reader));
+        drop(writer);
+        assert!(!has_visible_writer(&reader));
+    }
+
+    // Known issue M2a.
+    #[test]
+    #[should_panic(expected = "the writer was missed")]
+    fn a_writer_whose_descriptor_cannot_be_seen_is_found_without_a_lease() {
+        // This writer came by another hard link, which hides it as another machine or user would.
+        let top = tempfile::tempdir().unwrap();
+        let _writer = File::create(top.path().join("a")).unwrap();
+        fs::hard_link(top.path().join("a"), top.path().join("b")).unwrap();
+        assert!(has_visible_writer(&File::open(top.path().join("b")).unwrap()), "the writer was missed");
+    }
+}

@@ -1,0 +1,81 @@
+//! A listing of many pages, which shows each ring's files at one moment (rule Q5). So it never shows half of a move.
+
+use keel_proof::{Header, Key, Listed};
+
+use super::{Page, Paging, User};
+use crate::{Certified, Error, Recency};
+
+/// Reads a listing from its first page to its last.
+pub struct Lister<'a> {
+    user: &'a User,
+    prefix: Key,
+    /// See [`Paging`].
+    pub delimiter: Option<&'a str>,
+    pub deleted: bool,
+    asked: Recency,
+    /// The `from` of the next page, and the recency that it needs.
+    next: Option<(String, Recency)>,
+    /// The header at whose time the rest of its range is listed.
+    fixed: Option<Header>,
+}
+
+impl<'a> Lister<'a> {
+    /// Lists the live files whose path starts with `prefix.path`, from the path `from` on.
+    pub fn new(user: &'a User, prefix: Key, from: &str, recency: Recency) -> Self {
+        let next = Some((from.to_owned(), recency));
+        Self { user, prefix, delimiter: None, deleted: false, asked: recency, next, fixed: None }
+    }
+
+    /// The next items, which may be none, or `None` at the end.
+    pub async fn next(&mut self) -> Result<Option<Vec<Listed>>, Error> {
+        self.next_of(usize::MAX).await
+    }
+
+    /// Like [`Self::next`], for a caller that will take only `wanted` more items. Any beyond those may be of a later
+    /// moment.
+    pub async fn next_of(&mut self, wanted: usize) -> Result<Option<Vec<Listed>>, Error> {
+        // Several headers may have one time. So the pages of a ring's first header are held back until they are all
+        // that is needed, or a header with a later time shows that the first's time names one state.
+        let (mut held, mut first) = (Vec::new(), None::<Header>);
+        let Some((start, _)) = self.next.clone() else { return Ok(None) };
+        while let Some(page) = self.read(wanted.saturating_sub(held.len())).await? {
+            let (header, Page { items, .. }) = (page.certificate.header.clone(), page.value);
+            if self.fixed.is_some() {
+                return Ok(Some(items));
+            }
+            if let Some(first) = first.take_if(|first| *first != header) {
+                self.fixed = Some(first).filter(|first| first.time < header.time);
+                // After a split, the start may be in a ring that this user has not read yet.
+                let is_here = header.range.contains(&self.key_of(&start));
+                let recency = if is_here { Recency::NEVER_BACKWARD } else { Recency::Fresh };
+                self.next = Some((start, recency));
+                return Ok(Some(Vec::new()));
+            }
+            held.extend(items);
+            if held.len() >= wanted || !self.goes_on_in(&header) {
+                break;
+            }
+            first = Some(header);
+        }
+        Ok(Some(held))
+    }
+
+    async fn read(&mut self, wanted: usize) -> Result<Option<Certified<Page>>, Error> {
+        self.fixed = self.fixed.take().filter(|fixed| self.goes_on_in(fixed));
+        let Some((from, recency)) = &self.next else { return Ok(None) };
+        let limit = u32::try_from(wanted).unwrap_or(u32::MAX);
+        let paging = Paging { from, delimiter: self.delimiter, deleted: self.deleted, limit };
+        let moment = self.fixed.as_ref().map(|fixed| fixed.time);
+        let page = self.user.list_at(&self.prefix, paging, moment, *recency).await?;
+        self.next = page.next.clone().map(|from| (from, page.next_recency(&self.prefix, self.asked)));
+        Ok(Some(page))
+    }
+
+    fn goes_on_in(&self, header: &Header) -> bool {
+        self.next.as_ref().is_some_and(|(from, _)| header.range.contains(&self.key_of(from)))
+    }
+
+    fn key_of(&self, from: &str) -> Key {
+        Key::new(self.prefix.project, from.max(&self.prefix.path))
+    }
+}
