@@ -21,5 +21,5 @@ A file that is open is not updated. Without leases, each replaced or deleted fil
 
 ## Tests
 
-`sync::a_file_that_a_program_has_open_to_write_is_neither_replaced_nor_deleted` and `sync_model::no_series_of_edits_and_syncs_loses_a_write_through_an_open_file` in `cli/tests/cluster`, and those in `folder/expect.rs`.
+`sync::a_file_that_a_program_has_open_to_write_is_neither_replaced_nor_deleted` and `sync_model::no_series_of_edits_and_syncs_loses_an_edit_with_open_files_and_reused_names` in `cli/tests/cluster`, and those in `folder/expect.rs`.
 Planted: `sync-unlinks-an-open-file`, `sync-renames-blindly-on-nfs`.

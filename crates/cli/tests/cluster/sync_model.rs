@@ -9,7 +9,7 @@ use std::ffi::OsStr;
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -134,32 +134,37 @@ fn choose_sync(shell: &Shell, folder: &str, shared: &str, rng: &mut SeededRng) -
     }
 }
 
-/// Has a program open one of a folder's files, if it has any. The program overwrites it with what it is given later,
-/// which has the length of every text. Also returns the file's name and its text.
-fn open_a_file(
-    shell: &Shell,
-    folder: &str,
-    rng: &mut SeededRng,
-) -> Option<(&'static str, BTreeSet<String>, Child)> {
-    let top = shell.path(folder);
+/// A program that has a file open, and overwrites it with what it is given later. All texts have one length.
+struct Writer {
+    program: Child,
+    name: &'static str,
+    inode: u64,
+    old: BTreeSet<String>,
+}
+
+/// Has each of a folder's files opened by a program.
+fn open_files(top: &Path) -> Vec<Writer> {
     let is_file = |name: &&str| {
         top.join(name).is_file() && !Path::new(name).ancestors().any(|it| top.join(it).is_symlink())
     };
-    let name = NAMES.into_iter().cycle().skip(rng.below(NAMES.len())).take(NAMES.len()).find(is_file)?;
-    let mut command = Command::new("sh");
-    command.args(["-ec", "exec 3<>\"$0\"; echo; cat >&3"]).arg(top.join(name));
-    let mut writer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    writer.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-    Some((name, texts(&top.join(name)), writer))
+    let open = |name| {
+        let (path, mut command) = (top.join(name), Command::new("sh"));
+        command.args(["-ec", "exec 3<>\"$0\"; echo; cat >&3"]).arg(&path);
+        let mut program = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        program.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        Writer { program, name, inode: path.metadata().unwrap().ino(), old: texts(&path) }
+    };
+    NAMES.into_iter().filter(is_file).map(open).collect()
 }
 
 fn unstorable(shell: &Shell, folder: &str) -> PathBuf {
     shell.path(folder).join(OsStr::from_bytes(b"\xe9"))
 }
 
-fn run(shell: &Shell, seed: u64, keeps_files_open: bool) {
+/// With `has_more_faults`, programs keep files open during the syncs, and the project is now and then made anew.
+fn run(shell: &Shell, seed: u64, has_more_faults: bool) {
     let (mut rng, mut wanted) = (SeededRng { seed, throws: 0 }, BTreeSet::new());
-    let mut writers_rng = SeededRng { seed: !seed, throws: 0 };
+    let mut more_rng = SeededRng { seed: !seed, throws: 0 };
     let (shared, names) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
     let mut folders = names.clone().map(|name| Folder { name, lost: Vec::new(), backups: 0 });
     let [first, second] = &names;
@@ -171,6 +176,13 @@ fn run(shell: &Shell, seed: u64, keeps_files_open: bool) {
         BTreeSet::from_iter([first, second, "all"].iter().flat_map(|it| texts(&shell.path(it))))
     };
     for round in 0..ROUNDS {
+        if has_more_faults && more_rng.below(10) == 0 {
+            shell.script(&format!(
+                "keel rm -r keel://demo; keel project rm --erase-history demo; keel project create demo
+                 mkdir -p empty; keel cp -r empty {shared}"
+            ));
+            wanted = &wanted & &kept();
+        }
         let syncs = folders.each_mut().map(|folder| {
             if back_up_or_restore(shell, folder, &mut rng) {
                 wanted = &wanted & &kept();
@@ -178,9 +190,9 @@ fn run(shell: &Shell, seed: u64, keeps_files_open: bool) {
             (0..rng.below(3)).for_each(|_| edit(shell, folder, &mut rng, &mut wanted));
             choose_sync(shell, &folder.name, &shared, &mut rng)
         });
-        let writers = names
-            .each_ref()
-            .map(|name| keeps_files_open.then(|| open_a_file(shell, name, &mut writers_rng)).flatten());
+        let writers = names.each_ref().map(|name| {
+            if has_more_faults && more_rng.below(2) == 0 { open_files(&shell.path(name)) } else { Vec::new() }
+        });
         let start = |line| shell.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         for (mut sync, codes) in syncs.each_ref().map(|(line, codes)| (start(line), codes)) {
             if rng.below(10) == 0 {
@@ -194,14 +206,19 @@ fn run(shell: &Shell, seed: u64, keeps_files_open: bool) {
             assert!(is_expected, "seed {seed}, round {round}: {ended:?}");
         }
         // What is written through an open file replaces its text, as any edit does.
-        for (folder, writer) in folders.iter().zip(writers) {
-            if let Some((name, old, mut writer)) = writer {
-                let text = format!("open{seed}-{round:02}{}", &folder.name[..2]);
-                writer.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
-                assert!(writer.wait().unwrap().success());
-                let lost = folder.lost.iter().flat_map(|top| texts(&top.join(name)));
-                lost.chain(old).for_each(|text| _ = wanted.remove(&text));
-                wanted.insert(text);
+        for (folder, writers) in folders.iter().zip(writers) {
+            for Writer { mut program, name, inode, old } in writers {
+                // A program always writes if that would do harm.
+                let is_unlinked =
+                    !shell.path(&folder.name).join(name).metadata().is_ok_and(|it| it.ino() == inode);
+                if more_rng.below(8) == 0 || is_unlinked {
+                    let text = format!("open{seed}-{:04}", more_rng.throws);
+                    program.stdin.take().unwrap().write_all(text.as_bytes()).unwrap();
+                    let lost = folder.lost.iter().flat_map(|top| texts(&top.join(name)));
+                    lost.chain(old).for_each(|text| _ = wanted.remove(&text));
+                    wanted.insert(text);
+                }
+                assert!(program.wait().unwrap().success());
             }
         }
         names.iter().for_each(|name| _ = fs::remove_file(unstorable(shell, name)));
@@ -224,7 +241,7 @@ fn no_series_of_edits_and_syncs_loses_an_edit() {
 }
 
 #[test]
-fn no_series_of_edits_and_syncs_loses_a_write_through_an_open_file() {
+fn no_series_of_edits_and_syncs_loses_an_edit_with_open_files_and_reused_names() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     (0..SEEDS).for_each(|seed| run(&shell, seed, true));
