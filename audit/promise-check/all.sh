@@ -1,0 +1,40 @@
+#!/bin/bash
+# Every kind of run once, the checker on each, the checker's own test, and the probes. About 2 hours, on 3 cores.
+# As root, with `keel` and `keel-lab` on the path. Usage: all.sh [OUT [SEED]]
+here=$(dirname "$(realpath "$0")") out=${1:-$(mktemp -d)} seed=${2:-1} failed=0
+export PYTHONDONTWRITEBYTECODE=1
+mkdir -p "$out"
+while read -r -u 3 scenario options; do
+    run=$out/$scenario-$seed
+    timeout -s KILL 1200 python3 "$here/run.py" "$scenario" "$seed" "$run" $options
+    python3 "$here/check.py" "$run" || failed=1
+    [ -z "$first" ] && first=$run && { python3 "$here/selftest.py" "$run" || failed=1; }
+    seed=$((seed + 1))
+done 3<<'RUNS'
+gentle --seconds 60 --deletes --quota --wide
+gentle --big --two-liars
+rolling --seconds 60
+harsh --desks
+harsh --wan 0 --bulk 300 --ages
+rewipe --seconds 60 --slow 4
+absence --ages
+balanced --splits 14
+disaster --only split
+disaster --rough --steady --big
+disaster --rough
+disaster --rough --twice --deletes
+mixed --ages
+clocks --deletes
+slow_clock --seconds 60
+syncfail --large 0.1
+full --large 0.1
+floods --seconds 140
+bursts
+outage --quota
+robbed --seconds 60
+RUNS
+for probe in cut_off_site catalog_down dropped_save desk_power verdicts months resumes late_share stays_full slow_link hostile_servers; do
+    timeout -s KILL 600 python3 "$here/probes.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }
+done
+echo "The records and logs are in $out"
+exit $failed

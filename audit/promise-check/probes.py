@@ -1,0 +1,441 @@
+#!/usr/bin/env python3
+"""Short scripted checks of the promises that need one exact situation. It needs root. `probes.py NAME OUT`"""
+
+import json, os, signal, sys, threading, time
+from pathlib import Path
+
+if not os.environ.get("CHECK_INSIDE"):
+    unshare = "unshare --mount --net --pid --fork --kill-child --mount-proc".split()
+    os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], {**os.environ, "CHECK_INSIDE": "1"})
+
+import load as L
+from world import Server, World, each, now, sh
+
+SIX = ["bergen", "boston", "hamburg", "lisbon", "miami", "seattle"]
+failures = []
+
+
+def cluster(primaries=SIX, secondaries=SIX, spares=(), wan=1):
+    global w
+    w = World(out, out / "scratch", list(primaries), list(secondaries), list(spares), wan)
+    return w
+
+
+def keel(user, *words, content=b"", limit=200):
+    t0 = now()
+    profile, site = (w.admin, None) if user is None else (user.profile, user.site)
+    code, said, err = w.keel(profile, *words, *["--yes"] * (words[0] == "admin"), site=site, content=content, limit=limit)
+    said = said.decode(errors="replace") if isinstance(said, bytes) else said
+    if words[0] != "status":
+        print(f"{now() - w.t0:6.1f} {user.name if user else 'admin'}$ keel {' '.join(map(str, words))} -> {code} in {now() - t0:.1f} s: {said.strip()[-(1500 if user is None else 200):]} {err.strip()[-500:]}", flush=True)
+    return code, said, err
+
+
+def expect(promise, holds, text):
+    print(f"{'held  ' if holds else 'BROKEN'} {promise}: {text}", flush=True)
+    failures.extend([promise] * (not holds))
+
+
+def status():
+    code, said, _ = keel(None, "status")
+    return code, L.objects(said)[-1]
+
+
+def members(ring):
+    return [w.hosts[name] for name in next(r for r in status()[1]["rings"] if r["ring"] == ring)["members"]]
+
+
+def ring_of(user, file):
+    return L.objects(keel(user, "stat", file)[1])[0]["certificate"]["ring"]
+
+
+def both_ways(some):
+    return [pair for a in some for b in w.hosts.values() if b not in some for pair in ((a, b), (b, a))]
+
+
+def cut_off_site():
+    """P21: plain reads go on at a site that is cut off, and with no quorum. P12 and P19: nothing else does."""
+    cluster()
+    ann, bob = (L.User(w, name, "seattle").enrol() for name in ("ann", "bob"))
+    for project in ("open", "secret"):
+        ann.insist("project", "create", project, "--home", "bergen", *["--private"] * (project == "secret"))
+        bob.join(ann, project)
+        for path in "az":
+            keel(ann, "cp", "-", f"keel://{project}/{path}", content=b"text")
+    keel(None, "admin", "split", "--at", "open/m")
+    files = [f"keel://{p}/{path}" for p in ("open", "secret") for path in "az"]
+    for file in files:
+        keel(ann, "cat", "--max-stale", "1h", file)
+    for name, cut in [("a site that is cut off", [h for h in w.hosts.values() if h.site == "seattle"]), ("no primary at all", w.primaries)]:
+        w.cut("c", both_ways(cut))
+        time.sleep(20)
+        for user in (ann, bob):
+            for file in files:
+                expect("P21", keel(user, "cat", "--max-stale", "1h", file)[:2] == (0, "text"), f"{user.name} reads {file} with {name}")
+            expect("P21", keel(user, "ls", "--max-stale", "1h", "keel://open")[0] == 0, f"{user.name} lists with {name}")
+        expect("P19", keel(ann, "--timeout", 3, "cat", files[0])[0] == 5, "a fresh read fails")
+        expect("P20", keel(ann, "--timeout", 3, "cat", "--max-stale", 5, files[0])[0] == 5, "a read that would be too stale fails")
+        expect("P12", keel(ann, "--timeout", 3, "cp", "-", "keel://open/b", content=b"x")[0] == 5, "a save is unknown")
+        w.cut("c", [])
+        time.sleep(5)
+
+
+def catalog_down():
+    """P37: a ring with no quorum, even the catalog, does not stop the others."""
+    cluster(SIX + ["boston", "hamburg", "miami", "lisbon"])
+    ann, bob = (L.User(w, name, "seattle").enrol() for name in ("ann", "bob"))
+    catalog = members("0")
+    for n in range(40):
+        ann.insist("project", "create", f"p{n}", "--home", SIX[n % 6])
+        keel(ann, "cp", "-", f"keel://p{n}/a", content=b"text")
+        if len(victims := [s for s in catalog if s not in members(ring_of(ann, f"keel://p{n}/a"))]) >= 2:
+            break
+    bob.join(ann, project := f"p{n}")
+    keel(None, "admin", "split", "--at", f"{project}/m")
+    each(Server.stop, victims[:2])
+    for wait in (5, 70):
+        time.sleep(wait)
+        for user in (ann, bob):
+            for path in "az":
+                expect("P37", keel(user, "cp", "-", f"keel://{project}/{path}", content=b"more")[0] == 0, f"{user.name} saves while the catalog has no quorum")
+                expect("P37", keel(user, "cat", f"keel://{project}/{path}")[:2] == (0, "more"), f"{user.name} reads fresh")
+            expect("P37", keel(user, "cp", "-", f"keel://{project}/big", content=os.urandom(3 << 20))[0] == 0, "a large save")
+            expect("P37", keel(user, "ls", "-r", f"keel://{project}")[0] == 0, "a listing")
+            expect("P37", keel(user, "log", f"keel://{project}/a")[0] == 0, "a log")
+            expect("P37", keel(user, "verify", "-r", f"keel://{project}")[0] == 0, "verify")
+    expect("P79", status()[0] == 5, "status says that a ring is not saving")
+
+
+def dropped_save():
+    """P88: a user who saw a save that a recovery dropped is told so."""
+    cluster(SIX + ["singapore", "tokyo"], SIX)
+    ann, bob, cy = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob", "cy"))
+    ann.insist("project", "create", "p", "--faults", 1)
+    bob.join(ann, "p"), cy.join(ann, "p")
+    keel(ann, "cp", "-", "keel://p/a", content=b"one")
+    *signers, behind = members(ring_of(ann, "keel://p/a"))
+    time.sleep(1)
+    behind.stop()
+    keel(ann, "cp", "-", "keel://p/a", content=b"two")
+    keel(bob, "cat", "keel://p/a")
+    time.sleep(1)
+    caches = [s for s in w.servers if not s.primary]  # A recovery would take its header from them, and keep the save's number.
+    each(Server.stop, signers + caches)
+    behind.start()
+    time.sleep(2)
+    code, said, _ = keel(None, "admin", "recover", "--lost", ",".join(s.name for s in signers + caches))
+    expect("P87", code == 0 and "SAVES MAY BE LOST" in said, "recover warns")
+    keel(cy, "cp", "-", "keel://p/a", content=b"other two")
+    for round in range(2):
+        for user in (ann, bob):
+            for words in (["cat"], ["cat", "--max-stale", "1h"], ["ls"]):
+                code, said, _ = keel(user, *words, "keel://p/a")
+                expect("P88", code != 0 or said == "two", f"{user.name} is not silently given another history by {words}")
+        keel(ann, "cp", "-", "keel://p/b", content=b"new")
+        keel(None, "admin", "split", "--at", "p/0")
+
+
+def desk_power():
+    """P16, P55, P62, P63: the user's own machine loses power just after a command has succeeded."""
+    cluster(wan=0)
+    desk = Server(w, "laptop", "bergen", False)  # Only its disk is used.
+    ann, bob = L.User(w, "ann", "bergen"), L.User(w, "bob", "bergen").enrol()
+    ann.profile, folder = desk.folder / "profile", desk.folder / "folder"
+
+    def cut(journal_written):
+        """ext4 writes its journal every 5 s, and file contents only after 30 s. Another program's fsync has the first effect."""
+        if journal_written:
+            os.fsync(other := os.open(desk.folder / os.urandom(4).hex(), os.O_CREAT | os.O_WRONLY))
+            os.close(other)
+        desk.cut_power()
+
+    for journal_written in (False, True):
+        name = f"p{int(journal_written)}"
+        sh(f"rm -rf {ann.profile} {folder}; sync -f {desk.folder}")
+        ann.name = "ann" + name
+        ann.enrol()
+        cut(journal_written)
+        code, said, _ = keel(ann, "whoami")
+        expect("P55", code == 0 and ann.key in said, "the key outlasts a power cut after login")
+        keel(ann, "project", "create", "secret" + name, "--private", "--recovery-key", desk.folder / f"{name}.recovery")
+        keel(ann, "back-up-key", desk.folder / f"{name}.key")
+        cut(journal_written)
+        for file in (f"{name}.recovery", f"{name}.key", "profile/private-projects"):
+            expect("P55", (desk.folder / file).exists() and (desk.folder / file).stat().st_size > 0, f"{file} outlasts a power cut")
+        keel(ann, "project", "create", name)
+        bob.join(ann, name)
+        sh(f"sync -f {desk.folder}")
+        keel(ann, "cp", "-", f"keel://{name}/seen", content=b"one")
+        before = (ann.profile / "memory").read_bytes()
+        cut(journal_written)
+        expect("P16", (ann.profile / "memory").read_bytes() == before, "what the user has seen outlasts a power cut")
+        keel(bob, "cp", "-", f"keel://{name}/f/old", content=b"first")
+        keel(ann, "sync", f"keel://{name}/f", folder)
+        sh(f"sync -f {desk.folder}")
+        sent = {"old": b"second", "new": b"new work", "large": os.urandom(3 << 20)}
+        for path, data in sent.items():
+            keel(bob, "cp", "-", f"keel://{name}/f/{path}", content=data)
+        keel(ann, "sync", f"keel://{name}/f", folder)
+        cut(journal_written)
+        print("on the disk:", {path.name: path.stat().st_size for path in folder.iterdir()})
+        keel(ann, "sync", "--delete", folder, f"keel://{name}/f")
+        for path, data in sent.items():
+            expect("P62", w.keel(bob.profile, "cat", f"keel://{name}/f/{path}")[:2] == (0, data), f"after a power cut, sync leaves the colleague's {path} alone")
+
+
+def months():
+    """P6, P7, P42, P48, P75: weeks and a year pass, with splits and moves in between."""
+    import botocore.auth, datetime
+    cluster(SIX + ["boston", "hamburg"], SIX[:3], wan=0)
+    botocore.auth.get_current_datetime = lambda: datetime.datetime.utcfromtimestamp(now() + w.skipped)
+    ann, bob, cy = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob", "cy"))
+    w.keel(w.admin, "admin", "invite", "late", "--out", out / "scratch/late", "--yes", must=True)
+    sent, parts, uploads, DAY = {}, {}, {}, 86400
+    for project in ("open", "secret"):
+        ann.insist("project", "create", project, *["--private"] * (project == "secret"))
+        bob.join(ann, project), cy.join(ann, project)
+    s3 = L.Gateway(ann, 9000).s3
+    for project in ("open", "secret"):
+        for path in ("a", "k", "z", "moved", "deleted"):
+            for version in (1, 2):
+                ann.put((project, path), sent.setdefault((project, path, version), L.make(project, 3000 if path == "k" else 2_500_000)))
+        keel(ann, "mv", f"keel://{project}/moved", f"keel://{project}/b")
+        keel(ann, "rm", f"keel://{project}/deleted")
+        sent[project, "b", 1] = sent[project, "moved", 2]
+        for key in ("c-parts", "y-parts"):
+            where = dict(Bucket=project, Key=key, UploadId=s3.create_multipart_upload(Bucket=project, Key=key)["UploadId"])
+            data = L.make(project, 6_000_000)
+            tags = [s3.upload_part(**where, PartNumber=n + 1, Body=data[n * (5 << 20) : (n + 1) * (5 << 20)])["ETag"] for n in (0, 1)]
+            uploads[project, key] = where, data, [dict(PartNumber=n + 1, ETag=tag) for n, tag in enumerate(tags)]
+        keel(None, "admin", "split", "--at", f"{project}/g")
+    keel(ann, "unshare", "secret", cy.key)
+    is_latest = lambda path, version: path == "b" or version == 2 and path in "akz"
+    read = lambda project, path, version: w.keel(bob.profile, "cat", "--version", version, f"keel://{project}/{path}", site="bergen")[:2]
+
+    def passes(days):
+        for seconds in (int(days * DAY), 3700):
+            w.skip(seconds)
+            time.sleep(6)
+
+    def drain():
+        for server in members(ring_of(ann, "keel://open/z"))[:2]:
+            expect("P83", keel(None, "admin", "drain", server.name)[0] == 0, "a drain")
+
+    passes(29)
+    drain()
+    expect("P6", all(read(*key) == (0, data) for key, data in sent.items()), "after 29 days every version is there")
+    expect("P48", w.keel(out / "scratch/latecomer", "login", out / "scratch/late", site="bergen")[0] != 0, "an invitation has lapsed")
+    passes(5)
+    for key, data in sent.items():
+        expect("P6/P7", read(*key) == ((0, data) if is_latest(*key[1:]) else (3, b"")), f"after 34 days, {key}")
+    passes(1)
+    drain()
+    passes(400)
+    each(Server.cut_power, w.servers), each(Server.start, w.servers)
+    time.sleep(5)
+    passes(1)
+    # A joiner's last 32 MiB or less are not indexed, and so not collected, until it restarts. So this is checked only now.
+    kept = {L.about(data)["tag"] for key, data in sent.items() if is_latest(*key[1:])}
+    expired = {L.about(data)["tag"] for key, data in sent.items() if key[0] == "open" and len(data) > 65536} - kept
+    for server in w.primaries:
+        marks = sum(path.read_bytes().count(tag.encode()) for path in (server.data / "packs").rglob("*") if path.is_file() for tag in expired)
+        expect("P42", marks < 40, f"{server.name} has given back the space of the expired large files: {marks} marks are left")
+    for (project, key), (where, data, tags) in uploads.items():
+        s3.complete_multipart_upload(**where, MultipartUpload={"Parts": tags})
+        expect("P75", read(project, key, 1) == (0, data), f"an upload of {project}/{key} is completed after a year")
+    expect("P6", all(read(*key) == (0, data) for key, data in sent.items() if is_latest(*key[1:])), "after a year every latest version is there")
+    expect("P31", keel(cy, "cp", "-", "keel://open/z", content=b"back")[0] == 0, "a user who was away all that time saves")
+    expect("P54", keel(cy, "cat", "keel://secret/z")[0] == 6, "and is still no member of the private project")
+    expect("P79", status()[0] == 0, "all is well")
+
+
+def verdicts():
+    """P28, P29, P46 to P50, P79, P80: what commands say, around a split and a lost quorum."""
+    cluster(SIX + ["boston"], SIX[:3])
+    ann, bob, cy = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob", "cy"))
+    ann.insist("project", "create", "p")
+    bob.join(ann, "p"), cy.join(ann, "p")
+    ann.put(("p", "a"), L.make("p", 100))
+    ring = members(ring_of(ann, "keel://p/a"))
+    expect("P48", w.keel(out / "scratch/second", "login", ann.home / "invite", site="bergen")[0] != 0, "an invitation works once")
+    expect("P49", w.keel(ann.profile, "admin", "split", "--at", "p/m", "--yes", site="bergen", limit=8, cwd=out / "scratch")[0] != 0 and "-" not in ring_of(ann, "keel://p/a"), "a user cannot order a split")
+    expect("P43", keel(bob, "unshare", "p", cy.key)[0] == 6 and keel(bob, "project", "set", "p", "--keep-versions", 1)[0] == 6, "a writer is no owner")
+    w.cut("c", both_ways(ring))
+    never = ann.put(("p", "z"), L.make("p", 100), timeout=2)
+    w.cut("c", [])
+    each(Server.stop, ring[2:])
+    late = ann.put(("p", "y"), L.make("p", 100), timeout=2)
+    expect("P28", never["exit"] == late["exit"] == 5 and never["request"] and late["request"], "saves that time out are unknown, and name their requests")
+    expect("P79", status()[0] == 5, "status says that a ring is not saving")
+    expect("P80", all(s.health()[0] == 503 for s in ring[:2]), "the members that are left are not healthy")
+    expect("P47", keel(None, "admin", "revoke", "cy")[0] != 0, "revoke fails while a ring is down")
+    each(Server.start, ring[2:])
+    time.sleep(5)
+    keel(None, "admin", "split", "--at", "p/m")
+    ask = lambda line: keel(ann, "outcome", L.url(("p", line["path"])), line["request"])[0]
+    w.skip(130)
+    time.sleep(3)
+    for line in (never, late):
+        expect("P29", ask(line) == keel(bob, "stat", L.url(("p", line["path"])))[0] in (0, 3), "after the request has expired, and a split, `outcome` is definite and true")
+    w.skip(400)
+    time.sleep(3)
+    for line in (never, late):
+        expect("P29", ask(line) in ([0] if keel(bob, "stat", L.url(("p", line["path"])))[0] == 0 else [3, 5]), "later, it is still not wrong")
+    expect("P47", keel(None, "admin", "revoke", "cy")[0] == 0 and all(keel(cy, "cp", "-", f"keel://p/{path}", content=b"x")[0] == 6 for path in "az"), "a revocation holds in both halves")
+    each(lambda words: keel(ann, "project", "set", "p", *words), [["--quota", "1MB"], ["--keep-versions", 7], ["--keep-for", "9d"]])
+    shown = L.objects(keel(ann, "project", "show", "p")[1])[0]
+    expect("P46", (shown["quota"], shown["keep_versions"], shown["keep_seconds"], shown["in_step"]) == (10**6, 7, 9 * 86400, True), f"three settings at once all hold: {shown}")
+    codes = each(lambda n: bob.put(("p", f"{'az'[n % 2]}{n}"), L.make("p", 100_000))["exit"], range(24))
+    expect("P50", 0 < codes.count(0) <= 10 and set(codes) == {0, 6}, f"a quota holds against saves that race: {codes}")
+    expect("P50", keel(ann, "rm", "keel://p/a")[0] == 0 and keel(ann, "rm", "--erase-version", 1, "keel://p/a")[0] == 0, "a full project can delete and erase")
+
+
+def resumes():
+    """P34: a ring saves within seconds once enough members are back, while one stays down."""
+    cluster(wan=0)
+    ann = L.User(w, "ann", "bergen").enrol()
+    ann.insist("project", "create", "p")
+    keel(ann, "cp", "-", "keel://p/a", content=b"one")
+    down, *others = members(ring_of(ann, "keel://p/a"))
+    down.stop()
+    for count in (1, 3):
+        each(Server.cut_power, others[:count]), each(Server.start, others[:count])
+        t0 = now()
+        while keel(ann, "--timeout", 5, "cp", "-", "keel://p/a", content=b"more")[0] != 0 and now() < t0 + 100:
+            pass
+        expect("P34", now() < t0 + 20, f"it saves {now() - t0:.0f} s after {count} members came back")
+
+
+def late_share():
+    """P45: a share that one member holds up does not undo a later unshare."""
+    cluster(secondaries=SIX[:2])
+    ann = L.User(w, "ann", "bergen").enrol()
+    ann.insist("project", "create", "p")
+    keel(ann, "cp", "-", "keel://p/a", content=b"one")
+    ring, desk, held = members(ring_of(ann, "keel://p/a")), w.desks["bergen"], 0
+    for n, holder in enumerate(ring):
+        guest = L.User(w, f"guest{n}", "boston").enrol()
+        share = ["share", "p", guest.key, "--right", "write"]
+        w.cut("holder", [(holder, s) for s in w.servers])  # It hears the others, and cannot pass the request on.
+        w.cut("desk", [(desk, s) for s in ring if s is not holder])
+        code, _, err = keel(ann, "--timeout", 4, *share)
+        held += code == 5 and "request" in err
+        w.cut("desk", [(desk, holder)])
+        ann.insist(*share), ann.insist("unshare", "p", guest.key)
+        w.cut("desk", []), w.cut("holder", [])
+        time.sleep(15)
+        expect("P45", keel(guest, "cp", "-", "keel://p/b", content=b"x")[0] == 6, f"the guest has no right after {holder.name} is back")
+    expect("the probe", held, f"{held} shares were signed and held up")
+
+
+def stays_full():
+    """P42, P50: a nearly full member stays up and frees space, and saves that a quota refuses take none."""
+    cluster(SIX[:4], [], wan=0)
+    ann = L.User(w, "ann", "bergen").enrol()
+    for project in ("p", "capped"):
+        ann.insist("project", "create", project)
+    ann.insist("project", "set", "p", "--keep-versions", 0), ann.insist("project", "set", "capped", "--quota", "1MB")
+    before = [s.free() for s in w.primaries]
+    (big := ann.home / "big").write_bytes(os.urandom(40 << 20))
+    expect("P50", keel(ann, "cp", big, "keel://capped/a")[0] == keel(ann, "cp", "-", "keel://capped/b", content=os.urandom(40 << 20))[0] == 6, "saves over the quota are refused")
+    expect("P42", all(free - s.free() < 25e6 for s, free in zip(w.primaries, before)), f"and take little space: {[free - s.free() for s, free in zip(w.primaries, before)]}")
+    for n in range(4):
+        keel(ann, "cp", "-", f"keel://p/old{n}", content=os.urandom(70 << 20))
+    full = w.primaries[0]
+    time.sleep(3)
+    full.leave_free(300)
+    expect("P32", keel(ann, "cp", "-", "keel://p/kept", content=(kept := os.urandom(5 << 20)))[0] == 0, "a large save, with one member nearly full")
+    keel(ann, "rm", *[f"keel://p/old{n}" for n in range(4)])
+    for _ in range(12):
+        w.skip(400)
+        time.sleep(6)
+        if full.free() > 500e6:
+            break
+    expect("P42", full.free() > 500e6, f"the full member gives the space back: {full.free()} bytes are free")
+    full.wipe(), full.leave_free(30), full.start()
+    for n in range(3):
+        expect("P32", keel(ann, "cp", "-", f"keel://p/new{n}", content=os.urandom(20 << 20))[0] == 0, "a large save, while a member copies to a full disk")
+    time.sleep(10)
+    expect("P42", '"op": "died"' not in (out / "record.jsonl").read_text(), "no server has stopped")
+    full.leave_free(None)
+    t0 = now()
+    while status()[0] != 0 and now() < t0 + 100:
+        time.sleep(2)
+    expect("P36", status()[0] == 0, f"all is well {now() - t0:.0f} s after there is room")
+    w.primaries[1].stop()
+    expect("P3", w.keel(ann.profile, "cat", "keel://p/kept", site="bergen")[:2] == (0, kept), "nothing is lost")
+
+
+def slow_link():
+    """P24, P32, P63: a user behind a slow link copies folders and large files, with one member silent."""
+    cluster(secondaries=SIX[:3])
+    ann = L.User(w, "ann", "bergen").enrol()
+    (folder := ann.home / "in").mkdir()
+    for n in range(30):
+        (folder / str(n)).write_bytes(os.urandom(500_000))
+    (big := ann.home / "big").write_bytes(os.urandom(12_000_000))
+    for project, mbit_s in (("open", 6), ("secret", 20)):
+        ann.insist("project", "create", project, *["--private"] * (project == "secret"))
+        keel(ann, "cp", "-", f"keel://{project}/a", content=b"x")
+        silent = members(ring_of(ann, f"keel://{project}/a"))[: project == "secret"]
+        each(lambda s: s.send(signal.SIGSTOP), silent)
+        w.desks["bergen"].narrow(mbit_s)
+        for source, flags in ((folder, ["-r"]), (big, [])):
+            back, url = ann.home / f"{project}-{source.name}", f"keel://{project}/{source.name}"
+            expect("P32", keel(ann, "cp", *flags, source, url)[0] == 0, f"{source.name} goes up at {mbit_s} Mbit/s")
+            expect("P24/P63", keel(ann, "cp", *flags, url, back)[0] == 0 and not sh(f"diff -rq {source} {back}", check=False).returncode, "and comes back")
+
+
+def hostile_servers():
+    """P52: the administrators and all servers together add a reader, roll the key back, and give the name to a plain project."""
+    cluster(SIX[:4], [], wan=0)
+    ann, bob, eve = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob", "eve"))
+    save = lambda user, path: keel(user, "--timeout", 8, "cp", "-", f"keel://trial/{path}", content=L.make("secret", 100))[0]
+    learns = lambda user, path: "KEELSEC" in keel(user, "--timeout", 8, "cat", f"keel://trial/{path}")[1]
+    leaked = lambda: any(b"KEELSEC" in path.read_bytes() for s in w.servers for path in s.data.rglob("*") if path.is_file())
+
+    def keep(name):
+        each(Server.stop, w.servers)
+        each(lambda s: sh(f"cp -a --sparse=always {s.data} {s.folder}/{name}"), w.servers)
+        each(Server.start, w.servers)
+        sh(f"cp -a {eve.profile} {eve.home}/{name}; cp -a {bob.profile} {bob.home}/{name}")
+
+    def go_back(name, project):
+        """Eve then saves until every ring is higher than Ann has seen, so that only Ann's memory of the project protects her."""
+        each(Server.stop, w.servers)
+        each(lambda s: sh(f"rm -r {s.data} && cp -a --sparse=always {s.folder}/{name} {s.data}"), w.servers)
+        each(Server.start, w.servers)
+        sh(f"rm -r {eve.profile} {bob.profile}; cp -a {eve.home}/{name} {eve.profile}; cp -a {bob.home}/{name} {bob.profile}")
+        for n in range(120):
+            eve.insist("project", "create", f"{name}{n}", "--home", SIX[n % 4])
+            eve.insist("cp", w.scratch / "cluster.toml", f"keel://{name}{n}/a")
+            project and bob.insist("cp", w.scratch / "cluster.toml", f"keel://{project}/a")
+
+    keep("before")
+    ann.insist("project", "create", "trial", "--private")
+    bob.join(ann, "trial")
+    expect("the probe", save(ann, "first") == 0 and learns(bob, "first"), "a member reads")
+    keep("shared")
+    ann.insist("unshare", "trial", bob.key)
+    keel(None, "admin", "set-owner", "trial", "eve")
+    keel(eve, "share", "trial", eve.key, "--right", "owner"), keel(eve, "unshare", "trial", bob.key), keel(eve, "share", "trial", bob.key, "--right", "read")
+    expect("P52", save(ann, "second") == 0 and not any(learns(user, "second") for user in (eve, bob)) and not learns(eve, "first"), "an owner whom the administrators made gets no key, and gives none")
+    sh(f"cp -a {ann.profile} {ann.home}/early")
+    go_back("shared", "trial")
+    expect("P52", save(ann, "third") != 0 and not learns(bob, "third"), "Ann does not save under the key that Bob has")
+    go_back("before", None)
+    sh(f"rm -r {ann.profile}; mv {ann.home}/early {ann.profile}")
+    eve.insist("project", "create", "trial")
+    eve.insist("share", "trial", ann.key, "--right", "write")
+    expect("P52", save(ann, "fourth") != 0 and keel(ann, "--timeout", 8, "cp", "-", "keel://trial/large", content=L.make("secret", 3 << 20))[0] != 0 and not leaked(), "Ann does not save in the clear")
+
+
+if __name__ == "__main__":
+    out = Path(sys.argv[2]).resolve()
+    (out / "scratch").mkdir(parents=True)
+    sh(f"mkdir -p /run/netns && mount -t tmpfs none /run/netns && mount -t tmpfs -o size=8G none {out}/scratch")
+    globals()[sys.argv[1]]()
+    panics = [path.name for path in (out / "logs").glob("*.log") if "panicked" in path.read_text(errors="replace")]
+    expect("P40", not panics, f"no panic {panics}")
+    sys.stdout.flush()
+    os._exit(bool(failures))
