@@ -2,7 +2,7 @@
 
 **Decided:** a pacer takes its first rate from what the padding of new connections showed, and on a narrow link grows no faster than bytes are
 delivered. A client keeps its window when the leader changes, and a new leader with a long queue asks for no more requests. A member that has just complained of a leader prefers other servers in all its rings.
-**Status:** holds for links and disks. [Processors shared by many rings](#what-still-collapses) still collapse.
+**Status:** holds for links and disks. [Processors shared by many rings](#what-still-collapses) collapsed until servers shed their backlog: see [G4](bugs/G4.md) and [G5](bugs/G5.md).
 **Code:** `crates/consensus/src/pool/pacer.rs`, `crates/net/src/tcp_info.rs`, `crates/consensus/src/pacemaker/next_leader.rs`.
 
 ## The problem

@@ -1,6 +1,6 @@
 # K41: a network that is far slower than configured changes leaders for ever
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -18,17 +18,18 @@ So the ring keeps saving while its leaders change, until a save with its changes
 
 ## Cause
 
-A member allows its leader at most 1 s for the delay that it measures, and at most 2.8 s more after failed leaders. Both caps bound what a lying leader can cost.
+A member allowed its leader at most 1 s for the delay that it measures, and at most 2.8 s more after failed leaders. Both caps bound what a lying leader can cost.
 
 ## Fix
 
-None was tried. Without the caps, a liar that can slow one honest member's link could delay every save by as much. Rule H3 also ends all progress once a proposal takes 3 s to arrive.
+Since [G4](G4.md), members that all measure a long delay allow up to 4 s more. So the ring settles at 1.2 s, and still does not at 2.5 s. With no cap at all, a liar that can slow one honest member's link could delay every save by as much. Rule H3 also ends all progress once a proposal takes 3 s to arrive.
 The way round it is to put the real round trips in the cluster's file, and run `keel admin add`.
 
 ## Cost
 
-None.
+See G4.
 
 ## Tests
 
-`a_ring_settles_on_a_leader_though_its_network_is_far_slower_than_configured` in `sim/tests/views.rs`, which is expected to fail.
+`a_ring_settles_on_a_leader_though_its_network_is_far_slower_than_configured` in `sim/tests/views.rs`. What remains is shown there by
+`a_ring_settles_on_a_leader_though_its_network_is_slower_than_any_overload_excuses`, which is expected to fail.

@@ -31,8 +31,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K19 | After a split, saves are refused as over a quota that has room. | Fixed: [M5](M5.md). What is left is M5a. |
 | K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open: [K20](K20.md), with an expected failure. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
-| K22 | After a short pause, the clients' retries never end. | Same as G5. |
-| K23 | Primaries that are short of cores collapse, and stay so. | Same as G4. |
+| K22 | After a short pause, the clients' retries never end. | Fixed: [G5](G5.md). |
+| K23 | Primaries that are short of cores collapse, and stay so. | Fixed: [G4](G4.md). |
 | K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Not traced. It may be G4. |
 | K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
 | K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open: [K26](K26.md), with an expected failure. |
@@ -50,7 +50,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K38 | `rebalance`, `drain` and `replace` fail if balancing moves the ring first. | No bug. The error is true, and the command succeeds when it is run again. |
 | K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. Expected failure: `only_an_order_gives_a_server_a_seat` in `sim/tests/seats`. It shows only that the catalog lists such a seat. |
 | K40 | A strained ring is slow to replace its leader. | Not traced. |
-| K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Open, with a test: [K41](K41.md). |
+| K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Narrowed: [K41](K41.md). |
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Narrowed: [K42](K42.md). Expected failure: `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` in `net/src/accept/handshakes.rs`. |
 | K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open. |
 | K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open: [K44](K44.md). |
@@ -86,7 +86,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K85 | Two attacks by slow leaders are no longer tried, or are in no storm. | Open, in the tests. |
 | K86 | The simulator's scripted scenarios get only the looser checks of progress and of what is kept. | Open, in the tests. |
 | K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Narrowed. The stray's free turn now has `a_member_that_strays_twice_in_a_minute_is_fetched_back_both_times` in `sim/tests/views.rs`. The rest is open, in the tests. |
-| K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete, so it cannot show G4 or G5. | Open, in the tests. It does now refuse a message that is larger than a frame. |
+| K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete. | Open, in the tests. It does now refuse a message that is larger than a frame, and with crowds of clients it shows the collapses of saves in [G4](G4.md) and [G5](G5.md). |
 | K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Open, in the tests. The fixes in this folder added tests of some, but the list has not been gone through. |
 | Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Fixed: see [Q1](Q1.md). |
 | Q2 | Twice after a second recovery, a primary accused an honest secondary. | Could not be reproduced: see [Q2](Q2.md). |

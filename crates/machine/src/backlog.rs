@@ -3,22 +3,57 @@
 //! In a standing queue (one that never drains), the oldest read is the one that its client has most likely sent to
 //! another server by now. Served oldest first, every read would be late, and the clients' retries would keep the
 //! queue long. So a standing queue serves the newest read first, and drops a read whose client has stopped waiting.
-//! Other messages keep their order.
+//! Other messages keep their order. Of those, a client's word about an update is dropped once the client has sent it
+//! again or is about to. Otherwise an overloaded server would handle only what nobody still waits for.
 
 use std::collections::VecDeque;
 use std::time::Duration;
+
+use keel_wire::Message;
+use keel_wire::consensus::ToConsensus;
 
 use crate::Instant;
 
 /// A queue counts as standing once its oldest message has waited this long, which is when clients begin to hedge.
 const STANDING: Duration = Duration::from_millis(40);
 
+/// How long a client's update, or its retry, may wait.
+const UPDATE_PATIENCE: Duration = Duration::from_secs(3);
+
+/// How long a message is worth keeping.
+#[derive(Clone, Copy)]
+pub enum Patience {
+    Endless,
+    /// As long as its reader waits. Reads may be handled out of order.
+    Read(Duration),
+    /// For [`UPDATE_PATIENCE`]. These keep their order, since a retry that passed its update would get the content sent twice.
+    Update,
+}
+
+impl Patience {
+    pub fn of(message: &Message) -> Self {
+        match message {
+            Message::Consensus(
+                ToConsensus::Submit { .. } | ToConsensus::Offer { .. } | ToConsensus::Await { .. },
+            ) => Self::Update,
+            other => other.patience().into(),
+        }
+    }
+}
+
+/// From how long a reader waits, if it ever stops.
+impl From<Option<Duration>> for Patience {
+    fn from(time: Option<Duration>) -> Self {
+        time.map_or(Self::Endless, Self::Read)
+    }
+}
+
 pub struct Backlog<Item>(VecDeque<Waiting<Item>>);
 
 struct Waiting<Item> {
     item: Item,
     arrived: Instant,
-    patience: Option<Duration>,
+    patience: Patience,
 }
 
 /// What to do with the message that was popped.
@@ -35,10 +70,8 @@ impl<Item> Default for Backlog<Item> {
 }
 
 impl<Item> Backlog<Item> {
-    /// `patience` is how long the sender waits for an answer, or `None` for a message that must not be dropped or
-    /// reordered. It comes from [`keel_wire::Message::patience`].
-    pub fn push(&mut self, now: Instant, item: Item, patience: Option<Duration>) {
-        self.0.push_back(Waiting { item, arrived: now, patience });
+    pub fn push(&mut self, now: Instant, item: Item, patience: impl Into<Patience>) {
+        self.0.push_back(Waiting { item, arrived: now, patience: patience.into() });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,7 +80,7 @@ impl<Item> Backlog<Item> {
 
     pub fn pop(&mut self, now: Instant) -> Option<Next<Item>> {
         let (oldest, newest) = self.0.front().zip(self.0.back())?;
-        let are_reads = oldest.patience.is_some() && newest.patience.is_some();
+        let are_reads = matches!((oldest.patience, newest.patience), (Patience::Read(_), Patience::Read(_)));
         let newest_first = are_reads && now.since(oldest.arrived) >= STANDING && !oldest.is_stale(now);
         let next = if newest_first { self.0.pop_back() } else { self.0.pop_front() }?;
         Some(if next.is_stale(now) { Next::Drop(next.item) } else { Next::Handle(next.item) })
@@ -56,17 +89,25 @@ impl<Item> Backlog<Item> {
 
 impl<Item> Waiting<Item> {
     fn is_stale(&self, now: Instant) -> bool {
-        self.patience.is_some_and(|patience| now.since(self.arrived) > patience)
+        match self.patience {
+            Patience::Endless => false,
+            Patience::Read(patience) => now.since(self.arrived) > patience,
+            Patience::Update => now.since(self.arrived) > UPDATE_PATIENCE,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use keel_proof::{Epoch, Hash, PublicKey, RequestId, RequestKey, RingId, Time};
+    use keel_wire::Tag;
+    use keel_wire::consensus::ReplyTo;
+
     use super::*;
 
     /// For 10 s, `offered` messages arrive and one is handled in each millisecond. Returns how long each handled
     /// message waited, in ms, and how many messages were left.
-    fn waits(offered: usize, patience: Option<Duration>) -> (Vec<u64>, usize) {
+    fn waits(offered: usize, patience: impl Into<Patience> + Copy) -> (Vec<u64>, usize) {
         let (mut backlog, mut waits) = (Backlog::default(), Vec::new());
         for ms in 0..10_000 {
             let now = Instant(Duration::from_millis(ms));
@@ -85,6 +126,16 @@ mod tests {
         assert_eq!(waits.len(), 10_000);
         assert!(waits.iter().all(|wait| *wait < 40));
         assert!(left < 4 * 1000);
+    }
+
+    #[test]
+    fn at_four_times_the_load_an_update_waits_for_seconds_at_most_and_is_not_overtaken() {
+        let reply_to = ReplyTo { tag: Tag(0), ring: RingId(1), epoch: Epoch(0) };
+        let request = RequestKey { expires: Time(0), id: RequestId(Hash::default()) };
+        let retry = ToConsensus::Offer { reply_to, request, author: PublicKey([0; 32]) };
+        let (waits, left) = waits(4, Patience::of(&Message::Consensus(retry)));
+        assert!(waits.is_sorted() && waits.last() == Some(&3000), "{:?}", waits.last());
+        assert!(left < 4 * 3100);
     }
 
     #[test]

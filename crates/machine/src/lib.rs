@@ -36,7 +36,7 @@ pub use crate::flow::hedges::{HedgeTimer, Hedges};
 pub use crate::flow::peer_health::PeerHealth;
 pub use crate::flow::windowed_max::WindowedMax;
 pub use action::{Action, Part, Pinned, PrefetchClass, Ticket, Write};
-pub use backlog::{Backlog, Next};
+pub use backlog::{Backlog, Next, Patience};
 pub use clock::{Instant, Now};
 pub use context::Context;
 pub use disk::{Disk, Kept, Lookup};

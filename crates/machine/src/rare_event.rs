@@ -125,7 +125,7 @@ pub enum RareEvent {
     // The network
     /// Dropped a message that its link had no room for.
     DroppedMessage,
-    /// Dropped a read that had waited for longer than its client would.
+    /// Dropped a read or an update that had waited for longer than its client would.
     DroppedStaleRead,
     /// Dropped an answer to a read, which the link had no room for in time.
     DroppedStaleAnswer,

@@ -6,7 +6,7 @@
 //!   take. An account that sends too much is not read until its own backlog has shrunk, and slows nobody else.
 //! - The accounts of one [group](Account::group) together get one share of the thread, and a limited part of the
 //!   memory.
-//! - An account's [`Backlog`] picks its next message, and drops reads that have waited too long.
+//! - An account's [`Backlog`] picks its next message, and drops reads and updates that have waited too long.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keel_machine::admission::Account;
-use keel_machine::{Backlog, GroupFairQueue, Input, Link, Next, Part, Peer};
+use keel_machine::{Backlog, GroupFairQueue, Input, Link, Next, Part, Patience, Peer};
 use keel_net::PerKey;
 use keel_wire::{FRAME_BYTES, Lane, Message};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -364,7 +364,7 @@ impl AccountQueues {
         let queue = self.by_account.entry(key).or_default();
         self.messages += 1;
         queue.bytes += queued.bytes();
-        let patience = queued.message.patience();
+        let patience = Patience::of(&queued.message);
         queue.backlog.push(now, queued, patience);
     }
 

@@ -11,7 +11,9 @@ use keel_client::core::{Recency, Session};
 use keel_machine::RareEvent;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Condition, Epoch, Hash, Height, Op, Query, RingId, ServerId, Time};
-use keel_sim::trial::{CacheTrial, Congestion, Harm, Trial, Victims, congestion_rows, rows};
+use keel_sim::trial::{
+    CacheTrial, Congestion, Disruption, Harm, Load, Trial, Victims, congestion_rows, rows,
+};
 use keel_sim::{Ask, Call, Capacity, Detail, Node, Processors, START_TIME, Shape, Sim, Told, key};
 use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::reads::{Held, Read, Span, ToReads};
@@ -103,6 +105,51 @@ fn the_successor_of_an_overloaded_leader_keeps_its_place_and_its_pace() {
         let figures = trial.run(home, seed, Detail::Nothing);
         assert!(figures.leaders_replaced == 1 && figures.goodput >= 0.8 * 140.0, "{figures:?}");
     }
+}
+
+/// Hundreds of separate clients save to four rings, at a rate that is carried with ease.
+fn a_crowd(saves_per_s: u32, fault: Disruption, seconds: u64) -> Congestion {
+    Congestion {
+        faults: 1,
+        links: Capacity::default(),
+        processors: Processors { slowdown: 1 },
+        disk_mib_s: None,
+        clients_a_site: 60,
+        load: Load::ManyRings { saves_per_s, rings: 4 },
+        ramps_up: true,
+        fault: Some(fault),
+        length: Duration::from_secs(seconds),
+    }
+}
+
+#[test]
+fn the_stampede_after_a_pause_ends_behind_narrow_links() {
+    let links = Capacity { primary_mbit_s: Some(25), ..Capacity::default() };
+    let trial = Congestion { links, ..a_crowd(300, Disruption::AllServersPause(Duration::from_secs(2)), 16) };
+    let figures = trial.run("tokyo", 0, Detail::Nothing);
+    assert!(figures.unanswered == 0 && figures.leaders_replaced == 0, "{figures:?}");
+}
+
+#[test]
+fn a_burst_leaves_no_lasting_overload_on_slow_processors() {
+    let (processors, burst) = (Processors { slowdown: 100 }, Disruption::Burst(Duration::from_secs(5)));
+    let figures = Congestion { processors, clients_a_site: 100, ..a_crowd(60, burst, 28) }.run(
+        "tokyo",
+        0,
+        Detail::Nothing,
+    );
+    assert!(figures.unanswered == 0 && figures.leaders_replaced == 0, "{figures:?}");
+}
+
+// Known issue G5a.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn a_crowds_burst_on_one_ring_behind_a_narrow_link_replaces_no_leader() {
+    let links = Capacity { primary_mbit_s: Some(25), ..Capacity::default() };
+    let (load, burst) =
+        (Load::ManyRings { saves_per_s: 70, rings: 1 }, Disruption::Burst(Duration::from_secs(5)));
+    let trial = Congestion { links, load, clients_a_site: 100, ..a_crowd(70, burst, 12) };
+    assert!(trial.run("tokyo", 0, Detail::Nothing).leaders_replaced == 0, "an honest leader was replaced");
 }
 
 /// Server 2 leads ring 2, and is next in line in ring 1.

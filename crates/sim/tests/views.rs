@@ -282,13 +282,22 @@ fn a_member_that_keeps_stalling_still_complains_of_a_dead_leader() {
     assert_eq!(sim.check(), Ok(()));
 }
 
+#[test]
+fn a_ring_settles_on_a_leader_though_its_network_is_far_slower_than_configured() {
+    settles_on_a_leader(Duration::from_millis(1200));
+}
+
 // Known issue K41.
 #[test]
 #[should_panic(expected = "leaders keep changing")]
-fn a_ring_settles_on_a_leader_though_its_network_is_far_slower_than_configured() {
+fn a_ring_settles_on_a_leader_though_its_network_is_slower_than_any_overload_excuses() {
+    settles_on_a_leader(Duration::from_millis(2500));
+}
+
+fn settles_on_a_leader(delay: Duration) {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
     timed_save(&mut sim);
-    sim.set_network_faults(NetworkFaults { delay: Duration::from_millis(1200), ..NetworkFaults::default() });
+    sim.set_network_faults(NetworkFaults { delay, ..NetworkFaults::default() });
     sim.run_for(Duration::from_secs(120));
     let before = sim.final_position(ServerId(0), RING).view;
     (0..10).for_each(|_| _ = timed_save(&mut sim));

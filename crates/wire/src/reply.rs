@@ -89,4 +89,10 @@ pub enum Declined {
         "holds more unsaved uploads than the project's quota, and drops them after two minutes without any"
     )]
     OverQuota,
+    /// The sender has kept the update, and is overloaded by its own measurements. Asking again would only add to that.
+    #[error("is overloaded")]
+    Overloaded,
+    /// As `Overloaded`, but the sender has not kept the update.
+    #[error("is too busy to take the update; try again later")]
+    TurnedAway,
 }

@@ -106,6 +106,13 @@ impl ClusterView {
         &self.directory
     }
 
+    /// Whether f+1 of the ring's members, and so at least one honest member, have lately said that they are overloaded.
+    pub(crate) fn is_overloaded(&self, now: Instant, ring: RingId) -> bool {
+        let committee = self.committee(ring);
+        let overloaded = committee.servers().filter(|member| self.servers.overloaded.contains(now, *member));
+        overloaded.count() > committee.faults()
+    }
+
     pub fn site(&self) -> SiteId {
         self.site
     }

@@ -46,6 +46,10 @@ use task::{Ctx, Step, Task};
 /// again.
 const CHECK_LAYOUT_AFTER: Duration = Duration::from_secs(2);
 
+/// The same, while the ring's members say that they are overloaded. That explains the wait, and every client's reads of
+/// the layout would add to it.
+const CHECK_LAYOUT_IN_AN_OVERLOAD_AFTER: Duration = Duration::from_secs(15);
+
 /// The open operations of one client, and their timers.
 pub struct Core {
     cluster_view: ClusterView,
@@ -170,7 +174,7 @@ impl Core {
                     );
                     ctx.cluster_view.ring(ring).update_window.queue(user, ctx.tag, bytes);
                     ctx.cluster_view.windows_to_check.push(ring);
-                    Box::new(QueuedUpdate(signed_update))
+                    Box::new(QueuedUpdate::new(ctx.now.instant, signed_update, ring))
                 }
             },
             Operation::PutChunk { key, chunk } => Box::new(PutChunk::new(ctx, session, &key, chunk)?),
@@ -255,10 +259,11 @@ impl Core {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         let due: Vec<Tag> = self.timers.range(..=(now.instant, Tag(u64::MAX))).map(|(_, tag)| *tag).collect();
         for tag in due {
-            if now.instant.since(self.pending[&tag].call.began) > CHECK_LAYOUT_AFTER
-                && self.next_layout_check <= now.instant
-            {
-                self.next_layout_check = now.instant + CHECK_LAYOUT_AFTER;
+            let Pending { call, ring, .. } = &self.pending[&tag];
+            let is_overloaded = self.cluster_view.is_overloaded(now.instant, *ring);
+            let after = if is_overloaded { CHECK_LAYOUT_IN_AN_OVERLOAD_AFTER } else { CHECK_LAYOUT_AFTER };
+            if now.instant.since(call.began) > after && self.next_layout_check <= now.instant {
+                self.next_layout_check = now.instant + after;
                 out.push(Output::LayoutOutdated);
             }
             if self.pending[&tag].call.deadline <= now.instant {

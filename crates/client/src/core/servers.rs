@@ -14,6 +14,8 @@ pub(crate) struct Servers {
     /// How many lies each server was caught in.
     pub lies: BTreeMap<ServerId, u64>,
     pub shunned: BanList,
+    /// The servers that have lately said that they are overloaded.
+    pub overloaded: BanList,
 }
 
 impl Servers {

@@ -276,6 +276,105 @@ fn it_takes_f_plus_one_members_word_that_the_leader_is_busy_to_stop_a_save_from_
     }
 }
 
+/// Lets this long pass, in which these members answer all that they are sent in this way. Returns what was sent.
+fn declined_for(
+    stage: &mut Stage,
+    members: &[u32],
+    word: &Declined,
+    time: Duration,
+) -> Vec<(ServerId, Message)> {
+    let (until, mut all) = (stage.now.instant + time, Vec::new());
+    while stage.now.instant < until {
+        for (to, message) in stage.sent() {
+            if members.contains(&to.0) {
+                stage.reply(to, Reply::Declined(word.clone()));
+            }
+            all.push((to, message));
+        }
+        stage.pass_time(Duration::from_millis(100));
+    }
+    all
+}
+
+#[test]
+fn a_save_that_overloaded_members_have_queued_is_not_offered_to_them_again() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.save(&ring);
+    let sent = declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_secs(4));
+    assert_eq!(Vec::from_iter(sent.iter().map(|(to, _)| to.0)), [0, 10]);
+}
+
+#[test]
+fn it_takes_f_plus_one_overloaded_members_to_put_off_a_saves_witness_and_then_only_for_seconds() {
+    for (members, is_put_off) in [(&[0][..], false), (&[0, 10], true)] {
+        let ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        stage.save(&ring);
+        declined_for(&mut stage, members, &Declined::Overloaded, Duration::from_millis(100));
+        let prepared = stage.save(&ring);
+        assert_eq!(stage.told(&prepared), if is_put_off { submits(&[0]) } else { witnessed(0, 10) });
+        if is_put_off {
+            stage.reply(LEADER, Reply::Declined(Declined::Overloaded));
+            assert!((Duration::from_secs(2)..Duration::from_secs(4)).contains(&stage.wait()));
+            assert_eq!(stage.told(&prepared), Sent { witnesses: vec![10], ..Sent::default() });
+        }
+    }
+}
+
+#[test]
+fn an_overload_is_over_when_a_save_is_prompt_and_not_when_the_members_fall_silent() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.save(&ring);
+    declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_millis(100));
+    stage.pass_time(Duration::from_secs(15));
+    let prepared = stage.save(&ring);
+    assert_eq!(stage.told(&prepared), submits(&[0]));
+    let moment = order(&mut ring, &stage, &prepared);
+    stage.reply(LEADER, answer(&moment, &prepared));
+    assert_eq!(stage.first_sends(&ring), witnessed(0, 10));
+}
+
+#[test]
+fn a_save_fails_before_its_timeout_only_if_the_leader_and_f_others_go_on_turning_it_away() {
+    for (members, fails) in [(&[0][..], false), (&[10, 20, 30], false), (&MEMBERS, true)] {
+        let ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        stage.save(&ring);
+        declined_for(&mut stage, members, &Declined::TurnedAway, Duration::from_secs(4));
+        assert!(stage.result().is_none());
+        declined_for(&mut stage, members, &Declined::TurnedAway, Duration::from_millis(5500));
+        let error = stage.result().map(|result| result.unwrap_err().to_string());
+        assert_eq!(error.is_some_and(|error| error.contains("too busy to take the update")), fails);
+    }
+}
+
+#[test]
+fn in_an_overload_a_client_keeps_its_saves_to_itself_while_the_leader_does_not_even_reply() {
+    for leader_replies in [true, false] {
+        let ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        stage.save(&ring);
+        declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_millis(100));
+        let prepared = stage.save(&ring);
+        let members = &MEMBERS[usize::from(!leader_replies)..];
+        declined_for(&mut stage, members, &Declined::Overloaded, Duration::from_secs(5));
+        stage.start_another(Operation::Update(prepared));
+        assert_eq!(stage.sent().is_empty(), !leader_replies);
+    }
+}
+
+#[test]
+fn a_copy_of_many_files_waits_for_members_that_turn_it_away() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let prepared = stage.save(&ring);
+    (0..20).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
+    declined_for(&mut stage, &MEMBERS, &Declined::TurnedAway, Duration::from_millis(9500));
+    assert!(stage.result().is_none());
+}
+
 #[test]
 fn a_save_that_times_out_at_a_busy_leader_says_so() {
     let ring = Ring::new();

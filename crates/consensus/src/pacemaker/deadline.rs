@@ -22,6 +22,7 @@ use keel_proof::{RequestKey, Time};
 use super::grace::Grace;
 use super::next_leader::SUSPECTED_FOR;
 use super::peers::SILENCE;
+use super::strain::Strain;
 use super::{Ctx, Effect, IDLE_BLOCK_INTERVAL, Pacemaker};
 use crate::heartbeat;
 use crate::pool::{Class, Pool};
@@ -68,6 +69,9 @@ const LONG_SILENCE: Duration = Duration::from_secs(3);
 /// A relayed request costs two messages for each member, so a member relays only this many new requests a second,
 /// and as many overdue requests.
 const RELAYS_PER_SECOND: u64 = 5;
+
+/// In an overload every leader neglects requests, so a relay then counts as this many.
+const RELAY_COST_IN_AN_OVERLOAD: u64 = 10;
 
 /// How often a member reminds the leader of its waiting requests, while one is overdue and the leader is not busy.
 const REMINDERS_PER_SECOND: u64 = 2;
@@ -242,7 +246,7 @@ impl Pacemaker {
 
     /// Whether a request that the leader neglected may be relayed to all members now. If so, the relay is counted.
     pub fn take_sample(&mut self, now: Instant) -> bool {
-        take_relay(&mut self.clocks.samples, now)
+        take_relay(&mut self.clocks.samples, now, self.strain)
     }
 
     /// When to [`Self::check_leader`] next, besides at each tick.
@@ -254,6 +258,7 @@ impl Pacemaker {
     /// says that this server itself has just been unable to run.
     pub fn check_leader(&mut self, ctx: &mut Ctx, requests: &Requests, stalled: bool) {
         self.clocks.next_check = None;
+        self.strain.measure(ctx.now, ctx.delay.on_a_save(ctx.now, &self.committee), self.reported_delay());
         if !ctx.may_vote {
             return self.clocks.forget_requests();
         }
@@ -329,6 +334,7 @@ impl Pacemaker {
             + cost
             + self.slack(ctx)
             + ctx.delay.on_a_save(ctx.now, &self.committee)
+            + self.strain.allowance()
     }
 
     fn slack(&self, ctx: &Ctx) -> Duration {
@@ -373,10 +379,11 @@ impl Pacemaker {
         None
     }
 
-    /// Rule L5: whether the leader has had a backlog for too long without working hard.
+    /// Rule L5: whether the leader has had a backlog for too long without working hard. While we are overloaded
+    /// ourselves, no leader could work hard (rule L10).
     fn is_throttling(&mut self, ctx: &mut Ctx, requests: &Requests) -> bool {
         let now = ctx.now;
-        let is_excused = ctx.throughput.is_working_hard(now, self.leader());
+        let is_excused = ctx.throughput.is_working_hard(now, self.leader()) || self.is_overloaded();
         if is_excused {
             self.clocks.backlog_grace.refill();
             self.excuse_overdue(ctx);
@@ -431,7 +438,7 @@ impl Pacemaker {
                     if class == Class::Guaranteed && ctx.now.since(deadline) >= CENSORED_AFTER {
                         self.clocks.censored = Some((request, ctx.now));
                     }
-                    if take_relay(&mut self.clocks.overdue_relays, ctx.now) {
+                    if take_relay(&mut self.clocks.overdue_relays, ctx.now, self.strain) {
                         ctx.effects.push(Effect::Relay(request));
                     }
                     return Some(deadline);
@@ -454,10 +461,14 @@ impl Pacemaker {
     }
 }
 
-fn take_relay(limit: &mut RateLimit<0>, now: Instant) -> bool {
+fn take_relay(limit: &mut RateLimit<0>, now: Instant, strain: Strain) -> bool {
     let is_open = limit.is_open(now);
     if is_open {
-        limit.spend(now, 1, RELAYS_PER_SECOND);
+        limit.spend(
+            now,
+            if strain.is_overloaded() { RELAY_COST_IN_AN_OVERLOAD } else { 1 },
+            RELAYS_PER_SECOND,
+        );
     }
     is_open
 }

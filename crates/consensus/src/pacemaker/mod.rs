@@ -1,11 +1,11 @@
 //! The liveness rules: when a member complains about its leader, which view it asks for, and when it leaves its
-//! view. `docs/leaders.md` states the policy, as rules L1 to L7.
+//! view. `docs/leaders.md` states the policy, as rules L1 to L10.
 //!
 //! The pacemaker cannot touch the vote state, so nothing here affects safety. It is told of each change of view,
 //! and answers with [`Effect`]s.
 //!
-//! - [`deadline`] says what a leader must do, and by when. It uses the [`delay`] that we measure, the leader's
-//!   [`grace`], and the leader's [`throughput`].
+//! - [`deadline`] says what a leader must do, and by when. It uses the [`delay`] that we measure, our [`strain`],
+//!   the leader's [`grace`], and the leader's [`throughput`].
 //! - [`next_leader`] picks the view to ask for.
 //! - [`view_sync`] counts complaints (rule V1), and keeps the members in one view.
 //! - [`peers`] holds what the other members' heartbeats say.
@@ -15,6 +15,7 @@ mod delay;
 mod grace;
 mod next_leader;
 mod peers;
+mod strain;
 mod throughput;
 mod view_sync;
 
@@ -31,6 +32,7 @@ use self::deadline::Clocks;
 pub(crate) use self::deadline::Requests;
 pub(crate) use self::delay::MeasuredDelay;
 pub(crate) use self::peers::Peers;
+use self::strain::Strain;
 pub(crate) use self::throughput::Throughput;
 use self::view_sync::ViewSync;
 use crate::rate::Rate;
@@ -54,6 +56,7 @@ pub(crate) struct Pacemaker {
     is_changing_view: bool,
     peers: Peers,
     clocks: Clocks,
+    strain: Strain,
     /// The weight a second that this ring has lately certified.
     rate: Rate,
     view_sync: ViewSync,
@@ -119,6 +122,7 @@ impl Pacemaker {
             is_changing_view: false,
             peers: Peers::default(),
             clocks: Clocks::new(now),
+            strain: Strain::default(),
             rate: Rate::default(),
             view_sync: ViewSync::default(),
             deposed: BanList::default(),
@@ -132,6 +136,7 @@ impl Pacemaker {
     pub fn inherit(&mut self, parent: &Self) {
         self.peers = parent.peers.for_child_ring();
         self.deposed = parent.deposed.clone();
+        self.strain = parent.strain;
     }
 
     /// Moves to a new epoch.
@@ -222,6 +227,16 @@ impl Pacemaker {
         self.peers.welcome(now, from);
     }
 
+    /// Rule L10: whether we ourselves are overloaded, whatever the leader says.
+    pub fn is_overloaded(&self) -> bool {
+        self.strain.is_overloaded()
+    }
+
+    /// The least spacing of our blocks if we lead, which is zero unless we are overloaded.
+    pub fn block_spacing(&self) -> Duration {
+        self.strain.block_spacing()
+    }
+
     pub fn leader_is_busy(&self) -> bool {
         self.peers.says_busy(self.leader())
     }
@@ -233,13 +248,17 @@ impl Pacemaker {
         (in_flight as usize / self.committee.members.len()).max(LEAST_GUARANTEED)
     }
 
-    /// How long the members expect one of our blocks to take if we lead, before any slack. It includes the (f+1)th
-    /// highest delay that the members report, which at least one honest member measures.
+    /// How long the members expect one of our blocks to take if we lead, before any slack. It includes the delay
+    /// that they report.
     pub fn expected_block_time(&self, ctx: &Ctx) -> Duration {
+        self.save_time(ctx) + self.reported_delay().min(MOST_DELAY_TO_FILL)
+    }
+
+    /// The (f+1)th highest delay that the other members report, which at least one honest member measures.
+    fn reported_delay(&self) -> Duration {
         let mut delays = Vec::from_iter(self.others().map(|member| self.peers.delay_of(member)));
         delays.sort_unstable();
-        let delay = delays.into_iter().nth_back(self.committee.faults()).unwrap_or_default();
-        self.save_time(ctx) + delay.min(MOST_DELAY_TO_FILL)
+        delays.into_iter().nth_back(self.committee.faults()).unwrap_or_default()
     }
 
     /// Like [`Self::expected_block_time`], for the window that limits heavy users. It allows for only half of this

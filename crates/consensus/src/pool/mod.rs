@@ -9,6 +9,7 @@ pub(crate) mod pacer;
 pub(crate) mod waiters;
 pub(crate) mod window;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -55,6 +56,13 @@ const PROMOTE_AFTER: Duration = Duration::from_secs(2);
 /// The least time between two searches for a request to promote.
 const PROMOTION_SPACING: Duration = Duration::from_millis(100);
 
+/// An overloaded member takes no more from a user whose oldest request has waited this long (rule L10).
+const BACKLOGGED_AFTER: Duration = Duration::from_secs(2);
+
+/// An overloaded member drops a best-effort request that has waited this long. That is half of a client's patience, and
+/// a client that still waits offers the request again.
+const STALE_AFTER: Duration = Duration::from_secs(15);
+
 /// Whose share of the ring a request uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Account {
@@ -82,6 +90,7 @@ pub(crate) struct Pending {
     pub weight: usize,
     /// The size of the request and its content when encoded.
     pub wire_bytes: usize,
+    arrived: Instant,
     /// When we first told the present leader of this request. No excuse resets it.
     waits_since: Option<Instant>,
     /// When we began to time the present leader on this request.
@@ -98,6 +107,9 @@ pub(crate) struct Pending {
 pub(crate) struct Pool {
     requests: BTreeMap<RequestKey, Pending>,
     bytes: usize,
+    /// Each author's requests, by their arrival.
+    by_author: BTreeMap<PublicKey, BTreeSet<(Instant, RequestKey)>>,
+    next_shedding: Instant,
     /// The weight in the pool of each [group](Account::group).
     weights: BTreeMap<Account, usize>,
     /// The weight that each member has guaranteed.
@@ -147,6 +159,10 @@ impl Pending {
         self.guarantor.is_some()
     }
 
+    fn author(&self) -> PublicKey {
+        self.update.entry.signed.request.author
+    }
+
     fn bytes(&self) -> usize {
         OVERHEAD_BYTES + self.wire_bytes
     }
@@ -179,6 +195,12 @@ impl Pool {
             || is_light_group && queued < 3 * QUEUE && self.bytes < POOL_BYTES * 7 / 8
     }
 
+    /// Whether this author's earlier requests have waited for so long that a further one would only lengthen the queue.
+    pub fn is_backlogged(&self, now: Instant, author: &PublicKey) -> bool {
+        let oldest = self.by_author.get(author).and_then(BTreeSet::first);
+        oldest.is_some_and(|(arrived, _)| now.since(*arrived) >= BACKLOGGED_AFTER)
+    }
+
     /// Whether the account of a member's identity key has room for a request of this weight.
     pub fn has_room_for_member(&self, account: &Account, weight: usize) -> bool {
         self.weight_of_group(account) + weight <= MEMBERS_WEIGHT
@@ -195,7 +217,7 @@ impl Pool {
         queued.unwrap_or(under(author))
     }
 
-    pub fn insert(&mut self, request: RequestKey, update: Update, account: Account) {
+    pub fn insert(&mut self, now: Instant, request: RequestKey, update: Update, account: Account) {
         self.remove(&request);
         let weight = weight(&update.entry);
         let pending = Pending {
@@ -203,6 +225,7 @@ impl Pool {
             update,
             account,
             weight,
+            arrived: now,
             waits_since: None,
             forwarded: None,
             is_sent: false,
@@ -211,12 +234,19 @@ impl Pool {
         };
         self.bytes += pending.bytes();
         *self.weights.entry(account.group()).or_default() += weight;
+        self.by_author.entry(pending.author()).or_default().insert((now, request));
         self.requests.insert(request, pending);
     }
 
     pub fn remove(&mut self, request: &RequestKey) {
         let Some(pending) = self.requests.remove(request) else { return };
         self.bytes -= pending.bytes();
+        if let Entry::Occupied(mut requests) = self.by_author.entry(pending.author()) {
+            requests.get_mut().remove(&(pending.arrived, *request));
+            if requests.get().is_empty() {
+                requests.remove();
+            }
+        }
         subtract(&mut self.weights, pending.account.group(), pending.weight);
         if let Some(guarantor) = pending.guarantor {
             subtract(&mut self.guaranteed_by, guarantor, pending.weight);
@@ -230,6 +260,21 @@ impl Pool {
             self.requests.first_key_value().filter(|(first, _)| first.expires < time)
         {
             self.remove(&request);
+        }
+    }
+
+    /// Rule L10: drops the best-effort requests whose clients may have given up. It looks once a second.
+    pub fn drop_stale(&mut self, now: Instant) {
+        if self.next_shedding <= now {
+            self.next_shedding = now + Duration::from_secs(1);
+            let is_stale = |pending: &Pending| {
+                let may_drop = !pending.is_guaranteed() && pending.account != Account::Administrators;
+                may_drop && now.since(pending.arrived) >= STALE_AFTER
+            };
+            let stale = self.requests.iter().filter(|(_, pending)| is_stale(pending));
+            Vec::from_iter(stale.map(|(request, _)| *request))
+                .iter()
+                .for_each(|request| self.remove(request));
         }
     }
 
@@ -433,7 +478,7 @@ mod tests {
         update.entry.signed.request.nonce += 1;
         let request = update.entry.signed.request.request_key();
         pool.has_room(&account, weight(&update.entry), Class::BestEffort).then(|| {
-            pool.insert(request, update.clone(), account);
+            pool.insert(Instant::default(), request, update.clone(), account);
             pool.enqueue(request);
             request
         })

@@ -70,8 +70,8 @@ impl Replica {
         }
         let declined = if self.pool.get(&request).is_none() {
             let account = self.pool.account_of_author(author);
-            let has_room = self.has_room(ctx, &account, ENTRY_WEIGHT, Source::Client(Intent::Order));
-            Some(if has_room { Declined::Lacking } else { Declined::Busy })
+            let room = self.check_room(ctx, &author, &account, ENTRY_WEIGHT, Source::Client(Intent::Order));
+            Some(room.err().unwrap_or(Declined::Lacking))
         } else {
             if self.pbft.leader() != self.me {
                 self.forward_and_relay(ctx, request);
@@ -83,9 +83,12 @@ impl Replica {
         }
     }
 
-    /// What to tell a client whose request we hold, if the leader is busy. A client believes that only if f+1
-    /// members say so.
+    /// What to tell a client whose request we hold, if we are overloaded or the leader is busy. A client believes
+    /// either only if f+1 members say so.
     fn backlog_notice(&self, ctx: &Ctx) -> Option<Declined> {
+        if self.pacemaker.is_overloaded() {
+            return Some(Declined::Overloaded);
+        }
         (self.is_busy(ctx.instant()) || self.pacemaker.leader_is_busy()).then_some(Declined::LeaderIsBusy)
     }
 
@@ -161,9 +164,7 @@ impl Replica {
         self.check_update(ctx, &update)
             .map_err(|why| Declined::Invalid(self.pbft.committee().epoch, why.to_string()))?;
         let account = self.account_of(ctx, &update.entry);
-        if !self.has_room(ctx, &account, weight(&update.entry), source) {
-            return Err(Declined::Busy);
-        }
+        self.check_room(ctx, &update.entry.signed.request.author, &account, weight(&update.entry), source)?;
         // If our disk is nearly full, refuse content from clients, but accept it when another member relays it. So
         // if every disk is full, no member times the leader on a request that the leader must refuse.
         let leads = self.pbft.leader() == self.me;
@@ -171,7 +172,7 @@ impl Replica {
         if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full() {
             return Err(Declined::Full);
         }
-        self.pool.insert(request, update, account);
+        self.pool.insert(ctx.instant(), request, update, account);
         match source {
             _ if leads => self.pool.enqueue(request),
             Source::Client(Intent::Witness(site)) => self.hold_as_witness(ctx, request, site),
@@ -184,13 +185,29 @@ impl Replica {
         Ok(())
     }
 
-    fn has_room(&self, ctx: &Ctx, account: &Account, weight: usize, source: Source) -> bool {
+    /// Checks that the pool has room for a request. In an overload it has none for a client's best-effort request whose
+    /// author already has a backlog here (rule L10).
+    fn check_room(
+        &self,
+        ctx: &Ctx,
+        author: &PublicKey,
+        account: &Account,
+        weight: usize,
+        source: Source,
+    ) -> Result<(), Declined> {
         let class = match source {
             _ if self.pbft.leader() != self.me => self.class_to_forward(ctx, account, weight),
             Source::Client(_) => Class::BestEffort,
             Source::Member(class) => class,
         };
-        self.pool.has_room(account, weight, class)
+        let has_room = self.pool.has_room(account, weight, class);
+        if !self.pacemaker.is_overloaded() {
+            return has_room.then_some(()).ok_or(Declined::Busy);
+        }
+        let is_shed = class == Class::BestEffort
+            && matches!(source, Source::Client(_))
+            && self.pool.is_backlogged(ctx.instant(), author);
+        (has_room && !is_shed).then_some(()).ok_or(Declined::TurnedAway)
     }
 
     /// Checks that the request is valid, and that its inline content matches the request's hash.
@@ -236,6 +253,9 @@ impl Replica {
         let expired = ctx.now.time - CLOCK_TOLERANCE;
         self.pool.drop_expired(expired);
         self.waiters.drop_expired(expired);
+        if self.pacemaker.is_overloaded() {
+            self.pool.drop_stale(ctx.instant());
+        }
         self.promote_starved(ctx);
     }
 }

@@ -135,8 +135,11 @@ impl Replica {
             bytes,
         });
         let now = ctx.instant();
-        let spacing =
-            if self.pool.any_queued() { LEAST_BLOCK_SPACING } else { ctx.batch_interval.block_spacing() };
+        let spacing = if self.pool.any_queued() {
+            LEAST_BLOCK_SPACING
+        } else {
+            ctx.batch_interval.block_spacing().max(self.pacemaker.block_spacing())
+        };
         if let Some(proposer) = &mut self.proposer {
             if !updates.is_empty() || proposer.next_idle_block <= now {
                 proposer.last_needed = parent.height.next();

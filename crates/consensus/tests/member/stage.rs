@@ -47,6 +47,8 @@ pub struct Stage {
     /// The certified height that the others' heartbeats claim. By default they claim the member's own.
     pub claimed_height: Option<Height>,
     pub all_say_busy: bool,
+    /// The members whose heartbeats say that they measure a delay of a second.
+    pub say_delayed: Vec<u32>,
     me: u32,
     member: Consensus,
     admission: Admission,
@@ -136,6 +138,7 @@ impl Stage {
             jobs: Vec::new(),
             claimed_height: None,
             all_say_busy: false,
+            say_delayed: Vec::new(),
             sync: None,
             peers,
             now,
@@ -175,7 +178,8 @@ impl Stage {
                 has_content_before: None,
             };
             for other in self.others() {
-                self.heartbeat(other, progress);
+                let delay_ms = if self.say_delayed.contains(&other) { 1000 } else { 0 };
+                self.heartbeat(other, Progress { delay_ms, ..progress });
             }
         }
     }

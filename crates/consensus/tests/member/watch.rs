@@ -592,6 +592,95 @@ fn no_measurement_stretches_the_bound_by_more_than_a_second() {
     assert_eq!(time_to_complain(&[0, 1, 2]), time_to_complain(&[]) + Duration::from_secs(1));
 }
 
+/// For this long, the leader certifies only blocks of its own. With `is_delayed`, every echo is seconds late.
+fn lead_with_delay(stage: &mut Stage, tip: &mut Header, is_delayed: bool, time: Duration) {
+    for _ in 0..time.div_duration_f64(MOMENT / 3) as u32 {
+        for member in stage.others().into_iter().filter(|_| is_delayed) {
+            stage
+                .receive(member, ToConsensus::Heartbeat(Vec::new(), Echo { mine: u64::MAX, yours: Some(0) }));
+        }
+        *tip = stage.child(tip, 0);
+        certify(stage, tip);
+        stage.run_for(MOMENT / 3);
+    }
+}
+
+/// A member that has been overloaded for 5 s.
+fn overloaded() -> (Stage, Header) {
+    let (mut stage, mut tip) = settled();
+    stage.say_delayed = vec![1, 2];
+    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(5));
+    (stage, tip)
+}
+
+/// Submits a request, and returns the member's reply.
+fn reply_to(stage: &mut Stage, entry: Entry) -> Option<Declined> {
+    stage.actions.clear();
+    stage.submit(entry);
+    stage.actions.iter().find_map(|action| match action {
+        Action::Send(_, Message::Reply(_, Reply::Declined(declined))) => Some(declined.clone()),
+        _ => None,
+    })
+}
+
+#[test]
+fn an_overload_takes_the_members_own_measurement_and_the_word_of_f_plus_1_others() {
+    for (is_delayed, say_so, is_overloaded) in
+        [(true, vec![0], false), (false, vec![0, 1, 2], false), (true, vec![1, 2], true)]
+    {
+        let (mut stage, mut tip) = settled();
+        stage.say_delayed = say_so;
+        lead_with_delay(&mut stage, &mut tip, is_delayed, Duration::from_secs(1));
+        let entry = request(&mut stage);
+        assert_eq!(reply_to(&mut stage, entry), is_overloaded.then_some(Declined::Overloaded));
+    }
+}
+
+#[test]
+fn an_overloaded_member_gives_a_censor_five_seconds_and_no_more() {
+    let (mut stage, mut tip) = overloaded();
+    let censored = request(&mut stage);
+    stage.submit(censored);
+    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(5));
+    assert_eq!(stage.complaint(), None);
+    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(1));
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn a_leader_may_be_busy_with_little_work_only_until_the_members_overload_has_faded() {
+    let (mut stage, mut tip) = overloaded();
+    stage.all_say_busy = true;
+    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(10));
+    assert_eq!(stage.complaint(), None);
+    lead_with_delay(&mut stage, &mut tip, false, Duration::from_secs(12));
+    assert_eq!(stage.complaint(), Some(View(1)));
+}
+
+#[test]
+fn an_overloaded_member_turns_away_only_a_user_whose_requests_have_waited() {
+    let (mut stage, mut tip) = overloaded();
+    for _ in 0..5 {
+        let entry = request(&mut stage);
+        assert_eq!(reply_to(&mut stage, entry), Some(Declined::Overloaded));
+    }
+    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(3));
+    let [same_users, anothers] = [1, 2].map(|author| stage.peers.entry(author, stage.now.time, futile()));
+    assert_eq!(reply_to(&mut stage, same_users), Some(Declined::TurnedAway));
+    assert_eq!(reply_to(&mut stage, anothers), Some(Declined::Overloaded));
+}
+
+#[test]
+fn an_overloaded_member_does_not_forward_what_nobody_may_still_wait_for() {
+    let (mut stage, mut tip) = overloaded();
+    let requests = [(); 5].map(|()| request(&mut stage));
+    requests.iter().for_each(|entry| stage.submit(entry.clone()));
+    lead_with_delay(&mut stage, &mut tip, true, Duration::from_secs(17));
+    stage.actions.clear();
+    stage.hear(0, ToMember::Wanted(requests.map(|entry| entry.signed.request.request_key()).to_vec()));
+    assert_eq!(stage.said().filter(|said| matches!(said, ToMember::Forward { .. })).count(), 0);
+}
+
 /// The member leads, and nobody votes.
 fn leading_with_a_full_window() -> Stage {
     let mut stage = Stage::leading_users();

@@ -2,6 +2,7 @@
 //!
 //! Accounts share the rate by the size of their answers, sponsors first and then each sponsor's users. As in a mailbox,
 //! a [`Backlog`] says which of a user's answers is next, and drops those that their readers have given up on.
+//! The content that secondaries pull for their readers waits here too, since it is most of what reads cost a primary.
 //! Refusals and advice are small, and do not wait here.
 
 use std::collections::BTreeMap;
@@ -12,7 +13,8 @@ use keel_machine::admission::Account;
 use keel_machine::{
     Action, Backlog, GroupFairQueue, Instant, Link, Next, Notice, Peer, RareEvent, TcpFeedback,
 };
-use keel_proof::{PublicKey, RingId};
+use keel_proof::{PublicKey, RingId, ServerId};
+use keel_wire::reads::{ToMirror, ToReads};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
@@ -23,6 +25,13 @@ const QUEUE_BYTES: u64 = 96 << 20;
 
 /// A group keeps what it has queued when further groups make the shares smaller, so the shares alone do not limit the sum.
 const MOST_BYTES: u64 = 2 * QUEUE_BYTES;
+
+/// A secondary pulls for all the sponsors of its site, so its share is this many times a sponsor's. With less, readers
+/// would do better at the primary, and would stay there.
+const SECONDARYS_SHARES: u64 = 16;
+
+/// How long a pulled chunk is worth keeping. The secondary has asked another member by then.
+const PULL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Whom an answer is for.
 #[derive(Clone, Copy)]
@@ -73,7 +82,7 @@ enum Room {
 
 struct Answer {
     ring: RingId,
-    link: Link,
+    to: Peer,
     message: Message,
     bytes: u64,
     room: Room,
@@ -83,18 +92,47 @@ impl Answers {
     /// Sends the reply now if the pacer allows, and otherwise queues the reply or declines the read.
     pub fn send(&mut self, now: Instant, ring: RingId, to: Recipient, reply: Reply, out: &mut Vec<Action>) {
         let (Recipient { link, tag, account, patience }, message) = (to, Message::Reply(to.tag, reply));
-        let bytes = borsh::object_length(&message).unwrap_or_default() as u64;
         let stranger = (account == Account::Strangers).then_some(link.key);
         let flow = Flow { account, stranger, is_download: patience.is_none() };
+        if !self.pace(now, flow, Answer::new(ring, Peer::Client(link), message), patience, out) {
+            out.push(Action::Send(Peer::Client(link), Message::Reply(tag, Reply::Declined(Declined::Busy))));
+        }
+    }
+
+    /// The same, for chunks that a secondary has pulled. If there is no room, the secondary's timer takes it elsewhere.
+    pub fn send_pulled(
+        &mut self,
+        now: Instant,
+        ring: RingId,
+        to: ServerId,
+        chunks: ToMirror,
+        out: &mut Vec<Action>,
+    ) {
+        let flow = Flow { account: Account::Server(to), stranger: None, is_download: false };
+        let message = Message::Reads(ToReads::Mirror { ring, message: chunks });
+        self.pace(now, flow, Answer::new(ring, Peer::Server(to), message), Some(PULL_PATIENCE), out);
+    }
+
+    /// Sends or queues an answer. Returns whether there was room.
+    fn pace(
+        &mut self,
+        now: Instant,
+        flow: Flow,
+        answer: Answer,
+        patience: Option<Duration>,
+        out: &mut Vec<Action>,
+    ) -> bool {
+        let bytes = answer.bytes;
         let is_next = self.turns.is_empty() && self.pacer.opens() <= now;
         if is_next || self.pacer.take_bypass(now, bytes) {
             self.pacer.on_sent(now, bytes);
-            out.push(Action::Send(Peer::Client(link), message));
+            out.push(Action::Send(answer.to, answer.message));
         } else if let Some(room) = self.room_for(flow) {
-            self.push(now, flow, Answer { ring, link, message, bytes, room }, patience);
+            self.push(now, flow, Answer { room, ..answer }, patience);
         } else {
-            out.push(Action::Send(Peer::Client(link), Message::Reply(tag, Reply::Declined(Declined::Busy))));
+            return false;
         }
+        true
     }
 
     fn room_for(&self, flow: Flow) -> Option<Room> {
@@ -114,7 +152,8 @@ impl Answers {
         bytes.all += answer.bytes;
         bytes.in_reserve += answer.bytes_in_reserve();
         self.total_bytes += answer.bytes;
-        self.turns.push_costing(flow.account.group(), flow, (), answer.bytes as usize);
+        let shares = if matches!(flow.account, Account::Server(_)) { SECONDARYS_SHARES } else { 1 };
+        self.turns.push_costing(flow.account.group(), flow, (), answer.bytes.div_ceil(shares) as usize);
         self.backlogs.entry(flow).or_default().push(now, answer, patience);
     }
 
@@ -130,7 +169,7 @@ impl Answers {
             match next {
                 Next::Handle(answer) => {
                     self.pacer.on_sent(now, answer.bytes);
-                    out.push(Action::Send(Peer::Client(answer.link), answer.message));
+                    out.push(Action::Send(answer.to, answer.message));
                 }
                 Next::Drop(answer) => {
                     out.push(Action::Notice(Notice::Rare(answer.ring, RareEvent::DroppedStaleAnswer)))
@@ -160,6 +199,11 @@ impl Answers {
 }
 
 impl Answer {
+    fn new(ring: RingId, to: Peer, message: Message) -> Self {
+        let bytes = borsh::object_length(&message).unwrap_or_default() as u64;
+        Self { ring, to, message, bytes, room: Room::Share }
+    }
+
     fn bytes_in_reserve(&self) -> u64 {
         if self.room == Room::Reserve { self.bytes } else { 0 }
     }
@@ -168,8 +212,8 @@ impl Answer {
 #[cfg(test)]
 mod tests {
     use keel_machine::admission::KnownUser;
+    use keel_proof::Blob;
     use keel_proof::content::Slice;
-    use keel_proof::{Blob, ServerId};
 
     use super::*;
 

@@ -191,14 +191,21 @@ impl Contents {
     }
 }
 
-/// Sends chunks, in as many messages as they need.
+/// Sends chunks, in as many messages as they need. A primary paces what secondaries pull for small reads, as it does its
+/// answers to such reads. Otherwise pulls that are late, and so hedged, would keep its link full.
 fn send_chunks(ctx: &mut Ctx, to: ServerId, purpose: Purpose, chunks: Vec<(ChunkId, Option<Blob>)>) {
     let (mut message, mut bytes, mut chunks) = (Vec::new(), 0, chunks.into_iter().peekable());
     while let Some(chunk) = chunks.next() {
         bytes += chunk.1.as_ref().map_or(0, |chunk| chunk.len());
         message.push(chunk);
         if bytes >= MESSAGE_BYTES || chunks.peek().is_none() {
-            ctx.send(to, ToMirror::Chunks(purpose, std::mem::take(&mut message)));
+            let chunks = ToMirror::Chunks(purpose, std::mem::take(&mut message));
+            let is_for_readers = purpose == Purpose::Read && !ctx.topology.is_primary(to);
+            if is_for_readers && ctx.topology.role == Role::Primary {
+                ctx.shared.answers.send_pulled(ctx.now.instant, ctx.ring, to, chunks, ctx.out);
+            } else {
+                ctx.send(to, chunks);
+            }
             bytes = 0;
         }
     }

@@ -19,6 +19,9 @@ use crate::ctx::Ctx;
 
 /// A new round starts at most this often.
 const PACE: Duration = Duration::from_millis(16);
+/// While a round has been open for longer than this, the members or their links are overloaded, and more rounds would
+/// add to that. The next round then waits for as long again as the oldest is late, up to [`ASK_AGAIN`].
+const LATE: Duration = Duration::from_millis(300);
 /// When silent members are asked again. It is longer than the slowest round trip plus a signature.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 /// A round that has not ended after this long declines its readers.
@@ -41,7 +44,7 @@ struct Round {
     /// Whether an attestation or a certificate has arrived since the attestations were last counted.
     news: bool,
     asks_again: Instant,
-    gives_up: Instant,
+    began: Instant,
 }
 
 impl Rounds {
@@ -77,7 +80,8 @@ impl Rounds {
         if !self.gathered.is_empty() && ctx.passed(self.rests_until) {
             // Every ring's rounds start on the same ticks of the clock, so that they share packets and signatures.
             let past_tick = Duration::from_micros(ctx.now.time.0 % PACE.as_micros() as u64);
-            self.rests_until = ctx.after(PACE - past_tick);
+            let late_by = self.open.first().map(|oldest| ctx.now.instant.since(oldest.began + LATE));
+            self.rests_until = ctx.after(PACE - past_tick + late_by.unwrap_or_default().min(ASK_AGAIN));
             self.open.push(Round::new(ctx, std::mem::take(&mut self.gathered)));
         }
         let mut fresh = Vec::new();
@@ -86,7 +90,7 @@ impl Rounds {
                 self.readers -= round.readers.len();
                 let freshness = |path| Freshness { path, attestations: attestations.clone() };
                 fresh.extend(round.readers.drain(..).map(|(reader, path)| (reader, freshness(path))));
-            } else if ctx.passed(round.gives_up) {
+            } else if ctx.passed(round.began + GIVE_UP) {
                 self.readers -= round.readers.len();
                 round.give_up(ctx, snapshot);
             } else if ctx.passed(round.asks_again) {
@@ -110,8 +114,8 @@ impl Round {
         let nonces: Vec<_> = readers.iter().filter_map(|reader| reader.read.nonce).collect();
         let (root, paths) = merkle_paths(&nonces);
         let readers = readers.into_iter().zip(paths).collect();
-        let (asks_again, gives_up) = (ctx.now.instant, ctx.after(GIVE_UP));
-        Self { root, readers, heard: BTreeMap::new(), news: false, asks_again, gives_up }
+        let began = ctx.now.instant;
+        Self { root, readers, heard: BTreeMap::new(), news: false, asks_again: began, began }
     }
 
     /// Asks the members that have not attested in this epoch. The same nonce is still valid after a handover.

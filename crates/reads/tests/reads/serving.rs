@@ -1,5 +1,7 @@
 //! What readers get.
 
+use std::collections::BTreeSet;
+
 use keel_machine::{Event, Link};
 use keel_proof::content::ChunkId;
 use keel_proof::*;
@@ -169,6 +171,49 @@ fn when_every_member_is_slow_few_pulls_are_sent_twice() {
     let [near, far] =
         pulls_under(Box::new(move |_, _, message| Some(ms(if slow(message) { 140 } else { 0 }))));
     assert!(near == 400 && far < 100, "{near} and {far}");
+}
+
+/// The readers ask for 26 MB at once. A member's pacer starts at 12.5 MB a second.
+#[test]
+fn a_member_paces_the_content_that_a_secondary_pulls_for_its_readers() {
+    let mut world = World::new(1);
+    for files in Vec::from_iter(0..400u32).chunks(10) {
+        let saves =
+            files.iter().map(|file| world.saving(&file.to_string(), &file.to_le_bytes().repeat(16_000)));
+        let saves = saves.collect();
+        world.certify(saves);
+    }
+    world.run(ms(500));
+    for file in 0..400 {
+        let read = world.reading(&file.to_string());
+        world.start(world.ranked(HOME)[0], &read);
+    }
+    world.run(ms(100));
+    let sent = world.traffic().map(|(from, _, message)| match message {
+        ToMirror::Chunks(_, chunks) if from == ServerId(0) => chunks.len(),
+        _ => 0,
+    });
+    assert!((1..50).contains(&sent.sum::<usize>()));
+}
+
+#[test]
+fn while_attestations_are_late_fresh_reads_share_fewer_rounds() {
+    let mut world = with_file(1);
+    let is_attested = |message: &Message| matches!(message, Message::Reads(ToReads::Attested { .. }));
+    world.meddler = Box::new(move |_, _, message| Some(ms(if is_attested(message) { 1000 } else { 0 })));
+    let mut reads = Vec::new();
+    for _ in 0..300 {
+        let read = world.fresh_reading("a");
+        world.start(world.ranked(HOME)[0], &read);
+        reads.push(read);
+        world.run(ms(10));
+    }
+    reads.iter().for_each(|read| assert_eq!(world.bytes(read), b"first"));
+    let rounds = world.sent.iter().filter_map(|(_, _, sent)| match sent {
+        Message::Consensus(ToConsensus::Attest { nonce, .. }) => Some(*nonce),
+        _ => None,
+    });
+    assert!(BTreeSet::from_iter(rounds).len() < 50);
 }
 
 #[test]

@@ -59,6 +59,8 @@ pub enum Load {
 #[derive(Clone, Copy, Debug)]
 pub enum Disruption {
     AllServersPause(Duration),
+    /// The load is three times as high for this long.
+    Burst(Duration),
     /// To the end of the trial.
     LeaderPaused,
     /// To the end of the trial.
@@ -116,7 +118,7 @@ impl Congestion {
         let (began, spent) = (run.sim.now(), run.sim.ring_thread_time(HOME));
         while run.sim.now() < began + self.length {
             self.fault.inspect(|fault| fault.act(run.sim.now() - began, &mut run.sim));
-            run.tick(1.0);
+            run.tick(self.fault.map_or(1.0, |fault| fault.load(run.sim.now() - began)));
         }
         let ring_thread = (run.sim.ring_thread_time(HOME) - spent).div_duration_f64(self.length);
         run.sim.run_for(SPAN);
@@ -142,6 +144,14 @@ impl Congestion {
 }
 
 impl Disruption {
+    /// The load, as a multiple of the trial's.
+    fn load(self, since_start: Duration) -> f64 {
+        match self {
+            Self::Burst(length) if (FAULT_AT..FAULT_AT + length).contains(&since_start) => 3.0,
+            _ => 1.0,
+        }
+    }
+
     fn act(self, since_start: Duration, sim: &mut Sim) {
         let servers = sim.shape.servers().into_iter();
         match (self, since_start.checked_sub(FAULT_AT)) {
@@ -295,7 +305,9 @@ impl Run {
                 .map(|start| copies(start, start + SPAN))
                 .fold(overall_copies, f64::max),
             recovery: match self.trial.fault {
-                Some(Disruption::AllServersPause(length)) => recovery(FAULT_AT + length),
+                Some(Disruption::AllServersPause(length) | Disruption::Burst(length)) => {
+                    recovery(FAULT_AT + length)
+                }
                 _ => None,
             },
             ..CongestionFigures::default()

@@ -195,6 +195,8 @@ fn replies(pins: &mut Pins) {
         Declined::Lacking,
         Declined::LeaderIsBusy,
         Declined::OverQuota,
+        Declined::Overloaded,
+        Declined::TurnedAway,
     ]);
     use Activity::*;
     pins.variants([Voting, CatchingUp, Copying, AwaitingEpoch, Fenced, Retired]);

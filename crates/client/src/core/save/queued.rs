@@ -10,12 +10,32 @@ use crate::core::session::SignedUpdate;
 use crate::core::task::{Ctx, ServerErrors, Step, Task};
 use crate::{Error, FailureReport, ServerError};
 
+/// An update that an overload has kept out of the window for this long fails, without waiting for its timeout. Otherwise
+/// the clients would still hold half a minute's updates when the overload ends.
+const THROTTLED_FOR: Duration = Duration::from_secs(10);
+
 /// The task of an update that is waiting for room in the window. It sends nothing.
-pub(crate) struct QueuedUpdate(pub SignedUpdate);
+pub(crate) struct QueuedUpdate {
+    signed_update: SignedUpdate,
+    ring: RingId,
+    wake: Instant,
+}
+
+impl QueuedUpdate {
+    pub fn new(now: Instant, signed_update: SignedUpdate, ring: RingId) -> Self {
+        Self { signed_update, ring, wake: now + THROTTLED_FOR }
+    }
+}
 
 impl Task for QueuedUpdate {
-    fn advance(&mut self, _: &mut Ctx) -> Step {
-        None
+    fn advance(&mut self, ctx: &mut Ctx) -> Step {
+        if ctx.now.instant < self.wake {
+            return None;
+        }
+        self.wake = Instant(Duration::MAX);
+        let is_overloaded = ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring);
+        let is_throttled = ctx.cluster_view.ring(self.ring).update_window.is_throttled();
+        (is_overloaded && is_throttled).then(|| Err(self.give_up(ctx)))
     }
 
     fn hear(&mut self, _: &mut Ctx, _: ServerId, _: Reply) -> Step {
@@ -27,14 +47,14 @@ impl Task for QueuedUpdate {
     }
 
     fn wake(&self) -> Instant {
-        Instant(Duration::MAX)
+        self.wake
     }
 
     /// The outcome is unknown, since an earlier call may have sent the same request.
     fn give_up(&mut self, ctx: &mut Ctx) -> Error {
-        let ring = ctx.cluster_view.ring_of(&self.0.request().key);
+        let ring = ctx.cluster_view.ring_of(&self.signed_update.request().key);
         let report = ring.map(|ring| report_on_members(ctx, ring)).unwrap_or_default();
-        Error::Unknown { request: self.0.ticket(), report }
+        Error::Unknown { request: self.signed_update.ticket(), report }
     }
 }
 
@@ -43,7 +63,9 @@ fn report_on_members(ctx: &mut Ctx, ring: RingId) -> FailureReport {
     let members = Vec::from_iter(ctx.cluster_view.committee(ring).servers());
     let mut server_errors = ServerErrors::default();
     for &member in &members {
-        if ctx.cluster_view.ring(ring).say_leader_is_busy.contains(ctx.now.instant, member) {
+        if ctx.cluster_view.servers.overloaded.contains(ctx.now.instant, member) {
+            server_errors.note(ctx, member, ServerError::Declined(Declined::Overloaded));
+        } else if ctx.cluster_view.ring(ring).say_leader_is_busy.contains(ctx.now.instant, member) {
             server_errors.note(ctx, member, ServerError::Declined(Declined::LeaderIsBusy));
         }
     }

@@ -4,8 +4,11 @@
 //! The witness is a nearby member, which forwards the update only if the leader does not propose it in time. Each
 //! retry sends the update to one more member, and offers only its id to the members that were told before. So a
 //! member is sent the content once, and again only if it asks.
+//!
+//! While f+1 members say that they are overloaded, an update goes to the leader alone at first, and its retries are far
+//! apart (rule L10). Otherwise a backlog would make the work that keeps it from clearing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +34,23 @@ const BUSY_FOR: Duration = Duration::from_secs(5);
 /// How long a member's report that the leader is busy stays valid.
 const CONFIRMED_FOR: Duration = Duration::from_secs(1);
 
+/// How long a member's report that it is overloaded stays valid, unless an update is answered in good time. It is long,
+/// since the worse an overload is, the less the client hears.
+const OVERLOADED_FOR: Duration = Duration::from_secs(30);
+
+/// An update that takes less than this beyond the network's time, with no word of an overload, shows that it has ended.
+const PROMPT: Duration = Duration::from_millis(400);
+
+/// The pause before the first retry in an overload, and the longest pause.
+const FIRST_PAUSE_IN_AN_OVERLOAD: Duration = Duration::from_secs(4);
+const LONGEST_PAUSE_IN_AN_OVERLOAD: Duration = Duration::from_secs(8);
+
+/// An overloaded member that has kept the update is not offered it again for this long.
+const KEPT_FOR: Duration = Duration::from_secs(8);
+
+/// An update that is still turned away after this long fails, without waiting for its timeout.
+const BUSY_AFTER: Duration = Duration::from_secs(5);
+
 pub(crate) struct Update {
     session: Session,
     signed_update: SignedUpdate,
@@ -45,6 +65,10 @@ pub(crate) struct Update {
     told: BTreeSet<ServerId>,
     /// The members that were offered the id. Each may ask for the content once for each offer.
     offered: BTreeSet<ServerId>,
+    /// The members that have been asked to send the outcome with the update or its offer, which a witness is not.
+    answering: BTreeSet<ServerId>,
+    /// When each overloaded member last said that it has kept the update.
+    kept: BTreeMap<ServerId, Instant>,
     next_try: Instant,
     retries: u32,
     tally: Tally,
@@ -64,6 +88,8 @@ impl Update {
             network,
             told: BTreeSet::new(),
             offered: BTreeSet::new(),
+            answering: BTreeSet::new(),
+            kept: BTreeMap::new(),
             next_try: now + network + ctx.cluster_view.save_slack.allowed(),
             retries: 0,
             tally: Tally::default(),
@@ -75,12 +101,17 @@ impl Update {
     fn begin(&mut self, ctx: &mut Ctx) {
         let leader = ctx.cluster_view.ring(self.ring).leader();
         self.told.clear();
+        self.kept.clear();
         self.tell(ctx, leader);
         let can_reach_leader = ctx.cluster_view.is_usable(ctx.now.instant, leader);
         let intent = if can_reach_leader { Intent::Witness(ctx.cluster_view.site()) } else { Intent::Order };
-        for witness in self.witnesses(ctx) {
-            self.told.insert(witness);
-            self.submit(ctx, witness, intent);
+        if can_reach_leader && ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring) {
+            self.next_try = ctx.back_off(FIRST_PAUSE_IN_AN_OVERLOAD, 0, LONGEST_PAUSE_IN_AN_OVERLOAD);
+        } else {
+            for witness in self.witnesses(ctx) {
+                self.told.insert(witness);
+                self.submit(ctx, witness, intent);
+            }
         }
         match self.local_member(ctx) {
             Some(local_member) if local_member == leader => {}
@@ -122,7 +153,7 @@ impl Update {
         let has_enough_witnesses =
             self.retries == 0 && witnesses >= faults || leader_is_busy && witnesses > faults;
         for member in self.told.clone() {
-            self.offer(ctx, member);
+            self.offer_again(ctx, member);
         }
         if !self.told.contains(&leader) {
             self.tell(ctx, leader);
@@ -131,6 +162,74 @@ impl Update {
         }
         self.next_try = ctx.back_off(FIRST_PAUSE, self.retries, LONGEST_PAUSE);
         self.retries += 1;
+    }
+
+    /// Rule L10: the retry in an overload. The leader may be lying all the same, so the first retry brings in f witnesses,
+    /// and the second one more. From then on, they take turns to be offered the update again.
+    fn retry_in_an_overload(&mut self, ctx: &mut Ctx) {
+        let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
+        let (leader, faults) = (ring.leader(), ring.committee().faults());
+        if self.server_errors.of(leader).is_none() {
+            ring.update_window.throttle(now, self.began);
+        } else {
+            ring.update_window.narrow(now, self.began);
+        }
+        if !self.told.contains(&leader) {
+            self.tell(ctx, leader);
+        } else if self.retries > 0 || self.was_turned_away_by(leader) {
+            self.offer_again(ctx, leader);
+        }
+        let witnesses = Vec::from_iter(self.told.iter().copied().filter(|member| *member != leader));
+        if self.retries > 0 && !witnesses.is_empty() {
+            self.offer_again(ctx, witnesses[self.retries as usize % witnesses.len()]);
+        }
+        let wanted = (1 + faults + usize::from(self.retries > 0)).saturating_sub(self.told.len());
+        for witness in self.untold(ctx).into_iter().take(wanted) {
+            self.told.insert(witness);
+            if self.was_turned_away_by(leader) {
+                self.offer(ctx, witness);
+            } else {
+                self.submit(ctx, witness, Intent::Witness(ctx.cluster_view.site()));
+            }
+        }
+        self.retries += 1;
+        self.next_try = ctx.back_off(FIRST_PAUSE_IN_AN_OVERLOAD, self.retries, LONGEST_PAUSE_IN_AN_OVERLOAD);
+    }
+
+    /// Offers the update to a member that was told before, unless that has lately said that the update is in its queue.
+    fn offer_again(&mut self, ctx: &mut Ctx, member: ServerId) {
+        let is_queued = self.kept.get(&member).is_some_and(|at| ctx.now.instant.since(*at) < KEPT_FOR);
+        if !is_queued || self.retries > 1 && !self.answering.contains(&member) {
+            self.offer(ctx, member);
+        }
+    }
+
+    fn was_turned_away_by(&self, member: ServerId) -> bool {
+        self.server_errors.of(member) == Some(&ServerError::Declined(Declined::TurnedAway))
+    }
+
+    /// Handles an overloaded member's word. Once the leader and f others have turned a retry away, the user is told so.
+    /// A client with many updates open goes on, since its window then holds its load back. So does an upload, which would
+    /// cost more to repeat than to finish.
+    fn on_overloaded(&mut self, ctx: &mut Ctx, from: ServerId, declined: Declined) -> Step {
+        if !self.told.contains(&from) {
+            return None;
+        }
+        let now = ctx.now.instant;
+        ctx.cluster_view.servers.overloaded.ban(now, from, OVERLOADED_FOR);
+        if declined == Declined::Overloaded {
+            self.kept.insert(from, now);
+        } else {
+            self.kept.remove(&from);
+            ctx.cluster_view.ring(self.ring).busy.ban(now, from, BUSY_FOR);
+        }
+        self.server_errors.note(ctx, from, ServerError::Declined(declined));
+        let ring = ctx.cluster_view.ring(self.ring);
+        let refusals = self.told.iter().filter(|member| self.was_turned_away_by(**member)).count();
+        let is_refused = self.was_turned_away_by(ring.leader()) && refusals > ring.committee().faults();
+        let is_cheap_to_repeat = ring.update_window.has_few_open() && !self.signed_update.has_receipts();
+        (is_refused && is_cheap_to_repeat && now.since(self.began) >= BUSY_AFTER)
+            .then(|| Err(self.give_up(ctx)))
     }
 
     fn tell_another(&mut self, ctx: &mut Ctx) {
@@ -166,6 +265,9 @@ impl Update {
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
         let (reply_to, update) = (self.reply_to(ctx), self.signed_update.update());
         self.sent_in = Some(reply_to.epoch);
+        if intent == Intent::Order {
+            self.answering.insert(server);
+        }
         ctx.send(server, Message::Consensus(ToConsensus::Submit { reply_to, update, intent }));
     }
 
@@ -173,6 +275,7 @@ impl Update {
         let (reply_to, request) = (self.reply_to(ctx), self.signed_update.request_key());
         self.sent_in = Some(reply_to.epoch);
         self.offered.insert(server);
+        self.answering.insert(server);
         ctx.send(
             server,
             Message::Consensus(ToConsensus::Offer {
@@ -259,9 +362,20 @@ impl Update {
     /// Ends the task: records how long the update took, and raises the user's floor (rule Q2).
     fn finish(&self, ctx: &mut Ctx, outcome: Certified<Outcome>) -> Step {
         let now = ctx.now.instant;
-        ctx.cluster_view.save_slack.observe(now.since(self.began + self.network));
+        let excess = now.since(self.began + self.network);
+        ctx.cluster_view.save_slack.observe(excess);
+        if excess < PROMPT && self.kept.is_empty() {
+            for member in Arc::clone(ctx.cluster_view.committee(self.ring)).servers() {
+                ctx.cluster_view.servers.overloaded.lift(member);
+            }
+        }
+        let is_overloaded = ctx.cluster_view.is_overloaded(now, self.ring);
         let ring = ctx.cluster_view.ring(self.ring);
-        if !ring.leader_is_known_to_be_busy(now) {
+        if !is_overloaded {
+            ring.update_window.end_throttling();
+        }
+        let has_kept_up = ring.update_window.is_throttled() && self.retries == 0;
+        if has_kept_up || !is_overloaded && !ring.leader_is_known_to_be_busy(now) {
             ring.update_window.answered();
         }
         // If a recovery lost headers that the user has seen, leave the floor alone. Raising it into the new epoch
@@ -288,10 +402,16 @@ impl Update {
             }
             return None;
         }
+        if let ServerError::Declined(declined @ (Declined::Overloaded | Declined::TurnedAway)) = server_error
+        {
+            return self.on_overloaded(ctx, from, declined);
+        }
         let is_busy = server_error == ServerError::Declined(Declined::Busy);
         let is_news = matches!(
             self.server_errors.of(from),
-            None | Some(ServerError::Declined(Declined::Busy | Declined::LeaderIsBusy))
+            None | Some(ServerError::Declined(
+                Declined::Busy | Declined::LeaderIsBusy | Declined::Overloaded | Declined::TurnedAway
+            ))
         );
         self.server_errors.note(ctx, from, server_error);
         let committee = ctx.cluster_view.committee(self.ring);
@@ -326,6 +446,8 @@ impl Task for Update {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
         if self.sent_in.is_none() {
             self.begin(ctx);
+        } else if ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring) {
+            self.retry_in_an_overload(ctx);
         } else {
             self.retry(ctx);
         }
@@ -340,6 +462,7 @@ impl Task for Update {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        self.kept.remove(&server);
         if self.retries == 0 && ctx.cluster_view.ring(self.ring).leader() == server {
             self.tell_another(ctx);
         }

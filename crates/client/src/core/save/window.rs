@@ -3,6 +3,9 @@
 //! The backlog of a bulk copy then waits in the client, where it costs the ring nothing. The window narrows only
 //! when f+1 members say that the leader is busy. Otherwise faulty members could throttle clients without any honest
 //! member noticing.
+//!
+//! Separate clients have only a few updates open each, and together may still send more than a server can even read.
+//! So in an overload the window narrows further, down to one update, for as long as the leader says nothing (rule L10).
 
 use keel_machine::{FairQueue, Instant};
 use keel_proof::PublicKey;
@@ -47,6 +50,11 @@ impl UpdateWindow {
         Some((tag, bytes))
     }
 
+    /// Whether the client has so few updates open that no window would hold any back.
+    pub fn has_few_open(&self) -> bool {
+        self.open + self.waiting.len() < LEAST_WIDTH
+    }
+
     pub fn left(&mut self, bytes: usize) {
         self.open -= 1;
         self.open_bytes -= bytes;
@@ -61,9 +69,26 @@ impl UpdateWindow {
     /// Halves the window, because an update that started at `began` has waited long for a busy leader. As in TCP,
     /// only an update that started after the last narrowing shows that the window is still too wide.
     pub fn narrow(&mut self, now: Instant, began: Instant) {
+        self.halve(now, began, LEAST_WIDTH.min(self.width));
+    }
+
+    /// The same, in an overload in which the leader has not even replied.
+    pub fn throttle(&mut self, now: Instant, began: Instant) {
+        self.halve(now, began, 1);
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.width < LEAST_WIDTH
+    }
+
+    pub fn end_throttling(&mut self) {
+        self.width = self.width.max(LEAST_WIDTH);
+    }
+
+    fn halve(&mut self, now: Instant, began: Instant, least: usize) {
         if self.narrowed.is_none_or(|at| at < began) {
             self.narrowed = Some(now);
-            self.width = (self.open.min(self.width) / 2).max(LEAST_WIDTH);
+            self.width = (self.open.min(self.width) / 2).max(least);
         }
     }
 }

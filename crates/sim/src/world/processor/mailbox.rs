@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keel_machine::admission::Account;
-use keel_machine::{Backlog, GroupFairQueue, Input, Instant, Next};
+use keel_machine::{Backlog, GroupFairQueue, Input, Instant, Next, Patience};
 use keel_wire::Lane;
 
 use super::AdmittedMessage;
@@ -62,7 +62,7 @@ impl Mailbox {
             turns.push_costing(group_of(queue), queue, (), FIRST_TURN.as_nanos() as usize);
             Backlog::default()
         });
-        let patience = admitted.message.patience();
+        let patience = Patience::of(&admitted.message);
         backlog.push(now, admitted, patience);
         *messages += 1;
     }

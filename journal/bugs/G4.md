@@ -1,0 +1,50 @@
+# G4: a burst of 5 s left primaries that were short of cores collapsed for good
+
+**State:** fixed
+
+## How it showed
+
+Eight primaries on three cores carried 1,150 saves a second from 1,000 clients. The load was tripled for 5 s. From then on about half of the saves got no answer, two leaders were replaced each second, and memory grew.
+
+## Cause
+
+Each waiting save made work for as long as it waited. We counted what the primaries sent and received each second, by kind of message:
+
+| | before | collapsed |
+|---|---|---|
+| offers from clients | 100 | 17,000 to 30,000 |
+| answers, with a proof each | 2,300, or 9 MB | 6,000 to 17,000, or 25 to 75 MB |
+| saves from clients | 2,900 | 3,200 to 5,300 |
+| forwards and relays | 1,000 | 2,300 |
+| proposals | 12 MB | 4 to 14 MB |
+
+So the largest term was the retries, and above all their answers: up to 30 for each save, most of them to offers that had waited until the save was certified. Every client also read the layout again every 2 s.
+The members then measured more than the 1 s of delay that a leader was allowed, so no leader could last.
+
+## Fix
+
+Rule L10 of [leaders.md](../../docs/leaders.md#the-policy). A member is overloaded by its own measurement and the word of f+1 others, so a leader's claim earns nothing. It then keeps its leader, turns away users who have a backlog, and
+drops what has waited too long. Clients that hear so from f+1 members send each save once, and wait. The waits are constants of the client, so that no liar can choose them.
+
+That ended the script's collapse. Three more parts came from harder cases, in this order:
+
+| case | what it showed | change |
+|---|---|---|
+| the simulator, on very slow processors | No leader was replaced, but each block held one save, and the overload never ended. | An overloaded leader spaces its blocks. |
+| the tripled load, kept up | Saves waited in mailboxes for a minute. Clients heard nothing, took the overload to be over, and retried as before. Goodput fell to 270 a second. | Mailboxes drop an update after 3 s, and a client's belief lasts for 30 s. Goodput was 600. |
+| the same | Retries to silent members still took most of the time that servers had for clients. | A silent leader narrows the client's window, down to one save. Goodput was 1,200. |
+
+With all of it, the script answers every save, those of the burst too, and the median wait is 0.3 s again 5 s after the burst.
+
+## Cost
+
+While the members are overloaded, a lying or dead leader lasts up to 4 s longer, and a save that it ignores reaches a witness 2 to 4 s late. Whoever can slow two honest members by 200 ms can bring that about.
+A save may fail as "too busy" after 5 to 10 s, where it might have been saved within its 30 s. After an overload, a client's saves go without a witness until one is prompt, or for 30 s.
+
+A cluster that measures less than 400 ms of delay runs as before, except that it drops an update that has waited for 3 s in a mailbox. Just below its limit, the script's cluster counts as overloaded part of the time. Its median wait
+was 0.25 to 0.35 s in six runs, against 0.27 s in one run before. There are two new replies.
+
+## Tests
+
+`a_burst_leaves_no_lasting_overload_on_slow_processors` in `sim/tests/trials.rs`. If no member ever counts as overloaded, 13 leaders are replaced there, and the ring never settles. The rules have tests in `consensus/tests/member/watch.rs`,
+`client/tests/core/updates.rs` and `machine/src/backlog.rs`, and planted bugs under `overload-`.
