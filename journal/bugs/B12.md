@@ -12,7 +12,7 @@ Orphans were counted by their size on the wire, and bounded for each ring. Block
 
 ## Fix
 
-- A server's orphans may take 256 MiB together, by the estimate of memory that the mailboxes use. The ring that has the most gives one up first, so a liar pushes out its own blocks.
+- A server's orphans may take 256 MiB together, by the estimate of memory that the mailboxes use. The peer that has sent the most loses one first ([B12a](B12a.md)), so a liar pushes out its own blocks.
 - Each leader has 128 MiB of executed blocks that no quorum had voted for, over all its rings and views. A view may always have 1 MiB, so that one ring which cannot commit does not stop its leader's others.
 - A message that is kept for the next epoch is measured in memory too.
 

@@ -20,4 +20,4 @@ A member that misses a handover is reported up to 3 s later.
 
 ## Tests
 
-`a_handover_that_some_members_have_yet_to_hear_of_is_no_lost_quorum` in `sim/tests/seats/observations.rs`, which mixes real answers from before and after a move. A split has no such test. Planted bug: `status-takes-a-handover-for-a-lost-quorum`.
+`a_handover_that_some_members_have_yet_to_hear_of_is_no_lost_quorum` in `sim/tests/seats/observations.rs`, which mixes real answers from before and after a move. `a_split_that_some_members_have_yet_to_hear_of_is_no_lost_quorum_in_either_half` does the same for a split. Planted bug: `status-takes-a-handover-for-a-lost-quorum`.

@@ -216,6 +216,21 @@ fn a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive
     assert!(sim.run_until(Duration::from_secs(15), is_saved), "the ring does not save within seconds");
 }
 
+// Known issue B13b. Three honest members never stopped, but rule R1 wants four answers from members that are in touch.
+#[test]
+#[should_panic(expected = "the ring does not save within seconds")]
+fn a_ring_resumes_within_seconds_if_fewer_than_half_restart_while_a_liar_answers_no_sync() {
+    let mut sim = Sim::new(1, Shape::tolerating(2), Detail::Faults);
+    sim.run_for(Duration::from_secs(3));
+    sim.attack(&[ServerId(1)], keel_adversary::Attack::WithholdCommits);
+    let restarted = [2, 5, 6].map(ServerId);
+    restarted.into_iter().for_each(|server| sim.kill(server));
+    restarted.into_iter().for_each(|server| sim.start(server));
+    let call = save_text(&mut sim, 1, "one");
+    let is_saved = |sim: &Sim| sim.history.call(call).outcome().is_some();
+    assert!(sim.run_until(Duration::from_secs(15), is_saved), "the ring does not save within seconds");
+}
+
 // Known issue B13. These members cannot tell their case from that of the next test.
 #[test]
 #[should_panic(expected = "version 1 is saved a second time")]

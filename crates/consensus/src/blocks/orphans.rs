@@ -24,6 +24,8 @@ pub(crate) struct Orphan {
     pub content_is_on_disk: bool,
     /// The peer that we fetched the block from by hash.
     pub sender: Option<ServerId>,
+    /// The server that the block came from in any way, and whose share of memory it takes.
+    pub supplier: ServerId,
     bytes: usize,
     memory: usize,
     prefetch: Prefetch,
@@ -69,9 +71,10 @@ pub(crate) struct Orphans {
     unblocked: VecDeque<Hash>,
     /// The orphans that may be dropped, sorted so that the last is the first to go.
     drop_order: BTreeSet<(bool, Height, Hash)>,
-    /// What the orphans took on the wire, and what they take in memory.
+    /// What the orphans took on the wire.
     bytes: usize,
-    memory: usize,
+    /// What each supplier's orphans take in memory, if they take any.
+    memory: BTreeMap<ServerId, usize>,
     links: BTreeMap<Hash, Link>,
 }
 
@@ -86,15 +89,21 @@ pub(crate) fn full_block_bytes(full_block: &FullBlock) -> usize {
     borsh::object_length(full_block).unwrap_or(usize::MAX / 2)
 }
 
-/// Drops orphans from whichever ring keeps the most, until all the rings fit in [`ALL_ORPHANS_MEMORY`]. So a liar's
-/// blocks go before those of a ring that keeps up with its leader.
+/// Drops orphans until all the rings fit in [`ALL_ORPHANS_MEMORY`]: those of the supplier that takes the most, in the
+/// ring where it does. So a liar pushes out its own blocks. Going by rings alone, it could spread them so thinly that
+/// one honest block was the largest share, and was dropped whenever it arrived.
 pub(crate) fn trim_orphans<'a>(all: impl Iterator<Item = &'a mut Orphans>) {
-    let mut all = Vec::from_iter(all.filter(|orphans| orphans.memory > 0));
-    while all.iter().map(|orphans| orphans.memory).sum::<usize>() > ALL_ORPHANS_MEMORY
-        && let Some(largest) = all.iter_mut().max_by_key(|orphans| orphans.memory)
-        && let Some(&(.., last)) = largest.drop_order.last()
+    let mut all = Vec::from_iter(all.filter(|orphans| !orphans.memory.is_empty()));
+    let mut totals = BTreeMap::<ServerId, usize>::new();
+    for (supplier, memory) in all.iter().flat_map(|orphans| &orphans.memory) {
+        *totals.entry(*supplier).or_default() += memory;
+    }
+    while totals.values().sum::<usize>() > ALL_ORPHANS_MEMORY
+        && let Some((supplier, total)) = totals.iter_mut().max_by_key(|(_, total)| **total)
+        && let Some(largest) = all.iter_mut().max_by_key(|orphans| orphans.memory.get(supplier).copied())
+        && let Some(dropped) = largest.drop_last_of(*supplier)
     {
-        largest.remove(&last);
+        *total -= dropped.memory;
     }
 }
 
@@ -106,7 +115,14 @@ impl Orphans {
     /// Adds a block. If the orphans already fill their room, others are dropped first. Those that no quorum
     /// has voted for go before the rest, and within each kind the highest go first, since they would be executed
     /// last.
-    pub fn insert(&mut self, hash: Hash, full_block: FullBlock, origin: Origin, parent_is_held: bool) {
+    pub fn insert(
+        &mut self,
+        hash: Hash,
+        full_block: FullBlock,
+        origin: Origin,
+        supplier: ServerId,
+        parent_is_held: bool,
+    ) {
         // A peer can send any batch under a true header, so a block of our own is kept instead.
         if self.by_hash.get(&hash).is_some_and(|orphan| orphan.content_is_on_disk) {
             return self.unblocked.extend(parent_is_held.then_some(hash));
@@ -118,7 +134,7 @@ impl Orphans {
         self.drop_order.insert(drop_key(hash, &full_block, origin));
         let (bytes, memory) = (full_block_bytes(&full_block), keel_wire::memory_bytes(&full_block));
         self.bytes += bytes;
-        self.memory += memory;
+        *self.memory.entry(supplier).or_default() += memory;
         if origin == Origin::Vouched {
             let Header { height, parent, .. } = full_block.block.header;
             self.links.insert(hash, Link { height, parent, bytes });
@@ -128,6 +144,7 @@ impl Orphans {
             origin,
             content_is_on_disk: false,
             sender: None,
+            supplier,
             bytes,
             memory,
             prefetch: Prefetch::NotBegun,
@@ -137,7 +154,7 @@ impl Orphans {
 
     /// Adds a block that this server has held, to be executed again on another state. It is never dropped for room,
     /// since nobody else may have it. Without its content, it takes no more memory than it did before.
-    pub fn insert_own(&mut self, hash: Hash, block: Arc<Block>, parent_is_held: bool) {
+    pub fn insert_own(&mut self, hash: Hash, block: Arc<Block>, me: ServerId, parent_is_held: bool) {
         self.remove(&hash);
         let (full_block, origin) = (FullBlock { block, contents: Vec::new() }, Origin::Vouched);
         let orphan = Orphan {
@@ -145,6 +162,7 @@ impl Orphans {
             origin,
             content_is_on_disk: true,
             sender: None,
+            supplier: me,
             bytes: 0,
             memory: 0,
             prefetch: Prefetch::NotBegun,
@@ -290,12 +308,20 @@ impl Orphans {
         self.unblocked.iter().position(is_ready)
     }
 
+    /// Drops the first to go of this supplier's orphans.
+    fn drop_last_of(&mut self, supplier: ServerId) -> Option<Orphan> {
+        let mut in_order = self.drop_order.iter().rev().map(|(.., hash)| *hash);
+        let last = in_order.find(|hash| self.by_hash[hash].supplier == supplier)?;
+        self.remove(&last)
+    }
+
     fn remove(&mut self, hash: &Hash) -> Option<Orphan> {
         let orphan = self.by_hash.remove(hash)?;
         self.by_parent.remove(&(orphan.full_block.block.header.parent, *hash));
         self.drop_order.remove(&drop_key(*hash, &orphan.full_block, orphan.origin));
         self.bytes -= orphan.bytes;
-        self.memory -= orphan.memory;
+        self.memory.entry(orphan.supplier).and_modify(|memory| *memory -= orphan.memory);
+        self.memory.retain(|_, memory| *memory > 0);
         Some(orphan)
     }
 }
@@ -314,6 +340,9 @@ mod tests {
     use keel_proof::{Batch, Blob, ClusterId, Epoch, KeyRange, RingId, Time, View};
 
     use super::*;
+
+    const ME: ServerId = ServerId(0);
+    const PEER: ServerId = ServerId(1);
 
     fn block(height: u64, parent: Hash) -> Arc<Block> {
         let (cluster, ring, batch, root) =
@@ -338,10 +367,10 @@ mod tests {
     #[test]
     fn a_block_that_we_held_before_is_not_replaced_by_what_a_peer_sends() {
         let (mut orphans, own) = (Orphans::new(ORPHAN_BYTES), block(1000, Hash::default()));
-        orphans.insert_own(own.header.hash(), Arc::clone(&own), false);
+        orphans.insert_own(own.header.hash(), Arc::clone(&own), ME, false);
         let junk = Block { header: own.header.clone(), batch: Batch { view: View(7), entries: Vec::new() } };
         let junk = FullBlock { block: Arc::new(junk), contents: Vec::new() };
-        orphans.insert(own.header.hash(), junk, Origin::Vouched, true);
+        orphans.insert(own.header.hash(), junk, Origin::Vouched, PEER, true);
         let (_, orphan) = orphans.take_ready().unwrap();
         assert!(orphan.full_block.block == own && orphan.content_is_on_disk);
     }
@@ -353,7 +382,7 @@ mod tests {
             let mut orphans = Orphans::new(ORPHAN_BYTES);
             for block in (0..count).map(|height| block(height, Hash::default())) {
                 let (hash, contents) = (block.header.hash(), contents.clone());
-                orphans.insert(hash, FullBlock { block, contents }, Origin::Proposed, false);
+                orphans.insert(hash, FullBlock { block, contents }, Origin::Proposed, PEER, false);
             }
             orphans
         });
@@ -362,13 +391,35 @@ mod tests {
     }
 
     #[test]
+    fn a_liar_that_spreads_its_orphans_over_many_rings_pushes_out_no_honest_block() {
+        let ring_with = |supplier, content: &Blob| {
+            let (mut orphans, block) = (Orphans::new(ORPHAN_BYTES), block(1, Hash::default()));
+            let (hash, contents) = (block.header.hash(), vec![content.clone()]);
+            orphans.insert(hash, FullBlock { block, contents }, Origin::Proposed, supplier, false);
+            orphans
+        };
+        let [junk, batch] = [1 << 20, 2 << 20].map(|bytes| Blob::from(vec![0; bytes]));
+        let mut liars = Vec::from_iter((0..256).map(|_| ring_with(ServerId(2), &junk)));
+        let mut honest = ring_with(PEER, &batch);
+        trim_orphans(liars.iter_mut().chain([&mut honest]));
+        assert_eq!(honest.by_hash.len(), 1, "the honest block was dropped");
+        assert_eq!(liars.iter().filter(|orphans| orphans.by_hash.is_empty()).count(), 3);
+    }
+
+    #[test]
     fn a_block_that_we_held_before_is_never_dropped_for_room() {
         let (mut orphans, own) = (Orphans::new(ORPHAN_BYTES), block(1000, Hash::default()));
-        orphans.insert_own(own.header.hash(), Arc::clone(&own), true);
+        orphans.insert_own(own.header.hash(), Arc::clone(&own), ME, true);
         let contents = vec![Blob::from(vec![0; 1 << 20])];
         for block in (1..100).map(|height| block(height, Hash::default())) {
             let hash = block.header.hash();
-            orphans.insert(hash, FullBlock { block, contents: contents.clone() }, Origin::Vouched, false);
+            orphans.insert(
+                hash,
+                FullBlock { block, contents: contents.clone() },
+                Origin::Vouched,
+                PEER,
+                false,
+            );
         }
         assert!(orphans.bytes < ORPHAN_BYTES + (2 << 20));
         assert_eq!(orphans.take_ready().map(|(hash, _)| hash), Some(own.header.hash()));

@@ -421,7 +421,7 @@ impl Replica {
                 return Err(Invalid::Malformed("fetched blocks that are not the chain asked for"));
             }
             let hash = std::mem::replace(&mut next, full_block.block.header.parent);
-            self.receive(hash, full_block, asked.origin);
+            self.receive(hash, full_block, asked.origin, from);
             self.orphans.note_sender(hash, from);
         }
         ctx.rare(self.ring(), RareEvent::FetchedBlocks);

@@ -108,7 +108,7 @@ impl Replica {
             ToMember::Evidence(evidence) => self.on_evidence(ctx, *evidence)?,
             ToMember::Propose { view, full_block } => {
                 if self.agree(ctx, |pbft, ctx| pbft.on_proposal(ctx, from, view, &full_block.block))? {
-                    self.receive(full_block.block.header.hash(), full_block, Origin::Proposed);
+                    self.receive(full_block.block.header.hash(), full_block, Origin::Proposed, from);
                 }
             }
             ToMember::Vote(vote) => {

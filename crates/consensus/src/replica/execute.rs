@@ -44,13 +44,13 @@ pub(crate) struct Checked {
 
 impl Replica {
     /// Takes in a proposed or fetched block, to be executed once its parent is held.
-    pub(super) fn receive(&mut self, hash: Hash, full_block: FullBlock, origin: Origin) {
+    pub(super) fn receive(&mut self, hash: Hash, full_block: FullBlock, origin: Origin, supplier: ServerId) {
         if self.blocks.holds(&hash) {
             // We fetched the block before it was proposed, and may now be able to prepare it.
             self.catch_up.revisit = true;
         } else if full_block.block.header.height > self.blocks.height() {
             let parent_is_held = self.blocks.holds(&full_block.block.header.parent);
-            self.orphans.insert(hash, full_block, origin, parent_is_held);
+            self.orphans.insert(hash, full_block, origin, supplier, parent_is_held);
         }
     }
 
@@ -59,7 +59,7 @@ impl Replica {
         let hash = block.header.hash();
         if block.header.height > self.blocks.height() && !self.blocks.holds(&hash) {
             let parent_is_held = self.blocks.holds(&block.header.parent);
-            self.orphans.insert_own(hash, block, parent_is_held);
+            self.orphans.insert_own(hash, block, self.me, parent_is_held);
         }
     }
 
@@ -104,7 +104,7 @@ impl Replica {
                 self.orphans.take_child(last).map(|child| self.with_content(ctx, child))
         {
             let Some(rules) = self.rules_for_orphan(ctx, &hash, &child) else {
-                self.orphans.insert(hash, child.full_block, child.origin, false);
+                self.orphans.insert(hash, child.full_block, child.origin, child.supplier, false);
                 break;
             };
             (weight, last) = (weight + weight_of(&child), hash);
@@ -146,7 +146,7 @@ impl Replica {
 
     /// Makes a block an orphan again.
     pub(super) fn put_back(&mut self, Checked { hash, orphan, .. }: Checked) {
-        self.receive(hash, orphan.full_block, orphan.origin);
+        self.receive(hash, orphan.full_block, orphan.origin, orphan.supplier);
         orphan.sender.into_iter().for_each(|sender| self.orphans.note_sender(hash, sender));
     }
 

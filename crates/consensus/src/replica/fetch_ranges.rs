@@ -77,7 +77,7 @@ impl Replica {
             let bytes = full_blocks.iter().map(full_block_bytes).sum();
             ranges.on_arrived(ctx.instant(), above, certificate.clone(), bytes);
             for full_block in full_blocks {
-                self.receive(full_block.block.header.hash(), full_block, Origin::Vouched);
+                self.receive(full_block.block.header.hash(), full_block, Origin::Vouched, from);
             }
             ctx.rare(self.ring(), RareEvent::FetchedBlocks);
             self.finalize_ranges(ctx);

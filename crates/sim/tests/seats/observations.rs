@@ -116,3 +116,51 @@ fn a_handover_that_some_members_have_yet_to_hear_of_is_no_lost_quorum() {
         assert_eq!(spare_faults(&mixed), spare, "after {wait} s more");
     }
 }
+
+/// As above, but the late members do not yet know of the child ring at all.
+#[test]
+fn a_split_that_some_members_have_yet_to_hear_of_is_no_lost_quorum_in_either_half() {
+    let mut sim = cluster(1, []);
+    sim.run_for(secs(3));
+    let (at, before) = (sim.file("m"), survey(&mut sim));
+    let _job = sim.operate(async move |operator| {
+        let split = operator.plan_split(&operator.survey().await, RING, Some(at))?;
+        operator.split(&vec![keel_sim::key("administrator", 0)], &[split]).await
+    });
+    assert!(sim.run_until(JOB, |sim| sim.rings().len() > before.rings.len()));
+    let child = sim.rings().into_iter().find(|ring| !before.rings.contains_key(ring)).unwrap();
+    for (wait, spare) in [(1, 1), (5, -1)] {
+        sim.run_for(secs(wait));
+        let mut mixed = survey(&mut sim);
+        for late in [ServerId(1), ServerId(2)] {
+            mixed.rings.get_mut(&RING).unwrap().seats.insert(late, before.rings[&RING].seats[&late].clone());
+            mixed.rings.get_mut(&child).unwrap().seats.remove(&late);
+        }
+        let spares = [RING, child].map(|ring| mixed.spare_faults(&mixed.rings[&ring]));
+        assert_eq!(spares, [spare; 2], "after {wait} s more");
+    }
+}
+
+#[test]
+fn no_healthy_member_stays_absent_in_an_idle_ring_or_after_a_move_or_a_restart() {
+    let mut sim = cluster(2, [3]);
+    let steps: [fn(&mut Sim); 3] = [
+        |sim| sim.run_for(secs(60)),
+        |sim| crate::replace(sim, vec![ServerId(3)]),
+        |sim| {
+            let leader = sim.leader(RING);
+            sim.kill(leader);
+            sim.run_for(secs(10));
+            sim.start(leader);
+        },
+    ];
+    for (nth, step) in steps.into_iter().enumerate() {
+        step(&mut sim);
+        sim.run_for(secs(4));
+        for ring in survey(&mut sim).rings.values() {
+            for member in ring.committee().servers() {
+                assert_eq!(ring.seats[&member].absent, [], "s{member}, after step {nth}");
+            }
+        }
+    }
+}
