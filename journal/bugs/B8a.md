@@ -13,7 +13,11 @@ A certificate of an ended epoch is believed if it is no higher than that epoch's
 
 ## Fix
 
-None was tried. Such a member could fetch only by hash from the handover down, or copy a state. That changes how every member catches up across an epoch, and how the log is replayed.
+None. Tried: a member that knows of a handover ignores every other certificate of the ended epochs, and fetches only by hash from the handover down. The test below then passed, as did the tests of one member, and the
+simulator's tests of seats, splits, keys and restarts. The storms were not run.
+
+It was not kept, because the thief only has to answer first. With the test's two answers swapped, the member still made the fork final. Until it hears of the handover, a member cannot tell that certificate from a true one.
+And every member that is behind a handover would lose its fetches in ranges, and hold all the blocks up to the handover before any was final.
 
 ## Cost
 
