@@ -9,7 +9,7 @@ if not os.environ.get("CHECK_INSIDE"):
     os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], {**os.environ, "CHECK_INSIDE": "1"})
 
 import load as L
-from world import Server, World, each, now, sh
+from world import Host, Server, World, each, now, sh
 
 SIX = ["bergen", "boston", "hamburg", "lisbon", "miami", "seattle"]
 failures = []
@@ -384,6 +384,24 @@ def slow_link():
             back, url = ann.home / f"{project}-{source.name}", f"keel://{project}/{source.name}"
             expect("P32", keel(ann, "cp", *flags, source, url)[0] == 0, f"{source.name} goes up at {mbit_s} Mbit/s")
             expect("P24/P63", keel(ann, "cp", *flags, url, back)[0] == 0 and not sh(f"diff -rq {source} {back}", check=False).returncode, "and comes back")
+
+
+def flooded():
+    """P39: a stranger who keeps dialling every server, and leaves requests on each connection, fails no member's command."""
+    cluster(SIX + ["boston", "hamburg"], SIX[:4])
+    ann, bob = (L.User(w, name, "miami").enrol() for name in ("ann", "bob"))
+    ann.insist("project", "create", "alpha", "--home", "lisbon")
+    bob.join(ann, "alpha")
+    for user, path in ((ann, "a"), (bob, "z")):
+        keel(user, "cp", "-", f"keel://alpha/{path}", content=b"text")
+    keel(None, "admin", "split", "--at", "alpha/m")
+    stranger = Host(w, "stranger", None)
+    for n in range(4):
+        w.spawn([*stranger.enter, sys.executable, "-B", Path(__file__).parent / "flood.py", "requests", ann.profile / "user.key", *[s.ip for s in w.servers[n::4]]], stdout=open(os.devnull, "w"))
+    time.sleep(10)
+    commands = [["cat", "keel://alpha/a"], ["stat", "keel://alpha/a"], ["log", "keel://alpha/a"], ["ls", "-r", "keel://alpha/"], ["--max-stale", "1h", "ls", "keel://alpha/"], ["cp", "-", "keel://alpha/b"]]
+    for words, codes in zip(commands, each(lambda words: [keel(bob, *words)[0] for _ in range(5)], commands)):
+        expect("P39", not any(codes), f"{words} exits with {codes}")
 
 
 def hostile_servers():

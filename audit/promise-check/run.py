@@ -30,7 +30,7 @@ class Run:
         homes = rng.sample(sites, 3)
         projects = {"alpha": (self.f, homes[0]), "secret": (self.f, homes[1]), "brief": (self.f, rng.choice(homes))}
         self.load = L.Load(w, projects, args.seed, args.pause, args.large, args.bulk, args.slow, args.deletes, args.quota, args.wide)
-        self.stolen, self.intruder, self.rotations = None, None, []
+        self.stolen, self.intruder, self.rotations, self.added_again = None, None, [], False
         self.gone, self.status, self.n, self.splits, self.rotated = set(), {}, 0, 0, False
         self.rings_at_start = self.look()[1]["rings"]
         w.liars = self.victims(1, rng)  # The one primary that ever lies, or gets an old or a damaged disk.
@@ -229,6 +229,9 @@ class Run:
             left = [f"{f['text']} {f['rings']}" for f in status.get("findings", []) if (f["severity"] != "fine" or "votes, and" in f["text"]) and not any(e in f["text"] for e in expected) and f["rings"] != [self.stolen]]
             servers = self.live() + self.live(False)
             left += [f"{s.name} /health {answer}" for s, answer in zip(servers, each(Server.health, servers)) if answer[0] != 200 and not self.is_known(s, answer[1], status)]
+            if not self.added_again and any("run `keel admin add` again" in text for text in left):  # It ran while the catalog had no quorum.
+                self.added_again = True
+                self.world.note("repeated", words=["add"], ok=self.order("add", self.world.scratch / "cluster.toml", "--out", self.world.scratch / "made", tries=3))
             left += [f"status exits with {code}"] * (code not in (0, 8, *[5] * bool(self.stolen)))
             if not left or now() > t0 + patience:
                 self.world.record.add({"op": "calm", "why": why, "ok": not left, "left": left, "t0": t0, "t1": now()})
