@@ -249,6 +249,31 @@ fn an_upload_keeps_the_chunks_that_it_shares_with_a_version_that_expires() {
     assert!(held_chunks(&sim, SMALL, &upload) == sent, "an upload has lost chunks before its lease was over");
 }
 
+/// Each member loses its disk only once the one before votes again, so the ring never has more than one fault.
+// Known issue K20a.
+#[test]
+#[should_panic(expected = "no member has the upload")]
+fn an_upload_keeps_its_chunks_while_the_members_lose_their_disks_in_turn() {
+    let mut sim = without_history(&[]);
+    let upload: Blob = sim.rng.bytes(3 * MB as usize).into();
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Chunks(ToChunks::Upload(_, Step::GetReceipt { .. })))
+    });
+    sim.call(2, Ask::Save(sim.file("upload"), upload.clone(), Condition::Always));
+    sim.reconnect();
+    let members = [0, 1, 2, 3].map(ServerId);
+    let is_held = |sim: &Sim| members.iter().any(|member| !held_chunks(sim, *member, &upload).is_empty());
+    assert!(is_held(&sim), "nothing was sent");
+    for member in members {
+        sim.wipe(member);
+        sim.start(member);
+        let started = sim.now();
+        sim.run_for(secs(30));
+        assert!(sim.has_voted_since(member, started), "the member is not back");
+    }
+    assert!(is_held(&sim), "no member has the upload's chunks, though their lease is not over");
+}
+
 // Known issue K26.
 #[test]
 #[should_panic(expected = "has not caught up")]
