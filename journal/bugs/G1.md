@@ -27,6 +27,11 @@ An administrator's key now signs TLS handshakes too, as a server's identity does
 `those_who_look_after_the_cluster_do_not_wait_among_strangers` in `cli/tests/cluster/hostile_clients`, and `a_client_with_the_key_of_an_administrator_or_a_primary_is_known_for_as_long_as_that_key_is_listed`
 in `machine/src/admission/tests.rs`. The planted bugs are `admission-takes-the-balancer-for-a-stranger` and `introduction-left-out-of-surveys`. The first test makes its own client with a primary's key, so only the script has shown that the balancer uses it.
 
+## Attacked
+
+By reading: a handshake signs 130 bytes or more, and everything else in Keel signs a hash of 32, so neither signature can pass for the other. A key stops being favoured as soon as a server's directory drops it.
+A gateway that runs with an administrator's profile has its other users delegate to that lasting key, where the link's key used to be thrown away. Whoever has both the key and a server that saw such a delegation can read as that user.
+
 ## Limits
 
 Strangers can still slow each other, as `docs/guarantees.md` says. That includes `keel login`, `keel doctor` in a server's folder, and an operator who is no administrator while a server's copy of the catalog is not current.

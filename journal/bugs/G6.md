@@ -28,6 +28,12 @@ A primary may hold 64 MiB more of frames. While a user has connections open to a
 `a_key_has_one_account_however_many_founders_have_given_it_a_right` in `machine/src/admission/tests.rs`, and `sponsors_who_use_up_the_budget_of_all_users_stop_no_other_users_save` in `net/src/accept/arriving.rs`.
 The planted bugs are `admission-gives-a-key-an-account-for-each-founder` and `frames-of-a-few-sponsors-stop-all-saves`.
 
+## Attacked
+
+One key could still have an account for each founder. It opened a silent connection with each of four link keys, and then showed a right with each link key on another connection, which it closed.
+A silent connection had no user until it completed a message, so nothing bound the key to one sponsor. Now all open connections with a link key get its user when that becomes known
+(`connections_that_were_opened_before_their_key_was_known_share_the_one_account`, `admission-leaves-silent-connections-their-own-accounts`).
+
 ## Limits
 
 It takes 21 sponsors to hold every pass. Two can still hold up frames of over 1.5 MiB, which only very large orders are. Two keys of one sponsor can still hold up that sponsor's other users.

@@ -20,8 +20,17 @@ With over 1,000 connections, one that an honest client opened ahead of need may 
 
 ## Tests
 
-`strangers_who_never_finish_a_request_keep_no_user_out_and_cut_none_off` in `cli/tests/cluster/web.rs`. The planted bugs are `connections-that-are-idle-block-http` and `connections-with-a-session-are-displaced`. The gateway's side has no test.
+`strangers_who_never_finish_a_request_keep_no_user_out_and_cut_none_off` in `cli/tests/cluster/web.rs`. The planted bugs are `connections-that-are-idle-block-http` and `connections-with-a-session-are-displaced`.
+The gateway's test is `strangers_displace_no_connection_that_has_signed_a_request` in `cli/tests/cluster/s3.rs`, and its planted bug `connections-that-have-signed-are-displaced`.
+
+## Attacked
+
+- Under a shell's usual limit of 1,024 open files, the process ran out of files before its places were full, so nobody was displaced. The test had raised the limit for it. `keel web` and `keel s3` now raise their own
+  (`a_gateway_may_open_more_files_than_a_shell_usually_allows`, `connections-use-up-a-gateways-files`).
+- A copy from a project whose name S3 does not allow takes a route of its own, which did not keep its connection. So strangers could cut such a copy off (`connections-that-copy-are-displaced`).
+- They can still cut off the start of an upload of unknown length: [K33a](K33a.md).
 
 ## Still open
 
-Nothing bounds the memory of all of a gateway's transfers together. That has no test.
+Nothing bounds the memory of all of a gateway's transfers together. 1,000 may have 8 GiB in flight.
+`many_transfers_together_hold_only_the_widest_window_and_a_chunk_each` in `client/src/core/content/window.rs` is marked as expected to fail. It adds up the windows, and does not weigh the process.

@@ -22,6 +22,11 @@ One lookup a minute for each listed server that has a name and not an address.
 
 `a_flood_from_thousands_of_addresses_does_not_keep_out_a_listed_server` in `net/src/accept/handshakes.rs`. The planted bug is `connections-of-many-addresses-keep-servers-out`. The lookup itself has no test.
 
+## Attacked
+
+A lying server's name could resolve to thousands of addresses, each of which had kept places, and a flood from those shut the others out again. Only the first four of a name's addresses now have them
+(`a_liar_whose_name_has_thousands_of_addresses_does_not_keep_out_a_listed_server`, `connections-of-a-liars-many-addresses-are-kept`).
+
 ## Still open
 
 Before the handshake, only its address tells a server from a stranger. So a stranger who shares that address still keeps it out, and a server that dials from another address than its listed one gains nothing.

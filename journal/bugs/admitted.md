@@ -42,7 +42,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K30 | Any writer can fill the disks, whatever the quota. | Fixed for unsaved uploads: [M7](M7.md). Open for empty files, delete markers, names, metadata, S3 tokens and new projects, which no quota counts. Expected failure: `a_quota_limits_the_room_that_empty_files_take` in `execution/tests/execution`. |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Open. That this was the cause there is not proven. |
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that. |
-| K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Narrowed: [K33](K33.md). The connections are fixed. The transfers' memory is open. |
+| K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Narrowed: [K33](K33.md). The connections are fixed. The transfers' memory is open. Expected failure: `many_transfers_together_hold_only_the_widest_window_and_a_chunk_each` in `client/src/core/content/window.rs`. |
 | K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
 | K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open, with a test: [K35](K35.md). |
 | K36 | Balancing makes an overload worse. One run made 129 decisions. | Open. The 129 are not traced. |

@@ -29,8 +29,11 @@ impl GatewayArgs {
         Ok(self.users.iter().map(Profile::open).collect::<Result<_, _>>()?)
     }
 
-    /// The gateway's settings. `risk` is what an eavesdropper could do if the gateway has no HTTPS.
-    pub fn settings(&self, listen: SocketAddr, options: &Options, risk: &str) -> keel_s3::Options {
+    /// Prepares the process to be a gateway, and returns its settings. `risk` is what an eavesdropper could do if the
+    /// gateway has no HTTPS.
+    pub fn prepare(&self, listen: SocketAddr, options: &Options, risk: &str) -> keel_s3::Options {
+        // The usual limit of 1,024 files is reached before the listener is full, and only a full one makes strangers leave.
+        keel_server::raise_file_limit();
         let tls = self.tls_or_warn(listen, risk);
         keel_s3::Options { listen, tls, recency: options.recency(), patience: options.timeout }
     }

@@ -31,7 +31,7 @@ pub struct Args {
 pub fn run(args: &Args, options: &Options) -> Result<ExitCode> {
     let profile = options.profile()?;
     let others = args.gateway.other_profiles()?;
-    let settings = args.gateway.settings(args.listen, options, "read and alter files");
+    let settings = args.gateway.prepare(args.listen, options, "read and alter files");
     let gateway = Gateway::start(&profile, &others, &settings)?;
 
     for (user, key) in [&profile].into_iter().chain(&others).zip(gateway.keys()) {

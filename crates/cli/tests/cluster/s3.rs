@@ -2,14 +2,15 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::SystemTime;
 
 use hmac::{Hmac, KeyInit, Mac};
+use keel_client::HOME_VARIABLE;
 use sha2::{Digest, Sha256};
 
-use crate::harness::{Cluster, PATIENCE, Process, eventually};
+use crate::harness::{Cluster, KEEL, PATIENCE, Process, eventually, raise_file_limit};
 use crate::projects::Shell;
 
 pub struct Gateway {
@@ -30,9 +31,8 @@ impl Gateway {
         Self { _process: process, host, id, secret }
     }
 
-    /// Signs and sends a request such as `PUT /demo/a?tagging=`, whose parameters are in order. Returns the status
-    /// and the body of the answer.
-    pub fn ask(&self, line: &str, headers: &[&str], body: &str) -> (u16, String) {
+    /// The first line and the signed headers of a request. Other headers and the empty line are still to follow.
+    fn sign(&self, line: &str, headers: &[&str], body: &str) -> String {
         let sha256 = |text: &str| hex::encode(Sha256::digest(text));
         let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string().replace(['-', ':'], "");
         let (method, target) = line.split_once(' ').unwrap();
@@ -51,15 +51,38 @@ impl Gateway {
             key = mac.chain_update(step).finalize().into_bytes().to_vec();
         }
         let head = format!(
-            "{line} HTTP/1.1\n{all}connection:close\ncontent-length:{}\n\
-             authorization:AWS4-HMAC-SHA256 Credential={}/{scope}, SignedHeaders={names}, Signature={}\n\n",
-            body.len(),
+            "{line} HTTP/1.1\n{all}\
+             authorization:AWS4-HMAC-SHA256 Credential={}/{scope}, SignedHeaders={names}, Signature={}\n",
             self.id,
             hex::encode(key)
         );
-        let (mut stream, mut answer) = (TcpStream::connect(&self.host).unwrap(), String::new());
+        head.replace('\n', "\r\n")
+    }
+
+    /// A new connection, on which this text has been sent.
+    fn begin(&self, text: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(&self.host).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        stream.write_all((head.replace('\n', "\r\n") + body).as_bytes()).unwrap();
+        stream.write_all(text.as_bytes()).unwrap();
+        stream
+    }
+
+    /// Opens more connections than the gateway takes, and then one for a user, which must be served.
+    fn crowd(&self, mut meanwhile: impl FnMut()) {
+        let mut strangers = Vec::new();
+        for _ in 0..21 {
+            strangers.extend((0..50).map(|_| self.begin("GET / HTTP/1.1\r\n")));
+            meanwhile();
+        }
+        assert_eq!(self.status("HEAD /demo", &[], ""), 200);
+    }
+
+    /// Signs and sends a request such as `PUT /demo/a?tagging=`, whose parameters are in order. Returns the status
+    /// and the body of the answer.
+    pub fn ask(&self, line: &str, headers: &[&str], body: &str) -> (u16, String) {
+        let (head, length) = (self.sign(line, headers, body), body.len());
+        let request = format!("{head}connection:close\r\ncontent-length:{length}\r\n\r\n{body}");
+        let (mut stream, mut answer) = (self.begin(&request), String::new());
         _ = stream.read_to_string(&mut answer);
         (answer[9..12].parse().unwrap(), answer.split_once("\r\n\r\n").unwrap().1.into())
     }
@@ -100,6 +123,65 @@ fn an_operation_takes_only_the_parameters_and_headers_that_it_implements() {
     assert_eq!(shell.run("cat keel://demo/a"), "results\n");
     assert_eq!(gateway.status("HEAD /empty", &[], ""), 200);
     assert_eq!(gateway.status("PUT /demo/a?x-id=PutObject", &["x-amz-meta-a:b", "x-other:c"], "new"), 200);
+}
+
+#[test]
+fn strangers_displace_no_connection_that_has_signed_a_request() {
+    raise_file_limit();
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    // A copy from a name that S3 does not allow takes a route of its own.
+    let mut users = [("HEAD /demo", &[][..]), ("PUT /demo/a", &["x-amz-copy-source:/my_lab/a"])].map(
+        |(line, headers)| {
+            let head = gateway.sign(line, headers, "") + "content-length:0\r\n";
+            let user = gateway.begin(&format!("{head}\r\n"));
+            user.peek(&mut [0]).unwrap();
+            (user, head)
+        },
+    );
+    // Even a user's connection is closed if it idles, and a loaded machine may take long over this.
+    gateway.crowd(|| users.iter_mut().for_each(|(user, head)| _ = write!(user, "{head}\r\n")));
+    for (mut user, head) in users {
+        let mut answers = String::new();
+        _ = write!(user, "{head}connection:close\r\n\r\n");
+        _ = user.read_to_string(&mut answers);
+        assert_eq!(answers.matches("HTTP/1.1 ").count(), 23, "{head}");
+    }
+}
+
+// Known issue K33a.
+#[test]
+#[should_panic(expected = "the upload was cut off")]
+fn strangers_cut_off_no_slow_upload_of_unknown_length() {
+    raise_file_limit();
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let head =
+        gateway.sign("PUT /demo/a", &[], "a") + "transfer-encoding:chunked\r\nconnection:close\r\n\r\n";
+    let (mut user, mut answer) = (gateway.begin(&format!("{head}1\r\na\r\n")), String::new());
+    gateway.crowd(|| ());
+    _ = user.write_all(b"0\r\n\r\n");
+    _ = user.read_to_string(&mut answer);
+    assert!(answer.starts_with("HTTP/1.1 200"), "the upload was cut off: {answer:?}");
+}
+
+#[test]
+fn a_gateway_may_open_more_files_than_a_shell_usually_allows() {
+    let cluster = Cluster::start();
+    for kind in ["s3", "web"] {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"ulimit -Sn 1024 && exec "$0" "$1" --json --listen 127.0.0.1:0"#, KEEL, kind]);
+        command
+            .env(HOME_VARIABLE, cluster.folder().join("home"))
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null());
+        let mut gateway = Process(command.spawn().unwrap());
+        BufReader::new(gateway.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        let limits = std::fs::read_to_string(format!("/proc/{}/limits", gateway.0.id())).unwrap();
+        let line = limits.lines().find_map(|line| line.strip_prefix("Max open files")).unwrap();
+        let soft_and_hard = Vec::from_iter(line.split_whitespace());
+        assert_eq!(soft_and_hard[0], soft_and_hard[1], "keel {kind}");
+    }
 }
 
 #[test]

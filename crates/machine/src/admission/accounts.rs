@@ -82,7 +82,8 @@ pub(super) struct Accounts {
     /// The user behind each connection key. When `users` is full, it replaces `earlier_users` and starts empty.
     users: BTreeMap<PublicKey, KnownUser>,
     earlier_users: BTreeMap<PublicKey, KnownUser>,
-    open: BTreeMap<Link, Connection>,
+    /// Ordered by the connection's key first, so that those which share one can be found.
+    open: BTreeMap<(PublicKey, u64), Connection>,
     /// The one account of each user who has open connections, and their number. It is that of the first of them.
     connected: BTreeMap<PublicKey, (KnownUser, usize)>,
     offences: BTreeMap<ServerId, RateLimit<BURST_MS>>,
@@ -104,7 +105,7 @@ impl Accounts {
                 Some(user) => Account::User(user),
                 None if self
                     .open
-                    .get(&link)
+                    .get(&by_key(link))
                     .is_none_or(|connection| connection.used_as_newcomer < NEWCOMER_BUDGET) =>
                 {
                     Account::Newcomers
@@ -118,11 +119,11 @@ impl Accounts {
         if self.listed.contains(&link.key) {
             return Some(KnownUser::alone(link.key));
         }
-        let by_key = || {
+        let remembered = || {
             let user = self.users.get(&link.key).or_else(|| self.earlier_users.get(&link.key))?;
             Some(self.connected.get(&user.key).map_or(*user, |(user, _)| *user))
         };
-        self.open.get(&link).and_then(|connection| connection.user).or_else(by_key)
+        self.open.get(&by_key(link)).and_then(|connection| connection.user).or_else(remembered)
     }
 
     pub fn recognise(&mut self, link: Link, user: KnownUser) {
@@ -131,6 +132,13 @@ impl Accounts {
         }
         let user = self.user_of(link).unwrap_or(user);
         self.assign(link, user);
+        if !self.users.contains_key(&link.key) {
+            // The other connections with this key are now the user's too, even if they never complete a message.
+            let others = self.open.range((link.key, 0)..=(link.key, u64::MAX));
+            for link in Vec::from_iter(others.map(|(&(key, number), _)| Link { number, key })) {
+                self.assign(link, user);
+            }
+        }
         if self.users.len() >= KNOWN_KEYS {
             self.earlier_users = std::mem::take(&mut self.users);
         }
@@ -139,7 +147,9 @@ impl Accounts {
 
     /// Gives an open connection its user, unless it has one.
     fn assign(&mut self, link: Link, user: KnownUser) {
-        if let Some(connection) = self.open.get_mut(&link).filter(|connection| connection.user.is_none()) {
+        if let Some(connection) =
+            self.open.get_mut(&by_key(link)).filter(|connection| connection.user.is_none())
+        {
             let (first, connections) = self.connected.entry(user.key).or_insert((user, 0));
             *connections += 1;
             connection.user = Some(*first);
@@ -149,7 +159,7 @@ impl Accounts {
     /// Records that a connection is open. A closed connection may still be charged or blamed afterwards, but only
     /// open ones have an entry, so nothing leaks.
     pub fn heard(&mut self, link: Link) {
-        if self.open.entry(link).or_default().user.is_none()
+        if self.open.entry(by_key(link)).or_default().user.is_none()
             && !self.listed.contains(&link.key)
             && let Some(user) = self.user_of(link)
         {
@@ -158,7 +168,7 @@ impl Accounts {
     }
 
     pub fn gone(&mut self, link: Link) {
-        if let Some(user) = self.open.remove(&link).and_then(|connection| connection.user)
+        if let Some(user) = self.open.remove(&by_key(link)).and_then(|connection| connection.user)
             && let Entry::Occupied(mut connected) = self.connected.entry(user.key)
         {
             connected.get_mut().1 -= 1;
@@ -171,7 +181,7 @@ impl Accounts {
 
     pub fn note_offence(&mut self, now: Instant, peer: Peer) {
         let is_too_much = match peer {
-            Peer::Client(link) => self.open.contains_key(&link),
+            Peer::Client(link) => self.open.contains_key(&by_key(link)),
             Peer::Server(server) => {
                 let offences = self.offences.entry(server).or_default();
                 let is_tolerated = offences.is_open(now);
@@ -203,7 +213,7 @@ impl Accounts {
             if self.user_of(link).is_some() {
                 return;
             }
-            self.open.entry(link).and_modify(|connection| connection.used_as_newcomer += cost);
+            self.open.entry(by_key(link)).and_modify(|connection| connection.used_as_newcomer += cost);
         }
         if let Some(allowance) = self.allowance(now, account) {
             self.spend(now, account, cost, allowance);
@@ -230,4 +240,8 @@ impl Accounts {
     pub fn opens(&self, account: Account) -> Instant {
         self.limits.get(&account).map(RateLimit::opens).unwrap_or_default()
     }
+}
+
+fn by_key(link: Link) -> (PublicKey, u64) {
+    (link.key, link.number)
 }

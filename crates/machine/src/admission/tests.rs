@@ -301,6 +301,21 @@ fn a_key_has_one_account_however_many_founders_have_given_it_a_right() {
 }
 
 #[test]
+fn connections_that_were_opened_before_their_key_was_known_share_the_one_account() {
+    let (mut admission, key) = (admission(), link(99).key);
+    let under = |founder| KnownUser { key, sponsor: link(100 + founder).key };
+    let silent = [0, 1, 2, 3].map(|number| Link { number: 10 + number, ..link(number) });
+    silent.into_iter().for_each(|link| admission.opened(link));
+    for number in 0..4 {
+        admission.opened(link(number));
+        admission
+            .observe(START, &Action::Notice(Notice::Recognised { link: link(number), user: under(number) }));
+        admission.gone(link(number));
+    }
+    assert_eq!(silent.map(|link| admission.account(START, Peer::Client(link))), [Account::User(under(0)); 4]);
+}
+
+#[test]
 fn a_client_with_the_key_of_an_administrator_or_a_primary_is_known_for_as_long_as_that_key_is_listed() {
     let mut admission = admission();
     let mut directory = (*admission.directory).clone();

@@ -26,6 +26,9 @@ const PLACES: usize = 1024;
 /// How many places of a listed server's address do not count: enough for all its lanes and stripes at once.
 const KEPT_PLACES: isize = 16;
 
+/// How many of one server's addresses have such places. A liar's name may resolve to thousands.
+const KEPT_ADDRESSES: usize = 4;
+
 /// How long a handshake counts as young. It covers the longest round trip.
 const PROTECTED_FOR: Duration = Duration::from_millis(400);
 
@@ -62,9 +65,10 @@ impl Handshakes {
         Self { protected_for: PROTECTED_FOR, ..Self::silent() }
     }
 
-    /// Sets the addresses of the listed servers.
-    pub fn keep_places_for(&mut self, addresses: &[IpAddr]) {
-        self.listed = addresses.iter().copied().map(source_of).collect();
+    /// Sets the addresses of each listed server.
+    pub fn keep_places_for<'a>(&mut self, servers: impl IntoIterator<Item = &'a Vec<IpAddr>>) {
+        let kept = servers.into_iter().flat_map(|addresses| addresses.iter().take(KEPT_ADDRESSES));
+        self.listed = kept.copied().map(source_of).collect();
     }
 
     /// How many of the source's places count. Negative if some that are kept for it are unused.
@@ -165,9 +169,10 @@ mod tests {
     }
 
     /// Whether a listed server at address 0 gets a place and keeps it for a second, beside a flood from these addresses.
-    fn server_gets_in_beside(flooder: impl Fn(u64) -> IpAddr) -> bool {
+    /// `liar` has the addresses of another listed server.
+    fn server_gets_in_beside(flooder: impl Fn(u64) -> IpAddr, liar: Vec<IpAddr>) -> bool {
         let (mut handshakes, began, mut server) = (Handshakes::begun(), Instant::now(), None);
-        handshakes.keep_places_for(&[ipv4(0)]);
+        handshakes.keep_places_for(&[vec![ipv4(0)], liar]);
         for number in 1..12_000 {
             let now = began + Duration::from_micros(100 * number);
             handshakes.enter(now, flooder(number), number);
@@ -180,13 +185,18 @@ mod tests {
 
     #[test]
     fn a_flood_from_thousands_of_addresses_does_not_keep_out_a_listed_server() {
-        assert!(server_gets_in_beside(ipv4));
+        assert!(server_gets_in_beside(ipv4, Vec::new()));
+    }
+
+    #[test]
+    fn a_liar_whose_name_has_thousands_of_addresses_does_not_keep_out_a_listed_server() {
+        assert!(server_gets_in_beside(|number| ipv4(1 + number % 2000), (1..=2000).map(ipv4).collect()));
     }
 
     // Known issue K42.
     #[test]
     #[should_panic(expected = "the server was kept out")]
     fn a_flood_from_a_listed_servers_own_address_does_not_keep_it_out() {
-        assert!(server_gets_in_beside(|_| ipv4(0)), "the server was kept out");
+        assert!(server_gets_in_beside(|_| ipv4(0), Vec::new()), "the server was kept out");
     }
 }

@@ -140,9 +140,8 @@ impl<I: Inbox> Acceptor<I> {
                     found.insert(server.id, addresses.map(|address| address.ip()).collect());
                 }
             }
-            let listed = Vec::from_iter(found.values().flatten().copied());
-            self.silent.lock().keep_places_for(&listed);
-            self.handshakes.lock().keep_places_for(&listed);
+            self.silent.lock().keep_places_for(found.values());
+            self.handshakes.lock().keep_places_for(found.values());
             sleep(BETWEEN_LOOKUPS).await;
         }
     }

@@ -34,10 +34,11 @@ impl S3Route for KeelSource {
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
-        let S3Request { method, uri, mut headers, credentials, .. } = request;
+        let S3Request { method, uri, mut headers, credentials, extensions, .. } = request;
         let (Some(signer), Some((source_bucket, rest))) = (credentials, split_source(&headers)) else {
             fail!(AccessDenied, "the request is not signed");
         };
+        keel_http::keep_connection(&extensions);
         let mut query: Vec<_> = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()).collect();
         let has = |wanted| query.iter().any(|(name, _)| name == wanted);
         let operation = if has("uploadId") && has("partNumber") { "UploadPartCopy" } else { "CopyObject" };

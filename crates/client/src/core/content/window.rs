@@ -15,7 +15,7 @@ const NARROWEST: u64 = 2 * MIB;
 /// Enough for any path within a site.
 const AMPLE: u64 = 8 * MIB;
 
-/// Enough for 280 MB/s over a path of 300 ms. It also bounds the memory of all a client's transfers together.
+/// Enough for 280 MB/s over a path of 300 ms. A client's transfers share it, though each may have `AMPLE`.
 const WIDEST: u64 = 80 * MIB;
 
 /// A chunk that takes longer than this spent most of the time in a queue.
@@ -124,5 +124,16 @@ mod tests {
         assert_eq!(after(&mut other, &[150]) + after(&mut one, &[150]), WIDEST);
         drop(other);
         assert_eq!(after(&mut one, &[150]), WIDEST);
+    }
+
+    // Known issue K33.
+    #[test]
+    #[should_panic(expected = "the transfers hold")]
+    fn many_transfers_together_hold_only_the_widest_window_and_a_chunk_each() {
+        let windows = Windows::default();
+        let mut transfers = Vec::from_iter((0..1000).map(|_| windows.open()));
+        transfers.iter_mut().for_each(|window| _ = after(window, &[2]));
+        let held = transfers.iter().map(|window| window.flow.under_way()).sum::<u64>();
+        assert!(held <= WIDEST + 1000 * MIB, "the transfers hold {} MiB", held / MIB);
     }
 }

@@ -1,0 +1,20 @@
+# K33a: strangers can cut off the start of an S3 upload of unknown length
+
+**State:** open
+
+## How it showed
+
+A signed PUT with `Transfer-Encoding: chunked` had sent its first byte when strangers filled the gateway's 1,000 places. Its connection was closed. Nothing was saved, and the client saw the failure.
+
+## Cause
+
+The fix of [K33](K33.md) displaces a connection that has shown no signature in 2 s. The gateway reads up to 1 MiB of such a body, to learn its length, before its S3 library checks the signature.
+A connection that has signed an earlier request is safe.
+
+## Fix
+
+None was made. The gateway would have to check signatures itself, ahead of the library. An access key's id is no secret, so it cannot earn the place. Before K33's fix, the same strangers kept every new client out, which was worse.
+
+## Tests
+
+`strangers_cut_off_no_slow_upload_of_unknown_length` in `cli/tests/cluster/s3.rs` is marked as expected to fail.
