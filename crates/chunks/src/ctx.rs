@@ -15,7 +15,7 @@ use keel_wire::chunks::{Relay, Transfer};
 use crate::fetch::{Fetcher, transfer};
 use crate::local_chunks::LocalChunks;
 use crate::seats::Seats;
-use crate::unsaved::Unsaved;
+use crate::unsaved::{self, Unsaved};
 use crate::unstored::Unstored;
 
 /// How long a receipt is valid, which is well over a request's lifetime. Chunks are kept this long even if their
@@ -30,6 +30,10 @@ pub const LEASE_MARGIN: Duration = Duration::from_secs(60);
 /// writer sent them.
 const HANDED_OVER_ONE_IN: u64 = 16;
 
+/// In a project with a quota, they may also come to only this many times the bound on unsaved uploads. Otherwise a liar
+/// could keep the project at that bound. An honest leaver has at most the bound, but each chunk counts as the largest.
+const HANDED_OVER_BOUNDS: u64 = 4;
+
 pub struct Ctx {
     pub seats: Seats,
     pub local_chunks: LocalChunks,
@@ -37,7 +41,8 @@ pub struct Ctx {
     pub unstored: Unstored,
     pub unsaved: Unsaved,
     /// For each leaver, the most that the chunks which we fetched at its request may take, and when they expire.
-    handed_over: BTreeMap<ServerId, (u64, Instant)>,
+    /// There is one sum for the whole disk, and one for each project with a quota.
+    handed_over: BTreeMap<(ServerId, Option<ProjectId>), (u64, Instant)>,
     /// The damaged chunks that are being fetched again.
     damaged: Vec<(RingId, ChunkId)>,
     /// The length of an upload's lease.
@@ -213,7 +218,8 @@ impl Ctx {
             out.push(transfer(from, ring, chunk, Transfer::Taken));
         } else if !self.fetcher.wants(&chunk)
             && self.fetcher.has_room_to_spare()
-            && self.charge_leaver(now, from)
+            && self.admits(now, ring, chunk.project)
+            && self.charge_leaver(now, from, ring, chunk.project)
         {
             self.fetcher.want(
                 now,
@@ -225,15 +231,22 @@ impl Ctx {
         }
     }
 
-    /// Counts one more chunk from this leaver, unless it has had its share of our disk.
-    fn charge_leaver(&mut self, now: Instant, leaver: ServerId) -> bool {
+    /// Counts one more chunk from this leaver, unless it has had its share of our disk, or of the project's bound.
+    fn charge_leaver(&mut self, now: Instant, leaver: ServerId, ring: RingId, project: ProjectId) -> bool {
         self.handed_over.retain(|_, (_, expires)| now < *expires);
-        let (disk, (bytes, expires)) = (&self.local_chunks.disk, self.handed_over.entry(leaver).or_default());
-        if disk.nearly_full() || disk.space().is_some_and(|space| *bytes >= space.room() / HANDED_OVER_ONE_IN)
-        {
+        let disk = &self.local_chunks.disk;
+        let of_disk = disk.space().map(|space| (None, space.room() / HANDED_OVER_ONE_IN));
+        let of_project = unsaved::limit(ring, project, &self.seats)
+            .map(|limit| (Some(project), limit.saturating_mul(HANDED_OVER_BOUNDS)));
+        let shares = of_disk.into_iter().chain(of_project);
+        let used = |of| self.handed_over.get(&(leaver, of)).map_or(0, |(bytes, _)| *bytes);
+        if disk.nearly_full() || shares.clone().any(|(of, share)| used(of) >= share) {
             return false;
         }
-        (*bytes, *expires) = (*bytes + CHUNK_BYTES, now + self.lease);
+        for (of, _) in shares {
+            let (bytes, expires) = self.handed_over.entry((leaver, of)).or_default();
+            (*bytes, *expires) = (*bytes + CHUNK_BYTES, now + self.lease);
+        }
         true
     }
 

@@ -324,8 +324,13 @@ impl Intake {
     /// Drops the offers and receipts that wait in a ring that we have left. Their chunks are about to be deleted.
     pub fn leave(&mut self, left: RingId) {
         self.offers.retain(|offer| offer.upload.uploader.ring != left);
-        self.finished.retain(|(_, request)| request.uploader.ring != left);
+        self.stop_renewing(left);
         self.unsynced.retain(|(_, stored)| !matches!(stored, Event::Stored { ring, .. } if *ring == left));
+    }
+
+    /// Signs no more receipts in this ring without a new gathering, since chunks may have gone.
+    pub fn stop_renewing(&mut self, ring: RingId) {
+        self.finished.retain(|(_, request)| request.uploader.ring != ring);
     }
 
     pub fn on_gone(&mut self, link: Link) {

@@ -166,6 +166,7 @@ impl Machine for ChunkServer {
             self.reconciler.retry(now, ring, gap, out);
         }
         for ring in ctx.take_unmended() {
+            self.intake.stop_renewing(ring);
             self.reconciler.retry(now, ring, Gap::default(), out);
         }
         if let Some(ring) = ctx.count_unsaved(now, out) {

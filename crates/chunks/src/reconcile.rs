@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Kept, Part, Snapshot, Ticket, Write};
+use keel_machine::{Action, Event, Instant, Kept, Lease, Part, Snapshot, Ticket, Write};
 use keel_proof::content::{ChunkId, Content, Visited};
 use keel_proof::state::Bookmark;
 use keel_proof::{Block, Committee, Hash, Height, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
@@ -503,7 +503,9 @@ impl Pass {
         let may_be_needed = |chunk| self.needed.contains(chunk) || self.unwalked.contains(&chunk.project);
         for (chunk, kept) in ours.filter(|(chunk, _)| !may_be_needed(chunk)) {
             if kept.lease == Some(Kept::LOST_LEASE) {
-                out.push(Action::Write(Write::Lease(*chunk, ctx.upload_lease(self.ring))));
+                // The lost lease may have been a receipt's, and an upload's lease can be ended early (rule X4).
+                let leases = [Lease::Firm(ctx.receipt_end(self.ring)), ctx.upload_lease(self.ring)];
+                out.extend(leases.map(|lease| Action::Write(Write::Lease(*chunk, lease))));
             } else if kept.lease < Some(self.time) {
                 ctx.local_chunks.discard(self.ring, *chunk, self.time, out);
             }

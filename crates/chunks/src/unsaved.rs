@@ -43,6 +43,7 @@ pub struct Unsaved {
 
 #[derive(Default)]
 struct Account {
+    limit: u64,
     /// What the last scan found, and what has been stored since.
     bytes: u64,
     added_since_scan: u64,
@@ -56,7 +57,8 @@ struct Account {
 struct Scan {
     after: ChunkId,
     bytes: u64,
-    /// Set if the project is at its limit. The uploads' leases that were given before this time are then ended.
+    /// Set if the last scan has just found the project at its limit. The uploads' leases that were given before this
+    /// time are then ended.
     abandoned_before: Option<Time>,
     has_ended_leases: bool,
 }
@@ -64,23 +66,20 @@ struct Scan {
 impl Unsaved {
     /// Whether the project may upload more.
     pub fn admits(&mut self, now: Instant, ring: RingId, project: ProjectId, seats: &Seats) -> bool {
-        let (Some(most), Some(time)) = (seats.largest_save(ring, project), seats.time(ring)) else {
+        let (Some(limit), Some(time)) = (limit(ring, project, seats), seats.time(ring)) else {
             self.accounts.remove(&project);
             return true;
         };
-        let limit = most.saturating_add(most / 8 + SLACK_BYTES);
         // After a restart, nothing is known about what is unsaved, or about how long ago it came.
         let unknown = || Account { added_since_scan: limit, last_stored: time, ..Account::default() };
         let account = self.accounts.entry(project).or_insert_with(unknown);
+        account.limit = limit;
         let is_full = account.bytes >= limit;
         if account.scan.is_none()
             && account.next_scan <= now
             && (is_full || account.added_since_scan > limit / 4)
         {
-            let abandoned_before = is_full.then(|| account.begun_by(time));
-            let after = ChunkId { project, hash: Hash::default() };
-            account.scan = Some(Scan { after, bytes: 0, abandoned_before, has_ended_leases: false });
-            account.added_since_scan = 0;
+            account.begin_scan(project, None);
         }
         !is_full
     }
@@ -131,6 +130,10 @@ impl Unsaved {
             return None;
         }
         (account.bytes, account.next_scan) = (scan.bytes, now + BETWEEN_SCANS);
+        // Only a new count may end leases. An older one includes uploads that have been saved since.
+        if scan.bytes >= account.limit && scan.abandoned_before.is_none() {
+            account.begin_scan(project, Some(account.begun_by(time)));
+        }
         scan.has_ended_leases.then_some(project)
     }
 
@@ -139,7 +142,18 @@ impl Unsaved {
     }
 }
 
+/// The most that the project may have unsaved. `None` if it has no quota.
+pub fn limit(ring: RingId, project: ProjectId, seats: &Seats) -> Option<u64> {
+    seats.largest_save(ring, project).map(|most| most.saturating_add(most / 8 + SLACK_BYTES))
+}
+
 impl Account {
+    fn begin_scan(&mut self, project: ProjectId, abandoned_before: Option<Time>) {
+        let after = ChunkId { project, hash: Hash::default() };
+        self.scan = Some(Scan { after, bytes: 0, abandoned_before, has_ended_leases: false });
+        self.added_since_scan = 0;
+    }
+
     /// The time at or after which all the uploads began that are still under way.
     fn begun_by(&self, time: Time) -> Time {
         if time.since(self.last_stored) >= IDLE { time } else { self.busy_since }

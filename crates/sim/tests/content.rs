@@ -10,7 +10,7 @@ use keel_adversary::Attack;
 use keel_client::Error;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
-use keel_proof::content::{Chunk, Content, split};
+use keel_proof::content::{Chunk, ChunkId, Content, split};
 use keel_proof::{BatchSignature, Claim, Time};
 use keel_proof::{
     Blob, Condition, Delegation, Epoch, Hash, Key, Metadata, Op, Outcome, Receipt, RingId, ServerId, Setting,
@@ -579,7 +579,8 @@ fn a_rings_size_includes_what_was_saved_during_its_reconciliation() {
 
 /// A member is asked for a receipt of content that only another member has, with 192 indexes for each part. It
 /// fetches them one by one, which stands for the walk over the millions of chunks of a file of a few TB.
-fn ask_for_a_receipt_after_a_walk(parts: usize) {
+/// Returns the request, and the time at which the newest receipt expires.
+fn ask_for_a_receipt_after_a_walk(parts: usize) -> (Sim, Message, Rc<RefCell<Option<Time>>>) {
     let round_trips = (0..4).map(|from| (0..4).map(|to| if from == to { 1 } else { 150 }).collect());
     let mut sim = cluster(Shape { round_trips_ms: Some(round_trips.collect()), ..Shape::tolerating(1) });
     let mut chunks = Vec::new();
@@ -612,14 +613,12 @@ fn ask_for_a_receipt_after_a_walk(parts: usize) {
         false
     });
     let content = Content { size, root, depth: 3 };
-    sim.inject_from_user(
-        USER,
-        ServerId(2),
-        message(Step::GetReceipt { content, source: Some(HOME), age_ms: 0 }),
-    );
+    let request = message(Step::GetReceipt { content, source: Some(HOME), age_ms: 0 });
+    sim.inject_from_user(USER, ServerId(2), request.clone());
     assert!(sim.run_until(secs(500), |_| expires.borrow().is_some()), "no receipt came");
     let left = expires.take().unwrap().since(keel_sim::START_TIME + sim.now());
     assert!(left >= keel_proof::limits::REQUEST_LIFETIME, "no client takes a receipt with {left:?} left");
+    (sim, request, expires)
 }
 
 #[test]
@@ -630,6 +629,26 @@ fn a_receipt_outlasts_a_request_after_a_short_walk() {
 #[test]
 fn a_receipt_outlasts_a_request_however_long_its_walk_took() {
     ask_for_a_receipt_after_a_walk(8);
+}
+
+#[test]
+fn a_slow_receipt_is_renewed_without_a_walk_until_its_member_finds_damage() {
+    let (mut sim, request, expires) = ask_for_a_receipt_after_a_walk(8);
+    sim.run_for(secs(200));
+    // The member has found no damage yet, but a walk would.
+    sim.shape.primaries().into_iter().for_each(|server| sim.rot_chunks(server));
+    sim.inject_from_user(USER, ServerId(2), request.clone());
+    assert!(sim.run_until(secs(1), |_| expires.borrow().is_some()), "the receipt is not renewed");
+    expires.take();
+    for hash in (0..200).map(|nth| Hash::of_bytes(&noise(nth, 32))) {
+        let (chunk, message) = (ChunkId { project: sim.projects[0], hash }, Transfer::Want { wait: false });
+        let want = Message::Chunks(ToChunks::Member { ring: RingId(1), chunk, message });
+        sim.forge(HOME, Node::Server(ServerId(2)), want);
+    }
+    sim.run_for(secs(10));
+    sim.inject_from_user(USER, ServerId(2), request);
+    sim.run_for(secs(10));
+    assert_eq!(expires.take(), None, "a member vouches for content that it knows to be damaged");
 }
 
 /// A cluster in which a file was saved, and some of its chunks have then rotted on every disk. The scrub is resting.

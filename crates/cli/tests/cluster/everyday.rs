@@ -206,8 +206,14 @@ fn an_unknown_outcome_can_be_asked_for_again_but_only_of_its_own_file() {
     let mut cluster = Cluster::start();
     succeeds(&mut cluster.keel(&["cp", "keel://demo/hello.txt", "note"]));
     cluster.kill(&RING[1..]);
-    let failed = cluster.keel(&["cp", "--json", "--timeout", "3", "note", "keel://demo/"]).output().unwrap();
-    let error: Value = serde_json::from_slice(&failed.stderr).unwrap();
+    // On a busy machine the time may run out while the project's name is looked up. Nothing has been signed then.
+    let mut error = Value::Null;
+    eventually("a save is signed", || {
+        let mut copy = cluster.keel(&["cp", "--json", "--timeout", "3", "note", "keel://demo/"]);
+        error = serde_json::from_slice(&copy.output().unwrap().stderr).unwrap();
+        assert_eq!(error["code"], 5, "{error}");
+        error["request"].is_string()
+    });
     let ask = ["outcome", "keel://demo/note", error["request"].as_str().unwrap()];
     RING[1..].iter().for_each(|name| cluster.restart(name));
     let answer = || cluster.keel(&ask).output().unwrap().status.code();

@@ -40,7 +40,9 @@ fn paused_after_its_plan(shell: &Shell, arguments: &str) -> Process {
 
 fn resume(mut sync: Process) -> Option<i32> {
     sync.signal(Signal::CONT);
-    sync.0.wait().unwrap().code()
+    let status = sync.0.wait().unwrap();
+    assert!(status.code().is_some(), "the sync was ended by {status}");
+    status.code()
 }
 
 #[test]

@@ -166,9 +166,10 @@ impl Replica {
         let account = self.account_of(ctx, &update.entry);
         self.check_room(ctx, &update.entry.signed.request.author, &account, weight(&update.entry), source)?;
         // If our disk is nearly full, refuse content from clients, but accept it when another member relays it. So
-        // if every disk is full, no member times the leader on a request that the leader must refuse.
+        // if every disk is full, no member times the leader on a request that the leader must refuse. An exhausted
+        // disk takes none at all, since we store what is in the pool whenever we come to lead (rule X3).
         let leads = self.pbft.leader() == self.me;
-        let may_refuse = leads || matches!(source, Source::Client(_));
+        let may_refuse = leads || matches!(source, Source::Client(_)) || ctx.context.disk.is_exhausted();
         if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full() {
             return Err(Declined::Full);
         }

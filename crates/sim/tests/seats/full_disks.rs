@@ -2,8 +2,8 @@
 
 use keel_machine::RareEvent;
 use keel_proof::content::{Chunk, ChunkId, split};
-use keel_proof::{Blob, Condition, Hash, Op, ServerId, Setting};
-use keel_sim::{Ask, Capacity, Detail, Node, Shape, Sim, SiteLink};
+use keel_proof::{Blob, Condition, Hash, Op, ServerId, Setting, SiteId};
+use keel_sim::{Ask, Capacity, Damage, Detail, Node, Shape, Sim, SiteLink};
 use keel_wire::Message;
 use keel_wire::chunks::{Relay, Step, ToChunks, Transfer};
 
@@ -138,6 +138,26 @@ fn nothing_is_collected_that_a_missing_index_may_list() {
     assert!(!shared.is_empty() && held_chunks(&sim, SMALL, &edited) == shared, "needed chunks are gone");
 }
 
+/// A cluster whose uploads have their real lease, and whose project has this quota.
+fn with_quota(bytes: u64, spares: &[u16]) -> Sim {
+    let mut shape = Shape { spares: spares.iter().copied().map(SiteId).collect(), ..Shape::tolerating(1) };
+    shape.periods.lease = secs(48 * 3600);
+    let mut sim = drop_history(Sim::new(1, shape, Detail::Faults));
+    set_quota(&mut sim, bytes);
+    sim
+}
+
+/// Sends a file's chunks, and gets no further.
+fn upload_only(sim: &mut Sim, size: u64) -> Blob {
+    let bytes: Blob = sim.rng.bytes(size as usize).into();
+    sim.lose(|_, _, message| {
+        matches!(message, Message::Chunks(ToChunks::Upload(_, Step::GetReceipt { .. })))
+    });
+    sim.call(2, Ask::Save(sim.file("upload"), bytes.clone(), Condition::Always));
+    sim.reconnect();
+    bytes
+}
+
 fn set_quota(sim: &mut Sim, bytes: u64) {
     let call = sim.ask(0, Ask::Administer(sim.file(""), Op::Configure(vec![Setting::Quota(Some(bytes))])));
     saved(sim, call);
@@ -171,6 +191,60 @@ fn saved_uploads_do_not_count_as_unsaved() {
     set_quota(&mut sim, 4 * MB);
     (0..12).for_each(|_| _ = save_new(&mut sim, "replaced", 4 * MB));
     assert!(sim.now() < secs(60), "the saves waited until {:?}", sim.now());
+}
+
+/// A member's count still includes the last large upload, which has been saved since.
+#[test]
+fn an_upload_that_pauses_loses_nothing_while_its_project_is_within_the_bound() {
+    let mut sim = with_quota(60 * MB, &[]);
+    let paused = upload_only(&mut sim, 15 * MB);
+    let sent = held_chunks(&sim, SMALL, &paused);
+    sim.run_for(secs(130));
+    for _ in 0..2 {
+        save_new(&mut sim, "replaced", 58 * MB);
+    }
+    sim.run_for(secs(60));
+    assert!(held_chunks(&sim, SMALL, &paused) == sent, "an upload within the bound has lost chunks");
+}
+
+/// With its index, a member has lost the leases of its receipts, and takes their chunks for uploads.
+#[test]
+fn the_bound_on_uploads_ends_no_lease_that_may_be_a_receipts() {
+    let mut sim = with_quota(2 * MB, &[]);
+    let bytes = upload_only(&mut sim, 4 * MB);
+    let sent = held_chunks(&sim, SMALL, &bytes);
+    sim.kill(SMALL);
+    sim.damage(SMALL, Damage::Index);
+    sim.start(SMALL);
+    let started = sim.now();
+    sim.run_for(secs(30));
+    upload_only(&mut sim, 20 * MB);
+    while sim.now() < started + secs(200) {
+        upload_only(&mut sim, MB / 2);
+    }
+    assert!(sim.now() < started + secs(290));
+    assert!(held_chunks(&sim, SMALL, &bytes) == sent, "chunks are gone within a receipt's lifetime");
+}
+
+#[test]
+fn a_leaver_cannot_keep_a_project_at_its_bound() {
+    let mut sim = with_quota(2 * MB, &[3]);
+    replace(&mut sim, vec![SMALL]);
+    sim.kill(SMALL);
+    save_new(&mut sim, "before", MB / 2);
+    for _ in 0..12 {
+        sim.run_for(secs(45));
+        for _ in 0..25 {
+            let (chunk, bytes) = junk(&mut sim);
+            for member in servers(0..2) {
+                forge(&mut sim, member, chunk, Transfer::Take);
+                forge(&mut sim, member, chunk, Transfer::Here(bytes.clone()));
+            }
+        }
+    }
+    let began = sim.now();
+    save_new(&mut sim, "after", MB / 2);
+    assert!(sim.now() - began < secs(5), "a leaver's junk has held up a save");
 }
 
 fn junk(sim: &mut Sim) -> (ChunkId, Blob) {
@@ -225,6 +299,31 @@ fn small_files_do_not_take_the_last_of_a_members_disk() {
         save(&mut sim, 1, 50_000);
         sim.run_for(secs(5));
         assert!(sim.has_voted_since(member, since));
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+/// No quorum has room for a small file, and one user keeps sending them.
+#[test]
+fn a_ring_deletes_while_too_many_members_have_no_space_for_small_files() {
+    for full in [[0, 1], [2, 3], [1, 3], [0, 2]].map(servers) {
+        let mut sim = without_history(&[]);
+        (0..20).for_each(|nth| _ = save_new(&mut sim, &format!("garbage-{nth}"), 50_000));
+        let size = sim.disk_used(full[0]) + 10_000;
+        full.iter().for_each(|member| sim.resize_disk(*member, size));
+        let mut deletes = Vec::new();
+        for nth in 0..240 {
+            let bytes = sim.rng.bytes(1000).into();
+            sim.ask(2, Ask::Save(sim.file(&format!("small-{}", nth % 60)), bytes, Condition::Always));
+            if (60..80).contains(&nth) {
+                let garbage = sim.file(&format!("garbage-{}", nth - 60));
+                deletes.push(sim.ask(1, Ask::Delete(garbage, Condition::Always)));
+            }
+            sim.run_for(secs(1));
+            assert!(full.iter().all(|member| sim.disk_used(*member) < size), "a disk has overflowed");
+        }
+        deletes.into_iter().for_each(|call| _ = saved(&mut sim, call));
+        save(&mut sim, 1, 1000);
         assert_eq!(sim.check(), Ok(()));
     }
 }
@@ -291,7 +390,7 @@ fn a_member_whose_link_is_faster_than_its_ring_catches_up() {
     };
     sim.kill(SMALL);
     (0..60).for_each(|round| save_many(&mut sim, round));
-    sim.degrade(keel_proof::SiteId(3), Some(SiteLink { mbit_s: Some(3), loss_percent: 0.0 }));
+    sim.degrade(SiteId(3), Some(SiteLink { mbit_s: Some(3), loss_percent: 0.0 }));
     sim.start(SMALL);
     let started = sim.now();
     (0..200).for_each(|round| save_many(&mut sim, round));
