@@ -216,10 +216,16 @@ fn an_unknown_outcome_can_be_asked_for_again_but_only_of_its_own_file() {
     });
     let ask = ["outcome", "keel://demo/note", error["request"].as_str().unwrap()];
     RING[1..].iter().for_each(|name| cluster.restart(name));
-    let answer = || cluster.keel(&ask).output().unwrap().status.code();
-    eventually("the outcome is known", || answer() != Some(5));
-    let exists = cluster.keel(&["stat", "keel://demo/note"]).output().unwrap().status.code();
-    assert!(answer() == exists && matches!(exists, Some(0 | 3)));
+    let answer = |question: &[&str]| {
+        let mut code = None;
+        eventually("the ring answers", || {
+            code = cluster.keel(question).output().unwrap().status.code();
+            code != Some(5)
+        });
+        code
+    };
+    let answers = [&ask[..], &["stat", "keel://demo/note"], &ask].map(answer);
+    assert!(answers == [Some(0); 3] || answers == [Some(3); 3], "{answers:?}");
 
     succeeds(&mut cluster.keel(&["project", "create", "elsewhere", "--home", "tokyo"]));
     for other in ["keel://demo/never-written", "keel://elsewhere/note"] {
