@@ -121,7 +121,7 @@ impl Cluster {
     pub fn recovery(&self) -> EpochChange {
         let (last, committee) = (&self.ring.tip.header, &self.ring.rules.committee);
         let next = Committee { recovered_from: Some(last.hash()), ..committee.successor(View(0)) };
-        let command = Command::Recover { last: last.clone().into(), next: next.into() };
+        let command = Command::Recover { last: last.clone().into(), next: next.into(), position: None };
         let order = Order::new(committee.cluster, command).signed_by(&key(USER));
         EpochChange::Recovery(ProvenOrder::new(self.founding.founding_summary(), Vec::new(), order).into())
     }

@@ -13,7 +13,7 @@ A version's number is one more than the last in the state, and the state that su
 ## Fix
 
 None was tried. The survivors know neither which files were saved nor how often. So the next version of every file in the ring would have to skip more numbers than the lost members could have used, and a file that
-the state has never seen could not begin at 1. A client that saw the dropped save reports the loss, except in the case of [Q4](Q4.md).
+the state has never seen could not begin at 1. A client that saw the dropped save reports the loss (see also [Q4](Q4.md)).
 
 ## Cost
 

@@ -14,6 +14,8 @@ A member reports an epoch before it has synced the order, and the command stoppe
 
 Until the new epoch has certified a header, the command sends the order to each next member that lacks it. A member syncs before it votes, so a certificate shows that a quorum has the order for good.
 
+At first a refusal of that order failed the command after 5 s, so one lying member could fail any recovery whose new epoch was slow to begin. A quorum has the order by then, so refusals are now ignored.
+
 ## Cost
 
 Until then, each look at the ring takes up to 3 s longer if a next member is silent.
@@ -21,3 +23,4 @@ Until then, each look at the ring takes up to 3 s longer if a next member is sil
 ## Tests
 
 `a_recovery_ends_though_a_power_cut_takes_its_order_from_every_member` in `sim/tests/seats/successors.rs`. The planted bug is `recovery-order-sent-once`.
+Beside it is `a_next_member_that_refuses_the_recovery_order_does_not_fail_the_recovery`, with `recovery-fails-on-one-refusal`.

@@ -1,10 +1,10 @@
 # Q2: after a second recovery, a primary accused an honest secondary
 
-**State:** no bug
+**State:** open
 
 ## How it showed
 
-It was seen twice before the recovery's rules were restated, and nothing of those runs was kept. It could not be made to show again.
+It was seen twice before the recovery's rules were restated, and nothing of those runs was kept. It could not be made to show again, so no test is expected to fail. That does not prove that it is gone.
 
 ## Cause
 

@@ -62,6 +62,10 @@ pub enum Objection {
          word of {0}. If you know for yourself that they are lost, name them with --lost"
     )]
     Unconfirmed(String),
+    #[error(
+        "it passes over members to whom the ring may have handed over, and would drop what they have saved"
+    )]
+    SkipsAnEpoch,
 }
 
 impl<T: Transport> Operator<T> {
@@ -124,7 +128,7 @@ impl Grounds {
         let check = Check { grounds: self, directory, verifier };
         match &order.command {
             Command::Publish(records) => records.iter().try_for_each(|(_, record)| check.record(record)),
-            Command::Recover { last, next } => check.recovery(last, None, next),
+            Command::Recover { last, next, position } => check.recovery(last, *position, next),
             Command::Reserve(it) => check.recovery(&it.last, it.position, &it.next),
             Command::ChangeMembers(_)
             | Command::Fence { .. }
@@ -145,16 +149,16 @@ impl Grounds {
         order: &Order,
         lost: &[ServerId],
     ) -> Result<Vec<ServerId>, Objection> {
-        let (last, next) = match &order.command {
-            Command::Recover { last, next } => (&**last, &**next),
+        let (last, next, position) = match &order.command {
+            Command::Recover { last, next, position } => (&**last, &**next, *position),
             // A tentative reservation binds nobody to its successor.
-            Command::Reserve(it) if it.is_firm => (&it.last, &it.next),
+            Command::Reserve(it) if it.is_firm => (&it.last, &it.next, it.position),
             _ => return Ok(Vec::new()),
         };
         let verifier = &Verifier::default();
         let check = Check { grounds: self, directory, verifier };
         let (_, ended) = check.ended_by(next)?;
-        let (position, successor) = (check.position_of(last, &ended), Reservation::successor_of(last, next));
+        let successor = Reservation::successor_of(last, next);
         let agrees = |it: &Testimony| match &order.command {
             Command::Reserve(ours) => {
                 it.promised == Some(ours.rank()) && it.reserved.is_none_or(|it| it == successor)
@@ -218,6 +222,10 @@ impl Check<'_> {
     /// `last` must have been prepared at `position` or later.
     fn recovery(&self, last: &Header, position: Option<Position>, next: &Committee) -> Result<(), Objection> {
         let (ring, (chain, ended)) = (next.ring, self.ended_by(next)?);
+        // Rule F5. Members that hold only the handover would confirm this, whatever the next epoch has saved.
+        if last.handover.is_some() && last.epoch == ended.epoch && next.recovered_from.is_some() {
+            return Err(Objection::SkipsAnEpoch);
+        }
         let prepared = self.position_of(last, &ended);
         proven(
             prepared.is_some() && prepared >= position

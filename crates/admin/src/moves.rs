@@ -269,8 +269,9 @@ impl<T: Transport> Operator<T> {
         {
             // A member reports the new epoch before it has synced the order, so a power cut can take that back.
             let lacks_it = |server: &ServerId| ring.seats.get(server).is_none_or(|seat| seat.epoch < *epoch);
-            self.instruct(&Vec::from_iter(goal.members.iter().copied().filter(lacks_it)), instruction)
-                .await?;
+            let laggards = Vec::from_iter(goal.members.iter().copied().filter(lacks_it));
+            // A quorum has taken the order already, and a liar may be the only one left to refuse it.
+            _ = self.instruct(&laggards, instruction).await;
             return Ok(false);
         }
         if goal.is_superseded(ring) || ring.committee().servers().eq(goal.members.iter().copied()) {

@@ -256,6 +256,22 @@ impl<T: Transport> Operator<T> {
         first: &Survey,
         lost: &[ServerId],
     ) -> BTreeMap<RingId, Result<Recovery, Error>> {
+        let (started, mut plans) = (self.transport.now(), self.plan_rings(first, lost).await);
+        // A silent member may only be starting, and an operator who then names it as lost may lose saves.
+        while plans.values().any(|plan| matches!(plan, Err(Error::Unaccounted { .. })))
+            && self.transport.now().since(started) < PATIENCE
+        {
+            self.transport.pause(POLL).await;
+            plans = self.plan_rings(&self.survey().await, lost).await;
+        }
+        plans
+    }
+
+    async fn plan_rings(
+        &self,
+        first: &Survey,
+        lost: &[ServerId],
+    ) -> BTreeMap<RingId, Result<Recovery, Error>> {
         let lost = &Vec::from_iter(lost.iter().chain(self.directory.departed.keys()).copied());
         let needs_the_lost = |ring: &RingSurvey| {
             let committee = ring.committee();

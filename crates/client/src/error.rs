@@ -43,8 +43,9 @@ pub enum Error {
     #[error("every answer failed verification: {0}")]
     Unverified(FailureReport),
     #[error(
-        "ring {ring} was recovered from height {kept}, but you have seen height {seen}, so saved work was lost; \
-         tell the administrators, and remove the file `memory` from your profile to accept the loss"
+        "ring {ring} was recovered from height {kept}, but you have seen height {seen}{}; \
+         tell the administrators, and remove the file `memory` from your profile to accept the loss",
+        if kept < seen { ", so saved work was lost" } else { " under a later leader, so saved work may be lost" }
     )]
     Rewound { ring: RingId, seen: Height, kept: Height },
     #[error("you may not read this project; ask an owner to share it with you")]

@@ -257,7 +257,10 @@ mod tests {
         let appointment = Some(rotation.digest());
         let next =
             Committee { recovered_from: Some(last.hash()), appointment, ..founders.successor(zeroed()) };
-        let recover = Order::new(cluster, Command::Recover { last: last.into(), next: next.clone().into() });
+        let recover = Order::new(
+            cluster,
+            Command::Recover { last: last.into(), next: next.clone().into(), position: None },
+        );
         let order =
             ProvenOrder::new(summary, vec![rotation], Order { appointment, ..recover }.signed_by(&key(9)));
         let mut catalog = EpochChain::new(founders.into());

@@ -132,7 +132,7 @@ fn takes_over(sim: &mut Sim, signer: u32, rotations: &[Order]) -> bool {
         appointment,
         ..sim.committee(RING).successor(View(0))
     };
-    let command = Command::Recover { last: Box::new(last), next: Box::new(next) };
+    let command = Command::Recover { last: Box::new(last), next: Box::new(next), position: None };
     let order = order_after(sim, rotations, command).signed_by(&key("administrator", signer));
     let proven_order = ProvenOrder::new(sim.directory.founding.founding_summary(), rotations.to_vec(), order);
     let epoch_changes = vec![EpochChange::Recovery(Box::new(proven_order))];
@@ -264,7 +264,7 @@ fn a_member_restarts_though_it_has_followed_administrators_who_were_never_publis
     for other in next.members.iter_mut().filter(|it| it.server != member) {
         other.voting = key("nobody", other.server.0).public();
     }
-    let recover = Command::Recover { last: last.into(), next: next.into() };
+    let recover = Command::Recover { last: last.into(), next: next.into(), position: None };
     for command in [recover, Command::Fence { ring: RING, epoch: Epoch(1) }] {
         let order = order_after(&sim, &given_up, command).signed_by(&usurper);
         let proven_order =
@@ -309,7 +309,7 @@ fn a_proof_from_while_the_clocks_were_ahead_refuses_no_administrators_to_whom_th
     let recovery_of = |ended: &Committee, last: &Header| {
         let (recovered_from, appointment) = (Some(last.hash()), Some(rotations[0].digest()));
         let next = Committee { recovered_from, appointment, ..ended.successor(View(0)) };
-        let recover = Command::Recover { last: last.clone().into(), next: next.into() };
+        let recover = Command::Recover { last: last.clone().into(), next: next.into(), position: None };
         let order = Order { appointment, ..away.order(planned, recover) }.signed_by(&key("administrator", 1));
         EpochChange::Recovery(
             ProvenOrder::new(away.founding.founding_summary(), rotations.clone(), order).into(),

@@ -149,7 +149,7 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
     };
     fails(&mut cluster.sign_forged(&file, with_a_false_key), 1, "nothing proves that the voting key");
     let with_a_false_state = |order: &mut Order| {
-        if let Command::Recover { last, next } = &mut order.command {
+        if let Command::Recover { last, next, .. } = &mut order.command {
             last.root = Hash::default();
             next.recovered_from = Some(last.hash());
         }
@@ -172,7 +172,8 @@ fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
     }
     let directory = Profile::open(cluster.path("ann")).unwrap().directory().clone();
     let from_the_founding = |order: &mut Order| {
-        if let Command::Recover { last, next } = &mut order.command {
+        if let Command::Recover { last, next, position } = &mut order.command {
+            *position = None;
             let (committee, verifier) = (directory.rings[&next.ring].clone(), Default::default());
             let rules = keel_execution::Rules { directory: directory.clone().into(), committee, verifier };
             **last = rules.genesis(Arc::new(keel_proof::map::MemoryNodes::default())).header;
@@ -299,7 +300,7 @@ fn nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows() {
     let (last, ended) = (chain[0].last_header().clone(), &founded.rings[&RingId::CATALOG]);
     let mut next = Committee { recovered_from: Some(last.hash()), ..ended.successor(ended.first_view) };
     next.members.iter_mut().for_each(|member| member.voting = thiefs_key());
-    let recover = Command::Recover { last: last.into(), next: next.clone().into() };
+    let recover = Command::Recover { last: last.into(), next: next.clone().into(), position: None };
     let order = cluster.signed(founded.order(keel_net::now(), recover));
     let recovery = ProvenOrder::new(founded.founding.founding_summary(), Vec::new(), order);
     *chain = vec![EpochChange::Recovery(recovery.into())];
@@ -328,7 +329,7 @@ fn a_client_follows_no_recovery_under_a_change_of_administrators_that_expired_un
         let last = Header { ring, ..BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap() };
         let next =
             Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(ended.first_view) };
-        let recover = Command::Recover { last: last.into(), next: next.into() };
+        let recover = Command::Recover { last: last.into(), next: next.into(), position: None };
         let order = Order { appointment, ..directory.order(keel_net::now(), recover) }.signed_by(&usurper);
         let proven_order = ProvenOrder::new(directory.founding.founding_summary(), vec![rotation], order);
         [EpochChange::Recovery(proven_order.into())]

@@ -308,13 +308,16 @@ impl ClusterView {
         Ok(verified)
     }
 
-    /// Fails if a recovery restarted the ring from below a header that the user has seen. The floor alone would not
+    /// Fails if a recovery restarted the ring from before a header that the user has seen. The floor alone would not
     /// reveal that loss, since the ring reaches the same height again with other contents.
     pub(crate) fn check_kept(&self, ring: RingId, floor: Floor) -> Result<(), Error> {
         let since = self.rings[&ring].cuts.iter().filter(|cut| cut.epoch > floor.epoch);
-        match since.map(|cut| cut.height).min() {
-            Some(kept) if kept < floor.height => Err(Error::Rewound { ring, seen: floor.height, kept }),
-            _ => Ok(()),
+        // Lemma 2 vouches only for a header at or past the floor's position. Views start anew in each epoch.
+        let is_on_an_earlier_branch = |cut: &Cut| cut.epoch == floor.epoch.next() && cut.view < floor.view;
+        let lossy = since.filter(|cut| cut.height < floor.height || is_on_an_earlier_branch(cut));
+        match lossy.map(|cut| cut.height).min() {
+            Some(kept) => Err(Error::Rewound { ring, seen: floor.height, kept }),
+            None => Ok(()),
         }
     }
 

@@ -1,5 +1,6 @@
 //! One user of a client: the user's key, the delegation for the client's links, and the user's floor in each ring.
 
+use std::cmp::{Reverse, max_by_key};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{
     Blob, ClusterId, Delegation, Entry, Epoch, Header, Height, Invalid, Key, Op, PublicKey, Receipt,
 };
+use keel_proof::{Certificate, View};
 use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
 use keel_wire::consensus::Update;
 use parking_lot::Mutex;
@@ -37,6 +39,8 @@ struct Shared {
 pub struct Floor {
     pub epoch: Epoch,
     pub height: Height,
+    /// The view in which that header was certified, or the earliest if it was certified in several.
+    pub view: View,
 }
 
 /// A signed update. However often it is submitted, it applies at most once.
@@ -131,8 +135,9 @@ impl Session {
         self.0.floors.lock().entry(ring).or_default().raise(floor);
     }
 
-    pub(crate) fn saw(&self, header: &Header) {
-        self.raise(header.ring, Floor { epoch: header.epoch, height: header.height });
+    pub(crate) fn saw(&self, certificate: &Certificate) {
+        let Header { ring, epoch, height, .. } = certificate.header;
+        self.raise(ring, Floor { epoch, height, view: certificate.view });
     }
 }
 
@@ -144,7 +149,8 @@ fn is_fit_for_a_private_project(request: &Request) -> bool {
 
 impl Floor {
     pub fn raise(&mut self, other: Self) {
-        *self = Self { epoch: self.epoch.max(other.epoch), height: self.height.max(other.height) };
+        let newer = max_by_key(*self, other, |floor| (floor.epoch, floor.height, Reverse(floor.view)));
+        *self = Self { height: self.height.max(other.height), ..newer };
     }
 }
 

@@ -11,7 +11,7 @@ use keel_proof::*;
 use crate::ring::{HOME, Moment, Ring, START, founding, owner, secret};
 
 fn floor(height: u64) -> Floor {
-    Floor { epoch: Epoch(0), height: Height(height) }
+    Floor { epoch: Epoch(0), height: Height(height), ..Floor::default() }
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn a_floor_in_an_unknown_child_ring_makes_the_read_fresh() {
     let mut stage = Stage::new(&ring, HOME, owner());
     assert_eq!(stage.read(&ring, PLAIN).1.nonce, None);
     let child_ring = ring.split("a").epoch_chain.ring();
-    stage.session.raise(child_ring, Floor { epoch: Epoch(1), height: Height(9) });
+    stage.session.raise(child_ring, Floor { epoch: Epoch(1), height: Height(9), ..Floor::default() });
     assert_ne!(stage.read(&ring, PLAIN).1.nonce, None);
 }
 

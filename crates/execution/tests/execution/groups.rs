@@ -329,7 +329,10 @@ fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
     });
     let (ended, last) = (recovered.rules.committee.clone(), recovered.tip.header.clone());
     let next = Committee { recovered_from: Some(last.hash()), ..ended.successor(VIEW) };
-    let order = Order::new(ended.cluster, Command::Recover { last: last.into(), next: next.clone().into() });
+    let order = Order::new(
+        ended.cluster,
+        Command::Recover { last: last.into(), next: next.clone().into(), position: None },
+    );
     let order = order.signed_by(&key(ADMINISTRATORS[0])).signed_by(&key(ADMINISTRATORS[1]));
     let summary = recovered.rules.directory.founding.founding_summary();
     recovered.epoch_changes.push(EpochChange::Recovery(ProvenOrder::new(summary, Vec::new(), order).into()));

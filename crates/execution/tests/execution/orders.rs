@@ -336,7 +336,7 @@ pub fn usurpation(ring: &Ring) -> EpochChange {
     let abandoned = signed(directory.order(ring.time, publishing(1, usurper))).signed_by(&key(22));
     let (last, appointment) = (ring.tip.header.clone(), Some(abandoned.digest()));
     let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
-    let recover = Command::Recover { last: last.into(), next: next.into() };
+    let recover = Command::Recover { last: last.into(), next: next.into(), position: None };
     let order = Order { appointment, ..directory.order(ring.time, recover) }.signed_by(&key(22));
     let proven_order = ProvenOrder::new(directory.founding.founding_summary(), vec![abandoned], order);
     EpochChange::Recovery(proven_order.into())
@@ -548,7 +548,7 @@ fn a_recovery_applies_to_one_epoch_under_its_own_administrators_and_voids_every_
     let recovery = |cluster: &mut Cluster, appointment| {
         let (last, ended) = (cluster.ring.tip.header.clone(), &cluster.ring.rules.committee);
         let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
-        cluster.sign(Command::Recover { last: last.into(), next: next.into() })
+        cluster.sign(Command::Recover { last: last.into(), next: next.into(), position: None })
     };
     let (founded, early) = (cluster.ring.rules.committee.clone(), recovery(&mut cluster, None));
     let change = EpochChange::Recovery(cluster.proven(&[], &early));

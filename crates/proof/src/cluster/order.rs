@@ -34,6 +34,8 @@ pub enum Command {
     Recover {
         last: Box<Header>,
         next: Box<Committee>,
+        /// As in [`Reservation`]. By it a user can tell whether `last` includes what the user has seen (rule F3).
+        position: Option<Position>,
     },
     Split(Split),
     SetOwner(SetOwner),
@@ -149,7 +151,8 @@ impl Reservation {
     }
 
     pub fn recovery(&self) -> Command {
-        Command::Recover { last: Box::new(self.last.clone()), next: Box::new(self.next.clone()) }
+        let Self { last, next, position, .. } = self.clone();
+        Command::Recover { last: Box::new(last), next: Box::new(next), position }
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
     Certificate, Command, Committee, Epoch, Header, Height, Invalid, ProvenOrder, ServerId, Verified,
     Verifier,
 };
-use crate::{KeyRange, RingId};
+use crate::{KeyRange, RingId, View};
 
 /// How one epoch gave way to the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +36,8 @@ pub struct Cut {
     /// The epoch that the recovery began.
     pub epoch: Epoch,
     pub height: Height,
+    /// The view in which the kept header was prepared. It need not descend from a lower header of a later view.
+    pub view: View,
 }
 
 /// A ring's chain of epochs: each committee, and the proof that it followed the committee before. Every link has been
@@ -67,9 +69,8 @@ impl EpochChange {
 
     /// Where a recovery cut the chain. `None` for a handover.
     pub fn cut(&self) -> Option<Cut> {
-        let Self::Recovery(proven_order) = self else { return None };
-        let (last, next) = recovery(&proven_order.order.command).ok()?;
-        Some(Cut { epoch: next.epoch, height: last.height })
+        let Command::Recover { last, next, position } = self.recovery_order()?.command() else { return None };
+        Some(Cut { epoch: next.epoch, height: last.height, view: position.map_or(View(0), |it| it.view) })
     }
 
     /// The ring whose epoch this epoch change claims to end.
@@ -109,7 +110,7 @@ impl EpochChange {
 
 fn recovery(command: &Command) -> Result<(&Header, &Committee), Invalid> {
     match command {
-        Command::Recover { last, next } => Ok((last, next)),
+        Command::Recover { last, next, .. } => Ok((last, next)),
         _ => Err(Invalid::Malformed("a recovery rests on some other order")),
     }
 }

@@ -91,7 +91,8 @@ impl Ring {
             recovered_from: Some(last.header.hash()),
             ..self.epoch_chain.committee().successor(self.view)
         };
-        let command = Command::Recover { last: Box::new(last.header.clone()), next: Box::new(next) };
+        let command =
+            Command::Recover { last: Box::new(last.header.clone()), next: Box::new(next), position: None };
         let order = Order::new(self.directory.cluster, command).signed_by(&key("administrator", 0));
         let proven_order = ProvenOrder::new(self.directory.founding.founding_summary(), Vec::new(), order);
         self.epoch_chain.extend(&self.verifier, &[EpochChange::Recovery(Box::new(proven_order))]).unwrap();

@@ -8,15 +8,15 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use keel_admin::Error as JobError;
+use keel_admin::{Error as JobError, Objection};
 use keel_client::core::Recency;
 use keel_proof::catalog::Record;
 use keel_proof::{Command, Condition, Hash, Order, Outcome, Phase, ProvenOrder, Reservation};
-use keel_proof::{ServerId, SiteId, VersionNumber};
+use keel_proof::{Committee, Epoch, ServerId, SiteId, VersionNumber};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::admin::{Activity, Instruction};
 use keel_wire::consensus::{ToConsensus, ToMember};
-use keel_wire::reply::Reply;
+use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
 use crate::recoveries::{Archive, begin_recovering_all, lose_recovery_orders, recover};
@@ -711,6 +711,74 @@ fn a_recovery_ends_though_a_power_cut_takes_its_order_from_every_member() {
     sim.finish(&job, JOB).expect("the job ends").unwrap();
     assert_eq!(save(&mut sim, 0, 100), number.next());
     audit(&mut sim, number.next());
+}
+
+/// The new epoch is slow to certify a header, as when its joiners have much to copy. One joiner refuses the order.
+#[test]
+fn a_next_member_that_refuses_the_recovery_order_does_not_fail_the_recovery() {
+    let (mut sim, lost) = (cluster(1, [1, 2]), servers([1, 2]));
+    let (number, liar) = (save(&mut sim, 0, 100), sim.shape.spare(1));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.lose(|_, _, message| matches!(between_members(message), Some(ToMember::Propose { .. })));
+    sim.lose(move |from, to, _| to == Node::Server(liar) && matches!(from, Node::Server(_)));
+    let asked = Rc::new(RefCell::new(Vec::new()));
+    let noted = Rc::clone(&asked);
+    sim.lose(move |from, to, message| match message {
+        Message::Consensus(ToConsensus::AdminOrder(tag, _)) if to == Node::Server(liar) => {
+            noted.borrow_mut().push((from, *tag));
+            true
+        }
+        _ => false,
+    });
+    let job = begin_recovering_all(&mut sim, &Archive::default(), &lost);
+    assert!(sim.run_until(JOB, |_| !asked.borrow().is_empty()));
+    for _ in 0..300 {
+        for (operator, tag) in asked.take() {
+            let refusal = Reply::Declined(Declined::Invalid(Epoch(0), "no".into()));
+            sim.forge(liar, operator, Message::Reply(tag, refusal));
+        }
+        sim.run_for(Duration::from_millis(100));
+    }
+    sim.reconnect();
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+}
+
+/// Servers 0 and 3 would confirm this recovery, since they hold nothing above the handover. It would drop version 2.
+#[test]
+fn nobody_signs_a_recovery_that_passes_over_the_epoch_which_a_handover_began() {
+    let mut sim = cluster(1, [3, 1, 2]);
+    let joiner = save_in_the_next_epoch(&mut sim);
+    sim.isolate(&[LIAR, STAYER, joiner].map(Node::Server));
+    let job = sim.operate(async |operator| {
+        let ring = operator.survey().await.rings.remove(&RING).unwrap();
+        let (held, ended) = (ring.seats[&ServerId(0)].held_lock.clone().unwrap(), ring.committee());
+        assert!(held.header.handover.is_some() && held.header.epoch == ended.epoch);
+        let next =
+            Committee { recovered_from: Some(held.header.hash()), ..ended.successor(ended.first_view) };
+        let (last, position) = (held.header.clone(), Some(held.position()));
+        let reservation =
+            Reservation { attempt: 0, is_firm: true, last, next, position, may_lose_saves: false };
+        let (directory, now) = (operator.directory(), held.header.time);
+        let orders =
+            [reservation.recovery(), Command::Reserve(reservation.into())].map(|it| directory.order(now, it));
+        let grounds = operator.grounds(&orders).await;
+        orders.map(|order| grounds.check(directory, now, &order))
+    });
+    let objections = sim.finish(&job, JOB).unwrap();
+    assert!(objections.iter().all(|it| *it == Err(Objection::SkipsAnEpoch)), "{objections:?}");
+}
+
+#[test]
+fn a_recovery_waits_for_a_survivor_that_is_still_starting() {
+    let (mut sim, lost, survivor) = (cluster(1, [1, 2]), servers([1, 2]), ServerId(0));
+    let number = save(&mut sim, 0, 100);
+    lost.iter().chain([&survivor]).for_each(|server| sim.cut_power(*server));
+    let job = begin_recovering_all(&mut sim, &Archive::default(), &lost);
+    sim.run_for(secs(20));
+    sim.start(survivor);
+    sim.finish(&job, JOB).expect("the job ends").unwrap();
+    assert_eq!(save(&mut sim, 0, 100), number.next());
 }
 
 /// Server 3 has missed a save. Someone who has seen the fence sends it again and again, with the header that server 3

@@ -86,7 +86,11 @@ impl Server {
         let mut epoch_chain = last.epoch_chain.clone();
         let recovered_from = Some(last.certificate.header.hash());
         let next = Committee { recovered_from, ..epoch_chain.committee().successor(View(1)) };
-        let command = Command::Recover { last: last.certificate.header.clone().into(), next: next.into() };
+        let command = Command::Recover {
+            last: last.certificate.header.clone().into(),
+            next: next.into(),
+            position: None,
+        };
         let order = Order::new(self.directory.cluster, command).signed_by(&administrator());
         let proven_order = ProvenOrder::new(self.directory.founding.founding_summary(), Vec::new(), order);
         epoch_chain.extend(&Verifier::default(), &[EpochChange::Recovery(proven_order.into())]).unwrap();

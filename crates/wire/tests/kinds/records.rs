@@ -214,7 +214,7 @@ fn state(pins: &mut Pins) {
 }
 
 fn administration(pins: &mut Pins) {
-    let (name, cuts) = (|| "name".to_owned(), vec![Cut { epoch: EPOCH, height: HEIGHT }]);
+    let (name, cuts) = (|| "name".to_owned(), vec![Cut { epoch: EPOCH, height: HEIGHT, view: VIEW }]);
     let project = Project { id: PROJECT, name: name(), home: SITE, faults: 1, owner: USER, salt: 2 };
     pins.variants([
         Record::Administrators(administrators()),
@@ -245,7 +245,7 @@ fn administration(pins: &mut Pins) {
             expires: TIME,
         }),
         Command::Fence { ring: RING, epoch: EPOCH },
-        Command::Recover { last: Box::new(header()), next: Box::new(committee()) },
+        Command::Recover { last: Box::new(header()), next: Box::new(committee()), position: Some(POSITION) },
         Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
         Command::SetOwner(SetOwner { project: project.clone(), owner: USER, expires: TIME }),
         Command::SetCap(SetCap { project, bytes: Some(2), shares: vec![(range(), 1)], expires: TIME }),

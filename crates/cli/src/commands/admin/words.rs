@@ -62,7 +62,7 @@ fn command(directory: &Directory, command: &Command) -> String {
             if reservation.may_lose_saves { ", SAVES MAY BE LOST" } else { "" },
             self::command(directory, &reservation.recovery())
         ),
-        Command::Recover { last, next } => format!(
+        Command::Recover { last, next, .. } => format!(
             "{}: begin epoch {} from height {} of epoch {}, stamped {} (header {:.16}), with [{}]",
             ring(directory, next.ring),
             next.epoch,

@@ -137,7 +137,7 @@ impl Read {
     fn raise_floor<T>(&self, ctx: &Ctx, answer: &Certified<T>) -> Result<(), Error> {
         ctx.cluster_view.check_kept(self.ring, self.floor)?;
         ctx.cluster_view.check_inherited(self.ring, &self.session)?;
-        self.session.saw(&answer.certificate.header);
+        self.session.saw(&answer.certificate);
         Ok(())
     }
 

@@ -382,7 +382,7 @@ impl Update {
         // would hide the loss from the user's next read.
         let kept = ctx.cluster_view.check_kept(self.ring, self.session.floor(self.ring));
         if kept.and_then(|()| ctx.cluster_view.check_inherited(self.ring, &self.session)).is_ok() {
-            self.session.saw(&outcome.certificate.header);
+            self.session.saw(&outcome.certificate);
         }
         Some(Ok(Done::Updated(outcome)))
     }
