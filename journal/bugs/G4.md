@@ -32,9 +32,10 @@ That ended the script's collapse. Three more parts came from harder cases, in th
 |---|---|---|
 | the simulator, on very slow processors | No leader was replaced, but each block held one save, and the overload never ended. | An overloaded leader spaces its blocks. |
 | the tripled load, kept up | Saves waited in mailboxes for a minute. Clients heard nothing, took the overload to be over, and retried as before. Goodput fell to 270 a second. | Mailboxes drop an update after 3 s, and a client's belief lasts for 30 s. Goodput was 600. |
-| the same | Retries to silent members still took most of the time that servers had for clients. | A silent leader narrows the client's window, down to one save. Goodput was 1,200. |
+| the same | Retries to silent members still took most of the time that servers had for clients. | A silent leader narrows the client's window, down to one save. Goodput was 1,200 in one run, and 650 in a longer one. |
 
-With all of it, the script answers every save, those of the burst too, and the median wait is 0.3 s again 5 s after the burst.
+With all of it, the script answers every save, those of the burst too, and the median wait is 0.3 s again 5 s after the burst. It passed in three runs of three, the last with its folders in memory.
+A fourth run could not tell, since other work had swamped the machine. An overload of minutes is slower to clear: see [G4b](G4b.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # G5: after a pause of 2 s, separate clients kept the primaries' links full for good
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -17,7 +17,8 @@ The proposals' pacer gave way to them, down to 1 MB a second. Rounds of attestat
 
 Rule L10, as in G4. A primary's answers to pulls for small reads now wait for the pacer of its answers to readers: the newest goes first, and a stale one is dropped. While a round of attestations is late, fewer begin.
 
-The script then answers every save, and no leader was replaced in the run in which we counted.
+The script then answers every save, and no leader was replaced in the run in which we counted. It passed in three runs of three, the last with its folders in memory. In that one the reads
+did not recover: see [G5b](G5b.md). In a fourth run other work had swamped the machine, and most saves failed from before the pause until 45 s after it.
 
 ## Cost
 
@@ -26,7 +27,7 @@ See G4. With no pause, the script's saves waited 0.10 s at the median, and 99% o
 Reads now give way to saves wherever they are served. After the pause, 1.5% of ten seconds' reads failed, and reads were slow for 20 s. On a machine whose disk stalled, with no pause, the slowest 1% of reads took up to 2.7 s.
 A queue on a site's link to the other sites now slows its secondaries' small pulls too, to no less than 10 Mbit/s.
 
-Pulls for large files, and fetched blocks, are still not paced. [G5a](G5a.md) is open.
+Pulls for large files, and fetched blocks, are still not paced. [G5a](G5a.md) and [G5b](G5b.md) are open.
 
 ## Tests
 
