@@ -1,0 +1,29 @@
+# G1a: beside a stranger's flood, an enrolled user can wait among the strangers
+
+**State:** open
+
+## How it showed
+
+In the check of the promises, one stranger made about 100 connections a second to each server, and left 15 signed requests on each. Two things got no answer, which breaks promise P39.
+
+- An enrolled user's saves without the right ended as unknown after 30 s, and were not refused.
+- Once, while seats moved, a member's fresh `ls` failed after 10 s. Plain `ls` and `log` often took 3 s. Members' saves and downloads took about a second at most.
+
+`docs/guarantees.md` admits that thousands of connections a second delay new commands. It also says that an enrolled user is no stranger.
+
+## Cause
+
+By reading, a server recognises a user only when it answers a read, or takes part of an upload from someone who may write. A connection whose first messages are refused, declined or held uses up its 2 ms as a newcomer, and then waits in the strangers' line.
+The failed `ls` was not reproduced, so that this was its cause is a guess.
+
+## Fix
+
+None was tried. A server could recognise a user as soon as it has checked the delegation, and a client could show that before a save, as an operator's does since [G1](G1.md).
+
+## Cost
+
+Time. No answer was wrong.
+
+## Tests
+
+`audit/bugs/G1a.py` shows the first case, and is expected to fail. The probe `flooded` in `audit/promise-check` prints the times of the slow listings.
