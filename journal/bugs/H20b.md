@@ -24,5 +24,5 @@ A change of something that was ever changed before takes one more request, since
 
 ## Tests
 
-In `execution/tests/execution/propagation.rs`: `a_share_that_was_held_up_does_not_undo_a_later_removal` and the four tests after it. With real servers: `each_change_that_a_client_makes_keeps_out_one_that_was_held_up`
+In `execution/tests/execution/propagation.rs`: `a_share_that_was_held_up_does_not_undo_a_later_removal` and the four tests after it. For invitations, `an_invitation_that_was_held_up_does_not_undo_a_later_withdrawal` in `groups.rs` there. With real servers: `each_change_that_a_client_makes_keeps_out_one_that_was_held_up`
 in `cli/tests/cluster/settings.rs`. The planted bugs begin with `w8-`.

@@ -26,3 +26,16 @@ A save that finds its ring full takes two more requests and about ten reads for 
 ## Tests
 
 `a_split_project_can_use_all_of_its_quota_in_any_ring_and_no_more` and `room_that_a_writer_left_between_two_rings_is_not_lost` in `cli/tests/cluster/settings.rs`, and `execution/tests/execution/room.rs`. The planted bugs begin with `w10-`.
+
+## Attacked
+
+**Broken twice, and mended.** One `cp -r` of 400 files and 800 kB into one of six rings, under a quota of 1 MB, left 32 files unsaved and exited with 5. Saves that are refused together all ask for the same half of the richest ring's
+room, and each has only three successors. Before its last, a save that has found room twice and lost it to others now brings all of the project's room. The other rings must then fetch theirs back.
+
+In the check of the promises, saves that raced in two rings passed the last room to and fro, and all exited with 5, where one should have saved and the rest exited with 6. The rings now take turns at that last attempt, which costs
+a save up to 15 s, and the verdict goes by what the rings hold and moves nothing. The turns are only timed, so writers who begin far apart can still be told to try again. For that reason only the probe `verdicts` shows this, and no test in CI.
+
+A client also had a ring give room that the other could not take, since that had missed or refused a division. Each refused save then emptied the rings that still worked. The client now compares the divisions first, which costs two reads.
+
+Tests: `many_saves_at_once_can_use_all_of_a_split_projects_quota` and `a_ring_gives_no_room_to_one_that_cannot_take_it` in `cli/tests/cluster/settings.rs`.
+Planted: `w10-crowd-gets-too-little-room`, `w10-room-given-under-another-division`.

@@ -160,3 +160,39 @@ async fn room_that_a_writer_left_between_two_rings_is_not_lost() {
     owner.decide(project, give).await.unwrap().saved().unwrap();
     shell.run("cp all keel://reef/z");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_saves_at_once_can_use_all_of_a_split_projects_quota() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; for at in f m; do keel admin split --at reef/$at --yes; done
+         keel project set reef --quota 48kB",
+    );
+    let owner = shell.profile.connect().unwrap();
+    let project = owner.project("reef", Recency::Fresh).await.unwrap().id;
+    let save = async |number| {
+        let key = Key::new(project, format!("z/{number}"));
+        owner.save(&key, vec![0; 1000].into(), keel_proof::Condition::Always).await?.saved()
+    };
+    join_all((0..48).map(save)).await.into_iter().for_each(|saved| _ = saved.unwrap());
+    assert!(matches!(save(48).await, Err(keel_client::Error::Refused(keel_proof::Refusal::Quota))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ring_gives_no_room_to_one_that_cannot_take_it() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel admin split --at reef/m --yes; keel admin set-quota reef 20kB --yes
+         head -c 20000 /dev/urandom > all; head -c 10000 all > half",
+    );
+    let owner = shell.profile.connect().unwrap();
+    let project = owner.client().project("reef").await.unwrap();
+    let ledgers = owner.ledgers(project.id, Recency::Fresh).await.unwrap();
+    // This order names no share for the second ring, which refuses it. Each ring still has half of the cap.
+    let (operator, signers) = (keel_admin::Operator::remote(owner), vec![shell.profile.key().clone()]);
+    assert!(operator.set_cap(&signers, project, &ledgers[..1], Some(20_000)).await.is_err());
+    shell.fails("cp all keel://reef/z", 5, "try again");
+    shell.run("cp half keel://reef/a");
+}

@@ -1,6 +1,7 @@
 //! Bringing room under a quota from a project's other rings to the one that needs it. See [`keel_proof::room`].
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use keel_proof::call::Action;
 use keel_proof::catalog::{Fact, announcement_key};
@@ -11,6 +12,9 @@ use super::User;
 use crate::{Certified, Error, Recency};
 
 type Part = Certified<Ledger>;
+
+/// The longest that a save waits for its ring's turn. Its request must not expire meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
 /// Whether the refusal says only that one ring of several has used up its share.
 pub(super) fn is_share_full(outcome: &Certified<Outcome>, project: ProjectId) -> bool {
@@ -28,17 +32,31 @@ impl User {
 
     /// As [`Self::make_room`], for the most that this request can need.
     pub(super) async fn make_room_for(&self, request: &Request) -> Result<bool, Error> {
-        let bytes = match &request.op {
-            Op::Move(moves) => moves.iter().map(|moved| moved.content.size).fold(0, u64::saturating_add),
-            _ => request.content().map_or(0, |content| content.size),
-        };
-        let adds_record = matches!(&request.op, Op::Call(call)
-            if matches!(call.action, Action::BeginUpload { .. } | Action::SavePart { .. }));
-        let wanted = |ledger: &Ledger| {
-            let records = if adds_record { ledger.upload_records.saturating_add(1) } else { 0 };
-            ledger.bytes().saturating_add(bytes).max(Ledger::allowance_for_records(records))
-        };
-        self.raise_share(&request.key, wanted).await
+        self.raise_share(&request.key, share_for(request)).await
+    }
+
+    /// Brings all of the project's free room to the ring that holds `key`. Writers in different rings would only take it
+    /// from each other, so each first waits one `turn` for every ring before its own.
+    pub(super) async fn gather_all_room(&self, key: &Key, turn: Duration) -> Result<(), Error> {
+        let parts = self.ledgers(key.project, Recency::Fresh).await.map_err(room_elsewhere)?;
+        let place = parts.iter().take_while(|part| !part.certificate.header.range.contains(key)).count();
+        tokio::time::sleep(turn.saturating_mul(place as u32).min(LONGEST_WAIT)).await;
+        self.raise_share(key, |_| u64::MAX).await.map(drop)
+    }
+
+    /// Whether the project as a whole has room for the request. It goes by what the rings hold, since room that is
+    /// moving could be counted twice.
+    pub(super) async fn has_room_for(&self, request: &Request) -> Result<bool, Error> {
+        let parts = self.ledgers(request.key.project, Recency::Fresh).await.map_err(room_elsewhere)?;
+        let is_here = |part: &Part| part.certificate.header.range.contains(&request.key);
+        let needs =
+            parts.iter().map(|part| if is_here(part) { share_for(request)(part) } else { part.bytes() });
+        let needed = needs.fold(0, u64::saturating_add);
+        Ok(parts
+            .iter()
+            .flat_map(|part| [part.settings.quota, part.cap.bytes])
+            .flatten()
+            .all(|it| needed <= it))
     }
 
     async fn raise_share(&self, key: &Key, wanted: impl Fn(&Ledger) -> u64) -> Result<bool, Error> {
@@ -51,7 +69,7 @@ impl User {
             }
             Ok(has_enough)
         };
-        Box::pin(raise).await.map_err(|why| Error::RoomElsewhere(Box::new(why)))
+        Box::pin(raise).await.map_err(room_elsewhere)
     }
 
     /// Takes room from the rings that have most, until the ring of `key` has the share that is wanted.
@@ -69,13 +87,18 @@ impl User {
         let mut others = self.ledgers(key.project, Recency::Fresh).await?;
         others.retain(|part| !part.certificate.header.range.contains(key) && part.room(limit) > 0);
         others.sort_by_key(|part| Reverse(part.room(limit)));
+        let division = self.transfers(&here, key.project, limit).await?.division;
         for other in &others {
             // Taking half makes the next refusal rare, and leaves the other ring as much.
             let room = other.room(limit);
             let keep = room.saturating_sub(lacking).min(room / 2);
-            let give = |to| Op::GiveRoom(Box::new(GiveRoom { limit, keep, to }));
-            self.submit_with_announcement(first_key(other, key.project), &here, give).await?;
-            self.take_room(key.clone(), &self.transfers(other, key.project, limit).await?, limit).await?;
+            // Under another division the room could not be taken, and neither ring would have it. It still counts as
+            // found, so that the caller tries again and does not blame the quota.
+            if self.transfers(other, key.project, limit).await?.division == division {
+                let give = |to| Op::GiveRoom(Box::new(GiveRoom { limit, keep, to }));
+                self.submit_with_announcement(first_key(other, key.project), &here, give).await?;
+                self.take_room(key.clone(), &self.transfers(other, key.project, limit).await?, limit).await?;
+            }
             lacking = lacking.saturating_sub(room - keep);
             if lacking == 0 {
                 return Ok(true);
@@ -149,4 +172,22 @@ impl User {
 
 fn first_key<T>(part: &Certified<T>, project: ProjectId) -> Key {
     part.certificate.header.range.first_key(project)
+}
+
+/// The largest share that a ring with a given ledger can need for this request.
+fn share_for(request: &Request) -> impl Fn(&Ledger) -> u64 {
+    let bytes = match &request.op {
+        Op::Move(moves) => moves.iter().map(|moved| moved.content.size).fold(0, u64::saturating_add),
+        _ => request.content().map_or(0, |content| content.size),
+    };
+    let adds_record = matches!(&request.op, Op::Call(call)
+        if matches!(call.action, Action::BeginUpload { .. } | Action::SavePart { .. }));
+    move |ledger: &Ledger| {
+        let records = if adds_record { ledger.upload_records.saturating_add(1) } else { 0 };
+        ledger.bytes().saturating_add(bytes).max(Ledger::allowance_for_records(records))
+    }
+}
+
+fn room_elsewhere(why: Error) -> Error {
+    Error::RoomElsewhere(Box::new(why))
 }

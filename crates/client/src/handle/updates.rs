@@ -53,8 +53,8 @@ impl User {
     /// one successor, so the update still applies at most once.
     pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
         let (mut signed_update, mut thawed, mut has_room) = (signed_update.clone(), Ok(()), Ok(true));
-        let project = signed_update.request().key.project;
-        for _ in 0..SUCCESSORS {
+        let (project, began) = (signed_update.request().key.project, tokio::time::Instant::now());
+        for successor in 1..=SUCCESSORS {
             let outcome = self.submit_once(&signed_update).await?;
             // The successor is submitted even if neither helps, since an earlier call may have got it applied.
             if outcome.value == Outcome::Refused(Refusal::Frozen) {
@@ -63,6 +63,10 @@ impl User {
                 }
             } else if !is_share_full(&outcome, project) {
                 return Ok(outcome);
+            } else if successor == SUCCESSORS && matches!(has_room, Ok(true)) {
+                // Other saves keep using the room that is brought, and nobody knows how much they need together.
+                let gather = self.gather_all_room(&signed_update.request().key, began.elapsed());
+                has_room = Box::pin(gather).await.map(|()| true);
             } else if has_room.is_ok() {
                 has_room = Box::pin(self.make_room_for(signed_update.request())).await;
             }
@@ -73,7 +77,7 @@ impl User {
                 Err(Error::StillFrozen(Box::new(why)))
             }
             (outcome, _) if is_share_full(&outcome, project) => {
-                if has_room? && Box::pin(self.make_room_for(signed_update.request())).await? {
+                if has_room? && Box::pin(self.has_room_for(signed_update.request())).await? {
                     return Err(Error::RoomElsewhere(Box::new(Error::Refused(Refusal::Overtaken))));
                 }
                 Ok(outcome)

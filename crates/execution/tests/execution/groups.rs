@@ -97,6 +97,20 @@ fn a_manager_invites_no_more_users_than_were_allowed_and_they_join_the_group() {
 }
 
 #[test]
+fn an_invitation_that_was_held_up_does_not_undo_a_later_withdrawal() {
+    let mut catalog = Ring::with_lab();
+    let [held_up, again] = [0, 1].map(|index| catalog.invitation(MANAGER, TICKETS[index]));
+    let planned = |catalog: &Ring, it: Invitation| {
+        Op::Invite(it.into()).guarded(guard::Moment::of(&catalog.tip.header))
+    };
+    let held_up = planned(&catalog, held_up);
+    for invitation in [again.clone(), again.ended()] {
+        assert_eq!(catalog.ask_catalog(MANAGER, planned(&catalog, invitation)), DONE);
+    }
+    assert_eq!(catalog.ask_catalog(MANAGER, held_up), Outcome::Refused(Refusal::Overtaken));
+}
+
+#[test]
 fn a_managers_invitation_is_bound_to_the_group_and_to_a_month_and_replaces_no_other() {
     let mut catalog = Ring::with_lab();
     assert_eq!(catalog.invite(MANAGER, TICKETS[0]), DONE);
