@@ -44,3 +44,6 @@ That needs no attribute, stays with the link when it is moved, and is seen by ot
 modification time would have broken the promise to keep times.
 
 The test is `another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attributes`. Planted: `link-is-known-only-by-its-folder`. A link that has lost both marks is [E2a](E2a.md).
+
+Linux does move an access time that is not after the modification time, and the link's writer chooses that. So a link dated 2101 lost its mark when it was first read. Such a date now counts as the mark too.
+The test is `a_links_writer_cannot_wipe_out_its_mark_by_dating_it_later`. Planted: `link-loses-its-mark-to-a-late-date`.

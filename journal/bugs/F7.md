@@ -19,8 +19,15 @@ The sum of all transfers' windows is still bounded only by the number of connect
 
 ## Cost
 
-At most four of the largest bodies are parsed at a time. A user of the gateway who sends such bodies slowly can delay the others' large ones, by a minute for every four.
+At most four of the largest bodies are parsed at a time. Two users of a gateway who together send such bodies slowly can delay the others' large ones by a minute or two.
 
 ## Tests
 
 Both tests in `cli/tests/cluster/tiny_chunks.rs`, and `s3::requests_with_much_xml_do_not_fill_the_gateways_memory`. Planted: `join-holds-its-indexes-back`, `s3-parses-any-number-of-tags`.
+
+## Attacked
+
+A body of unknown length took the largest share and had no deadline. So four connections could stop every user's large completions and bulk deletes for ever. Such a body is now refused at once, where s3s refused it at its end.
+One access key may also hold or wait for only half of the budget.
+
+The tests are `s3::xml_of_unknown_length_is_refused_...`, and the one in `xml_limit.rs`. Planted: `s3-waits-for-xml-of-unknown-length`, `s3-gives-one-user-all-of-the-xml-budget`.

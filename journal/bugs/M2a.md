@@ -9,6 +9,7 @@ By reading, in the fix of [M2](M2.md).
 ## Cause
 
 Only a file's owner gets a lease, and NFS may refuse one for other reasons. `/proc` shows neither other users' descriptors nor other machines', nor a mapping whose descriptor is closed.
+Nothing shows a program that stalls inside `open`, after it has found the file, for the whole of the swap.
 
 ## Fix
 

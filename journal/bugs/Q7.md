@@ -20,4 +20,4 @@ A mistyped site costs a read of the catalog.
 
 ## Tests
 
-`operations::a_user_can_work_from_a_site_that_joined_after_the_login` in `cli/tests/cluster`.
+`operations::a_user_can_work_from_a_site_that_joined_after_the_login` in `cli/tests/cluster`. Planted: `site-is-sought-only-in-the-founding-file`.

@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`s3::a_key_that_is_too_long_is_refused_as_such` in `cli/tests/cluster`.
+`s3::a_key_that_is_too_long_is_refused_as_such` in `cli/tests/cluster`. Planted: `s3-refuses-a-long-query-as-an-outage`.

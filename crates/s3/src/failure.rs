@@ -30,6 +30,18 @@ impl Failure {
     pub fn is_final(&self) -> bool {
         self.0.status_code().is_some_and(|status| status.is_client_error())
     }
+
+    /// Whether the bucket is missing, or closed to this user.
+    pub fn is_denial(&self) -> bool {
+        matches!(self.0.code(), S3ErrorCode::AccessDenied | S3ErrorCode::NoSuchBucket)
+    }
+
+    /// What a retry is told in place of this failure, if it could not cancel its call.
+    pub fn of_one_attempt(self) -> Self {
+        let why = self.0.message().unwrap_or_default();
+        let message = format!("this attempt failed, and an earlier one may yet apply: {why}");
+        Self(S3Error::with_message(S3ErrorCode::ServiceUnavailable, message))
+    }
 }
 
 impl From<S3Error> for Failure {

@@ -282,6 +282,14 @@ fn another_profiles_link_is_not_followed_where_the_folder_has_no_extended_attrib
     download_through_another_profiles_link("true");
 }
 
+#[test]
+fn a_links_writer_cannot_wipe_out_its_mark_by_dating_it_later() {
+    download_through_another_profiles_link(
+        "mkdir new; ln -s ../outside new/data; touch -h -d 2101-01-01 new/data; rm -r work
+         keel sync --force new keel://demo/links; keel sync keel://demo/links work; ls work/data/",
+    );
+}
+
 // Known issue E2a.
 #[test]
 #[should_panic(expected = "the download went through the link")]
@@ -294,9 +302,9 @@ fn download_through_another_profiles_link(first: &str) {
     let shell = Shell::new(&cluster);
     plant(&cluster, &[("links/data", "120777", "../outside"), ("s/key", "100644", "x")]);
     shell.script("mkdir -p outside/sub; keel sync keel://demo/links work");
+    shell.script(&format!("ls work/data/ work/data/sub; {first}"));
     // This fails on a file system that has none to begin with.
     _ = rustix::fs::removexattr(shell.path("work"), "user.keel.links");
-    shell.script(&format!("ls work/data/ work/data/sub; {first}"));
     let line = format!("cp keel://demo/s/key {}/", shell.path("work/data/sub").display());
     Shell::elsewhere(&cluster).command(&line).output().unwrap();
     assert!(!shell.path("outside/sub/key").exists(), "the download went through the link");

@@ -33,11 +33,15 @@ impl Gateway {
 
     /// The first line and the signed headers of a request. Other headers and the empty line are still to follow.
     fn sign(&self, line: &str, headers: &[&str], body: &str) -> String {
+        self.sign_payload(line, headers, hex::encode(Sha256::digest(body)))
+    }
+
+    fn sign_payload(&self, line: &str, headers: &[&str], payload: String) -> String {
         let sha256 = |text: &str| hex::encode(Sha256::digest(text));
         let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string().replace(['-', ':'], "");
         let (method, target) = line.split_once(' ').unwrap();
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let (payload, scope) = (sha256(body), format!("{}/keel/s3/aws4_request", &now[..8]));
+        let scope = format!("{}/keel/s3/aws4_request", &now[..8]);
         let mut all = Vec::from_iter(headers.iter().map(|header| header.split_once(':').unwrap()));
         all.extend([("host", &*self.host), ("x-amz-content-sha256", &payload), ("x-amz-date", &now)]);
         all.sort();
@@ -369,6 +373,37 @@ fn a_call_that_may_yet_apply_in_a_later_bucket_is_not_told_that_it_failed() {
     assert_eq!(gateway.attempt("DELETE /reef/b", 2), 503);
 }
 
+#[test]
+fn a_retry_that_lacks_the_right_to_cancel_its_call_is_not_told_that_it_failed() {
+    let cluster = Cluster::start();
+    let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    let (gateway, share) =
+        (Gateway::start(&guest, ""), format!("share demo {}", guest.profile.key().public()));
+    owner.run(&format!("{share} --right read"));
+    assert_eq!(gateway.attempt("DELETE /demo/a", 1), 403);
+    let told = gateway.attempt("DELETE /demo/hello.txt", 2);
+    let retry = ["amz-sdk-invocation-id:one", "amz-sdk-request:attempt=2"];
+    let many = gateway.ask("POST /demo?delete=", &retry, "<Delete><Object><Key>a</Key></Object></Delete>");
+    owner.run(&format!("{share} --right write"));
+    assert_eq!(gateway.attempt("DELETE /demo/hello.txt", 1), 204);
+    assert_eq!((told, many.0), (503, 503), "the late attempt applied");
+}
+
+#[test]
+fn a_retry_whose_xml_is_damaged_is_not_told_that_its_call_failed() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let attempt = |number: u8, digest, body| {
+        let number = format!("amz-sdk-request:attempt={number}");
+        gateway.status("POST /demo?delete=", &["amz-sdk-invocation-id:one", &number, digest], body)
+    };
+    let (sound, other) = ("<Delete><Object><Key>a</Key></Object></Delete>", "x-other:none");
+    for (digest, body) in [("content-md5:1B2M2Y8AsgTpgAmY7PhCfg==", sound), (other, "<Delete><Obj")] {
+        assert_eq!([attempt(1, digest, body), attempt(2, digest, body)], [400, 503], "{body}");
+    }
+    assert_eq!(attempt(2, other, sound), 200);
+}
+
 // Known issue K17.
 #[test]
 #[should_panic(expected = "exit status: 7")]
@@ -448,6 +483,17 @@ fn requests_with_much_xml_do_not_fill_the_gateways_memory() {
     let status = std::fs::read_to_string(format!("/proc/{}/status", gateway._process.0.id())).unwrap();
     let kib: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
     assert!(kib < 600 << 10, "the gateway took {} MiB", kib >> 10);
+}
+
+#[test]
+fn xml_of_unknown_length_is_refused_before_it_takes_a_share_of_the_budget() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let (payload, trailer) = ("STREAMING-UNSIGNED-PAYLOAD-TRAILER", "x-amz-trailer:x-amz-checksum-crc32");
+    let head = gateway.sign_payload("POST /demo?delete=", &[trailer], payload.into());
+    let (mut stream, mut status) = (gateway.begin(&(head + "transfer-encoding:chunked\r\n\r\n")), [0; 12]);
+    stream.read_exact(&mut status).expect("the gateway waited for the body without end");
+    assert_eq!(&status, b"HTTP/1.1 411");
 }
 
 #[test]

@@ -52,11 +52,7 @@ impl Body<'_> {
     pub async fn stage(self, bucket: Bucket<'_>, key: &Key, wanted: Option<Algorithm>) -> Result<Received> {
         let is_retry = Attempt::of(self.headers, "").is_retry;
         match self.receive(bucket, key, wanted).await {
-            Err(failure) if is_retry && failure.is_final() => fail!(
-                ServiceUnavailable,
-                "this attempt failed, and an earlier one may yet apply: {}",
-                failure.0.message().unwrap_or_default()
-            ),
+            Err(failure) if is_retry && failure.is_final() => Err(failure.of_one_attempt()),
             received => received,
         }
     }

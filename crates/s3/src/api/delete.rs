@@ -52,6 +52,7 @@ pub async fn delete_objects(
     }
     let results = stream::iter(keys).map(|(_, objects)| delete_in_turn(bucket, objects, &headers));
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    let is_retry = Attempt::of(&headers, "").is_retry;
     for result in results.buffered(KEYS_AT_ONCE).concat().await {
         match result {
             Ok(_) if input.delete.quiet == Some(true) => {}
@@ -59,6 +60,10 @@ pub async fn delete_objects(
             // No SDK retries an error inside a success, and the name may now mean another project.
             Err(error) if error.code.as_deref() == Some(S3ErrorCode::NoSuchBucket.as_str()) => {
                 fail!(NoSuchBucket, "{}", error.message.unwrap_or_default())
+            }
+            // A retry that is denied cannot cancel its call, so it must not report a failure for good.
+            Err(error) if is_retry && error.code.as_deref() == Some(S3ErrorCode::AccessDenied.as_str()) => {
+                fail!(AccessDenied, "{}", error.message.unwrap_or_default())
             }
             Err(error) => errors.push(error),
         }

@@ -4,7 +4,7 @@
 //! request. So after a denial the gateway looks the name up in the catalog again.
 
 use keel_client::Recency;
-use s3s::{S3ErrorCode, S3Request};
+use s3s::S3Request;
 
 use super::Forwarded;
 use crate::bucket::{Account, Attempt};
@@ -30,22 +30,12 @@ impl NamedBuckets {
 
     /// Runs the operation, with [`Self::recheck_if_denied`].
     ///
-    /// ⚠ Only a bucket's ring can cancel a call. Without one, an attempt that is in transit may yet apply in a later
-    /// bucket of that name. So a retry is told that its outcome is not known, and never that it has failed.
+    /// ⚠ Only a bucket's ring can cancel a call, and only for a user who may write there. Otherwise an attempt that is
+    /// in transit may yet apply, once the bucket is made or the right is given. So a retry is told that its outcome is
+    /// not known, and never that it has failed.
     pub async fn run<T>(self, account: &Account, operation: impl Future<Output = Result<T>>) -> Result<T> {
-        let has_no_ring =
-            || self.names[0].as_ref().is_some_and(|name| account.user.client().known_project(name).is_none());
         match self.recheck_if_denied(account, operation).await {
-            Err(failure)
-                if *failure.0.code() == S3ErrorCode::NoSuchBucket
-                    && self.is_retried_write
-                    && has_no_ring() =>
-            {
-                fail!(
-                    ServiceUnavailable,
-                    "there is no such bucket; an earlier attempt may yet apply if one is made"
-                )
-            }
+            Err(failure) if failure.is_denial() && self.is_retried_write => Err(failure.of_one_attempt()),
             result => result,
         }
     }
@@ -60,11 +50,7 @@ impl NamedBuckets {
         let client = account.user.client();
         let known = self.names.each_ref().map(|name| client.known_project(name.as_ref()?));
         let failure = match operation.await {
-            Err(failure)
-                if matches!(failure.0.code(), S3ErrorCode::AccessDenied | S3ErrorCode::NoSuchBucket) =>
-            {
-                failure
-            }
+            Err(failure) if failure.is_denial() => failure,
             result => return result,
         };
         for known in known.into_iter().flatten() {

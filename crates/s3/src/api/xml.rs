@@ -3,6 +3,7 @@
 //! s3s parses a request's XML without comparing it with its digests, and skips CDATA sections. Either could make a
 //! bulk delete name another object. In a reply it leaves a carriage return raw, which parsers read as a line feed.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -18,7 +19,10 @@ use crate::failure::{Result, fail};
 
 /// A copy of as much of a request's XML as s3s has read. s3s limits that.
 #[derive(Clone, Default)]
-pub struct XmlBody(Arc<Mutex<Vec<u8>>>);
+pub struct XmlBody {
+    bytes: Arc<Mutex<Vec<u8>>>,
+    is_sound: Arc<AtomicBool>,
+}
 
 /// Marks a reply whose body is an object's bytes. Every other body is XML.
 #[derive(Clone, Copy)]
@@ -36,15 +40,15 @@ impl XmlBody {
         let copy = Self::default();
         request.extensions_mut().insert(copy.clone());
         let keep = move |bytes: &bytes::Bytes| {
-            copy.0.lock().unwrap_or_else(PoisonError::into_inner).extend_from_slice(bytes)
+            copy.bytes.lock().unwrap_or_else(PoisonError::into_inner).extend_from_slice(bytes)
         };
         request.map(|body| StreamingBlob::wrap(body.map_err(std::io::Error::other).inspect_ok(keep)).into())
     }
 
     /// Refuses XML that was changed on its way, or that s3s has misread.
     pub(super) fn check<T>(request: &S3Request<T>) -> Result<()> {
-        let Some(Self(xml)) = request.extensions.get() else { return Ok(()) };
-        let xml = xml.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(Self { bytes, is_sound }) = request.extensions.get() else { return Ok(()) };
+        let xml = bytes.lock().unwrap_or_else(PoisonError::into_inner);
         let differs = |header: &str, digest: &str| {
             request
                 .headers
@@ -74,7 +78,13 @@ impl XmlBody {
         if xml.windows(3).any(|bytes| bytes == b"<![") {
             fail!(MalformedXML, "CDATA sections are not supported; escape the text instead");
         }
+        is_sound.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Whether the XML has been parsed, and has passed [`Self::check`].
+    pub fn is_sound(&self) -> bool {
+        self.is_sound.load(Ordering::Relaxed)
     }
 }
 

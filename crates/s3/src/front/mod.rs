@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::thread;
 
-use http::Request;
+use http::{Request, StatusCode};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use keel_client::{Error, Profile};
@@ -24,7 +24,8 @@ use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::Runtime;
 
 use crate::api::{Api, ChunkLimit, XmlBody, escape_returns};
-use crate::bucket::Account;
+use crate::bucket::{Account, Attempt};
+use crate::failure::Failure;
 pub use keys::AccessKey;
 pub use keys::REGION;
 use quirks::Quirks;
@@ -71,7 +72,8 @@ impl Gateway {
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         service.set_route(keel_source::KeelSource::new(api));
         service.set_auth(keys::Secrets::of(&gateway.keys));
-        service.set_access(supported::Supported(XmlBudget::new()));
+        service
+            .set_access(supported::Supported(XmlBudget::new(gateway.keys.iter().map(|key| key.id.clone()))));
         service.set_validation(supported::ProjectNames);
         let service = service.build();
         runtime.spawn(listener.serve(service_fn(move |request| answer(service.clone(), request))));
@@ -137,14 +139,8 @@ impl Drop for Gateway {
 
 async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpResponse, Infallible> {
     let (quirks, resource) = (Quirks::of(request.headers()), request.uri().path().to_owned());
-    let tags = Tags::default();
     let response = match admit(request.map(Body::from)).await {
-        Ok(request) => match service.call(tags.watch(request)).await {
-            _ if tags.are_too_many() => {
-                s3_error!(MalformedXML, "name at most 10,000 parts, or 1,000 objects").to_http_response().ok()
-            }
-            response => response.ok(),
-        },
+        Ok(request) => call(service, request).await,
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let response = response.or_else(|| s3_error!(InternalError).to_http_response().ok());
@@ -153,6 +149,22 @@ async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpRe
     escape_returns(&mut response);
     errors::complete(&mut response, &resource);
     Ok(response)
+}
+
+async fn call(service: S3Service, request: HttpRequest) -> Option<HttpResponse> {
+    let (tags, xml) = (Tags::default(), request.extensions().get::<XmlBody>().cloned());
+    let is_retry = Attempt::of(request.headers(), "").is_retry;
+    let response = service.call(tags.watch(request)).await.ok();
+    let is_refused = response.as_ref().is_some_and(|response| response.status() == StatusCode::BAD_REQUEST);
+    let error = if tags.are_too_many() {
+        s3_error!(MalformedXML, "name at most 10,000 parts, or 1,000 objects")
+    } else if is_retry && is_refused && xml.is_some_and(|xml| !xml.is_sound()) {
+        // Without its XML, a retry does not know what to cancel.
+        Failure(s3_error!(MalformedXML, "its XML is damaged or malformed")).of_one_attempt().0
+    } else {
+        return response;
+    };
+    error.to_http_response().ok()
 }
 
 async fn admit(request: HttpRequest) -> S3Result<HttpRequest> {

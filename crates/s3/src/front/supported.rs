@@ -3,12 +3,15 @@
 //! s3s takes a request that it does not know for the plain operation of its method, so `DELETE ?annotation` arrives
 //! as `DeleteObject`. S3 keeps gaining operations, so the lists here say what is taken, and never what is refused.
 
+use std::sync::Arc;
+
 use http::{HeaderMap, Uri};
 use s3s::S3Result;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::validation::NameValidation;
 
 use super::xml_limit::XmlBudget;
+use crate::api::UnknownLength;
 use crate::checksum::Algorithm;
 use crate::failure::fail;
 
@@ -29,14 +32,19 @@ pub(super) struct Supported(pub XmlBudget);
 #[async_trait::async_trait]
 impl S3Access for Supported {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        if request.credentials().is_none() {
+        let Some(key) = request.credentials().map(|signer| signer.access_key.clone()) else {
             fail!(AccessDenied, "the request is not signed");
-        }
+        };
         keel_http::keep_connection(request.extensions_mut());
         let operation = request.s3_op().name();
         check(operation, request.uri(), request.headers())?;
         if !matches!(operation, "PutObject" | "UploadPart") {
-            self.0.reserve(XmlBudget::length(request.headers()), request.extensions_mut()).await;
+            // s3s would refuse such XML too, but only at its end, which may never come.
+            if request.extensions_mut().get::<UnknownLength>().is_some() {
+                fail!(MissingContentLength, "a long body that is not an object needs a Content-Length");
+            }
+            let share = self.0.reserve(&key, XmlBudget::length(request.headers())).await;
+            request.extensions_mut().insert(Arc::new(share));
         }
         Ok(())
     }

@@ -2,20 +2,21 @@
 //!
 //! s3s parses a whole body before any operation sees it, and an element of 7 bytes can become 200 in memory.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use http::HeaderMap;
 use http::header::CONTENT_LENGTH;
-use http::{Extensions, HeaderMap};
 use s3s::HttpRequest;
 use s3s::dto::StreamingBlob;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
-use crate::api::{UnknownLength, XmlBody};
+use crate::api::XmlBody;
 
 /// Enough for 1,000 names of 1,024 bytes that are all escaped.
 pub(super) const MOST_BYTES: usize = 8 << 20;
@@ -58,24 +59,49 @@ impl Tags {
     }
 }
 
-pub(super) struct XmlBudget(Arc<Semaphore>);
+pub(super) struct XmlBudget {
+    all: Arc<Semaphore>,
+    /// Each access key may hold or wait for only half of the budget, so one user's slow bodies do not stop another's.
+    of_key: BTreeMap<String, Arc<Semaphore>>,
+}
 
 impl XmlBudget {
-    pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+    pub fn new(keys: impl IntoIterator<Item = String>) -> Self {
+        let budget = |bytes| Arc::new(Semaphore::new(bytes));
+        let of_key = keys.into_iter().map(|key| (key, budget(BUDGET_BYTES / 2))).collect();
+        Self { all: budget(BUDGET_BYTES), of_key }
     }
 
     /// The length that a request's headers promise.
-    pub fn length(headers: &HeaderMap) -> Option<usize> {
-        headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+    pub fn length(headers: &HeaderMap) -> usize {
+        headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok()).unwrap_or(0)
     }
 
     /// Waits for the share of a signed request whose body is about to be read. The request keeps it until it ends.
-    pub async fn reserve(&self, length: Option<usize>, request: &mut Extensions) {
-        let length = if request.get::<UnknownLength>().is_some() { MOST_BYTES } else { length.unwrap_or(0) };
+    pub async fn reserve(&self, key: &str, length: usize) -> Vec<OwnedSemaphorePermit> {
+        let (share, mut permits) = (length.saturating_mul(32).min(LARGEST_SHARE) as u32, Vec::new());
         if length > FREE_BYTES {
-            let share = length.saturating_mul(32).min(LARGEST_SHARE) as u32;
-            request.insert(Arc::new(Arc::clone(&self.0).acquire_many_owned(share).await.ok()));
+            for budget in self.of_key.get(key).into_iter().chain([&self.all]) {
+                permits.extend(Arc::clone(budget).acquire_many_owned(share).await);
+            }
         }
+        permits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn large_bodies_share_one_budget_of_which_no_user_takes_all() {
+        let budget = XmlBudget::new(["a", "b", "c"].map(String::from));
+        let ask = |key| Box::pin(budget.reserve(key, MOST_BYTES));
+        let mut asked = ["a", "a", "a", "a", "b", "b", "c"].map(ask);
+        let shares = asked.each_mut().map(FutureExt::now_or_never);
+        assert_eq!(shares.each_ref().map(Option::is_some), [true, true, false, false, true, true, false]);
+        assert!(budget.reserve("c", FREE_BYTES).now_or_never().is_some());
     }
 }

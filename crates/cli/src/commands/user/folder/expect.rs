@@ -12,7 +12,7 @@ use keel_client::Draft;
 use rustix::fs::{AtFlags, RenameFlags, linkat, renameat, renameat_with, unlinkat};
 use rustix::io::Errno;
 
-use super::writers::has_writer;
+use super::writers::{has_writer, hold_writers};
 use super::{Conflict, LocalEntry, LocalPath, Stamp};
 
 /// What must be at a local path for a change to go ahead: the counterpart of a ring's `Condition`.
@@ -43,22 +43,21 @@ impl Target<'_> {
 
     /// Renames `new`, which is in the same folder, to this path.
     pub fn replace(&self, new: &str, expect: Expect) -> Result<()> {
-        self.check_unused(expect)?;
-        self.replace_checked(new, expect)
+        self.if_unused(expect, || self.replace_checked(new, expect))
     }
 
     pub fn remove(&self, expect: Expect) -> Result<()> {
-        self.check_unused(expect)?;
-        self.remove_checked(expect)
+        self.if_unused(expect, || self.remove_checked(expect))
     }
 
-    fn check_unused(&self, expect: Expect) -> Result<()> {
+    /// Runs `change` if the first check passes. A program that opens the file to write meanwhile waits until the file
+    /// is back, so its next write cannot go to the new file, which is then dropped.
+    fn if_unused(&self, expect: Expect, change: impl FnOnce() -> Result<()>) -> Result<()> {
+        let is_guarded = matches!(expect, Expect::Unchanged(_));
+        let lease = is_guarded.then(|| hold_writers(self.folder, self.name)).flatten();
         self.check(expect)?;
-        ensure!(
-            !matches!(expect, Expect::Unchanged(_)) || !has_writer(self.folder, self.name),
-            Conflict::Open
-        );
-        Ok(())
+        ensure!(!is_guarded || lease.is_some() || !has_writer(self.folder, self.name), Conflict::Open);
+        change()
     }
 
     fn replace_checked(&self, new: &str, expect: Expect) -> Result<()> {
@@ -72,11 +71,12 @@ impl Target<'_> {
                 // download would open it.
                 let aside = self.aside();
                 renameat(self.folder, new, self.folder, &aside).map_err(io::Error::from)?;
+                let written = self.stamp_of(OsStr::new(&aside)).ok().flatten();
                 let replaced = match self.exchange(&aside) {
                     Ok(()) => {
                         let checked = self.check_aside(&aside, stamp);
                         if checked.is_err() {
-                            self.exchange(&aside).with_context(|| kept_as(&aside))?;
+                            self.exchange_back(&aside, written).with_context(|| kept_as(&aside))?;
                         }
                         checked
                     }
@@ -89,6 +89,14 @@ impl Target<'_> {
                 replaced
             }
         }
+    }
+
+    /// Undoes an exchange. It fails if the new file is not as it was `written`, since someone's work is then in it.
+    fn exchange_back(&self, aside: &str, written: Option<Stamp>) -> Result<()> {
+        self.exchange(aside)?;
+        let stamps = self.stamp_of(OsStr::new(aside))?.zip(written);
+        ensure!(stamps.is_some_and(|(now, written)| now.is_renamed_from(written)), Conflict::Raced);
+        Ok(())
     }
 
     /// For a file system that cannot exchange two files, such as NFS. The name is free for an instant, and a file
@@ -166,13 +174,15 @@ fn failure(errno: Errno) -> anyhow::Error {
 }
 
 fn kept_as(aside: &str) -> String {
-    format!("an earlier copy is kept beside it as {aside}, which `sync --delete` would remove")
+    format!("another copy is kept beside it as {aside}, which `sync --delete` would remove")
 }
 
 #[cfg(test)]
 mod tests {
     use std::fs;
     use std::path::Path;
+
+    use rustix::fs::{Mode, OFlags, openat};
 
     use super::*;
 
@@ -243,6 +253,35 @@ mod tests {
                 assert_eq!(files, ["a: edited"]);
             }
         }
+    }
+
+    #[test]
+    fn a_writer_waits_from_the_first_check_to_the_end_of_the_change() {
+        let change = |target: &Target, expect| {
+            let has_leases = hold_writers(target.folder, target.name).is_some();
+            target.if_unused(expect, || {
+                let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+                assert_eq!(openat(target.folder, target.name, flags, Mode::empty()).is_err(), has_leases);
+                Ok(())
+            })
+        };
+        race(|_| {}, change).0.unwrap();
+    }
+
+    #[test]
+    fn a_write_to_a_new_file_that_is_taken_back_is_noticed() {
+        let change = |target: &Target, _| {
+            with_draft(target, || {
+                let written = target.stamp_of(OsStr::new("draft"))?;
+                target.exchange("draft")?;
+                fs::write(target.path.to_path(), "edited")?;
+                assert!(target.exchange_back("draft", written).is_err());
+                Ok(())
+            })
+        };
+        let mut files = race(|_| {}, change).1;
+        files.sort();
+        assert_eq!(files, ["a: old", "draft: edited"]);
     }
 
     #[test]

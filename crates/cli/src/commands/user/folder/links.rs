@@ -30,7 +30,8 @@ const ATTRIBUTE: &str = "user.keel.links";
 const FILTER_BYTES: usize = 256;
 
 /// The start of the year 2100, in seconds. Linux leaves an access time alone while it is in the future, unless the
-/// file system is mounted with `strictatime`.
+/// file system is mounted with `strictatime`, or the modification time is as late. The link's writer chooses that
+/// time, so such a time counts as a mark too.
 pub(super) const MARK_TIME: i64 = 4_102_444_800;
 
 /// The most links that Linux follows in one path.
@@ -76,7 +77,9 @@ impl DownloadedLinks {
                 continue;
             };
             let mark = mark(part.as_os_str(), target.as_os_str());
-            let has_mark_time = path.symlink_metadata().is_ok_and(|link| link.atime() == MARK_TIME);
+            let has_mark_time = path
+                .symlink_metadata()
+                .is_ok_and(|link| link.atime() == MARK_TIME || link.mtime() >= MARK_TIME);
             if self.0.join(mark.to_string()).try_exists()? || is_in_filter(&reached, mark) || has_mark_time {
                 let [link, target] = [&path, &target].map(|path| LocalPath::top(path));
                 return usage(format!(

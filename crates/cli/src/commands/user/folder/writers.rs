@@ -30,6 +30,11 @@ pub(super) fn has_writer(folder: &OwnedFd, name: &OsStr) -> bool {
     }
 }
 
+/// Makes programs that open the file to write wait until the result is dropped. `None` if the file gets no lease.
+pub(super) fn hold_writers(folder: &OwnedFd, name: &OsStr) -> Option<File> {
+    open_file(folder, name).ok().filter(|file| try_lease(file).is_ok())
+}
+
 /// Takes a read lease, which ends when the file is closed. Linux grants that only to the file's owner, and only while
 /// nobody has the file open or mapped to write.
 #[expect(unsafe_code, reason = "rustix has no leases")]
