@@ -525,3 +525,16 @@ fn an_introduction_is_soon_repeated_since_its_user_may_have_had_no_right_yet() {
     });
     assert_eq!(introduced, [true, false, true, false, true]);
 }
+
+#[test]
+fn a_server_is_told_who_reads_before_it_is_asked_for_a_page() {
+    let ring = Ring::new();
+    let history = Query::History { key: ring.key("a"), before: None, limit: 10 };
+    for (query, is_page) in [(history, true), (Query::Latest(ring.key("a")), false)] {
+        let mut stage = Stage::new(&ring, HOME, owner());
+        stage.start(Operation::Read { query, span: None, recency: keel_client::Recency::Fresh });
+        let sent = stage.sent_in_all();
+        let (first, asked) = (&sent[0], sent.last().unwrap());
+        assert_eq!((first.0, is_introduction(&first.1)), (asked.0, is_page));
+    }
+}

@@ -46,6 +46,11 @@ pub const LONGEST_HANDLING: Duration = Duration::from_millis(100);
 /// The largest message that can be charged to [`Account::Newcomers`].
 const CHEAP_BYTES: usize = 8 * 1024;
 
+/// Whether this kind of message waits among the strangers' unless its connection already has a known user.
+pub fn is_costly(message: &Message) -> bool {
+    !Row::of(message).deferred_work.is_zero()
+}
+
 pub struct Admission {
     directory: Arc<Directory>,
     epoch_chains: BTreeMap<RingId, EpochChain>,
@@ -78,9 +83,7 @@ impl Admission {
     /// The account that is charged for this message.
     pub fn payer(&self, now: Instant, peer: Peer, message: &Message, bytes: usize) -> Account {
         match self.account(now, peer) {
-            Account::Newcomers if bytes > CHEAP_BYTES || !Row::of(message).deferred_work.is_zero() => {
-                Account::Strangers
-            }
+            Account::Newcomers if bytes > CHEAP_BYTES || is_costly(message) => Account::Strangers,
             account => account,
         }
     }

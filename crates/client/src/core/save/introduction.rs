@@ -1,13 +1,15 @@
-//! Tells a member which user is on this connection, before the first update is sent over it.
+//! Tells a server which user is on this connection, before the first update or read of a page is sent over it.
 //!
 //! A server gives all unknown clients together one small allowance, and recognises a user by a delegation. Updates
 //! carry no delegation. So the client also reads the user's own right in the project, which shows the server both
-//! the delegation and the right.
+//! the delegation and the right. A read of a page has a delegation, but would wait among the strangers' before anyone
+//! looked at it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::Instant;
+use keel_machine::admission::is_costly;
 use keel_proof::{Delegation, Epoch, Height, ProjectId, Query, RingId, ServerId, Time};
 use keel_wire::chunks::ToChunks;
 use keel_wire::consensus::ToConsensus;
@@ -49,12 +51,15 @@ impl Introductions {
                 | ToConsensus::Await { reply_to, .. },
             ) => (reply_to.ring, reply_to.epoch),
             Message::Chunks(ToChunks::Upload(uploader, _)) => (uploader.ring, uploader.epoch),
+            Message::Reads(ToReads::Read(read)) if is_costly(message) => (read.ring, read.epoch),
             _ => return None,
         };
         let project = match &call.operation {
             Operation::Update(signed_update) => signed_update.request().key.project,
             Operation::PutChunk { key, .. } | Operation::GetReceipts { key, .. } => key.project,
-            Operation::Read { .. } | Operation::Recall { .. } | Operation::Fetch { .. } => return None,
+            // The catalog's pages are mostly read anonymously, with no user to introduce.
+            Operation::Read { query, .. } => query.project().filter(|it| *it != ProjectId::CATALOG)?,
+            Operation::Recall { .. } | Operation::Fetch { .. } => return None,
         };
         let due = &mut self.next.entry((*server, ring)).or_default().due;
         if now < *due {
