@@ -20,6 +20,8 @@ The failed `ls` was not reproduced, so that this was its cause is a guess.
 
 None was tried. A server could recognise a user as soon as it has checked the delegation, and a client could show that before a save, as an operator's does since [G1](G1.md).
 
+In one run of the probe with each client, on a loaded machine, `ls --max-stale` took 2.9 to 5.6 s before, and 0.6 to 1.6 s after. The other commands took 1 to 2 s in both. The random run with the timeout was not repeated.
+
 ## Cost
 
 Time. No answer was wrong.
