@@ -1,6 +1,6 @@
 # G1a: beside a stranger's flood, an enrolled user can wait among the strangers
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -14,18 +14,23 @@ In the check of the promises, one stranger made about 100 connections a second t
 ## Cause
 
 By reading, a server recognises a user only when it answers a read, or takes part of an upload from someone who may write. A connection whose first messages are refused, declined or held uses up its 2 ms as a newcomer, and then waits in the strangers' line.
-The failed `ls` was not reproduced, so that this was its cause is a guess.
+A read of a page does not even get those 2 ms: it is costly, so it joins that line at once, before its delegation is looked at. Only updates and uploads were preceded by an introduction.
+The failed `ls` was not reproduced, so which of the two it met is a guess.
 
 ## Fix
 
-None was tried. A server could recognise a user as soon as it has checked the delegation, and a client could show that before a save, as an operator's does since [G1](G1.md).
+A client now introduces its user before a read of a project's page too. Letting pages in as newcomers was rejected, since each stranger's connection could then buy one.
+In one run of the probe with each client, on a loaded machine, `ls --max-stale` took 2.9 to 5.6 s before, and 0.6 to 1.6 s after. The other commands took 1 to 2.5 s in both.
+
+Still open are the save without the right, pages of the catalog, and a server that cannot answer the introduction yet. None of those was tried. A server could recognise a user as soon as it has checked the delegation, and a client could show that before a save, as an operator's does since [G1](G1.md).
 
 In one run of the probe with each client, on a loaded machine, `ls --max-stale` took 2.9 to 5.6 s before, and 0.6 to 1.6 s after. The other commands took 1 to 2 s in both. The random run with the timeout was not repeated.
 
 ## Cost
 
-Time. No answer was wrong.
+One more small read at each server that is asked for pages. The bug costs time, and no answer was wrong.
 
 ## Tests
 
+`updates::a_server_is_told_who_reads_before_it_is_asked_for_a_page` in `client/tests/core`, with the planted bug `introduction-left-out-of-listings`.
 `audit/bugs/G1a.py` shows the first case, and is expected to fail. The probe `flooded` in `audit/promise-check` prints the times of the slow listings.
