@@ -24,8 +24,6 @@ In one run of the probe with each client, on a loaded machine, `ls --max-stale` 
 
 Still open are the save without the right, pages of the catalog, and a server that cannot answer the introduction yet. None of those was tried. A server could recognise a user as soon as it has checked the delegation, and a client could show that before a save, as an operator's does since [G1](G1.md).
 
-In one run of the probe with each client, on a loaded machine, `ls --max-stale` took 2.9 to 5.6 s before, and 0.6 to 1.6 s after. The other commands took 1 to 2 s in both. The random run with the timeout was not repeated.
-
 ## Cost
 
 One more small read at each server that is asked for pages. The bug costs time, and no answer was wrong.
