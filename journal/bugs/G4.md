@@ -39,7 +39,7 @@ A fourth run could not tell, since other work had swamped the machine. An overlo
 
 ## Cost
 
-While the members are overloaded, a lying or dead leader lasts up to 4 s longer, and a save that it ignores reaches a witness 2 to 4 s late. Whoever can slow two honest members by 200 ms can bring that about.
+While the members are overloaded, a lying or dead leader lasts up to 4 s longer, and a save that it ignores reaches a witness 2 to 4 s late. Liars can bring that about if one honest member is 200 ms slow. It also failed saves on rings that had room for them: see [G4a](G4a.md) and [G4c](G4c.md).
 A save may fail as "too busy" after 5 to 10 s, where it might have been saved within its 30 s. After an overload, a client's saves go without a witness until one is prompt, or for 30 s.
 
 A cluster that measures less than 400 ms of delay runs as before, except that it drops an update that has waited for 3 s in a mailbox. Just below its limit, the script's cluster counts as overloaded part of the time. Its median wait

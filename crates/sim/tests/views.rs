@@ -303,3 +303,62 @@ fn settles_on_a_leader(delay: Duration) {
     (0..10).for_each(|_| _ = timed_save(&mut sim));
     assert_eq!(sim.final_position(ServerId(0), RING).view, before, "leaders keep changing");
 }
+
+fn slow_network(sim: &mut Sim, delay_ms: u64) {
+    let delay = Duration::from_millis(delay_ms);
+    sim.set_network_faults(NetworkFaults { delay, ..NetworkFaults::default() });
+}
+
+/// One user begins this many saves, this far apart.
+fn begin_saves(sim: &mut Sim, count: usize, spacing_ms: u64) {
+    for _ in 0..count {
+        let file = sim.file(&sim.history.calls.len().to_string());
+        sim.ask(0, Ask::Save(file, vec![1].into(), Condition::Always));
+        sim.run_for(Duration::from_millis(spacing_ms));
+    }
+}
+
+fn assert_all_are_answered(mut sim: Sim) {
+    sim.run_until(Duration::from_secs(40), |sim| sim.history.calls.iter().all(|call| call.ended.is_some()));
+    let failed = sim.history.calls.iter().filter(|call| call.told().is_none()).count();
+    assert!(failed == 0, "{failed} saves failed");
+}
+
+/// The leader serves what the witness forwards, and so keeps its place.
+#[test]
+fn a_leader_that_ignores_a_client_cannot_make_a_moments_overload_fail_its_saves() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    slow_network(&mut sim, 150);
+    begin_saves(&mut sim, 5, 200);
+    slow_network(&mut sim, 0);
+    let leader = Node::Server(sim.leader(RING));
+    sim.lose(move |_, to, message| {
+        to == leader
+            && matches!(message, Message::Consensus(ToConsensus::Submit { .. } | ToConsensus::Offer { .. }))
+    });
+    begin_saves(&mut sim, 300, 100);
+    assert_all_are_answered(sim);
+}
+
+/// The members count as overloaded throughout, though they have nothing else to do.
+#[test]
+fn slow_saves_that_the_leader_has_room_for_do_not_hold_back_a_later_copy() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    slow_network(&mut sim, 700);
+    begin_saves(&mut sim, 10, 3000);
+    begin_saves(&mut sim, 200, 1);
+    assert_all_are_answered(sim);
+}
+
+// Known issue G4c.
+#[test]
+#[should_panic(expected = "saves failed")]
+fn a_ring_that_is_slow_and_idle_takes_two_saves_a_second() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    slow_network(&mut sim, 1200);
+    begin_saves(&mut sim, 120, 500);
+    assert_all_are_answered(sim);
+}

@@ -366,6 +366,38 @@ fn in_an_overload_a_client_keeps_its_saves_to_itself_while_the_leader_does_not_e
 }
 
 #[test]
+fn a_client_that_has_no_save_left_open_is_throttled_no_longer() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let prepared = stage.save(&ring);
+    declined_for(&mut stage, &MEMBERS[1..], &Declined::Overloaded, Duration::from_secs(9));
+    stage.wait_for_the_end();
+    stage.sent();
+    (0..20).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
+    let sent = stage.told(&prepared);
+    assert_eq!((sent.submits.len(), sent.witnesses.len()), (20, 0));
+}
+
+#[test]
+fn a_throttled_window_widens_while_the_leader_keeps_its_saves_however_slow_they_are() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let prepared = stage.save(&ring);
+    declined_for(&mut stage, &MEMBERS[1..], &Declined::Overloaded, Duration::from_secs(9));
+    let tags = [(); 4].map(|()| {
+        stage.start_another(Operation::Update(prepared.clone()));
+        stage.tag
+    });
+    // The first save times out, and the next takes its place.
+    stage.tag = tags[0];
+    let sent = declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_secs(6));
+    assert_eq!(sent.iter().filter(|(to, _)| *to == LEADER).count(), 1);
+    let moment = order(&mut ring, &stage, &prepared);
+    stage.reply(LEADER, answer(&moment, &prepared));
+    assert_eq!(stage.told(&prepared).submits.len(), 2);
+}
+
+#[test]
 fn a_copy_of_many_files_waits_for_members_that_turn_it_away() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());

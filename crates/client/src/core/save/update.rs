@@ -69,6 +69,10 @@ pub(crate) struct Update {
     answering: BTreeSet<ServerId>,
     /// When each overloaded member last said that it has kept the update.
     kept: BTreeMap<ServerId, Instant>,
+    /// When an overload's first retry went round a leader that had not replied.
+    bypassed_leader: Option<Instant>,
+    /// Whether a retry in an overload has found that the leader was silent, or had not kept the update.
+    has_narrowed_window: bool,
     next_try: Instant,
     retries: u32,
     tally: Tally,
@@ -90,6 +94,8 @@ impl Update {
             offered: BTreeSet::new(),
             answering: BTreeSet::new(),
             kept: BTreeMap::new(),
+            bypassed_leader: None,
+            has_narrowed_window: false,
             next_try: now + network + ctx.cluster_view.save_slack.allowed(),
             retries: 0,
             tally: Tally::default(),
@@ -169,10 +175,14 @@ impl Update {
     fn retry_in_an_overload(&mut self, ctx: &mut Ctx) {
         let (now, ring) = (ctx.now.instant, ctx.cluster_view.ring(self.ring));
         let (leader, faults) = (ring.leader(), ring.committee().faults());
+        // A leader that has kept the update has room for it, however slow the ring is.
         if self.server_errors.of(leader).is_none() {
             ring.update_window.throttle(now, self.began);
-        } else {
+            self.bypassed_leader.get_or_insert(now);
+            self.has_narrowed_window = true;
+        } else if !self.kept.contains_key(&leader) {
             ring.update_window.narrow(now, self.began);
+            self.has_narrowed_window = true;
         }
         if !self.told.contains(&leader) {
             self.tell(ctx, leader);
@@ -359,12 +369,21 @@ impl Update {
         }
     }
 
+    /// Whether the ring was prompt once the witnesses had the update, and fewer than f of them spoke of an overload. The
+    /// wait was then the leader's own doing. Otherwise a leader that ignores the client could keep its window at one update.
+    fn was_prompt_by_way_of_witnesses(&self, ctx: &mut Ctx) -> bool {
+        let ring = ctx.cluster_view.ring(self.ring);
+        let overloaded = self.kept.keys().filter(|member| **member != ring.leader());
+        self.bypassed_leader.is_some_and(|at| ctx.now.instant.since(at + self.network * 2) < PROMPT)
+            && overloaded.count() < ring.committee().faults()
+    }
+
     /// Ends the task: records how long the update took, and raises the user's floor (rule Q2).
     fn finish(&self, ctx: &mut Ctx, outcome: Certified<Outcome>) -> Step {
         let now = ctx.now.instant;
         let excess = now.since(self.began + self.network);
         ctx.cluster_view.save_slack.observe(excess);
-        if excess < PROMPT && self.kept.is_empty() {
+        if excess < PROMPT && self.kept.is_empty() || self.was_prompt_by_way_of_witnesses(ctx) {
             for member in Arc::clone(ctx.cluster_view.committee(self.ring)).servers() {
                 ctx.cluster_view.servers.overloaded.lift(member);
             }
@@ -374,8 +393,9 @@ impl Update {
         if !is_overloaded {
             ring.update_window.end_throttling();
         }
-        let has_kept_up = ring.update_window.is_throttled() && self.retries == 0;
-        if has_kept_up || !is_overloaded && !ring.leader_is_known_to_be_busy(now) {
+        let was_held_up =
+            if is_overloaded { self.has_narrowed_window } else { ring.leader_is_known_to_be_busy(now) };
+        if !was_held_up {
             ring.update_window.answered();
         }
         // If a recovery lost headers that the user has seen, leave the floor alone. Raising it into the new epoch

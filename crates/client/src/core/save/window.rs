@@ -55,13 +55,18 @@ impl UpdateWindow {
         self.open + self.waiting.len() < LEAST_WIDTH
     }
 
+    /// Frees an update's place. Throttling ends once nothing is left to hold back, so that one slow update does not
+    /// make a later copy crawl.
     pub fn left(&mut self, bytes: usize) {
         self.open -= 1;
         self.open_bytes -= bytes;
+        if self.is_throttled() && self.open == 0 && self.waiting.is_empty() {
+            self.width = FIRST_WIDTH;
+        }
     }
 
     /// Widens the window by one, if over half of it is in use. Called when an update gets its outcome while the
-    /// leader is not known to be busy.
+    /// leader is not known to be busy, or in an overload if the leader had room for it.
     pub fn answered(&mut self) {
         self.width += usize::from(self.open > self.width / 2);
     }
