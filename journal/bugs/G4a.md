@@ -24,13 +24,16 @@ Only a save with no retry widened the window, and on a slow ring there was none.
 A save that is prompt from when the witnesses got it also ends the belief, unless f of them say that they are overloaded. A save that the leader has kept does not narrow the window, and widens it when it ends.
 A throttled window opens again once the client has no save left.
 
+The last saves of a copy also failed for being turned away, since few were open by then. A save that has once been one of many now waits for its timeout.
+
 ## Cost
 
 A client holds back less in a real overload. In the simulator's trials of G4 and G5, goodput is the same, and no save fails. The wait after G4's burst fell from 3.0 s to 1.5 s, and after G5's pause it rose from 3.8 s to 4.1 s.
+The scripts of G4 and G5, with real processes, were not run again.
 
 A lying leader that answers "turned away" can still hold a client to 16 saves every 2 to 4 s, for 30 s after an overload. [G4c](G4c.md) is open.
 
 ## Tests
 
 `a_leader_that_ignores_a_client_cannot_make_a_moments_overload_fail_its_saves` and `slow_saves_that_the_leader_has_room_for_do_not_hold_back_a_later_copy` in `sim/tests/views.rs`.
-`a_client_that_has_no_save_left_open_is_throttled_no_longer` and `a_throttled_window_widens_while_the_leader_keeps_its_saves_however_slow_they_are` in `client/tests/core/updates.rs`. The planted bugs are under `overload-`.
+`the_last_file_of_a_copy_waits_for_members_that_turn_it_away`, `a_client_that_has_no_save_left_open_is_throttled_no_longer` and `a_throttled_window_widens_while_the_leader_keeps_its_saves_however_slow_they_are` in `client/tests/core/updates.rs`. The planted bugs are under `overload-`.

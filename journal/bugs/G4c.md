@@ -5,7 +5,7 @@
 ## How it showed
 
 In the simulator, one client saved twice a second to a ring that had nothing else to do. With a network 700 ms slower than configured, 7 of 120 saves failed, and with 1.2 s, 96 did.
-With disks that were a second slow, 5 of a copy's 2,055 saves failed. Each error said truly that the outcome was unknown.
+Each error said truly that the outcome was unknown.
 
 ## Cause
 

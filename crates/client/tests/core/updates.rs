@@ -408,6 +408,19 @@ fn a_copy_of_many_files_waits_for_members_that_turn_it_away() {
 }
 
 #[test]
+fn the_last_file_of_a_copy_waits_for_members_that_turn_it_away() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let prepared = stage.save(&ring);
+    for _ in 0..20 {
+        stage.start_another(Operation::Update(prepared.clone()));
+    }
+    (0..stage.tag.0).for_each(|earlier| stage.core.cancel(Tag(earlier)));
+    declined_for(&mut stage, &MEMBERS, &Declined::TurnedAway, Duration::from_millis(9500));
+    assert!(stage.result().is_none());
+}
+
+#[test]
 fn a_save_that_times_out_at_a_busy_leader_says_so() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());

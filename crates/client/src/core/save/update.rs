@@ -73,6 +73,8 @@ pub(crate) struct Update {
     bypassed_leader: Option<Instant>,
     /// Whether a retry in an overload has found that the leader was silent, or had not kept the update.
     has_narrowed_window: bool,
+    /// Whether the client has had many updates open beside this one. The last of a copy's updates end with few.
+    is_one_of_many: bool,
     next_try: Instant,
     retries: u32,
     tally: Tally,
@@ -96,6 +98,7 @@ impl Update {
             kept: BTreeMap::new(),
             bypassed_leader: None,
             has_narrowed_window: false,
+            is_one_of_many: !ctx.cluster_view.ring(ring).update_window.has_few_open(),
             next_try: now + network + ctx.cluster_view.save_slack.allowed(),
             retries: 0,
             tally: Tally::default(),
@@ -237,7 +240,8 @@ impl Update {
         let ring = ctx.cluster_view.ring(self.ring);
         let refusals = self.told.iter().filter(|member| self.was_turned_away_by(**member)).count();
         let is_refused = self.was_turned_away_by(ring.leader()) && refusals > ring.committee().faults();
-        let is_cheap_to_repeat = ring.update_window.has_few_open() && !self.signed_update.has_receipts();
+        self.is_one_of_many |= !ring.update_window.has_few_open();
+        let is_cheap_to_repeat = !self.is_one_of_many && !self.signed_update.has_receipts();
         (is_refused && is_cheap_to_repeat && now.since(self.began) >= BUSY_AFTER)
             .then(|| Err(self.give_up(ctx)))
     }
