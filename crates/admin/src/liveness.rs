@@ -83,10 +83,20 @@ impl<T: Transport> Operator<T> {
 
     /// A survey that also shows which rings certify headers. Use it to plan handovers, which only such rings can
     /// make. It takes until the slowest ring's next header, or [`STOPPED_AFTER`] if a ring has stopped.
+    ///
+    /// A ring in which a quorum say that they can vote gets up to three times as long. Overloaded members are slow to
+    /// replace a leader (rule L10), and the operator would be told to recover a ring that needs no recovery.
     pub async fn survey_and_watch(&self) -> Survey {
         let first = self.survey().await;
         let rings = Vec::from_iter(first.rings.keys().copied());
-        let Watched { mut survey, stopped, .. } = self.await_new_headers(&first, &rings).await;
+        let mut watched = self.await_new_headers(&first, &rings).await;
+        for _ in 0..2 {
+            let stopped = Vec::from_iter(watched.stopped.keys().copied());
+            if stopped.iter().filter_map(|id| watched.survey.rings.get(id)).any(RingSurvey::has_quorum) {
+                watched = self.await_new_headers(&first, &stopped).await;
+            }
+        }
+        let Watched { mut survey, stopped, .. } = watched;
         for (id, ring) in &mut survey.rings {
             ring.certifies = Some(!stopped.contains_key(id));
         }

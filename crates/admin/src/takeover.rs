@@ -2,10 +2,13 @@
 
 use keel_client::Recency;
 use keel_proof::catalog::{Project, project_key};
-use keel_proof::limits::ORDER_LIFETIME;
-use keel_proof::{Command, KeyRange, Op, PublicKey, SetOwner};
+use keel_proof::limits::{CLOCK_TOLERANCE, ORDER_LIFETIME};
+use keel_proof::{Command, KeyRange, Op, Outcome, PublicKey, Refusal, SetOwner};
 
-use crate::{Authority, Error, Operator, Remote};
+use crate::{Authority, Error, Operator, Remote, Transport};
+
+/// How many orders one run has signed, if other takeovers keep overtaking them.
+const ATTEMPTS: usize = 4;
 
 impl Operator<Remote> {
     /// Makes `owner` an owner in every ring of the project. The first ring decides, and the others follow.
@@ -18,13 +21,21 @@ impl Operator<Remote> {
         let (user, rings) = (self.user(), KeyRange::of(project.id));
         // Import the project first, in case its creation was interrupted.
         user.import(user.prove(project_key(&project.name), Recency::Fresh).await?, &rings).await?;
-        let command =
-            Command::SetOwner(SetOwner { project, owner, expires: keel_net::now() + ORDER_LIFETIME });
-        for proven_order in self.proven_orders(authority, [command])? {
-            let decided = user.decide(rings.start.project, Op::SetOwner(Box::new(proven_order))).await?;
-            decided.saved()?;
-            user.await_decision(rings.start.project, &decided).await?;
+        // A ring refuses an order that was planned before its last takeover. That may be an interrupted run's, which was
+        // still on its way.
+        for _ in 0..ATTEMPTS {
+            let expires = keel_net::now() + ORDER_LIFETIME;
+            let command = Command::SetOwner(SetOwner { project: project.clone(), owner, expires });
+            for proven_order in self.proven_orders(authority, [command])? {
+                let decided = user.decide(project.id, Op::SetOwner(Box::new(proven_order))).await?;
+                if decided.value != Outcome::Refused(Refusal::Outdated) {
+                    decided.saved()?;
+                    return Ok(user.await_decision(project.id, &decided).await?);
+                }
+            }
+            // The ring's stamp on that takeover may be ahead of our clock.
+            self.transport.pause(CLOCK_TOLERANCE).await;
         }
-        Ok(())
+        Err(Error::Outdated)
     }
 }

@@ -3,8 +3,11 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Once;
 
-use keel_client::HOME_VARIABLE;
+use keel_admin::{Authority, Operator};
+use keel_client::{Client, HOME_VARIABLE};
+use keel_proof::{Order, Verifier};
 
 use crate::harness::{Cluster, KEEL, fails, succeeds};
 use crate::projects::Shell;
@@ -52,6 +55,31 @@ fn a_new_owner_gets_every_ring_of_a_split_project_and_its_members_see_that() {
     member.fails("cat keel://demo/z", 6, "may not read");
     member.fails("project create demo --faults 2", 4, "another project");
     member.fails("project rm --erase-history demo", 6, "lack the right");
+}
+
+#[test]
+fn a_takeover_that_another_overtakes_is_ordered_again() {
+    /// Has another takeover made while it signs its first order.
+    struct Slow<'a>(&'a Cluster, Once);
+    impl Authority for Slow<'_> {
+        fn sign(&self, orders: Vec<Order>) -> Result<Vec<Order>, keel_admin::Error> {
+            let other = keel_net::random_key().public().to_string();
+            self.1.call_once(|| {
+                _ = succeeds(&mut self.0.keel(&["admin", "set-owner", "demo", &other, "--yes"]))
+            });
+            vec![self.0.profile().key().clone()].sign(orders)
+        }
+    }
+
+    let cluster = Cluster::start();
+    let (profile, heir) = (cluster.profile(), Shell::stranger(&cluster));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(profile.directory().clone().into(), profile.site(), Verifier::default());
+        let (project, owner) = (client.project("demo").await.unwrap(), heir.profile.key().public());
+        let operator = Operator::remote(client.user(profile.key().clone()));
+        operator.set_owner(&Slow(&cluster, Once::new()), project, owner).await.unwrap();
+    });
+    heir.run("cat keel://demo/hello.txt");
 }
 
 #[test]
