@@ -22,7 +22,7 @@ That those members are lost is the one fact that no file can prove, and `recover
 
 ## Cost
 
-A fenced member makes one more signature for each report. A survivor that goes silent after the fence, and a recovery that replaces a voided reservation, can leave an honest file short. Its signers then need `--lost` or `--unproven`.
+A fenced member makes one more signature for each report. A survivor that goes silent after the fence, and a recovery that replaces a voided reservation, can leave an honest file short. Its signers then need `--lost` or `--unproven`. So can a higher lock that turns up late ([H13c](H13c.md)).
 
 ## Tests
 

@@ -14,11 +14,11 @@ own first path, and took none. The command then divided again, but saves were re
 ## Fix
 
 A ring notes the paths at which it and its forebears have cut the project. It takes the share of the ring that it split from, halved for each cut that the division did not know of (`QuotaShares::of`).
-So both halves have room, and all rings together never have more than the quota.
+So both halves have a share, and the shares never add up to more than the quota. What the rings hold can: see [H20e](H20e.md).
 
 ## Cost
 
-A ring's state has a new note, which grows by one path with each split. A half that holds more than half of the share is still full until the quota is divided again.
+A ring's state has a new note, which grows by one path with each split. A half that holds more than half of the share is still full until the quota is divided again, while the other half may fill its own share.
 
 ## Tests
 

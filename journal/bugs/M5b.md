@@ -1,6 +1,6 @@
 # M5b: saves that race for the last of a split project's quota end with exit code 5
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,12 +13,14 @@ By reading, `collect_room` in `client/src/handle/room.rs` moves room even when a
 
 ## Fix
 
-None was tried. A writer could add up the ledgers first, and move nothing if the save cannot fit.
+The rings take turns at a save's last attempt, and the verdict goes by what the rings hold, and moves nothing ([M5](M5.md#attacked)). The same race then gave 9 saves and 15 exits with 6, twice.
+
+The turns are timed from each save's own start. So by reading, writers that begin far apart can still take the room from each other, and exit with 5.
 
 ## Cost
 
-The quota holds, and the error truly says that the file is not saved.
+A save can wait 15 s for its turn. The quota holds, and the error truly says that the file is not saved.
 
 ## Tests
 
-`audit/bugs/M5b.sh`, which is expected to fail, and the probe `verdicts` in `audit/promise-check`.
+`audit/bugs/M5b.sh` and the probe `verdicts` in `audit/promise-check` start all their saves together. The script is marked as one that may miss the bug. Writers that begin far apart have no test.

@@ -22,7 +22,7 @@ No quota counts names, metadata or empty files. That stays open as K30.
 ## Cost
 
 One more read before each upload of several chunks, and a ledger's lookup for each chunk. Uploads that together exceed the bound fail, even if each would have been allowed, and the project's uploads are then declined for two minutes and a scan.
-Chunks whose leases were ended stay until the next pass, which in a large ring takes minutes. A project without a quota has no bound.
+Chunks whose leases were ended stay until the next pass, which in a large ring takes minutes. A project without a quota has no bound. All of a project's writers share the bound ([M7d](M7d.md)).
 
 ## Tests
 

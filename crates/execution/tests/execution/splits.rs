@@ -173,6 +173,22 @@ fn rings_that_split_after_a_quota_was_divided_share_their_part_of_it() {
     assert_eq!(allowances, [2000, 2000, 4000, 1000].map(Some));
 }
 
+// Known issue H20e.
+#[test]
+#[should_panic(expected = "the halves hold 750 bytes")]
+fn halves_that_share_a_division_from_before_their_split_stay_within_the_quota() {
+    let mut lower = Ring::holding(numbered(50));
+    assert_eq!(lower.split(Some("0045")), DONE);
+    let mut upper = lower.child_ring();
+    [&mut lower, &mut upper].into_iter().for_each(|half| half.idle(2));
+    let shares = propagation::QuotaShares { quota: 600, shares: [(String::new(), 600)].into() };
+    assert_eq!(lower.run(OWNER, file(""), Op::ConfigureRings(vec![Setting::Quota(Some(600))], shares)), DONE);
+    upper.follow_log_of(&lower);
+    upper.run(OWNER, file("new"), save(Condition::Always, &[0; 250]));
+    let held = lower.counted().bytes() + upper.counted().bytes();
+    assert!(held <= 600, "the halves hold {held} bytes under a quota of 600");
+}
+
 #[test]
 fn a_half_that_has_no_part_in_a_project_forgets_it() {
     let mut lower = Ring::holding(numbered(50));

@@ -75,7 +75,7 @@ impl QuotaShares {
     /// The share of the ring that begins at `first`, and that the splits at `cuts` have made.
     ///
     /// A ring may split after the quota was divided, and before it hears of that. Each such split halves its share,
-    /// so that the rings together never have more than the quota.
+    /// so that the shares never add up to more than the quota. ⚠ A half may already hold more than its share.
     pub fn of(&self, first: &str, cuts: &[String]) -> u64 {
         let begun = self.shares.iter().filter(|(path, _)| path.as_str() <= first);
         let Some((start, share)) = begun.max() else { return 0 };

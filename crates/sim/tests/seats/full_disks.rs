@@ -2,7 +2,7 @@
 
 use keel_machine::RareEvent;
 use keel_proof::content::{Chunk, ChunkId, split};
-use keel_proof::{Blob, Condition, Hash, Op, ServerId, Setting, SiteId};
+use keel_proof::{Blob, Condition, Hash, Op, Outcome, ServerId, Setting, SiteId};
 use keel_sim::{Ask, Capacity, Damage, Detail, Node, Shape, Sim, SiteLink};
 use keel_wire::Message;
 use keel_wire::chunks::{Relay, Step, ToChunks, Transfer};
@@ -245,6 +245,25 @@ fn a_leaver_cannot_keep_a_project_at_its_bound() {
     let began = sim.now();
     save_new(&mut sim, "after", MB / 2);
     assert!(sim.now() - began < secs(5), "a leaver's junk has held up a save");
+}
+
+// Known issue M7d.
+#[test]
+#[should_panic(expected = "another writer's uploads have kept out")]
+fn a_writer_cannot_keep_a_project_at_its_bound() {
+    let mut sim = with_quota(2 * MB, &[]);
+    save_new(&mut sim, "before", MB / 2);
+    let mut is_saved = false;
+    for _ in 0..4 {
+        upload_only(&mut sim, 20 * MB);
+        let bytes = sim.rng.bytes(MB as usize / 2).into();
+        let call = sim.call(1, Ask::Save(sim.file("fits"), bytes, Condition::Always));
+        is_saved |= matches!(call.outcome(), Some(Outcome::Saved(_)));
+        // That is long enough for the uploads to make way.
+        sim.run_for(secs(130));
+    }
+    save_new(&mut sim, "after", MB / 2);
+    assert!(is_saved, "another writer's uploads have kept out every save");
 }
 
 fn junk(sim: &mut Sim) -> (ChunkId, Blob) {

@@ -769,6 +769,45 @@ fn nobody_signs_a_recovery_that_passes_over_the_epoch_which_a_handover_began() {
     assert!(objections.iter().all(|it| *it == Err(Objection::SkipsAnEpoch)), "{objections:?}");
 }
 
+// Known issue H13c. Server 3 alone has a lock on a header that was never saved, and comes back late.
+#[test]
+#[should_panic(expected = "an honest recovery is refused: Unconfirmed")]
+fn a_recovery_can_be_signed_though_a_higher_lock_turns_up_after_its_reservation() {
+    let (mut sim, archive, lost) = (cluster(1, [2, 3]), Archive::default(), servers([2, 3]));
+    let late = ServerId(3);
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(1) / 2);
+    sim.lose(move |from, to, message| match between_members(message) {
+        Some(ToMember::Propose { .. }) => false,
+        Some(ToMember::Vote(vote)) => vote.phase == Phase::Commit || to != Node::Server(late),
+        other => other.is_some() && from == Node::Server(late),
+    });
+    crate::begin_save(&mut sim, 1, 100);
+    sim.run_for(secs(1));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.run_for(secs(1));
+    sim.reconnect();
+    lose_recovery_orders(&mut sim);
+    begin_recovering_all(&mut sim, &archive, &lost);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    sim.operate(async |_| {});
+    sim.start(late);
+    sim.run_for(secs(5));
+
+    let again = Archive::default();
+    begin_recovering_all(&mut sim, &again, &lost);
+    assert!(sim.run_until(JOB, |_| again.recoveries().len() == 2));
+    let job = sim.operate(async move |operator| {
+        let (orders, directory) = (again.recoveries(), operator.directory());
+        let grounds = operator.grounds(&orders).await;
+        orders.iter().try_for_each(|order| {
+            grounds.check(directory, order.planned, order)?;
+            grounds.check_testimonies(directory, order, &lost).map(drop)
+        })
+    });
+    sim.finish(&job, JOB).unwrap().expect("an honest recovery is refused");
+}
+
 #[test]
 fn a_recovery_waits_for_a_survivor_that_is_still_starting() {
     let (mut sim, lost, survivor) = (cluster(1, [1, 2]), servers([1, 2]), ServerId(0));

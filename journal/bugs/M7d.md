@@ -1,0 +1,23 @@
+# M7d: one writer can keep a project at its bound on unsaved uploads
+
+**State:** open
+
+## How it showed
+
+In the simulator, under a quota of 2 MB, one writer uploaded 20 MB and did not save it, and did so again each time her uploads had made way. Another's save of 0.5 MB failed after each, and succeeded once she stopped.
+
+## Cause
+
+The bound of [M7](M7.md) is one for the whole project, and a member does not note who sent a chunk.
+
+## Fix
+
+None was tried. It needs a bound for each writer, and so a sender in each lease. Such a writer could also fill the quota with saves, but those would name her.
+
+## Cost
+
+None. No saved version is at risk.
+
+## Tests
+
+`a_writer_cannot_keep_a_project_at_its_bound` in `sim/tests/seats/full_disks.rs`, which is expected to fail.
