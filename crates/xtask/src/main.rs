@@ -33,7 +33,7 @@ enum Task {
     },
     /// Run the scripts that show the open bugs, as tests that are expected to fail.
     Bugs {
-        /// Only those of these bugs, such as E12.
+        /// Only those of these bugs, such as G4b.
         ids: Vec<String>,
     },
     /// Build a stripped binary, and pack it as a tarball, a Debian package and a Python wheel, in target/packages.
