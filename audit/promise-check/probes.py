@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Short scripted checks of the promises that need one exact situation. It needs root. `probes.py NAME OUT`"""
 
-import json, os, signal, sys, threading, time
+import contextlib, json, os, signal, sys, threading, time
 from pathlib import Path
 
 if not os.environ.get("CHECK_INSIDE"):
@@ -384,6 +384,58 @@ def slow_link():
             back, url = ann.home / f"{project}-{source.name}", f"keel://{project}/{source.name}"
             expect("P32", keel(ann, "cp", *flags, source, url)[0] == 0, f"{source.name} goes up at {mbit_s} Mbit/s")
             expect("P24/P63", keel(ann, "cp", *flags, url, back)[0] == 0 and not sh(f"diff -rq {source} {back}", check=False).returncode, "and comes back")
+
+
+def tools():
+    """P8, P60, P61, P65 to P67, P77, P92: the commands that the load does not use."""
+    import boto3, botocore
+    cluster(SIX[:4], [], wan=0)
+    ann, bob = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob"))
+    ann.insist("project", "create", "open")
+    (folder := ann.home / "in").mkdir()
+    (folder / "large").write_bytes(large := L.make("open", 3 << 20)), (folder / "a").write_text("one"), os.mkfifo(folder / "pipe")
+    code, _, err = keel(ann, "cp", "-r", folder, "keel://open/f")
+    expect("P65", code == 1 and "pipe" in err and keel(ann, "cat", "keel://open/f/a")[1] == "one", "a pipe is named, and the rest is copied")
+    (folder / "pipe").unlink()
+    verify = lambda: keel(ann, "verify", "-r", "--read", "--local", folder, "keel://open/f")[0]
+    expect("P67", verify() == 0, "verify passes a true copy")
+    time.sleep(4)
+    then = time.strftime("%Y-%m-%dT%H:%M:%S+02:00", time.gmtime(now() + 7200))
+    time.sleep(4)
+    keel(ann, "cp", "-", "keel://open/f/a", content=b"two"), keel(ann, "cp", "-", "keel://open/f/sub/b", content=b"later")
+    expect("P67", verify() == 7, "and fails one that differs")
+    (back := ann.home / "back").mkdir(), (outside := ann.home / "outside").mkdir(), (back / "sub").symlink_to(outside)
+    keel(ann, "sync", "keel://open/f", back)
+    expect("P66", not list(outside.iterdir()), "a download does not write through a link")
+    code = keel(ann, "restore", "-r", "--at", then, "--delete", "keel://open/f")[0]
+    expect("P60", code == 0 and keel(ann, "cat", "keel://open/f/a")[1] == "one" and keel(ann, "cat", "keel://open/f/sub/b")[0] == 3, "restore --at goes by the time's offset")
+    for n in range(10):
+        ann.insist("project", "create", f"brief{n}")
+        bob.join(ann, f"brief{n}")
+        jobs = [lambda: keel(ann, "project", "rm", f"brief{n}", limit=0.02 * n if n % 2 else 60), lambda: (time.sleep(0.01 * n), keel(bob, "cp", "-", f"keel://brief{n}/a", content=b"x"))[1]]
+        removed, saved = each(lambda job: job()[0], jobs)
+        expect("P61", saved != 0 or removed != 0 and keel(bob, "cat", f"keel://brief{n}/a")[1] == "x", f"a removal ({removed}) races with a save ({saved})")
+    gateway = L.Gateway(ann, 9000)
+    forger = boto3.client("s3", endpoint_url=f"http://{gateway.address}", aws_access_key_id=gateway.environment["AWS_ACCESS_KEY_ID"], aws_secret_access_key="wrong", region_name="keel", config=L.Config(proxies={}, s3={"addressing_style": "path"}))
+    for name, s3, more in (("signature", forger, {}), ("checksum", gateway.s3, {"ChecksumCRC32": "AAAAAA=="})):
+        with contextlib.suppress(botocore.exceptions.ClientError):
+            s3.put_object(Bucket="open", Key=name, Body=b"x", **more)
+        expect("P77", keel(ann, "cat", f"keel://open/{name}")[0] == 3, f"a bad {name} saves nothing")
+    rotten, other = w.primaries[:2]
+    rotten.stop()
+    packs, mark = lambda: [path for path in (rotten.data / "packs").rglob("*") if path.is_file()], large[16384 * 100 :][:28]
+    for path in packs():
+        path.write_bytes(path.read_bytes().replace(mark, bytes(28)))
+    rotten.start()
+    for _ in range(15):
+        if mended := any(mark in path.read_bytes() for path in packs()):
+            break
+        time.sleep(3)
+        w.skip(300)
+    expect("P8", mended, "a rotten chunk that nobody reads is mended")
+    each(Server.stop, (rotten, other))
+    sh(f"rm -r {other.data} && cp -a {rotten.data} {other.data}")
+    expect("P92", sh(f"timeout 10 keel serve {other.folder}", check=False).returncode not in (0, 124) and not sh(f"diff -rq {rotten.data} {other.data}", check=False).returncode, "another server's folder is refused, and left alone")
 
 
 def flooded():
