@@ -37,6 +37,14 @@ That ended the script's collapse. Three more parts came from harder cases, in th
 With all of it, the script answers every save, those of the burst too, and the median wait is 0.3 s again 5 s after the burst. It passed in three runs of three, the last with its folders in memory.
 A fourth run could not tell, since other work had swamped the machine. An overload of minutes is slower to clear: see [G4b](G4b.md).
 
+The script was run again, unchanged, after later changes. It passed each time, but judges only its last 20 s.
+
+| code | result |
+|---|---|
+| 2dbb5226, with [G4a](G4a.md)'s fix | Every save was answered. The median wait was 2.7 s in the burst's ten seconds, against 1.7 s before, and 0.3 s from then on. |
+| 2dbb5226 and [G4c](G4c.md)'s change, while other work swamped the machine | The wait was 0.5 to 0.9 s before the burst. Up to 56% of ten seconds' saves got no answer, and it took 50 s to clear. No run without the change had that load. |
+| the same, once more, with less other work | Every save was answered. The wait was 2.1 s in the burst's ten seconds, and then 0.3 to 0.6 s. |
+
 ## Cost
 
 While the members are overloaded, a lying or dead leader lasts up to 4 s longer, and a save that it ignores reaches a witness 2 to 4 s late. Liars can bring that about if one honest member is 200 ms slow. It also failed saves on rings that had room for them: see [G4a](G4a.md) and [G4c](G4c.md).

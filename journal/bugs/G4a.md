@@ -29,7 +29,7 @@ The last saves of a copy also failed for being turned away, since few were open 
 ## Cost
 
 A client holds back less in a real overload. In the simulator's trials of G4 and G5, goodput is the same, and no save fails. The wait after G4's burst fell from 3.0 s to 1.5 s, and after G5's pause it rose from 3.8 s to 4.1 s.
-The scripts of G4 and G5, with real processes, were not run again.
+The scripts of G4 and G5, with real processes, were run again later, and those files have the results.
 
 A lying leader that answers "turned away" can still hold a client to 16 saves every 2 to 4 s, for 30 s after an overload. [G4c](G4c.md) is open.
 

@@ -1,6 +1,6 @@
 # G4c: a ring that is slow and idle turns saves away
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -14,12 +14,19 @@ A reply that is still on its way after 2 to 4 s counts as the leader's silence, 
 
 ## Fix
 
-None was tried. Counting only the requests that wait to be proposed would shed less in a real overload, and would have to be measured against [G4](G4.md).
+A leader that holds fewer than 256 requests turns a user away only if one of her old requests still waits to be proposed. That alone left up to 9 failures at 1.2 s, and 59 at 1.5 s.
+So a client also undoes a halving of its window if the leader's word that it kept the first copy arrives before the second retry.
+
+No save then failed at 1.2 or 1.5 s, with three seeds each. At 2 s, up to 9 of 120 still fail. That was not traced, and stays open. Slow disks were not measured.
 
 ## Cost
 
-None.
+Leaders and clients hold back less in a real overload. The simulator's trials pass unchanged. Of two runs of [G4](G4.md)'s script, one was as good as before. The other, on a swamped machine, was much worse, and we have not shown
+that the load alone was to blame. [G4b](G4b.md)'s long overload was not run again.
 
 ## Tests
 
-`a_ring_that_is_slow_and_idle_takes_two_saves_a_second` in `sim/tests/views.rs`, which is expected to fail.
+`a_ring_that_is_slow_and_idle_takes_two_saves_a_second` in `sim/tests/views.rs`, and `only_the_leaders_late_word_that_it_kept_the_first_copy_undoes_a_throttling` in `client/tests/core/updates.rs`. The planted bugs are
+`overload-a-slow-ring-counts-as-full` and `overload-a-late-reply-counts-as-silence`.
+
+`an_idle_ring_whose_round_trips_are_four_seconds_late_takes_two_saves_a_second` in `sim/tests/views.rs` is expected to fail.

@@ -20,6 +20,14 @@ Rule L10, as in G4. A primary's answers to pulls for small reads now wait for th
 The script then answers every save, and no leader was replaced in the run in which we counted. It passed in three runs of three, the last with its folders in memory. In that one the reads
 did not recover: see [G5b](G5b.md). In a fourth run other work had swamped the machine, and most saves failed from before the pause until 45 s after it.
 
+The script was run again, unchanged, after later changes. It passed each time, but judges only the saves of its last 20 s.
+
+| code | result |
+|---|---|
+| 2dbb5226, with [G4a](G4a.md)'s fix | Every save was answered, in 0.10 to 0.16 s at the median. 2% of the reads failed in the pause's ten seconds, and they had recovered 20 s after it. |
+| 2dbb5226 and [G4c](G4c.md)'s change, while other work swamped the machine | Every save was answered, in 0.24 to 0.58 s. The reads did not recover, as in G5b, and up to 23% of them failed. |
+| the same, once more, with less other work | Every save was answered, in 0.10 to 0.23 s. 1% of the reads failed in the pause's ten seconds, and they had recovered 20 s after it. |
+
 ## Cost
 
 See G4. With no pause, the script's saves waited 0.10 s at the median, and 99% of its reads 0.1 s, as before.

@@ -355,6 +355,15 @@ fn slow_saves_that_the_leader_has_room_for_do_not_hold_back_a_later_copy() {
 // Known issue G4c.
 #[test]
 #[should_panic(expected = "saves failed")]
+fn an_idle_ring_whose_round_trips_are_four_seconds_late_takes_two_saves_a_second() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    slow_network(&mut sim, 2000);
+    begin_saves(&mut sim, 120, 500);
+    assert_all_are_answered(sim);
+}
+
+#[test]
 fn a_ring_that_is_slow_and_idle_takes_two_saves_a_second() {
     let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
     sim.run_for(Duration::from_secs(2));

@@ -366,6 +366,26 @@ fn in_an_overload_a_client_keeps_its_saves_to_itself_while_the_leader_does_not_e
 }
 
 #[test]
+fn only_the_leaders_late_word_that_it_kept_the_first_copy_undoes_a_throttling() {
+    let (kept, refused) = (Declined::Overloaded, Declined::TurnedAway);
+    for (from, word, opens) in
+        [(LEADER, &kept, true), (LEADER, &refused, false), (ServerId(10), &kept, false)]
+    {
+        let ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        stage.save(&ring);
+        declined_for(&mut stage, &MEMBERS, &kept, Duration::from_millis(100));
+        let (prepared, late) = (stage.save(&ring), stage.tag);
+        declined_for(&mut stage, &[], &kept, Duration::from_secs(4));
+        stage.sent();
+        stage.start_another(Operation::Update(prepared.clone()));
+        stage.tag = late;
+        stage.reply(from, Reply::Declined(word.clone()));
+        assert_eq!(stage.told(&prepared).submits.len(), usize::from(opens));
+    }
+}
+
+#[test]
 fn a_client_that_has_no_save_left_open_is_throttled_no_longer() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());

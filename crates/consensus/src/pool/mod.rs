@@ -31,7 +31,7 @@ const OVERHEAD_BYTES: usize = 2048;
 const QUEUE: usize = 4096;
 
 /// A leader that gives up the lead sends its queue to the next leader only if the queue is shorter than this.
-/// With a longer queue, a leader also asks the members for no more requests.
+/// With a longer queue, a leader also asks the members for no more requests. A pool that is shorter than this is small.
 const LONG_QUEUE: usize = 256;
 
 /// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
@@ -199,6 +199,15 @@ impl Pool {
     pub fn is_backlogged(&self, now: Instant, author: &PublicKey) -> bool {
         let oldest = self.by_author.get(author).and_then(BTreeSet::first);
         oldest.is_some_and(|(arrived, _)| now.since(*arrived) >= BACKLOGGED_AFTER)
+    }
+
+    /// Whether the pool is small, and none of this author's old requests waits to be proposed. If we lead, the ring is then
+    /// slow rather than full, and a further request would not wait any longer.
+    pub fn is_keeping_up_with(&self, now: Instant, author: &PublicKey) -> bool {
+        let requests = self.by_author.get(author).into_iter().flatten();
+        let mut old = requests.take_while(|(arrived, _)| now.since(*arrived) >= BACKLOGGED_AFTER);
+        self.requests.len() < LONG_QUEUE
+            && !old.any(|(_, request)| self.get(request).is_some_and(|pending| pending.is_queued))
     }
 
     /// Whether the account of a member's identity key has room for a request of this weight.

@@ -187,7 +187,7 @@ impl Replica {
     }
 
     /// Checks that the pool has room for a request. In an overload it has none for a client's best-effort request whose
-    /// author already has a backlog here (rule L10).
+    /// author already has a backlog here, unless we lead and that is only waiting for votes (rule L10).
     fn check_room(
         &self,
         ctx: &Ctx,
@@ -207,7 +207,8 @@ impl Replica {
         }
         let is_shed = class == Class::BestEffort
             && matches!(source, Source::Client(_))
-            && self.pool.is_backlogged(ctx.instant(), author);
+            && self.pool.is_backlogged(ctx.instant(), author)
+            && !(self.pbft.leader() == self.me && self.pool.is_keeping_up_with(ctx.instant(), author));
         (has_room && !is_shed).then_some(()).ok_or(Declined::TurnedAway)
     }
 

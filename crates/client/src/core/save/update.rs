@@ -73,6 +73,8 @@ pub(crate) struct Update {
     bypassed_leader: Option<Instant>,
     /// Whether a retry in an overload has found that the leader was silent, or had not kept the update.
     has_narrowed_window: bool,
+    /// The window's width before the last retry, if that throttled it.
+    former_width: Option<usize>,
     /// Whether the client has had many updates open beside this one. The last of a copy's updates end with few.
     is_one_of_many: bool,
     next_try: Instant,
@@ -98,6 +100,7 @@ impl Update {
             kept: BTreeMap::new(),
             bypassed_leader: None,
             has_narrowed_window: false,
+            former_width: None,
             is_one_of_many: !ctx.cluster_view.ring(ring).update_window.has_few_open(),
             next_try: now + network + ctx.cluster_view.save_slack.allowed(),
             retries: 0,
@@ -180,7 +183,7 @@ impl Update {
         let (leader, faults) = (ring.leader(), ring.committee().faults());
         // A leader that has kept the update has room for it, however slow the ring is.
         if self.server_errors.of(leader).is_none() {
-            ring.update_window.throttle(now, self.began);
+            self.former_width = ring.update_window.throttle(now, self.began);
             self.bypassed_leader.get_or_insert(now);
             self.has_narrowed_window = true;
         } else if !self.kept.contains_key(&leader) {
@@ -232,6 +235,7 @@ impl Update {
         ctx.cluster_view.servers.overloaded.ban(now, from, OVERLOADED_FOR);
         if declined == Declined::Overloaded {
             self.kept.insert(from, now);
+            self.take_back_throttling(ctx, from);
         } else {
             self.kept.remove(&from);
             ctx.cluster_view.ring(self.ring).busy.ban(now, from, BUSY_FOR);
@@ -244,6 +248,19 @@ impl Update {
         let is_cheap_to_repeat = !self.is_one_of_many && !self.signed_update.has_receipts();
         (is_refused && is_cheap_to_repeat && now.since(self.began) >= BUSY_AFTER)
             .then(|| Err(self.give_up(ctx)))
+    }
+
+    /// Handles a member's word that it has kept the update. The first retry sends a silent leader nothing, so until the
+    /// second this answers the first copy. The leader then had room, and only the way there and back was slow.
+    fn take_back_throttling(&mut self, ctx: &mut Ctx, from: ServerId) {
+        let ring = ctx.cluster_view.ring(self.ring);
+        if from == ring.leader() && self.retries == 1 && self.server_errors.of(from).is_none() {
+            self.has_narrowed_window = false;
+            if let Some(width) = self.former_width.take() {
+                ring.update_window.restore(width);
+                ctx.cluster_view.windows_to_check.push(self.ring);
+            }
+        }
     }
 
     fn tell_another(&mut self, ctx: &mut Ctx) {

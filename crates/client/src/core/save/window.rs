@@ -77,9 +77,16 @@ impl UpdateWindow {
         self.halve(now, began, LEAST_WIDTH.min(self.width));
     }
 
-    /// The same, in an overload in which the leader has not even replied.
-    pub fn throttle(&mut self, now: Instant, began: Instant) {
+    /// The same, in an overload in which the leader has not even replied. Returns the former width, if it has changed.
+    pub fn throttle(&mut self, now: Instant, began: Instant) -> Option<usize> {
+        let former = self.width;
         self.halve(now, began, 1);
+        (self.width < former).then_some(former)
+    }
+
+    /// Undoes a throttling, because the leader's reply was only late.
+    pub fn restore(&mut self, width: usize) {
+        self.width = self.width.max(width);
     }
 
     pub fn is_throttled(&self) -> bool {
