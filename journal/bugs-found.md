@@ -644,3 +644,9 @@ unlocks before it closes. The test is unchanged.
 - **Cause.** The command waited only for the child ring to appear, and the child ring's number does not depend on the boundary.
 - **Fix.** The command compares the child ring's first key with the name that it was given. If they differ, it fails and asks to be run again.
 - **Test.** `a_split_fails_if_another_has_cut_the_ring_elsewhere_first`. The audit now checks the printed boundary too.
+
+## Two tests that failed now and then, through their own fault
+
+- **The commands' model said that a reader saw part of a move.** It was a stale listing in the run's first moments, which showed two of the three files that the set-up had saved one by one. That is a right answer.
+  Each owner's profile now lists them fresh once, before the steps begin. The rule and the steps are unchanged.
+- **The audit of a killed lab found its servers' folders locked.** The test took a process for dead once its first thread was a zombie. It now waits for the other threads too.

@@ -95,9 +95,11 @@ pub fn children(parent: u32) -> Vec<u32> {
 }
 
 /// Whether the process runs. A dead orphan that is not reaped stays listed as a zombie, and does not count.
+/// But a process looks like one as soon as its first thread has ended, and the others may still hold its files.
 pub fn is_alive(process: u32) -> bool {
     let status = status(process);
-    !status.is_empty() && !status.contains("\nState:\tZ")
+    let is_zombie = status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+    !status.is_empty() && !is_zombie
 }
 
 fn status(process: u32) -> String {

@@ -90,10 +90,11 @@ fn run(cluster: &Cluster, seed: u64, rounds: u64) -> Record {
         (&colleague, steps::of_writer),
         (&guest, steps::of_guest),
     ];
+    let mut users = users.map(|(profile, step)| (recorder.terminal(profile), step));
+    users[..2].iter_mut().for_each(|(owner, _)| steps::see_the_whole_bundle(owner));
     let is_reshaping = &AtomicBool::new(true);
     thread::scope(|threads| {
-        for (profile, step) in users {
-            let mut terminal = recorder.terminal(profile);
+        for (mut terminal, step) in users {
             let taken = (0..)
                 .take_while(move |taken| *taken < STEPS * rounds || is_reshaping.load(Ordering::Relaxed));
             threads.spawn(move || taken.for_each(|_| step(&mut terminal)));

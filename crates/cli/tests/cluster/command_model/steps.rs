@@ -53,6 +53,11 @@ pub fn set_up(owner: &mut Terminal, colleague: &mut Terminal) {
     }
 }
 
+/// The set-up saves the bundle's files one by one. A stale read may rightly show only some, until the profile has seen all.
+pub fn see_the_whole_bundle(user: &mut Terminal) {
+    insist(user, &format!("ls -r {}", url("p/")), &Ask::ReadBundle);
+}
+
 pub fn of_writer(user: &mut Terminal) {
     user.pick(&OF_FILES)(user);
 }
