@@ -33,6 +33,8 @@ The scripts of G4 and G5, with real processes, were run again later, and those f
 
 A lying leader that answers "turned away" can still hold a client to 16 saves every 2 to 4 s, for 30 s after an overload. [G4c](G4c.md) is open.
 
+By reading, `was_prompt_by_way_of_witnesses` ignores witnesses that turned the update away, so a client may stop holding back too early. That is not mended, and has no test. It may add to [G4b](G4b.md).
+
 ## Tests
 
 `a_leader_that_ignores_a_client_cannot_make_a_moments_overload_fail_its_saves` and `slow_saves_that_the_leader_has_room_for_do_not_hold_back_a_later_copy` in `sim/tests/views.rs`.

@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use keel_client::{Pick, Recency};
-use keel_proof::{Key, Right, SecretKey, Setting, Settings, Versioning};
+use keel_proof::{Key, Op, Right, SecretKey, Setting, Settings, Versioning};
 
 use crate::harness::{Cluster, eventually};
 use crate::projects::Shell;
@@ -29,6 +29,19 @@ fn commands_that_set_different_settings_at_once_all_take_effect() {
         let expected: [u64; 3] = [round * 1_000_000_000, round, round * 3600];
         assert_eq!(["quota", "keep_versions", "keep_seconds"].map(shown), expected);
         assert_eq!(shown("in_step"), true);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_of_an_owners_many_changes_of_a_split_project_gets_its_turn() {
+    let cluster = Cluster::start();
+    Shell::new(&cluster).run("admin split --at demo/m --yes");
+    let owner = cluster.profile().connect().unwrap();
+    let project = owner.client().project("demo").await.unwrap().id;
+    let grant = |number| vec![(SecretKey::from_seed([number; 32]).public(), Some(Right::Read))];
+    let shares = (1..=72).map(|number| owner.decide(project, Op::Share { grants: grant(number) }));
+    for decided in join_all(shares).await {
+        decided.unwrap().saved().unwrap();
     }
 }
 

@@ -20,6 +20,9 @@ pub(super) const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Outdated);
 /// How often a change is tried while other changes of the same thing come first.
 const CHANGE_ATTEMPTS: usize = 32;
 
+/// How often a change waits for its owner's next turn (rule W9). That comes to about four minutes.
+const TURN_WAITS: usize = 256;
+
 pub(super) type Grant = (PublicKey, Option<Right>);
 
 impl User {
@@ -151,12 +154,19 @@ impl User {
         op: Op,
     ) -> Result<Certified<Outcome>, Error> {
         let (mut seen, mut attempts) = (Moment::default(), 1..CHANGE_ATTEMPTS);
+        let mut waits = 0..TURN_WAITS;
         loop {
             let op = if op.subjects().is_some() { op.clone().guarded(seen) } else { op.clone() };
-            let outcome = self.submit(&self.prepare(Key::new(project, ""), op)?).await?;
-            match (outcome.value, attempts.next()) {
-                (Outcome::Refused(Refusal::Overtaken), Some(_)) => {}
-                (Outcome::Refused(Refusal::TooOften), Some(_)) => tokio::time::sleep(CHANGE_PERIOD).await,
+            let update = self.prepare(Key::new(project, ""), op)?;
+            let outcome = self.submit(&update).await?;
+            match outcome.value {
+                Outcome::Refused(Refusal::Overtaken) if attempts.next().is_some() => {}
+                Outcome::Refused(Refusal::TooOften) if waits.next().is_some() => {
+                    // The request's id makes the pause random. With a pause of one period, a change that had just missed
+                    // a turn to another of the owner's commands would miss every later turn too.
+                    tokio::time::sleep(CHANGE_PERIOD * u32::from(update.request().id().0.0[0]) / 256).await;
+                    attempts = 1..CHANGE_ATTEMPTS;
+                }
                 _ => return Ok(outcome),
             }
             seen = Moment::of(&outcome.certificate.header);
