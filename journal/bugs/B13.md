@@ -15,19 +15,26 @@ Rule R1 waited for any 2f answers and 700 ms, and counted members that had just 
 An answer to a SYNC says whether its sender is in touch, which is to have had enough answers itself. Only 2f such answers allow the short wait. Otherwise a member waits for all the others, or for 60 s,
 and logs `waited_for_silent_member`. It goes on asking a member that it went on without, and a lost vote in a late answer still makes it erase its keys.
 
-What remains is the same case with the intact members silent for over a minute. No rule can close that and also let a ring start by itself after a power cut with one member gone:
-[protocol.md](../../docs/protocol.md#restarts) has the argument. Not tried: noticing a restored folder by its files' inodes, which would miss a snapshot of the device, and would take a folder that was moved for an old one.
+A member now also notices that its folder is a copy, by the time of birth of an empty file, which it logs whenever it is in touch. A copy never gives up on a silent member, and stays a copy through further restarts until it has been in touch.
+
+What remains is the same case with snapshots of the device, and the intact members silent for over a minute. Files that are restored over the old ones, or to a file system without times of birth, look like such a snapshot. No rule can close that and also let a ring start by itself after a power cut with one member gone:
+[protocol.md](../../docs/protocol.md#restarts) has the argument.
 
 ## Cost
 
 If a member is down or silent, and so many others start together that fewer than 2f are in touch, the ring saves again after 60 s where it took 0.7 s. That includes a new ring's first start. One restart at a time costs
-nothing more. `SyncInfo` has a new field. The minute breaks promise P34, which is the open bug [B13a](B13a.md).
+nothing more. `SyncInfo` has a new field. The minute breaks promise P34, which is [B13a](B13a.md).
+
+A folder that was moved looks like an old one. If a member is gone and too few others are in touch, the ring then waits until an operator removes `data/born`. The vote log has a new record.
 
 ## Tests
 
 In `sim/tests/restarts.rs`: `members_that_start_together_do_not_vouch_for_each_others_old_disks`, `a_ring_starts_by_itself_after_a_power_cut_that_one_member_does_not_survive`, and the expected failure
 `members_with_old_disks_wait_however_long_the_intact_member_is_silent`. In `consensus/tests/member/restart.rs`: `r1_an_answer_counts_sooner_once_its_sender_is_in_touch` and
 `r2_a_late_answer_shows_a_lost_vote_too_and_a_new_vote_does_not_look_lost`. Planted bugs: `r1-old-disks-vouch-for-each-other`, `r1-waits-for-ever-for-a-silent-member`, `r2-late-answer-ignored`, `r2-new-vote-is-a-lost-vote`.
+
+For copies: `members_with_copied_folders_wait_however_long_the_intact_member_is_silent`, with the planted bug `r1-copies-give-up-on-a-silent-member`, `a_moved_folder_is_no_copy_once_its_member_has_been_in_touch`, and the store's
+`a_copy_of_a_folder_has_another_time_of_birth`.
 
 ## Attacked
 

@@ -1,6 +1,6 @@
 # B13a: a ring whose members start together waits a minute for a silent one
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,7 +13,8 @@ Rule R1 waits 60 s for a silent member unless 2f that are in touch have answered
 
 ## Fix
 
-None. A right answer ranks above time, so the wait stays.
+Members whose processes restart without a reboot no longer wait, since they can tell that they have lost nothing: see [B13b](B13b.md). After a reboot nothing tells a power cut from a snapshot
+([protocol.md](../../docs/protocol.md#restarts) has the proof). A right answer ranks above time, so the wait stays there, and at a ring's first start.
 
 Tried: a wait as long as the disk's last header is old, since a disk can lack only what was signed after that. The ring then resumed within seconds of a short power cut. But with snapshots that were a moment old, version 1 was
 saved a second time. Any wait that is shorter for some disks brings B13 back for those disks, and a long power cut would still cost the minute.

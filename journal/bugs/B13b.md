@@ -1,6 +1,6 @@
 # B13b: a ring waits a minute if f+1 members restart together while a liar answers no SYNC
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -15,12 +15,20 @@ That check is unchanged, so such a seed fails under its plain name.
 
 ## Fix
 
-None was tried. Fewer than 2f answers from members that are in touch may miss everyone who knows of a lost vote, which is [B13](B13.md).
+A member that can tell that it has lost nothing is like one that was only paused, so it is in touch from its start. The evidence is a count of the log's synced records, in a file in `/dev/shm`, which no restore of a disk brings back.
+The count has a random number, the *streak*, which changes if a start finds the count missing or the log shorter. A member logs the streak whenever it is in touch, so a second restart does not make an old disk look whole.
+
+If the machines reboot, the evidence is gone, and the minute is lost as before. That is [B13a](B13a.md), for which no fix is possible.
+
+Rejected: making do with f+1 answers from members that are in touch. That is enough if nobody lies, but one liar among them could then hide a save, and at f = 1 it changes nothing.
 
 ## Cost
 
-None.
+One write of 16 bytes to memory for each sync of the log, which was not measured. The file stays until the next reboot.
+
+The count knows only of runs on this machine. A server that is moved to another machine, votes there, and is then started from its old folder on the first, takes that folder for whole, as a paused copy of it would.
 
 ## Tests
 
-`a_ring_resumes_within_seconds_if_fewer_than_half_restart_while_a_liar_answers_no_sync` in `sim/tests/restarts.rs`, which is expected to fail.
+In `sim/tests/restarts.rs`: `a_ring_resumes_within_seconds_if_fewer_than_half_restart_while_a_liar_answers_no_sync` and `a_ring_resumes_within_seconds_if_all_its_members_are_killed_and_one_stays_down`. The store's
+`a_streak_outlasts_a_restart_but_not_an_old_log_or_a_reboot`. Planted bugs: `r1-a-whole-log-counts-for-nothing` and `r1-an-old-log-keeps-its-streak`.

@@ -53,4 +53,5 @@ A pin that is made under wrong clocks stays until that date or a restart, which 
 A ring pauses when the true time reaches one that it took back, against P31.
 Keeping the outcomes of that span would not be enough to let the ring through. The span's headers stay certified, and each proves that no request which expired just before it was applied. A true request of that date, once applied,
 would have a proof that it never was. So the pause can go only if requests, and the proofs of their outcomes, name the span as well as the time. That was not tried.
+Ages, leases and the order of versions are also found from a header's time alone, which would no longer say which span is meant. That puts "at most once" and old versions at risk, to save one pause whose date is known, so the pause stays.
 The test `a_ring_goes_on_when_the_true_time_reaches_one_that_it_took_back` in `execution/tests/execution/leaps.rs` is marked as expected to fail.

@@ -15,7 +15,10 @@ A plain read checked only that a header was not too old. Since the fix of [B7](B
 A client refuses a header that is ahead of its clock by over 7 minutes and by more than `--max-stale`, and accuses nobody of it.
 
 Once the wrong date is that near, the header passes again, until `--max-stale` after the last wrong date. Nothing in the header tells it from a true one, so only a fresh read or the user's floor can.
-By reading, `restore --at` also takes a version that was saved under wrong clocks to be of its wrong date. That was not mended, and has no test.
+[protocol.md](../../docs/protocol.md#headers-and-blocks) proves that no plain read can. A smaller margin than 7 minutes would only shorten that time, and would take plain reads from machines with slow clocks.
+
+`restore --at` took a version that was saved under wrong clocks to be of its wrong date, and so restored the one before it. A version was truly saved before each newer one, and before now. So if the first version that is dated after the moment
+is dated later than one of those, the file is now named and left alone. Once the wrong date has passed, a file that was not saved again before then shows no such sign.
 
 ## Cost
 
@@ -24,3 +27,4 @@ A machine whose clock is over 7 minutes slow gets no plain reads. It could not s
 ## Tests
 
 In `sim/tests/retention.rs`: `a_header_that_was_stamped_far_ahead_does_not_pass_for_recent`, with the planted bug `h5-future-header-is-recent`. The test of the same name with `_when_its_date_is_near` is expected to fail.
+In `client/src/handle/past.rs`: `a_version_with_a_wrong_date_may_have_been_the_latest_at_an_earlier_moment`, with the planted bug `h5-restore-believes-a-wrong-date`. It tests the judgement and not the command, whose tests cannot set a server's clock.

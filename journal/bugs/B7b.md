@@ -12,7 +12,8 @@ It came with the fix of [B7](B7.md). By rule H5 a leap of the ring's time counts
 
 ## Fix
 
-None was tried. A leap could count once the clocks had stood by it for long, but clocks that stayed wrong for that long would then erase the history. Any such wait only sets how long the clocks must be wrong, since up to then the ring sees the same in both cases. Nor do the users' requests tell them apart: the members take only those that agree with their clocks.
+None is possible without losing versions, as [protocol.md](../../docs/protocol.md#headers-and-blocks) proves. A leap could count once the clocks had stood by it for long, but clocks that stayed wrong for that long would then erase the history. Any such wait only sets how long the clocks must be wrong, since up to then the ring sees the same in both cases. Nor do the users' requests tell them apart: the members take only those that agree with their clocks.
+Hiding such versions without erasing them has the same flaw: under wrong clocks a read would prove that a version is gone which must be kept (P6).
 Keeping a version too long is the smaller harm, and it is bounded: a version goes at the latest once its ring has run for the whole limit.
 
 ## Cost

@@ -17,7 +17,7 @@ None. Tried: a member that knows of a handover ignores every other certificate o
 simulator's tests of seats, splits, keys and restarts. The storms were not run.
 
 It was not kept, because the thief only has to answer first. With the test's two answers swapped, the member still made the fork final. Until it hears of the handover, a member cannot tell that certificate from a true one.
-And every member that is behind a handover would lose its fetches in ranges, and hold all the blocks up to the handover before any was final.
+[protocol.md](../../docs/protocol.md) proves, under rule E1, that no rule can. And every member that is behind a handover would lose its fetches in ranges, and hold all the blocks up to the handover before any was final.
 
 ## Cost
 
@@ -25,4 +25,5 @@ None.
 
 ## Tests
 
-`e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_is_behind_onto_a_fork` in `consensus/tests/member/epochs.rs`, which is expected to fail.
+`e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_is_behind_onto_a_fork` in `consensus/tests/member/epochs.rs`, which is expected to fail. So is
+`e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_has_not_heard_of_its_end_onto_a_fork`, in which the thief answers first.

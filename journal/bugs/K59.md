@@ -1,6 +1,6 @@
 # K59: a member with an old disk votes in one ring before another shows its loss
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,13 +13,16 @@ Rule R1 is kept ring by ring, though all rings share one log.
 
 ## Fix
 
-None was tried. If a member waited for all its rings, one ring without a quorum would silence each restarted member in all its other rings, the catalog included, and so stop those too. A wait with a limit only moves the case to answers
-that are later still. Until then the member counts as one of the f faults, as it would if no ring had its lost votes.
+After a start, a server resumes in no ring until all its rings have had enough answers, or 10 s have passed. Rings in which it has no key, or can tell that its log is whole, do not count.
+
+Answers that are later still leave the case open, and no rule can close it. Until they come, the member cannot tell their ring from one that has lost its quorum, and by P37 such a ring must not stop the others.
+The member then counts as one of the f faults, as it would if no ring had its lost votes.
 
 ## Cost
 
-None.
+After a reboot, a server votes only once its slowest ring has answered. If one of its rings has no quorum, it is absent from the others for 10 s.
 
 ## Tests
 
-`a_member_votes_in_no_ring_until_each_of_its_rings_could_have_shown_a_lost_vote` in `sim/tests/seats/lost_votes.rs` is expected to fail.
+In `sim/tests/seats/lost_votes.rs`: `a_member_votes_in_no_ring_until_each_of_its_rings_could_have_shown_a_lost_vote`, with the planted bug `r2-rings-resume-one-by-one`.
+`a_member_votes_in_no_ring_however_late_another_shows_its_lost_vote` is expected to fail.

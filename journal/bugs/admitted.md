@@ -65,7 +65,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed. The other two have no test. |
 | K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Open: [K57](K57.md), with an expected failure for the challenges. |
-| K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Open: see [K59](K59.md). |
+| K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |
 | K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open: see [K60](K60.md). |
 | K66 | A storm left one update unanswered. | Not traced. |
 | K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Not traced. It may be G4. |

@@ -1,12 +1,14 @@
 //! The context in which a replica handles one input: the time, the state that all rings share, and the list of
 //! actions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_execution::ENTRY_WEIGHT;
 use keel_machine::flow::{BanList, LIAR_BAN};
-use keel_machine::{Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, RareEvent, Write};
+use keel_machine::{
+    Action, Context, Instant, Link, Notice, Now, Peer, Prefetcher, Provenance, RareEvent, Write,
+};
 use keel_proof::{Hash, Invalid, OfferedKey, RingId, ServerId, encode};
 use keel_wire::consensus::{Echo, ToConsensus};
 use keel_wire::reply::Reply;
@@ -52,6 +54,8 @@ pub(crate) struct Ctx<'a> {
     pub orphan_bytes: usize,
     pub unvouched: &'a mut BTreeMap<ServerId, usize>,
     pub pacer: &'a mut Pacer,
+    pub provenance: Provenance,
+    pub unchecked: &'a mut BTreeSet<RingId>,
     pub out: &'a mut Vec<Action>,
 }
 
@@ -74,10 +78,14 @@ pub(crate) struct Shared {
     /// block, and is counted afresh at each tick.
     unvouched: BTreeMap<ServerId, usize>,
     pacer: Pacer,
+    provenance: Provenance,
+    /// The rings whose answers to our SYNC may yet show that the log is old. We resume in no ring while there are any
+    /// (rule R2).
+    pub unchecked: BTreeSet<RingId>,
 }
 
 impl Shared {
-    pub fn new(context: Context, batch_signer: BatchSigner, fences: Fences) -> Self {
+    pub fn new(context: Context, batch_signer: BatchSigner, fences: Fences, provenance: Provenance) -> Self {
         Self {
             context,
             batch_signer,
@@ -92,6 +100,8 @@ impl Shared {
             orphan_bytes: ORPHAN_BYTES,
             unvouched: BTreeMap::new(),
             pacer: Pacer::default(),
+            provenance,
+            unchecked: BTreeSet::new(),
         }
     }
 
@@ -111,6 +121,8 @@ impl Shared {
             orphan_bytes: self.orphan_bytes,
             unvouched: &mut self.unvouched,
             pacer: &mut self.pacer,
+            provenance: self.provenance,
+            unchecked: &mut self.unchecked,
             out,
         }
     }

@@ -35,6 +35,10 @@ const OWN_STALL: Duration = Duration::from_millis(200);
 /// forwarded and answered.
 const LINGER: Duration = Duration::from_millis(700);
 
+/// How long after a start one ring that has not had enough answers keeps us from voting in the others (rule R2). That ring
+/// may have lost its quorum, and must not stop them for long.
+const LOG_CHECK: Duration = Duration::from_secs(10);
+
 const NOT_HERE: Reply = Reply::Declined(Declined::NotHere(Vec::new()));
 
 pub struct Consensus {
@@ -42,6 +46,8 @@ pub struct Consensus {
     replicas: Replicas,
     checkpoints: Checkpoints,
     clock: SteadyClock,
+    /// When [`LOG_CHECK`] ends.
+    checked_by: Instant,
     next_tick: Instant,
     next_heartbeat: Instant,
     /// How many of our rings had a backlog at the last poll.
@@ -66,7 +72,7 @@ impl Consensus {
         let batch_signer =
             BatchSigner::new(Keyring::new(keys.unwrap_or_else(|| Seeds::fresh(context.entropy))));
         let mut checkpoints = Checkpoints::new(now.instant, Hash::of("keel/phase", &context.entropy).0[0]);
-        let mut shared = Shared::new(context, batch_signer, fences);
+        let mut shared = Shared::new(context, batch_signer, fences, recovered.provenance);
         // Recovery only repeats what was done before the restart, so its actions are dropped. The exception is
         // pins, which a restart loses.
         let mut pins = Vec::new();
@@ -77,8 +83,12 @@ impl Consensus {
             &mut checkpoints.child_states,
         );
         pins.retain(|action| matches!(action, Action::Write(Write::Pin(..))));
+        let ctx = &shared.ctx(now, &mut pins);
+        let unchecked = replicas.iter().filter(|replica| replica.may_have_lost_votes(ctx));
+        shared.unchecked = unchecked.map(Replica::ring).collect();
         Self {
             shared,
+            checked_by: now.instant + LOG_CHECK,
             replicas,
             checkpoints,
             clock: SteadyClock::new(now),
@@ -264,6 +274,9 @@ impl Consensus {
         delay.lag(now.instant, lag);
         let ctx = &mut self.shared.ctx(now, out);
         self.next_tick = now.instant + TICK;
+        if self.checked_by <= now.instant {
+            ctx.unchecked.clear();
+        }
         for replica in self.replicas.iter_mut() {
             replica.tick(ctx, lag > OWN_STALL);
         }

@@ -89,4 +89,17 @@ pub struct Recovered {
     pub snapshots: Vec<Snapshot>,
     /// The vote log, oldest first. Empty if it was lost, or damaged anywhere before its tail.
     pub records: Vec<Blob>,
+    pub provenance: Provenance,
+}
+
+/// What a server can tell of its vote log's past, from outside the log. It means something only when compared with what an
+/// earlier run has logged (rule R1).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Provenance {
+    /// When the file system made the data folder's files, if it says. A copy has another time.
+    pub born: Option<u64>,
+    /// Whether the file that gives `born` was made at this start. An operator removes it to vouch for a copy.
+    pub is_newborn: bool,
+    /// A number that stays the same for as long as the machine's memory shows that the log has lost no record.
+    pub streak: Option<u64>,
 }

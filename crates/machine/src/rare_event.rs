@@ -81,6 +81,9 @@ pub enum RareEvent {
     WaitedForSilentMember,
     /// Went on without a silent member after that minute. If the disks of the others were old, saves may be lost.
     GaveUpOnSilentMember,
+    /// Began to wait for a silent member however long it takes, since this data folder is a copy and may be old. Start the
+    /// silent member. If it is gone for good, see "A ring below quorum" in the runbook.
+    WaitedWithCopiedFolder,
     /// Found that the disk was rolled back: peers hold later votes of this member.
     FoundDiskRolledBack,
     /// Came back with a voting key that the ring has retired.

@@ -91,6 +91,7 @@ impl Config {
             cache_bytes: self.cache_bytes,
             memory_bytes: self.memory(role).store,
             sync_delay: self.sync_time(),
+            memory: Some("/dev/shm".into()),
             ..keel_store::Config::new(role)
         }
     }

@@ -1,5 +1,6 @@
 //! What an operator chooses about a store.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use keel_proof::Role;
@@ -17,6 +18,8 @@ pub struct Config {
     pub node_grace: Duration,
     /// Makes every sync take this much longer, to test with a slower disk.
     pub sync_delay: Duration,
+    /// A folder in the machine's memory, where a primary counts its vote log's records.
+    pub memory: Option<PathBuf>,
 }
 
 impl Config {
@@ -26,7 +29,14 @@ impl Config {
             Role::Secondary => 96 << 20,
         };
         let node_grace = Duration::from_secs(120);
-        Self { role, cache_bytes: 4 << 30, memory_bytes, node_grace, sync_delay: Duration::ZERO }
+        Self {
+            role,
+            cache_bytes: 4 << 30,
+            memory_bytes,
+            node_grace,
+            sync_delay: Duration::ZERO,
+            memory: None,
+        }
     }
 
     /// How much of the chunk cache is in memory. A small cache is in memory entirely.

@@ -8,6 +8,7 @@
 //! cache/   cached chunks                        never synced; emptied at each start
 //! format-N an empty file, whose name gives the version of this layout
 //! server-KEY, cluster-ID   empty files, whose names say whose the folder is
+//! born     an empty file, whose time of birth tells the folder from a copy
 //! ```
 //!
 //! The caller's thread makes a write readable, and queues it. Each part has a *pack writer*, a thread that puts the
@@ -31,6 +32,7 @@ mod nodes;
 mod owner;
 mod pack_writer;
 mod page_cache;
+mod provenance;
 mod queue;
 mod readers;
 mod shared;
@@ -61,6 +63,7 @@ use log::{Contents, Folder, Log};
 use nodes::Collection;
 use owner::Owner;
 use pack_writer::PackWriter;
+use provenance::Tally;
 use queue::Queue;
 use readers::{BULK_THREADS, Readers, SMALL_THREADS};
 use shared::Shared;
@@ -123,6 +126,10 @@ impl Store {
         let log = (config.role == Role::Primary).then(|| open_log(folder, identity, shared.device));
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
+        let examine = |log: &Log<Folder>| {
+            provenance::examine(folder, config.memory.as_deref(), identity, log.progress())
+        };
+        let (provenance, tally) = log.as_ref().map(examine).transpose().map_err(at)?.unwrap_or_default();
         let [consensus_readers, other_readers, bulk_readers] =
             [("prefetch-ring", SMALL_THREADS), ("prefetch", SMALL_THREADS), ("prefetch-bulk", BULK_THREADS)]
                 .map(|(name, threads)| Readers::new(name, threads, shared.clone()));
@@ -141,10 +148,10 @@ impl Store {
             collections.into_iter().flatten().try_for_each(|step: Collection| step.run(&shared.nodes, grace))
         };
         store
-            .start(checkpointer, log, chunks)
+            .start(checkpointer, log, tally, chunks)
             .and_then(|()| store.spawn("store-collect".into(), collect))
             .map_err(at)?;
-        Ok((store, Recovered { snapshots, records }))
+        Ok((store, Recovered { snapshots, records, provenance }))
     }
 
     pub fn disk(&self) -> Arc<dyn Disk> {
@@ -228,6 +235,7 @@ impl Store {
         &mut self,
         checkpointer: Checkpointer,
         log: Option<Log<Folder>>,
+        tally: Option<Tally>,
         unflushed: Vec<(ChunkId, Blob)>,
     ) -> io::Result<()> {
         let (sender, chores) = mpsc::sync_channel(background::CHORES);
@@ -243,7 +251,7 @@ impl Store {
                 pack_writer.push(Job::Write(Write::Chunk(id, bytes)), 0, true);
             }
             let (wal_writer, queue) = (
-                WalThread::new(Arc::clone(&self.shared), log, Arc::clone(&pack_writer)),
+                WalThread::new(Arc::clone(&self.shared), log, tally, Arc::clone(&pack_writer)),
                 Arc::new(Queue::new()),
             );
             self.queues.extend([(Part::Chunks, chunks), (Part::Consensus, Arc::clone(&queue))]);

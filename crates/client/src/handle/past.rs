@@ -1,6 +1,7 @@
 //! Finding what a folder held earlier, and restoring it. A restore saves a new version, so it loses nothing.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use keel_proof::limits::LEAP;
 use keel_proof::{Condition, Key, Listed, Outcome, ProjectId, Time, Version, VersionNumber};
 
 use super::User;
@@ -42,7 +43,7 @@ pub enum Earlier {
     Live(Box<Version>),
     /// The file had not been created yet, or was deleted.
     Absent,
-    /// A version that may have been the latest then has expired or been erased.
+    /// A version that may have been the latest then has expired or been erased, or was saved under wrong clocks.
     Unknown,
 }
 
@@ -107,11 +108,15 @@ impl User {
 
     /// What the file was at `moment`, by its ring's clock. This user must have read `latest`.
     pub async fn file_at(&self, key: &Key, latest: &Version, moment: Time) -> Result<Earlier, Error> {
-        let (found, successor) = if latest.time <= moment {
+        let mut search = DateSearch::new(moment, keel_net::now());
+        let (found, successor) = if search.ends_at(latest.time) {
             (Some(latest.clone()), latest.number.next())
         } else {
-            self.search_history(key, latest, |version| version.time <= moment).await?
+            self.search_history(key, latest, |version| search.ends_at(version.time)).await?
         };
+        if search.is_in_doubt {
+            return Ok(Earlier::Unknown);
+        }
         // Versions are numbered consecutively. So a gap means that a version is gone, and its time is unknown.
         if found.as_ref().map_or(VersionNumber(0), |version| version.number).next() != successor {
             return Ok(Earlier::Unknown);
@@ -140,7 +145,7 @@ impl User {
         &self,
         key: &Key,
         latest: &Version,
-        wanted: impl Fn(&Version) -> bool,
+        mut wanted: impl FnMut(&Version) -> bool,
     ) -> Result<(Option<Version>, VersionNumber), Error> {
         let (mut passed, mut limit) = (latest.number, FIRST_HISTORY_PAGE);
         while passed > VersionNumber(1) {
@@ -161,7 +166,49 @@ impl User {
     }
 }
 
+/// A search of a file's versions, newest first, for the first that is dated at or before a moment.
+struct DateSearch {
+    moment: Time,
+    /// The next version cannot truly be later than this: than now, or than any newer version.
+    bound: Time,
+    /// Whether the last version that was passed over has a date from wrong clocks (rule H5). It may then have been saved
+    /// before the moment.
+    is_in_doubt: bool,
+}
+
+impl DateSearch {
+    fn new(moment: Time, now: Time) -> Self {
+        Self { moment, bound: now + LEAP, is_in_doubt: false }
+    }
+
+    fn ends_at(&mut self, date: Time) -> bool {
+        if date > self.moment {
+            self.is_in_doubt = date > self.bound;
+            self.bound = self.bound.min(date);
+        }
+        date <= self.moment
+    }
+}
+
 fn files_among(items: Vec<Listed>) -> Vec<(String, Version)> {
     let file = |item| if let Listed::File { path, version } = item { Some((path, version)) } else { None };
     items.into_iter().filter_map(file).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_with_a_wrong_date_may_have_been_the_latest_at_an_earlier_moment() {
+        // The moment is on day 5, and it is now day 10.
+        let is_in_doubt = |newest_first: &[u64]| {
+            let day = |nth: u64| Time(nth * 86_400_000_000);
+            let mut search = DateSearch::new(day(5), day(10));
+            newest_first.iter().any(|date| search.ends_at(day(*date)));
+            search.is_in_doubt
+        };
+        assert!(is_in_doubt(&[400, 1]) && is_in_doubt(&[401, 400]) && is_in_doubt(&[6, 9, 1]));
+        assert!(!is_in_doubt(&[9, 6, 6, 1]) && !is_in_doubt(&[400, 6, 1]) && !is_in_doubt(&[4, 400]));
+    }
 }

@@ -2,10 +2,12 @@
 //!
 //! - R1. The member replays its vote log, and then sends SYNC to the others. It neither votes nor answers until
 //!   enough have replied, and it has caught up with what they showed. Enough is all of them; or 2f that are *in touch*,
-//!   which is to have had enough replies themselves, after a short time; or any 2f, after a long time.
+//!   which is to have had enough replies themselves, after a short time; or any 2f, after a long time. A member
+//!   that can tell that it has lost nothing since it was last in touch still is, and needs any 2f and the short time.
+//!   One that can tell that its folder is a copy never makes do with any 2f.
 //! - R2. If a reply shows a statement that the member signed in this ring and that its log does not account for,
 //!   the disk was rolled back. The server then erases its voting keys, and signs nothing in any ring until that
-//!   ring has admitted a new key.
+//!   ring has admitted a new key. So for a time after a start, each ring waits for the replies in the others.
 //! - R3. A member that lacks the key which the committee names does not vote. It asks that ring for a new epoch
 //!   with its newest key.
 //!
@@ -15,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Instant, RareEvent};
+use keel_machine::{Instant, Provenance, RareEvent};
 use keel_proof::{
     BatchSignature, Block, Claim, Epoch, Hash, Height, Member, Op, Phase, Position, ServerId, View,
 };
@@ -28,7 +30,7 @@ use crate::blocks::block_tree::Held;
 use crate::ctx::Ctx;
 use crate::pbft::VoteState;
 use crate::signer::keyring::Keyring;
-use crate::wal::record::ReplicaRecord;
+use crate::wal::record::{InTouch, ReplicaRecord};
 
 /// How long to wait for the remaining answers to our SYNC, once 2f have arrived from members that are in touch.
 const GRACE: Duration = Duration::from_millis(700);
@@ -52,6 +54,9 @@ pub(super) struct Restart {
     /// The most that our key can have signed, according to our log. `None` if the log has no vote state for this
     /// ring.
     high_water: Option<HighWater>,
+    /// The log's latest word of having been in touch, and what that shows.
+    last_in_touch: Option<InTouch>,
+    log_is: LogIs,
     /// The lowest and the highest place of the statements that we have signed since the start.
     signed: Option<(Place, Place)>,
     /// The members that had not answered when we went on without them. They are asked until they do (rule R2).
@@ -75,6 +80,30 @@ enum Stage {
     Done,
 }
 
+/// What has become of the vote log since the member was last in touch with this ring.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LogIs {
+    /// It has lost nothing, so the member is like one that was only paused.
+    Whole,
+    /// Its files were copied, perhaps from a backup.
+    Copied,
+    /// A reboot and a snapshot of the device both look like this.
+    Unknown,
+}
+
+impl LogIs {
+    /// `height` is that of the final header which the log has led to. It is too low if a checkpoint was lost.
+    fn since(then: InTouch, now: Provenance, height: Height) -> Self {
+        if now.streak.is_some() && now.streak == then.streak && height >= then.height {
+            Self::Whole
+        } else if !now.is_newborn && now.born.zip(then.born).is_some_and(|(now, then)| now != then) {
+            Self::Copied
+        } else {
+            Self::Unknown
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct HighWater {
     vote_state: VoteState,
@@ -87,6 +116,8 @@ impl Restart {
             stage: Stage::Asking { since: None, has_reported: false, answered: BTreeMap::new() },
             nonce: Hash::of("keel/rejoin/1", &ctx.context.entropy),
             high_water: None,
+            last_in_touch: None,
+            log_is: LogIs::Unknown,
             signed: None,
             unheard: BTreeSet::new(),
             next_sync: ctx.instant(),
@@ -96,11 +127,6 @@ impl Restart {
 
     pub fn is_done(&self) -> bool {
         matches!(self.stage, Stage::Done)
-    }
-
-    /// Skips rule R1, as rule S3 allows for a new child ring.
-    pub fn skip(&mut self) {
-        self.stage = Stage::Done;
     }
 
     pub fn answered(&mut self, from: ServerId, nonce: Hash, is_in_touch: bool) {
@@ -180,7 +206,11 @@ impl Replica {
                 ReplicaRecord::Evidence(evidence) => _ = self.on_evidence(ctx, *evidence),
                 ReplicaRecord::Joining(proven_order) => self.membership.joining = Some(*proven_order),
                 ReplicaRecord::Reservation(proven_order) => self.reservations.take(*proven_order),
+                ReplicaRecord::InTouch(in_touch) => self.restart.last_in_touch = Some(in_touch),
             }
+        }
+        if let Some(then) = self.restart.last_in_touch {
+            self.restart.log_is = LogIs::since(then, ctx.provenance, self.blocks.height());
         }
         self.pass_on_uncertified_splits(ctx);
         let epoch = self.pbft.committee().epoch;
@@ -252,15 +282,40 @@ impl Replica {
             ctx.log(self.ring(), ReplicaRecord::Reservation(Box::new(proven_order.clone())));
         }
         ctx.log(self.ring(), ReplicaRecord::VoteState(self.pbft.state()));
+        self.log_in_touch(ctx);
+    }
+
+    /// Until rule R1 has ended, this repeats the earlier record, so that a copy stays one through further restarts.
+    fn log_in_touch(&self, ctx: &mut Ctx) {
+        let Provenance { born, streak, .. } = ctx.provenance;
+        let present = InTouch { born, streak, height: self.blocks.height() };
+        if let Some(in_touch) = self.restart.is_done().then_some(present).or(self.restart.last_in_touch) {
+            ctx.log(self.ring(), ReplicaRecord::InTouch(in_touch));
+        }
+    }
+
+    /// Ends rule R1, or skips it, as rule S3 allows for a new child ring.
+    pub(super) fn finish_restart(&mut self, ctx: &mut Ctx) {
+        self.restart.stage = Stage::Done;
+        self.log_in_touch(ctx);
+    }
+
+    /// Whether the answers to our SYNC could show that the log is old (rule R2).
+    pub fn may_have_lost_votes(&self, ctx: &Ctx) -> bool {
+        self.restart.high_water.is_some()
+            && self.restart.log_is != LogIs::Whole
+            && self.holds_the_rings_key(ctx)
     }
 
     pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
         self.send_sync(ctx);
-        if matches!(self.restart.stage, Stage::CatchingUp(height) if self.blocks.height() >= height) {
-            self.restart.stage = Stage::Done;
+        if matches!(self.restart.stage, Stage::CatchingUp(height) if self.blocks.height() >= height)
+            && ctx.unchecked.is_empty()
+        {
+            self.finish_restart(ctx);
             self.resume(ctx);
         }
-        let is_due = self.is_in_touch() && self.restart.next_try <= ctx.instant();
+        let is_due = self.has_had_answers() && self.restart.next_try <= ctx.instant();
         if is_due && !self.holds_the_rings_key(ctx) {
             self.restart.next_try = ctx.instant() + EPOCH_REPEAT;
             if self.is_member() { self.ask_for_new_key(ctx) } else { self.ask_to_join(ctx) }
@@ -268,8 +323,13 @@ impl Replica {
     }
 
     /// Whether enough members have answered our SYNC.
-    pub(super) fn is_in_touch(&self) -> bool {
+    fn has_had_answers(&self) -> bool {
         !matches!(self.restart.stage, Stage::Asking { .. })
+    }
+
+    /// Whether others may rely on our answer to their SYNC.
+    pub(super) fn is_in_touch(&self) -> bool {
+        self.has_had_answers() || self.restart.log_is == LogIs::Whole
     }
 
     /// Rule R1: sends SYNC until enough members have answered.
@@ -286,17 +346,27 @@ impl Replica {
         let (in_touch, unsure): (Vec<ServerId>, Vec<_>) =
             others.iter().partition(|server| answered.get(server) == Some(&true));
         let waited = (others.len() - unheard.len() >= needed).then(|| now.since(*since.get_or_insert(now)));
-        let grace = if in_touch.len() >= needed { GRACE } else { LONG_GRACE };
+        let grace = match self.restart.log_is {
+            _ if in_touch.len() >= needed => GRACE,
+            LogIs::Whole => GRACE,
+            LogIs::Unknown => LONG_GRACE,
+            LogIs::Copied => Duration::MAX,
+        };
         if unheard.is_empty() || waited >= Some(grace) {
-            if !unheard.is_empty() && in_touch.len() < needed {
+            if !unheard.is_empty() && grace > GRACE {
                 ctx.rare(ring, RareEvent::GaveUpOnSilentMember);
             }
+            ctx.unchecked.remove(&ring);
             self.restart.unheard = unheard;
             self.restart.stage = Stage::CatchingUp(self.highest_certified());
             return;
         }
         if waited > Some(GRACE) && !std::mem::replace(has_reported, true) {
-            ctx.rare(ring, RareEvent::WaitedForSilentMember);
+            let is_copy = self.restart.log_is == LogIs::Copied;
+            ctx.rare(
+                ring,
+                if is_copy { RareEvent::WaitedWithCopiedFolder } else { RareEvent::WaitedForSilentMember },
+            );
         }
         self.repeat_sync(ctx, unsure);
     }

@@ -61,7 +61,7 @@ impl Replica {
         self.membership.stopping = parent.membership.stopping;
         if in_touch {
             ctx.rare(self.ring(), RareEvent::SplitOff);
-            self.restart.skip();
+            self.finish_restart(ctx);
             self.agree(ctx, |pbft, ctx| pbft.resume(ctx, true));
         }
         if let Some(EpochChange::Handover { certificate, .. }) = self.epoch_chain.since(Epoch(0)).last() {

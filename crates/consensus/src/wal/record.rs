@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_machine::Recovered;
 use keel_proof::{
-    Blob, Block, Directory, EpochChange, Evidence, ProvenOrder, QuorumCert, RingId, SecretKey, VotingKeys,
-    encode,
+    Blob, Block, Directory, EpochChange, Evidence, Height, ProvenOrder, QuorumCert, RingId, SecretKey,
+    VotingKeys, encode,
 };
 
 use crate::fences::Fences;
@@ -39,6 +39,16 @@ pub(crate) enum ReplicaRecord {
     Joining(Box<ProvenOrder>),
     /// A reservation that the member has taken (rule F4).
     Reservation(Box<ProvenOrder>),
+    InTouch(InTouch),
+}
+
+/// The member had finished rule R1 in this ring, when its log had this [`keel_machine::Provenance`].
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct InTouch {
+    pub born: Option<u64>,
+    pub streak: Option<u64>,
+    /// The height of its final header.
+    pub height: Height,
 }
 
 impl From<pbft::Record> for ReplicaRecord {
@@ -106,7 +116,7 @@ pub fn keys_in(record: &[u8]) -> Vec<SecretKey> {
 
 #[cfg(test)]
 mod tests {
-    use keel_proof::{Epoch, Hash, Height, Position, View};
+    use keel_proof::{Epoch, Hash, Position, View};
 
     use super::*;
     use crate::blocks::BlockId;
@@ -153,6 +163,7 @@ mod tests {
                 Record::Replica(_, ReplicaRecord::Evidence(_)) => "evidence",
                 Record::Replica(_, ReplicaRecord::Joining(_)) => "joining",
                 Record::Replica(_, ReplicaRecord::Reservation(_)) => "reservation",
+                Record::Replica(_, ReplicaRecord::InTouch(_)) => "in touch",
             };
             (kind, encode(&record).len())
         });
@@ -164,6 +175,7 @@ mod tests {
             ("evidence", 266),
             ("joining", 102),
             ("reservation", 102),
+            ("in touch", 20),
         ];
         assert_eq!(Vec::from_iter(kinds), pinned);
     }

@@ -196,6 +196,17 @@ fn e1_a_certificate_past_the_end_of_its_epoch_is_forgotten_once_that_end_is_know
 #[test]
 #[should_panic(expected = "it made the fork final")]
 fn e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_is_behind_onto_a_fork() {
+    show_a_handover_and_a_fork(false);
+}
+
+// Known issue B8a. The member cannot tell this certificate from a true one.
+#[test]
+#[should_panic(expected = "it made the fork final")]
+fn e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_has_not_heard_of_its_end_onto_a_fork() {
+    show_a_handover_and_a_fork(true);
+}
+
+fn show_a_handover_and_a_fork(is_thief_first: bool) {
     let mut stage = Stage::new(1);
     let successors = vec![stage.peers.rules.committee.successor(View(0))];
     let ([fork], [_, header]) = (stage.chain(0), stage.chain(0));
@@ -204,6 +215,9 @@ fn e1_the_keys_of_an_ended_epoch_cannot_lead_a_member_that_is_behind_onto_a_fork
     let [forged, certificate] =
         [&fork, &last].map(|header| Certificate(stage.peers.quorum(&[0, 2, 3], Phase::Commit, 0, header)));
     let handover = EpochChange::Handover { certificate, successors, split: None };
+    if is_thief_first {
+        stage.answer(&[0], SyncInfo { certificate: Some(forged.clone()), ..stage.sync_info() });
+    }
     stage.answer(&[2], SyncInfo { epoch_changes: vec![handover], ..stage.sync_info() });
     stage.answer(&[0], SyncInfo { certificate: Some(forged), ..stage.sync_info() });
     assert!(stage.final_header() != Some(fork), "it made the fork final");

@@ -149,8 +149,10 @@ impl World {
             sign_time: ms(0),
             sync_time: ms(0),
         };
-        self.read_servers
-            .insert(me, ReadServer::new(context, &Recovered { snapshots, records: Vec::new() }, self.now()));
+        self.read_servers.insert(
+            me,
+            ReadServer::new(context, &Recovered { snapshots, ..Recovered::default() }, self.now()),
+        );
     }
 
     pub fn keep(&mut self, server: ServerId, block_bytes: usize) {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use keel_machine::{Disk, Kept, Lease, Leases, Lookup, Recovered, Snapshot, Space, Write};
+use keel_machine::{Disk, Kept, Lease, Leases, Lookup, Provenance, Recovered, Snapshot, Space, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::map::{MissingNode, Node, NodeSource};
 use keel_proof::{Blob, Directory, Epoch, Hash, Height, RingId, Time, Verifier};
@@ -60,6 +60,10 @@ struct Contents {
     /// The size of the disk, of which only chunks take any. `None` is without limit.
     capacity: Option<u64>,
     scrubbed: Option<Blob>,
+    /// For [`Provenance`]: how often the files have been copied, and how often the machine has lost its memory or the
+    /// log a record.
+    born: u64,
+    streak: u64,
     /// `None` if all of the disk fits in memory.
     page_cache: Option<PageCache>,
 }
@@ -80,6 +84,11 @@ impl SimulatedDisk {
     /// A separate disk with the same contents.
     pub fn copy(&self) -> Self {
         Self { log: self.log.copy(), contents: Arc::new(Mutex::new(self.contents.lock().clone())) }
+    }
+
+    /// Makes the files new ones with the same bytes.
+    pub fn copy_files(&self) {
+        self.contents.lock().born += 1;
     }
 
     /// Empties the page cache, as at the start of a process. Unless `is_cold`, the whole disk counts as cached.
@@ -143,7 +152,9 @@ impl SimulatedDisk {
         };
         self.contents.lock().heights = snapshots.iter().map(height).collect();
         let (log, unflushed, records) = self.open_log();
-        (log, unflushed, Recovered { snapshots, records })
+        let Contents { born, streak, .. } = *self.contents.lock();
+        let provenance = Provenance { born: Some(born), is_newborn: false, streak: Some(streak) };
+        (log, unflushed, Recovered { snapshots, records, provenance })
     }
 
     /// Makes a write readable.
@@ -249,6 +260,7 @@ impl SimulatedDisk {
             self.log.lose_power(|| rng.percent(lost));
         }
         let contents = &mut *self.contents.lock();
+        contents.streak += u64::from(power_cut);
         contents.cache.clear();
         contents.chunks.retain(|_, chunk| {
             chunk.lease = chunk.synced_lease;
@@ -275,6 +287,7 @@ impl SimulatedDisk {
 
     pub fn damage(&self, damage: Damage, rng: &mut SeededRng) {
         let contents = &mut *self.contents.lock();
+        contents.streak += u64::from(damage == Damage::Log);
         match damage {
             Damage::Log => _ = self.flip_a_byte_of_the_log(rng),
             Damage::Chunks => contents.chunks.values_mut().for_each(|chunk| chunk.rotten |= rng.percent(20)),

@@ -162,6 +162,12 @@ impl Sim {
         self.change(*server, |host| host.disk = disk.copy());
     }
 
+    /// Like [`Self::roll_back`], which stands for a snapshot of the device, but by copying the backup's files.
+    pub fn restore_files(&mut self, backup: &Backup) {
+        self.roll_back(backup);
+        self.change(backup.0, |host| host.disk.copy_files());
+    }
+
     /// Makes the server's disk report that it is nearly full.
     pub fn fill_disk(&mut self, server: ServerId) {
         self.trace_fault(format_args!("s{server}'s disk is nearly full"));

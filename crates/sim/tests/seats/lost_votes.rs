@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
@@ -262,10 +263,20 @@ fn a_member_that_one_ring_shows_a_lost_vote_signs_nothing_more_under_its_old_key
     assert_eq!(sim.check(), Ok(()));
 }
 
-// Known issue K59. Nobody has the votes that the member lost in the ring, and the catalog's answers are late.
+#[test]
+fn a_member_votes_in_no_ring_until_each_of_its_rings_could_have_shown_a_lost_vote() {
+    restore_while_the_catalog_is_silent_for(secs(5));
+}
+
+// Known issue K59. The member cannot tell this from a catalog without a quorum, which must not stop the ring.
 #[test]
 #[should_panic(expected = "it votes with an old disk")]
-fn a_member_votes_in_no_ring_until_each_of_its_rings_could_have_shown_a_lost_vote() {
+fn a_member_votes_in_no_ring_however_late_another_shows_its_lost_vote() {
+    restore_while_the_catalog_is_silent_for(secs(20));
+}
+
+/// Nobody has the votes that the member lost in the ring, and the catalog's answers are late.
+fn restore_while_the_catalog_is_silent_for(silence: Duration) {
     let (mut sim, member) = (crate::cluster(1, []), ServerId(3));
     crate::save(&mut sim, 0, 100);
     let backup = sim.back_up(member);
@@ -288,7 +299,7 @@ fn a_member_votes_in_no_ring_until_each_of_its_rings_could_have_shown_a_lost_vot
         false
     });
     sim.start(member);
-    sim.run_for(secs(5));
+    sim.run_for(silence);
     sim.reconnect();
     sim.run_for(secs(5));
     assert_eq!(sim.rare.get(&RareEvent::FoundDiskRolledBack), Some(&1));

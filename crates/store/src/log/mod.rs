@@ -66,7 +66,7 @@ pub struct Log<F> {
 
 /// A point in the log, which stands for all the groups written before it.
 #[derive(Clone, Copy)]
-pub struct Progress(u64);
+pub struct Progress(pub(crate) u64);
 
 /// A group that is written and not yet synced.
 struct UnsyncedGroup {

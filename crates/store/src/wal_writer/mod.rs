@@ -66,6 +66,10 @@ impl<F: Files> WalWriter<F> {
         Self { log, flush_bytes, jobs, plan, flushing, unflushed_bytes: 0, unsynced_bytes: 0, ticket: None }
     }
 
+    pub(crate) fn progress(&self) -> Progress {
+        self.log.progress()
+    }
+
     /// Takes all the jobs that have queued up. Their syncs share one commit.
     pub fn take(&mut self, jobs: Vec<Job>) {
         self.jobs.extend(jobs);

@@ -10,6 +10,7 @@ use keel_machine::Part;
 use super::{Step, WalWriter};
 use crate::log::{Folder, Log};
 use crate::pack_writer::{Job, weight};
+use crate::provenance::Tally;
 use crate::queue::Queue;
 use crate::{Completion, Shared};
 
@@ -19,16 +20,23 @@ const FLUSH_BYTES: usize = 2 << 20;
 pub struct WalThread {
     shared: Arc<Shared>,
     wal_writer: WalWriter<Folder>,
+    tally: Option<Tally>,
     pack_writer: Arc<Queue<Job>>,
     /// One for each of the pack writer's syncs that is under way.
     confirmations: VecDeque<Receiver<()>>,
 }
 
 impl WalThread {
-    pub fn new(shared: Arc<Shared>, log: Log<Folder>, pack_writer: Arc<Queue<Job>>) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        log: Log<Folder>,
+        tally: Option<Tally>,
+        pack_writer: Arc<Queue<Job>>,
+    ) -> Self {
         Self {
             shared,
             wal_writer: WalWriter::new(log, FLUSH_BYTES),
+            tally,
             pack_writer,
             confirmations: VecDeque::new(),
         }
@@ -59,7 +67,10 @@ impl WalThread {
                 }
                 Step::CollectFlushes { all } => self.collect_flushes(all)?,
                 Step::AboutToSync => {}
-                Step::Synced(ticket) => (self.shared.report)(Completion::Synced(Part::Consensus, ticket)),
+                Step::Synced(ticket) => {
+                    self.tally.iter().try_for_each(|tally| tally.count(self.wal_writer.progress()))?;
+                    (self.shared.report)(Completion::Synced(Part::Consensus, ticket));
+                }
             }
         }
         Ok(())

@@ -63,6 +63,43 @@ fn a_founded_folder_yields_its_record_and_is_not_founded_twice() {
 }
 
 #[test]
+fn a_streak_outlasts_a_restart_but_not_an_old_log_or_a_reboot() {
+    let (mut server, memory) = (Server::new(Role::Primary), tempfile::tempdir_in("/dev/shm").unwrap());
+    server.config.memory = Some(memory.path().into());
+    let vote = || {
+        let running = server.start();
+        running.store.write(Part::Consensus, Write::Record(record("vote")));
+        running.sync(Part::Consensus);
+        running.recovered.provenance.streak.unwrap()
+    };
+    let first = vote();
+    let snapshot = Vec::from_iter(
+        files_in(&server.path("log")).into_iter().map(|file| (fs::read(&file).unwrap(), file)),
+    );
+    assert_eq!(vote(), first);
+    snapshot.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    let second = vote();
+    assert!(second != first && vote() == second);
+    files_in(memory.path()).iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert_ne!(vote(), second);
+}
+
+#[test]
+fn a_copy_of_a_folder_has_another_time_of_birth() {
+    let server = Server::new(Role::Primary);
+    let [first, second] = [(); 2].map(|()| server.start().recovered.provenance);
+    assert!(first.is_newborn && !second.is_newborn && first.born == second.born);
+    // Some file systems keep no such time, and the others' clocks are coarse.
+    let is_told_apart = |_| {
+        fs::copy(server.path("born"), server.path("copy")).unwrap();
+        fs::rename(server.path("copy"), server.path("born")).unwrap();
+        let copy = server.start().recovered.provenance;
+        !copy.is_newborn && copy.born != first.born
+    };
+    assert!(first.born.is_none() || (0..1000).any(is_told_apart));
+}
+
+#[test]
 fn two_servers_cannot_share_a_folder() {
     let server = Server::new(Role::Secondary);
     let first = server.start();

@@ -174,7 +174,10 @@ async fn plan_folder(
 }
 
 fn no_longer_known(address: &Address) -> anyhow::Error {
-    not_found(address, "left alone: its version of that time may have expired or been erased; see `keel log`")
+    not_found(
+        address,
+        "left alone: its version of that time may have expired or been erased, or has a wrong date; see `keel log`",
+    )
 }
 
 impl Step {
