@@ -12,7 +12,7 @@ month, and did not read the Merkle map.
 - A random chunk of the challenger's disk. It may be an abandoned upload or expired, and the challenger cannot tell.
 - A chunk that the reconciliation met. That is even over chunks, but an hour old, and does not say which version needs it.
 - A random walk down the certified map to a version, and down its chunk tree to one byte. The version can be looked up
-  again when the answer comes. It is even over projects and files and not over bytes, so huge files are asked for too seldom.
+  again when the answer comes. It is even over projects and files and not over bytes, so huge files were asked for too seldom, until half of the challenges went by size ([K57](bugs/K57.md)).
 
 The answer is a bao slice of about 2 KiB, or the whole chunk if that is at most 16 KiB.
 

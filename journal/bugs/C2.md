@@ -18,7 +18,7 @@ An inventory says whether room was lacking, and such a search does not count tow
 With that alone, the first reproduction still killed the joiner: the store's queues held more than the 30 MB that its disk reserves. Queued chunks now count as written.
 
 A plan prefers servers with room, makes no optional move to one without, and warns if there is no other. It does not refuse, since a ring's size counts shared chunks twice, and one writer could then block every repair.
-The state's own nodes still ignore the reserve, which is [C2a](C2a.md).
+The state's own nodes ignored the reserve, which is [C2a](C2a.md).
 
 ## Cost
 

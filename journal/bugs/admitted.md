@@ -29,7 +29,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K17 | `sync` sees a false conflict in a file that was joined from S3 parts, or after it was killed. `certificate check --local` cannot match a joined file. A first sync overwrites newer permissions. | Narrowed: [K17](K17.md). |
 | K18 | `keel status` can take a handover for a lost quorum. | Fixed: [K18](K18.md). |
 | K19 | After a split, saves are refused as over a quota that has room. | Fixed: [M5](M5.md). What is left is M5a. |
-| K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Open: [K20](K20.md), with an expected failure. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
+| K20 | An upload fails if the ring's old servers stop before handing it on, if it takes over 48 hours, or if it shares a chunk with a version that expires. A download fails if its version expires. | Narrowed: [K20](K20.md), with an expected failure. A file is sent again, and a pipe cannot be. The error is true, and nothing that was saved is lost. `drain` now waits for saved files ([L3](L3.md)). |
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
 | K22 | After a short pause, the clients' retries never end. | Fixed: [G5](G5.md). |
 | K23 | Primaries that are short of cores collapse, and stay so. | Fixed: [G4](G4.md). |
@@ -39,8 +39,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Open. Why the leaders are replaced is not traced. |
 | K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Fixed: [K28](K28.md). |
 | K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open: [K29](K29.md). Expected failure, for cold reads only: `one_readers_cold_lookups_leave_room_for_anothers` in `machine/src/prefetch.rs`. |
-| K30 | Any writer can fill the disks, whatever the quota. | Fixed for unsaved uploads: [M7](M7.md). Open for empty files, delete markers, names, metadata, S3 tokens and new projects, which no quota counts. Expected failure: `a_quota_limits_the_room_that_empty_files_take` in `execution/tests/execution`. |
-| K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Open. That this was the cause there is not proven. |
+| K30 | Any writer can fill the disks, whatever the quota. | Narrowed: [K30](K30.md), with an expected failure. Fixed for unsaved uploads: [M7](M7.md). |
+| K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Fixed: [K31](K31.md). That this was the cause there is not proven. |
 | K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that. |
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Narrowed: [K33](K33.md). The connections are fixed. The transfers' memory is open. Expected failure: `many_transfers_together_hold_only_the_widest_window_and_a_chunk_each` in `client/src/core/content/window.rs`. |
 | K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
@@ -64,7 +64,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open. |
 | K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed. The other two have no test. |
 | K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
-| K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Open: [K57](K57.md), with an expected failure for the challenges. |
+| K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |
 | K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open: see [K60](K60.md). |
 | K66 | A storm left one update unanswered. | Not traced. |

@@ -3,6 +3,8 @@
 //!
 //! - A challenge names one byte of a version that is old enough to have reached every member. The answer is checked
 //!   against the chunk's hash.
+//! - Every other challenge picks its version by size, and the rest pick any version alike. So neither a few huge files
+//!   nor many small ones can be dropped unnoticed.
 //! - A member that lacks the chunk has failed only if the ring still keeps the version at that member's height.
 //! - A member that is behind, or has not yet checked its own chunks, says so. Neither that nor silence is a
 //!   failure, but a long run of either is reported too.
@@ -19,6 +21,7 @@ use keel_wire::admin::Doubt;
 use keel_wire::chunks::{Challenge, Response, ToChunks};
 use keel_wire::{Message, Tag};
 
+use crate::by_size::{BySize, PIECE_VERSIONS};
 use crate::ctx::Ctx;
 use crate::periods::Periods;
 
@@ -40,6 +43,8 @@ pub struct Challenger {
     /// The list that was last sent to the consensus part, which puts it in status reports.
     doubts: Vec<Doubt>,
     rng: HashChainRng,
+    /// Whether the last challenge was to pick its version by size.
+    went_by_size: bool,
     next_tick: Instant,
     periods: Periods,
 }
@@ -77,7 +82,15 @@ struct HashChainRng(Hash);
 impl Challenger {
     pub fn new(now: Instant, seed: Hash, periods: Periods) -> Self {
         let (open, records, doubts) = Default::default();
-        Self { open, records, doubts, rng: HashChainRng(seed), next_tick: now + periods.challenge, periods }
+        Self {
+            open,
+            records,
+            doubts,
+            rng: HashChainRng(seed),
+            went_by_size: false,
+            next_tick: now + periods.challenge,
+            periods,
+        }
     }
 
     pub fn on_response(&mut self, from: ServerId, tag: Tag, response: Response, out: &mut Vec<Action>) {
@@ -92,7 +105,13 @@ impl Challenger {
         self.close(tag, verdict, out);
     }
 
-    pub fn poll(&mut self, now: Instant, ctx: &Ctx, out: &mut Vec<Action>) {
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        by_size: &BTreeMap<RingId, BySize>,
+        ctx: &Ctx,
+        out: &mut Vec<Action>,
+    ) {
         if now < self.next_tick {
             return;
         }
@@ -101,7 +120,9 @@ impl Challenger {
         for (tag, verdict) in judged.collect::<Vec<_>>() {
             self.close(tag, verdict, out);
         }
-        if let Some(open) = (0..DRAWS).find_map(|_| self.choose(now, ctx)) {
+        self.went_by_size = !self.went_by_size;
+        let sized = if self.went_by_size { self.choose(now, Some(by_size), ctx) } else { None };
+        if let Some(open) = sized.or_else(|| (0..DRAWS).find_map(|_| self.choose(now, None, ctx))) {
             let tag = Tag(self.rng.below(u64::MAX));
             let SampleVersion { project, saved, .. } = open.sample_version;
             let (chunk, offset) = (ChunkId { project, hash: open.piece.hash }, open.piece.range.start);
@@ -116,12 +137,23 @@ impl Challenger {
     }
 
     /// Picks a random ring, version, member and byte. `None` if the pick is not fit for a challenge.
-    fn choose(&mut self, now: Instant, ctx: &Ctx) -> Option<OpenChallenge> {
+    fn choose(
+        &mut self,
+        now: Instant,
+        by_size: Option<&BTreeMap<RingId, BySize>>,
+        ctx: &Ctx,
+    ) -> Option<OpenChallenge> {
         let ring = self.rng.pick(ctx.seats.rings().collect())?;
         let Snapshot { epoch_chain, certificate, state } = ctx.seats.get(ring)?;
         let range = &epoch_chain.committee().range;
-        let sample_version =
-            state.sample_version(range, |choices| self.rng.below(choices as u64) as usize).ok()??;
+        let mut below = |choices| self.rng.below(choices);
+        let sampled = match by_size {
+            Some(by_size) => {
+                state.sample_by_size(range, by_size.get(&ring)?.pick(&mut below)?, PIECE_VERSIONS, below)
+            }
+            None => state.sample_version(range, |choices| below(choices as u64) as usize),
+        };
+        let sample_version = sampled.ok()??;
         if certificate.header.time.since(sample_version.saved) < self.periods.spread {
             return None;
         }

@@ -201,8 +201,8 @@ impl Ctx {
         }
     }
 
-    /// Handles a former member's request to take over a chunk of an unfinished upload. The former member repeats
-    /// the request until we answer that we have the chunk.
+    /// Handles a request to take over a chunk of an unfinished upload. It comes from a former member, or from any member
+    /// while we are a newcomer, and is repeated until we answer that we have the chunk.
     fn take_over(
         &mut self,
         now: Instant,
@@ -211,9 +211,11 @@ impl Ctx {
         chunk: ChunkId,
         out: &mut Vec<Action>,
     ) {
-        let leaver =
-            self.seats.recent_leavers(ring, self.lease).into_iter().find(|(server, _)| *server == from);
-        let Some(leaver) = leaver else { return };
+        let mut givers = self.seats.recent_leavers(ring, self.lease);
+        if self.seats.is_newcomer(ring, self.lease) {
+            givers.extend(self.seats.others(ring, None));
+        }
+        let Some(leaver) = givers.into_iter().find(|(server, _)| *server == from) else { return };
         if self.local_chunks.kept(&chunk).is_some() {
             out.push(transfer(from, ring, chunk, Transfer::Taken));
         } else if !self.fetcher.wants(&chunk)

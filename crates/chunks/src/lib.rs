@@ -16,11 +16,13 @@
 //! - counts what each project with a quota has uploaded and not saved (`unsaved`);
 //! - reads its chunks back to find damage (`scrub`);
 //! - checks that the other members still have their chunks (`challenge`);
+//! - passes unfinished uploads to a member that is new, or has lost its disk (`handoff`);
 //! - deletes the chunks of a ring that it has left (`purge`), after passing unfinished uploads on (`handoff`).
 
 #![warn(clippy::disallowed_methods, clippy::iter_over_hash_type)]
 
 mod backfill;
+mod by_size;
 mod challenge;
 mod ctx;
 mod fetch;
@@ -47,6 +49,7 @@ use backfill::Backfill;
 use challenge::Challenger;
 use ctx::Ctx;
 use gather::Gap;
+use handoff::Newcomers;
 use intake::Intake;
 pub use periods::Periods;
 use purge::Purge;
@@ -62,6 +65,7 @@ pub struct ChunkServer {
     scrub: Scrub,
     challenger: Challenger,
     purge: Purge,
+    newcomers: Newcomers,
 }
 
 impl ChunkServer {
@@ -77,6 +81,7 @@ impl ChunkServer {
                 periods,
             ),
             purge: Purge::default(),
+            newcomers: Newcomers::default(),
             ctx: Ctx::new(context, periods.lease),
         }
     }
@@ -90,6 +95,10 @@ impl ChunkServer {
                 let range = &snapshot.epoch_chain.committee().range;
                 if self.ctx.seats.get(ring).is_some_and(|last| last.epoch_chain.committee().range != *range) {
                     self.purge.take_back_from(ring);
+                }
+                if let Some(last) = self.ctx.seats.get(ring) {
+                    let (before, now) = (last.epoch_chain.committee(), snapshot.epoch_chain.committee());
+                    self.newcomers.on_committee(self.ctx.seats.me, before, now);
                 }
                 let unbroken = self.ctx.seats.advance(snapshot, &blocks);
                 if !(queued && unbroken) {
@@ -128,7 +137,10 @@ impl Machine for ChunkServer {
                 Peer::Server(from),
                 Message::Chunks(ToChunks::Member { ring, chunk, message }),
             ) => match message {
-                Transfer::Taken => self.purge.on_taken(from, ring, chunk),
+                Transfer::Taken => {
+                    self.purge.on_taken(from, ring, chunk);
+                    self.newcomers.on_taken(from, ring, chunk);
+                }
                 message => self.ctx.on_transfer(now, from, ring, chunk, message, out),
             },
             Input::Message(Peer::Server(from), Message::Chunks(ToChunks::Challenge(tag, asked))) => {
@@ -173,7 +185,8 @@ impl Machine for ChunkServer {
             self.reconciler.collect(now, ring);
         }
         self.scrub.poll(now, ctx, out);
-        self.challenger.poll(now, ctx, out);
+        self.challenger.poll(now, &self.reconciler.by_size, ctx, out);
+        self.newcomers.poll(now, ctx, out);
         // These two discard chunks, so they come after everything that looks chunks up: a discarded chunk still
         // looks present until the action has been carried out.
         self.reconciler.poll(now, ctx, &mut self.scrub, out);
@@ -190,6 +203,11 @@ impl Machine for ChunkServer {
             [self.backfill.deadline(), self.reconciler.deadline(), self.ctx.unsaved.deadline(), Some(checks)];
         let foreground =
             [self.intake.deadline(), self.ctx.fetcher.deadline(), self.ctx.local_chunks.deadline()];
-        foreground.into_iter().chain(background).chain([self.purge.deadline()]).flatten().min()
+        foreground
+            .into_iter()
+            .chain(background)
+            .chain([self.purge.deadline(), self.newcomers.deadline()])
+            .flatten()
+            .min()
     }
 }

@@ -80,7 +80,11 @@ impl Purge {
             ctx.seats.directory.announcements.get(&ring).map(|announcement| &announcement.committee);
         let newest =
             announced.filter(|committee| committee.epoch > left.committee.epoch).unwrap_or(&left.committee);
-        spent.extend(left.handoff.poll(now.instant, newest, out));
+        let (members, had_given_up) = (Vec::from_iter(newest.servers()), left.handoff.has_given_up());
+        spent.extend(left.handoff.poll(now.instant, newest.ring, &members, newest.quorum(), out));
+        if left.handoff.has_given_up() && !had_given_up {
+            out.push(Action::Notice(Notice::Rare(ring, RareEvent::DroppedUnfinishedUploads)));
+        }
         // If another of our rings has part of the project, it may need these chunks. Its reconciliation collects
         // them.
         spent.retain(|chunk| {

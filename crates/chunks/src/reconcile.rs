@@ -37,6 +37,7 @@ use keel_proof::state::Bookmark;
 use keel_proof::{Block, Committee, Hash, Height, KeyRange, Move, Op, ProjectId, Request, RingId, Time};
 use keel_wire::admin::Inventory;
 
+use crate::by_size::{BySize, PIECE_VERSIONS};
 use crate::ctx::Ctx;
 use crate::gather::{Budget, Failure, Gap, Gathering, Options, Progress, Trust};
 use crate::periods::Periods;
@@ -80,6 +81,8 @@ pub struct Reconciler {
     unsynced: BTreeMap<RingId, (Ticket, (Inventory, Height))>,
     /// The rings whose result has been reported, and not withdrawn since.
     counted: BTreeSet<RingId>,
+    /// Each ring's versions, as its last pass sampled them.
+    pub by_size: BTreeMap<RingId, BySize>,
     salt: Hash,
     periods: Periods,
 }
@@ -119,6 +122,7 @@ struct Pass {
     needed: Needed,
     /// The bytes counted, and the number of contents that are missing.
     found: Inventory,
+    by_size: BySize,
     swept_to: Option<ChunkId>,
 }
 
@@ -140,6 +144,7 @@ impl Reconciler {
             passes: VecDeque::new(),
             unsynced,
             counted,
+            by_size: BTreeMap::new(),
             salt,
             periods,
         }
@@ -191,6 +196,7 @@ impl Reconciler {
     /// Schedules passes to collect the shared chunks that only a ring which we have left needed.
     pub fn on_left(&mut self, now: Instant, committee: &Committee, ctx: &Ctx) {
         self.doubt(committee.ring);
+        self.by_size.remove(&committee.ring);
         self.schedule_collectors(now, committee, ctx);
     }
 
@@ -256,6 +262,7 @@ impl Reconciler {
                 self.unsynced.insert(pass.ring, (ctx.local_chunks.sync(out), (pass.found, height)));
             }
             self.last.insert(pass.ring, (pass.released, pass.found.bytes));
+            self.by_size.insert(pass.ring, std::mem::take(&mut pass.by_size));
         }
         let may_sweep = !pass.in_doubt;
         let whole = may_sweep && pass.found.lacking == 0 && pass.unwalked.is_empty();
@@ -372,6 +379,7 @@ impl Reconciler {
             visited: Visited::default(),
             needed: Needed { salt: self.salt, pages: BTreeMap::new() },
             found: Inventory { epoch: ctx.seats.get(ring)?.epoch(), ..Inventory::default() },
+            by_size: BySize::default(),
             swept_to: None,
         })
     }
@@ -439,11 +447,14 @@ impl Pass {
                 match ctx
                     .seats
                     .get(ring)
-                    .and_then(|snapshot| snapshot.state.contents(&range, &bookmark, STEPS / 2).ok())
+                    .and_then(|snapshot| snapshot.state.contents(&range, &bookmark, PIECE_VERSIONS).ok())
                 {
                     Some((contents, next)) => {
                         self.bookmark = next;
                         bytes = contents.iter().map(|(_, content)| content.size).fold(0, u64::saturating_add);
+                        if ring == self.ring {
+                            self.by_size.add(self.needed.salt, bookmark, bytes);
+                        }
                         for (project, content) in contents {
                             if self.purpose == Purpose::Collect && content.depth == 0 {
                                 self.needed.insert(&ChunkId { project, hash: content.root });

@@ -135,6 +135,18 @@ impl Seats {
         recent.flat_map(|(_, gone)| gone).filter(|(server, _)| listed.insert(*server)).collect()
     }
 
+    /// Whether we took our seat, or our present voting key, within this time.
+    pub fn is_newcomer(&self, ring: RingId, within: Duration) -> bool {
+        let Some(Snapshot { epoch_chain, certificate, .. }) = self.get(ring) else { return false };
+        let Ok(me) = epoch_chain.committee().member(self.me) else { return false };
+        let has_just_ended = |epoch: &Epoch| {
+            let end = epoch_chain.since(*epoch).first();
+            end.is_some_and(|end| certificate.header.time.since(end.last_header().time) <= within)
+        };
+        let recent = (0..epoch_chain.committee().epoch.0).rev().map(Epoch).take_while(has_just_ended);
+        recent.filter_map(|epoch| epoch_chain.committee_at(epoch)).any(|past| !past.members.contains(me))
+    }
+
     /// For each past epoch, from the latest backwards: when it ended, and which of its members are no longer
     /// members.
     fn departures(&self, ring: RingId) -> impl Iterator<Item = (Time, Vec<(ServerId, Duration)>)> {

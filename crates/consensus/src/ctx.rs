@@ -53,6 +53,7 @@ pub(crate) struct Ctx<'a> {
     pub offload_weight: usize,
     pub orphan_bytes: usize,
     pub unvouched: &'a mut BTreeMap<ServerId, usize>,
+    pub waits_for_checkpoint: &'a mut bool,
     pub pacer: &'a mut Pacer,
     pub provenance: Provenance,
     pub unchecked: &'a mut BTreeSet<RingId>,
@@ -77,6 +78,8 @@ pub(crate) struct Shared {
     /// For each leader, the weight of the candidates that we executed on its word alone. It rises with each such
     /// block, and is counted afresh at each tick.
     unvouched: BTreeMap<ServerId, usize>,
+    /// Whether no update may be executed until the checkpoint that is being stored is done (rule X5).
+    waits_for_checkpoint: bool,
     pacer: Pacer,
     provenance: Provenance,
     /// The rings whose answers to our SYNC may yet show that the log is old. We resume in no ring while there are any
@@ -99,6 +102,7 @@ impl Shared {
             offload_weight: OFFLOAD_WEIGHT,
             orphan_bytes: ORPHAN_BYTES,
             unvouched: BTreeMap::new(),
+            waits_for_checkpoint: false,
             pacer: Pacer::default(),
             provenance,
             unchecked: BTreeSet::new(),
@@ -120,6 +124,7 @@ impl Shared {
             offload_weight: self.offload_weight,
             orphan_bytes: self.orphan_bytes,
             unvouched: &mut self.unvouched,
+            waits_for_checkpoint: &mut self.waits_for_checkpoint,
             pacer: &mut self.pacer,
             provenance: self.provenance,
             unchecked: &mut self.unchecked,

@@ -116,6 +116,12 @@ impl Consensus {
         self
     }
 
+    /// This many updates may wait for a late checkpoint. The default is [`crate::UNSTORED_UPDATES`].
+    pub fn keeping_unstored(mut self, updates: u64) -> Self {
+        self.checkpoints.most_unstored = updates;
+        self
+    }
+
     /// Handles a message, after prefetching the map nodes that it needs if the disk is cold.
     fn prefetch_message(&mut self, now: Now, from: Peer, message: ToConsensus, out: &mut Vec<Action>) {
         let ctx = &mut self.shared.ctx(now, out);

@@ -68,6 +68,10 @@ pub enum RareEvent {
     CopiedState,
     /// Gave up on the server that a state was being copied from.
     DroppedCopySource,
+    /// Stopped copying a state, since the disk is almost full. The copy goes on once space has been freed.
+    CopyWaitsForRoom,
+    /// Stopped executing updates until a late checkpoint is stored. This server's disk is too slow for its load.
+    WaitedForCheckpoint,
     /// Found that no member has a chunk which a copied state needs.
     NoMemberHasChunk,
     /// Found a node of the Merkle map missing or damaged.

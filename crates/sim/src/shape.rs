@@ -43,6 +43,8 @@ pub struct Shape {
     pub offload_weight: usize,
     /// The room for each ring's orphans.
     pub orphan_bytes: usize,
+    /// How many updates may wait for a late checkpoint.
+    pub unstored_updates: u64,
     pub sign_time: Duration,
     pub sync_time: Duration,
     /// What each disk writes in a second. If `None`, a sync takes the same time whatever it covers.
@@ -69,6 +71,7 @@ impl Shape {
             processors: None,
             offload_weight: keel_consensus::OFFLOAD_WEIGHT,
             orphan_bytes: keel_consensus::ORPHAN_BYTES,
+            unstored_updates: keel_consensus::UNSTORED_UPDATES,
             sign_time: Duration::ZERO,
             sync_time: Duration::from_millis(1),
             disk_mib_s: None,

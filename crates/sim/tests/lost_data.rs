@@ -166,9 +166,7 @@ fn the_scrub_mends_a_node_that_nobody_reads() {
     assert!(sim.drop_nodes_with(HOLDER, "seldom-read") > 0);
 }
 
-// Known issue K57.
 #[test]
-#[should_panic(expected = "challenges were for the file that has nearly all the bytes")]
 fn a_large_file_is_challenged_more_often_than_a_small_one() {
     use keel_wire::{Message, chunks::ToChunks};
     let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Faults);

@@ -17,7 +17,7 @@ use keel_proof::{EpochChange, RingId, Verifier};
 
 use crate::index::{Index, Table};
 use crate::inherited_nodes::InheritedNodes;
-use crate::nodes::{Collection, Collector, Nodes};
+use crate::nodes::{Collection, Collector, Nodes, size_of_all};
 
 /// What is stored of a [`Snapshot`] besides its nodes. It is not trusted until it has been verified again.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -110,6 +110,8 @@ impl Checkpointer {
     pub fn store(&mut self, snapshots: &[Snapshot]) -> io::Result<()> {
         let index = self.index.clone();
         let mut batch = index.batch();
+        // The rings share one pace, or the pauses alone would make a checkpoint of many rings late.
+        let whole = snapshots.iter().map(|snapshot| size_of_all(&snapshot.state.map().unflushed())).sum();
         for snapshot in snapshots {
             let (ring, header) = (snapshot.ring(), &snapshot.certificate.header);
             let previous = self.latest.get(&ring).map(|previous| (previous.epoch, previous.height));
@@ -128,7 +130,7 @@ impl Checkpointer {
                 self.cancel_collector(ring);
                 self.nodes.archive(ring).reinstate();
             }
-            let written = self.nodes.flush(ring, &snapshot.state.map().unflushed())?;
+            let written = self.nodes.flush(ring, &snapshot.state.map().unflushed(), whole)?;
             self.written.extend((!goes_back).then_some((ring, written)));
             batch.insert(Table::Checkpoints, &ring, &Checkpoint::of(snapshot));
             self.latest.insert(ring, header.clone());

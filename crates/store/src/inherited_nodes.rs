@@ -11,7 +11,7 @@ use std::sync::Arc;
 use keel_proof::{EpochChain, Hash, RingId};
 
 use crate::index::{Batch, Index, Table};
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, size_of_all};
 
 /// This many nodes are looked at after each checkpoint.
 const STEPS: usize = 50_000;
@@ -69,7 +69,7 @@ impl InheritedNodes {
                 wanted.extend(node.children());
             }
         }
-        self.nodes.flush(ring, &inherited)?;
+        self.nodes.flush(ring, &inherited, size_of_all(&inherited))?;
         if !wanted.is_empty() {
             return Ok(());
         }

@@ -155,6 +155,12 @@ impl Space {
         self.free < self.reserve() / 4
     }
 
+    /// Whether a copy of a state may write more nodes. A copy that the server can do without leaves half the reserve,
+    /// so that the server's other rings go on. One that `is_needed` leaves only enough to keep the server running.
+    pub fn has_room_for_state(self, is_needed: bool) -> bool {
+        self.free > self.reserve() / if is_needed { 32 } else { 2 }
+    }
+
     fn reserve(self) -> u64 {
         (self.total / 10).min(2 << 30)
     }

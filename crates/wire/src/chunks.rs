@@ -71,7 +71,7 @@ pub enum Transfer {
     /// requester how long small messages queue.
     Coming,
     /// From a server that has left the ring: asks the receiver to fetch this chunk of an unfinished upload, before the
-    /// sender deletes the chunk.
+    /// sender deletes the chunk. A member asks the same of one that is new, or has lost its disk.
     Take,
     /// The answer to `Take`, if the member has the chunk by then.
     Taken,

@@ -160,6 +160,10 @@ impl Replica {
         if is_from_a_cheat || is_over_the_limit || self.blocks.holds(hash) {
             return None;
         }
+        // Rule X5. We fall behind, and catch up once the checkpoint is stored.
+        if *ctx.waits_for_checkpoint && !orphan.full_block.block.batch.entries.is_empty() {
+            return None;
+        }
         // Rule X3. A failed write would stop the server, and only a server that runs can collect its garbage. We fall
         // behind instead, and then copy the state without the content.
         let disk = &ctx.context.disk;

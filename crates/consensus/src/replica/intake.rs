@@ -170,7 +170,11 @@ impl Replica {
         // disk takes none at all, since we store what is in the pool whenever we come to lead (rule X3).
         let leads = self.pbft.leader() == self.me;
         let may_refuse = leads || matches!(source, Source::Client(_)) || ctx.context.disk.is_exhausted();
-        if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full() {
+        // A save that brings no content still adds its name and metadata to the state, and may not take the very last.
+        let is_save = update.entry.signed.request.content().is_some();
+        if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full()
+            || is_save && ctx.context.disk.is_exhausted()
+        {
             return Err(Declined::Full);
         }
         self.pool.insert(ctx.instant(), request, update, account);

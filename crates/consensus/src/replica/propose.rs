@@ -132,7 +132,7 @@ impl Replica {
         let (updates, weight) = self.take_updates(Weights {
             all: proposer.window.room(),
             heavy: proposer.heavy_window.room(),
-            bytes,
+            bytes: if *ctx.waits_for_checkpoint { 0 } else { bytes },
         });
         let now = ctx.instant();
         let spacing = if self.pool.any_queued() {

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use keel_machine::{Action, Event, Instant, Part, Snapshot, Ticket, Write};
+use keel_machine::{Action, Event, Instant, Part, RareEvent, Snapshot, Ticket, Write};
 use keel_proof::{RingId, Time};
 
 use crate::ctx::Ctx;
@@ -22,6 +22,10 @@ const PERIOD: Duration = Duration::from_secs(10);
 /// A checkpoint is taken early after this many updates, so that neither memory nor the time for a restart grows
 /// with the load.
 const UPDATES: u64 = 40_000;
+
+/// Once this many updates have become final while one checkpoint is being stored, the server executes no more until
+/// that is done (rule X5). Their nodes are only in memory.
+pub const UNSTORED_UPDATES: u64 = 10 * UPDATES;
 
 pub(crate) struct Checkpoints {
     /// The ticket of the last checkpoint that was asked for.
@@ -37,6 +41,8 @@ pub(crate) struct Checkpoints {
     pub child_states: Vec<Snapshot>,
     /// For each ring in the checkpoint that is being stored, the time of its header.
     storing: Vec<(RingId, Time)>,
+    /// See [`UNSTORED_UPDATES`].
+    pub most_unstored: u64,
 }
 
 impl Checkpoints {
@@ -50,12 +56,18 @@ impl Checkpoints {
             child_states: Vec::new(),
             due: Some(now + PERIOD * u32::from(phase) / 256),
             storing: Vec::new(),
+            most_unstored: UNSTORED_UPDATES,
         }
     }
 
     /// Starts a checkpoint if one is due.
     pub fn tick(&mut self, ctx: &mut Ctx, replicas: &Replicas) {
         let updates = replicas.iter().map(Replica::weighed_updates).sum();
+        let is_late = self.due.is_none() && self.updates + self.most_unstored <= updates;
+        if is_late && !*ctx.waits_for_checkpoint {
+            ctx.rare(RingId::CATALOG, RareEvent::WaitedForCheckpoint);
+        }
+        *ctx.waits_for_checkpoint = is_late;
         if self.due.take_if(|due| *due <= ctx.instant() || self.updates + UPDATES <= updates).is_none() {
             return;
         }

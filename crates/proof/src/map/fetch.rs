@@ -80,3 +80,13 @@ impl<C: Fn(&Hash) -> Option<Arc<Node>>> Fetch for Trail<C> {
         Ok(node)
     }
 }
+
+/// Fetches nodes, and checks the stored copy of each, which a node in memory says nothing about.
+pub(crate) struct Scrubbing<'a>(pub &'a dyn NodeSource);
+
+impl Fetch for Scrubbing<'_> {
+    fn fetch(&mut self, link: &Link) -> Result<Arc<Node>, MissingNode> {
+        self.0.scrub(&link.hash)?;
+        link.load(self.0)
+    }
+}

@@ -76,4 +76,8 @@ impl NodeSource for Borrowing {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
         self.own.node(hash).or_else(|_| self.lender.node(hash))
     }
+
+    fn scrub(&self, hash: &Hash) -> Result<(), MissingNode> {
+        self.own.scrub(hash)
+    }
 }

@@ -24,7 +24,7 @@ use crate::Hash;
 
 pub(crate) use cursor::{Cursor, Reader};
 pub(crate) use editor::Editor;
-pub(crate) use fetch::{Fetch, Recorder, Replay, Trail};
+pub(crate) use fetch::{Fetch, Recorder, Replay, Scrubbing, Trail};
 pub use flush::each_hash;
 pub use node::{Node, NodeId};
 pub use place::Place;
@@ -62,6 +62,11 @@ impl Map {
 
     pub(crate) fn reader(&self) -> Reader<&dyn NodeSource> {
         Reader::new(self.root.clone(), &*self.nodes)
+    }
+
+    /// A reader that also checks the stored copy of each node that it fetches.
+    pub(crate) fn scrubber(&self) -> Reader<Scrubbing<'_>> {
+        Reader::new(self.root.clone(), Scrubbing(&*self.nodes))
     }
 
     /// A reader that keeps what it fetches, as a proof.

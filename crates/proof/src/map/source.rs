@@ -14,6 +14,12 @@ pub struct MissingNode(pub Hash);
 pub trait NodeSource: Send + Sync {
     /// The node that has this hash, which the source has checked.
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode>;
+
+    /// Reads the node's stored copies past every cache, and forgets those that are damaged. It fails if that leaves
+    /// none. A node that was never stored passes.
+    fn scrub(&self, _: &Hash) -> Result<(), MissingNode> {
+        Ok(())
+    }
 }
 
 /// A source with no disk behind it.

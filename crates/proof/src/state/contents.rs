@@ -41,7 +41,22 @@ impl State {
         from: &Bookmark,
         limit: usize,
     ) -> Result<(Contents, Option<Bookmark>), MissingNode> {
-        let (mut reader, mut contents, mut steps) = (self.0.reader(), Vec::new(), 0);
+        let mut contents = Vec::new();
+        let rest = self.each_version(range, from, limit, |project, version, _, _| {
+            contents.extend(version.content.map(|content| (project, content)));
+        })?;
+        Ok((contents, rest))
+    }
+
+    /// Visits each version of one piece, with its section and its key. Returns where the next piece begins.
+    pub(super) fn each_version(
+        &self,
+        range: &KeyRange,
+        from: &Bookmark,
+        limit: usize,
+        mut visit: impl FnMut(ProjectId, Version, &[u8], &[u8]),
+    ) -> Result<Option<Bookmark>, MissingNode> {
+        let (mut reader, mut steps) = (self.0.reader(), 0);
         let mut next_section = from.section.clone();
         while let Some((section, mut cursor)) = reader.section_from(&next_section)? {
             let start = if section == from.section { from.key.as_slice() } else { &[] };
@@ -52,19 +67,19 @@ impl State {
                     item.filter(|item| end.as_deref().is_none_or(|end| item.key() < end))
                 {
                     if steps >= limit.max(1) {
-                        return Ok((contents, Some(Bookmark { section, key: version.key().to_vec() })));
+                        return Ok(Some(Bookmark { section, key: version.key().to_vec() }));
                     }
                     steps += 1;
-                    contents.extend(version.decode::<Version>()?.content.map(|content| (project, content)));
+                    visit(project, version.decode()?, &section, version.key());
                     item = cursor.next(&mut reader)?;
                 }
             }
             next_section = [section.as_slice(), &[0]].concat();
             steps += 1;
             if steps >= limit {
-                return Ok((contents, Some(Bookmark { section: next_section, key: Vec::new() })));
+                return Ok(Some(Bookmark { section: next_section, key: Vec::new() }));
             }
         }
-        Ok((contents, None))
+        Ok(None)
     }
 }

@@ -16,10 +16,10 @@ pub struct SampleVersion {
 }
 
 impl State {
-    /// Fetches the nodes of the next `limit` entries, of any kind. Returns the number of bytes fetched, and where to
-    /// resume.
+    /// Reads the nodes of the next `limit` entries, of any kind, from the device. Returns the number of bytes read, and
+    /// where to resume.
     pub fn read_back(&self, from: &Bookmark, limit: usize) -> Result<(usize, Option<Bookmark>), MissingNode> {
-        let (mut reader, mut steps, mut next_section) = (self.0.reader(), 0, from.section.clone());
+        let (mut reader, mut steps, mut next_section) = (self.0.scrubber(), 0, from.section.clone());
         while let Some((section, mut cursor)) = reader.section_from(&next_section)? {
             let start = if section == from.section { from.key.as_slice() } else { &[] };
             let mut item = cursor.seek(&mut reader, start)?;
@@ -52,6 +52,27 @@ impl State {
         let place = Bookmark { section, key: item.key().to_vec() };
         let sample_version = content.map(|content| SampleVersion { project, content, saved, place });
         Ok(sample_version.filter(|sample_version| sample_version.is_within(range)))
+    }
+
+    /// Picks a version from one piece of [`Self::contents`], with a chance in proportion to its size. `below` returns
+    /// a random number below its argument.
+    pub fn sample_by_size(
+        &self,
+        range: &KeyRange,
+        from: &Bookmark,
+        limit: usize,
+        mut below: impl FnMut(u64) -> u64,
+    ) -> Result<Option<SampleVersion>, MissingNode> {
+        let (mut chosen, mut bytes) = (None, 0u64);
+        self.each_version(range, from, limit, |project, version, section, key| {
+            let Some(content) = version.content else { return };
+            bytes = bytes.saturating_add(content.size);
+            if below(bytes) < content.size {
+                let place = Bookmark { section: section.to_vec(), key: key.to_vec() };
+                chosen = Some(SampleVersion { project, content, saved: version.time, place });
+            }
+        })?;
+        Ok(chosen)
     }
 
     /// Whether this state still keeps a version that was sampled from an earlier state. It is also false for a file's

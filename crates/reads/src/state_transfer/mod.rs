@@ -18,7 +18,7 @@ use std::time::Duration;
 use keel_machine::{Action, Instant, Pinned, RareEvent, Snapshot, Ticket, Write};
 use keel_proof::content::ChunkId;
 use keel_proof::state::State;
-use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, Height, Invalid, ServerId};
+use keel_proof::{Blob, Epoch, EpochChain, Hash, Header, Height, Invalid, RingId, ServerId};
 use keel_wire::admin::Copying;
 use keel_wire::reads::{Tip, ToMirror};
 
@@ -38,6 +38,8 @@ const RECENT: Duration = Duration::from_secs(2);
 /// A round that takes longer than `LONG_ROUND` is followed by another, up to `ROUNDS` in all.
 const LONG_ROUND: Duration = Duration::from_secs(2);
 const ROUNDS: u32 = 6;
+/// How often a transfer that has no room on the disk looks again.
+const ROOM_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Transfer {
     /// The sources that have not been dropped.
@@ -59,8 +61,15 @@ pub struct Transfer {
 }
 
 enum Stage {
-    Choosing { silent: Vec<ServerId>, best: Option<(ServerId, Snapshot)> },
+    Choosing {
+        silent: Vec<ServerId>,
+        best: Option<(ServerId, Snapshot)>,
+    },
     Fetching(Snapshot, Descent),
+    /// The disk has no room for more nodes. No source is asked meanwhile, so none is taken for slow.
+    WaitingForRoom {
+        next_look: Instant,
+    },
     Storing(Snapshot, Ticket),
     Failed(Offence),
 }
@@ -209,12 +218,14 @@ impl Transfer {
             Stage::Fetching(_, descent) => {
                 descent.deadline(self.refill.as_ref().filter(|_| self.is_refilling))
             }
+            Stage::WaitingForRoom { next_look } => Some(*next_look),
             Stage::Storing(..) | Stage::Failed(_) => None,
         };
         stage.into_iter().chain(self.refill.as_ref().and_then(Refill::deadline)).min()
     }
 
     pub fn poll(&mut self, ctx: &mut Ctx) {
+        self.wait_for_room(ctx);
         if let Stage::Fetching(_, descent) = &mut self.stage {
             let source = descent.source;
             if let Err(why) = descent.poll(ctx, self.refill.as_mut().filter(|_| self.is_refilling)) {
@@ -231,6 +242,27 @@ impl Transfer {
             refill.poll(ctx, &self.epoch_chain);
         }
         self.end_round(ctx);
+    }
+
+    /// Rule X3: stops fetching nodes before the disk is full, which would stop the server, and begins another round once
+    /// there is room. The nodes that were written are kept.
+    fn wait_for_room(&mut self, ctx: &mut Ctx) {
+        let is_waiting = match self.stage {
+            Stage::Choosing { .. } | Stage::Fetching(..) if !self.is_refilling => false,
+            Stage::WaitingForRoom { next_look } if ctx.passed(next_look) => true,
+            _ => return,
+        };
+        // A member can collect its garbage only with the newest state, and every server needs the catalog.
+        let is_needed = ctx.ring == RingId::CATALOG || ctx.topology.has_seat_in(self.epoch_chain.committee());
+        let disk = &ctx.topology.context.disk;
+        if disk.nearly_full() && disk.space().is_some_and(|space| !space.has_room_for_state(is_needed)) {
+            if !is_waiting {
+                ctx.rare(RareEvent::CopyWaitsForRoom);
+            }
+            self.stage = Stage::WaitingForRoom { next_look: ctx.after(ROOM_EVERY) };
+        } else if is_waiting {
+            self.begin_round(ctx);
+        }
     }
 
     /// Picks an offer. The nearest source answers first, and is taken unless its state is old.

@@ -43,6 +43,8 @@ enum Kind {
     Pause,
     Clock,
     SlowDisk,
+    FullDisk,
+    LateCheckpoints,
     Redial,
     Wipe,
     RollBack,
@@ -62,6 +64,7 @@ enum Undo {
     Resume(ServerId),
     Clock(ServerId),
     SlowDisk(ServerId),
+    FullDisk(ServerId),
     Degrade(SiteId),
     SplitTwins(Vec<Node>),
 }
@@ -109,6 +112,9 @@ impl FaultInjector {
         kinds.extend(rng.some(30, [Split]).repeat(2));
         kinds.extend(rng.some(40, [Forge]).repeat(2));
         kinds.extend(sim.shape.links.map(|_| Degrade));
+        if faults == Faults::FullDisks {
+            kinds.extend([FullDisk, FullDisk, FullDisk, LateCheckpoints]);
+        }
         kinds
     }
 
@@ -137,6 +143,11 @@ impl FaultInjector {
                 vec![Undo::Clock(victim)]
             }
             Kind::SlowDisk => self.slow_disks(sim),
+            Kind::FullDisk => self.fill_disks(sim, victim),
+            Kind::LateCheckpoints => {
+                sim.stall_checkpoints(victim, most);
+                Vec::new()
+            }
             Kind::Redial => {
                 sim.redial(self.rng.below(sim.auditor()));
                 Vec::new()
@@ -227,6 +238,17 @@ impl FaultInjector {
         let (lag, victims) = (self.rng.millis(20..600), self.rng.some(60, sim.shape.servers()));
         victims.iter().for_each(|server| sim.slow_disk(*server, lag));
         victims.into_iter().map(Undo::SlowDisk).collect()
+    }
+
+    /// Leaves some disks with no space, or with little. A disk's reserve is a tenth of it.
+    fn fill_disks(&mut self, sim: &mut Sim, first: ServerId) -> Vec<Undo> {
+        let chance = self.rng.pick(&[0, 30, 100]);
+        let victims = [vec![first], self.rng.some(chance, sim.shape.servers())].concat();
+        for server in &victims {
+            let used = sim.disk_used(*server);
+            sim.resize_disk(*server, used + self.rng.pick(&[0, used / 100, used / 20, used / 9 + 200_000]));
+        }
+        victims.into_iter().map(Undo::FullDisk).collect()
     }
 
     /// Has the operator replace the members at the sites that have a spare. The job may fail, or never end.
@@ -434,6 +456,7 @@ impl Undo {
             Self::Resume(server) => sim.resume(server),
             Self::Clock(server) => sim.set_clock(server, 0),
             Self::Degrade(site) => sim.degrade(site, None),
+            Self::FullDisk(server) => sim.resize_disk(server, 1 << 40),
             Self::SlowDisk(server) => sim.slow_disk(server, Duration::ZERO),
         }
     }
@@ -451,4 +474,6 @@ pub enum Faults {
     Disasters,
     /// A member leaves just after it signed for large files, amid lags, splits and restarts. Then as `any`.
     Handovers,
+    /// As `any`, and disks are nearly full, or checkpoints late, for a while.
+    FullDisks,
 }

@@ -114,6 +114,9 @@ fn shape(faults: Faults, rng: &mut SeededRng) -> Shape {
         shape.twins.clear();
         shape.spares = vec![SiteId(rng.below(shape.sites()) as u16)];
     }
+    if faults == Faults::FullDisks {
+        shape.unstored_updates = rng.pick(&[10, 100]);
+    }
     if faults == Faults::Disasters {
         shape.spares = (0..shape.sites() as u16).map(SiteId).collect();
     }

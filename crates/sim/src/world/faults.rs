@@ -101,6 +101,15 @@ impl Sim {
         self.change(server, |host| host.process.iter_mut().for_each(|process| process.storage.lag = lag));
     }
 
+    /// Keeps the server from storing any further checkpoint for this long, or until it is next started.
+    pub fn stall_checkpoints(&mut self, server: ServerId, time: Duration) {
+        self.trace_fault(format_args!("s{server}'s checkpoints stall for {time:?}"));
+        let until = keel_machine::Instant::default() + self.now() + time;
+        self.change(server, |host| {
+            host.process.iter_mut().for_each(|process| process.storage.checkpointer_free = until)
+        });
+    }
+
     /// Makes each of the server's prefetches take up to this long, until the server is next started.
     pub fn slow_prefetches(&mut self, server: ServerId, time: Duration) {
         self.change(server, |host| host.process.iter_mut().for_each(|process| process.prefetch_time = time));

@@ -80,7 +80,8 @@ impl Process {
         if context.directory.servers[&context.me].role == Role::Primary {
             let consensus = Consensus::new(context.clone(), &recovered, now)
                 .offloading_from(shape.offload_weight)
-                .keeping_orphans(shape.orphan_bytes);
+                .keeping_orphans(shape.orphan_bytes)
+                .keeping_unstored(shape.unstored_updates);
             machines.push((Part::Consensus, Box::new(consensus)));
             machines.push((Part::Chunks, Box::new(ChunkServer::new(context.clone(), now, shape.periods))));
         }

@@ -47,7 +47,7 @@ pub struct Storage {
     /// The chunks of the log's next group.
     carried: Vec<ChunkId>,
     lanes: BTreeMap<Part, Lane>,
-    checkpointer_free: Instant,
+    pub checkpointer_free: Instant,
     rng: SeededRng,
 }
 

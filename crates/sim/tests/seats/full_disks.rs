@@ -287,6 +287,15 @@ fn a_push_that_no_writer_names_is_not_stored() {
 }
 
 #[test]
+fn only_a_newcomer_takes_uploads_on_a_members_word() {
+    let (mut sim, member) = (without_history(&[]), ServerId(0));
+    let (chunk, bytes) = junk(&mut sim);
+    forge(&mut sim, member, chunk, Transfer::Take);
+    forge(&mut sim, member, chunk, Transfer::Here(bytes));
+    assert!(sim.disk_used(member) < MB);
+}
+
+#[test]
 fn a_leaver_hands_over_only_its_share_of_a_disk() {
     let (mut sim, member) = (without_history(&[3]), ServerId(0));
     sim.resize_disk(member, 100 * MB);
@@ -368,9 +377,7 @@ fn an_upload_keeps_the_chunks_that_it_shares_with_a_version_that_expires() {
 }
 
 /// Each member loses its disk only once the one before votes again, so the ring never has more than one fault.
-// Known issue K20a.
 #[test]
-#[should_panic(expected = "no member has the upload")]
 fn an_upload_keeps_its_chunks_while_the_members_lose_their_disks_in_turn() {
     let mut sim = without_history(&[]);
     let upload: Blob = sim.rng.bytes(3 * MB as usize).into();
@@ -390,6 +397,16 @@ fn an_upload_keeps_its_chunks_while_the_members_lose_their_disks_in_turn() {
         assert!(sim.has_voted_since(member, started), "the member is not back");
     }
     assert!(is_held(&sim), "no member has the upload's chunks, though their lease is not over");
+}
+
+#[test]
+fn a_joiner_gets_the_uploads_of_a_leaver_that_is_dead() {
+    let mut sim = with_quota(20 * MB, &[3]);
+    let (upload, joiner) = (upload_only(&mut sim, 3 * MB), sim.shape.spare(0));
+    let sent = held_chunks(&sim, SMALL, &upload);
+    sim.kill(SMALL);
+    let _job = begin_replacing(&mut sim, servers([3]));
+    assert!(!sent.is_empty() && sim.run_until(secs(60), |sim| held_chunks(sim, joiner, &upload) == sent));
 }
 
 // Known issue K26.
@@ -416,9 +433,7 @@ fn a_member_whose_link_is_faster_than_its_ring_catches_up() {
     assert!(sim.has_voted_since(SMALL, started), "the member has not caught up");
 }
 
-// Known issue C2a.
 #[test]
-#[should_panic(expected = "a full disk takes a state")]
 fn a_joiner_with_no_space_at_all_copies_no_state() {
     let mut sim = without_history(&[3]);
     let joiner = sim.shape.spare(0);
@@ -428,4 +443,85 @@ fn a_joiner_with_no_space_at_all_copies_no_state() {
     let _job = begin_replacing(&mut sim, servers([3]));
     sim.run_for(secs(30));
     assert_eq!(sim.drop_nodes_with(joiner, "a-name-to-look-for"), 0, "a full disk takes a state");
+    sim.resize_disk(joiner, 20 * MB);
+    assert!(sim.run_until(secs(60), |sim| sim.members(RING).contains(&joiner)));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn a_member_with_no_space_at_all_copies_the_state_only_once_it_has_some() {
+    let mut sim = without_history(&[]);
+    sim.kill(SMALL);
+    save_new(&mut sim, "a-name-to-look-for", 100);
+    sim.run_for(secs(60));
+    sim.wipe(SMALL);
+    sim.resize_disk(SMALL, 0);
+    sim.start(SMALL);
+    sim.run_for(secs(30));
+    assert_eq!(sim.drop_nodes_with(SMALL, "a-name-to-look-for"), 0, "a full disk takes a state");
+    assert!(!sim.rare.contains_key(&RareEvent::DroppedCopySource));
+    sim.resize_disk(SMALL, 20 * MB);
+    let since = sim.now();
+    assert!(sim.run_until(secs(60), |sim| sim.has_voted_since(SMALL, since) && sim.holds_all(SMALL)));
+    assert_eq!(sim.check(), Ok(()));
+}
+
+#[test]
+fn saves_without_content_do_not_take_the_last_of_the_disks() {
+    let mut sim = without_history(&[]);
+    save_new(&mut sim, "garbage", 2 * MB);
+    sim.run_for(secs(5));
+    servers(0..4).into_iter().for_each(|member| sim.resize_disk(member, sim.disk_used(member) + 10_000));
+    let empty = |sim: &Sim| Ask::Save(sim.file("empty"), Blob::default(), Condition::Always);
+    assert!(sim.call(1, empty(&sim)).outcome().is_none(), "an exhausted disk takes more names");
+    delete(&mut sim, "garbage");
+    assert!(sim.run_until(secs(400), |sim| servers(0..4).iter().all(|member| sim.disk_used(*member) < MB)));
+    save_as(&mut sim, "empty", &Blob::default());
+    assert_eq!(sim.check(), Ok(()));
+}
+
+/// A cluster in which these members store no checkpoint for 100 s, and 50 updates may wait for one.
+fn with_late_checkpoints(late: &[ServerId]) -> Sim {
+    let mut sim = Sim::new(1, Shape { unstored_updates: 50, ..Shape::tolerating(1) }, Detail::Faults);
+    sim.run_for(secs(3));
+    late.iter().for_each(|member| sim.stall_checkpoints(*member, secs(100)));
+    sim.run_for(secs(12));
+    sim
+}
+
+#[test]
+fn a_member_executes_only_so_much_while_its_checkpoint_is_late() {
+    for late in [SMALL, ServerId(1)] {
+        let mut sim = with_late_checkpoints(&[late]);
+        (0..60).for_each(|_| _ = save(&mut sim, 1, 100));
+        let since = sim.now();
+        (0..20).for_each(|_| _ = save(&mut sim, 1, 100));
+        assert!(sim.now() < secs(100));
+        assert!(!sim.has_voted_since(late, since), "a member executes updates that it cannot store");
+        sim.run_for(secs(100) - sim.now());
+        let since = sim.now();
+        assert!(sim.run_until(secs(30), |sim| sim.has_voted_since(late, since)));
+        assert_eq!(sim.check(), Ok(()));
+    }
+}
+
+#[test]
+fn a_ring_waits_while_all_its_checkpoints_are_late() {
+    let mut sim = with_late_checkpoints(&servers(0..4));
+    (0..50).for_each(|_| _ = save(&mut sim, 1, 100));
+    sim.run_for(secs(90) - sim.now());
+    save(&mut sim, 1, 100);
+    assert!((secs(100)..secs(120)).contains(&sim.now()), "a save was done at {:?}", sim.now());
+    assert_eq!(sim.check(), Ok(()));
+}
+
+// Known issue C2b.
+#[test]
+#[should_panic(expected = "a full disk takes a checkpoint")]
+fn a_member_with_no_space_at_all_stores_no_more_names() {
+    let mut sim = without_history(&[]);
+    sim.resize_disk(SMALL, 0);
+    save_new(&mut sim, "a-name-to-look-for", 0);
+    sim.run_for(secs(30));
+    assert_eq!(sim.drop_nodes_with(SMALL, "a-name-to-look-for"), 0, "a full disk takes a checkpoint");
 }

@@ -91,6 +91,21 @@ impl Archive {
         self.read_among(hash, |_| true)
     }
 
+    /// Reads each copy of a node from the device, and forgets those that are damaged, whatever the page cache has of
+    /// them. Returns whether there was one. An error may pass, so damage counts only if a second read finds it too.
+    pub fn forget_damaged(&self, hash: &Hash) -> bool {
+        let seems_damaged = |(label, number): &(Label, u32)| {
+            self.files
+                .page_cache
+                .read_stored(&self.path(*number), label.offset.into(), label.size as usize)
+                .map_or_else(|error| device::is_damage(&error), |bytes| label.decode(bytes).is_none())
+        };
+        let mut damaged = self.places_of(Tag::of(hash));
+        damaged.retain(|place| seems_damaged(place) && seems_damaged(place));
+        damaged.iter().for_each(|place| _ = self.places.write().remove(place));
+        !damaged.is_empty()
+    }
+
     /// Appends nodes, except those that have an intact copy in a segment that is not retired. The nodes can be read
     /// at once, and are durable after [`Self::sync`].
     pub fn append(&self, nodes: &[Arc<Node>]) -> io::Result<()> {

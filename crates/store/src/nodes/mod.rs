@@ -70,6 +70,16 @@ impl NodeSource for OfRing {
     fn node(&self, hash: &Hash) -> Result<Arc<Node>, MissingNode> {
         self.0.own(self.1, hash).or_else(|| self.0.inherited(self.1, hash)).ok_or(MissingNode(*hash))
     }
+
+    fn scrub(&self, hash: &Hash) -> Result<(), MissingNode> {
+        let Self(nodes, ring) = self;
+        if !nodes.archive(*ring).forget_damaged(hash) {
+            return Ok(());
+        }
+        // ⚠ Evict the node, since the state transfer that is to mend it assumes that any node it can read is stored.
+        nodes.decoded.remove(&(*ring, *hash));
+        nodes.own(*ring, hash).map(drop).ok_or(MissingNode(*hash))
+    }
 }
 
 impl Nodes {
@@ -143,10 +153,10 @@ impl Nodes {
     }
 
     /// Stores a map's new nodes durably, children first, so that the map can drop them from memory. Returns their
-    /// size.
-    pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>]) -> io::Result<usize> {
+    /// size. They are part of a job of `whole` bytes, which sets the pace.
+    pub fn flush(&self, ring: RingId, nodes: &[Arc<Node>], whole: usize) -> io::Result<usize> {
         let bytes = size_of_all(nodes);
-        write_paced(&self.archive(ring), nodes, bytes, |node| {
+        write_paced(&self.archive(ring), nodes, whole, |node| {
             self.decoded.insert((ring, node.hash()), Arc::clone(node));
             node.mark_flushed();
         })?;
@@ -226,7 +236,7 @@ impl Nodes {
     }
 }
 
-fn size_of_all(nodes: &[Arc<Node>]) -> usize {
+pub fn size_of_all(nodes: &[Arc<Node>]) -> usize {
     nodes.iter().map(|node| node.bytes().len()).sum()
 }
 

@@ -1,5 +1,6 @@
 //! A sync really fails, and the fault passes. After a restart, the store must not take the lost bytes, which are
-//! still in the page cache, for stored. Nor must it take bytes that have rotted beneath that cache.
+//! still in the page cache, for stored. Nor must it take bytes that have rotted beneath that cache, or that the
+//! device can no longer read.
 //!
 //! These tests mount a file system, and where that is not allowed they only say so.
 
@@ -8,7 +9,7 @@ use std::io::Write as _;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
-use keel_machine::{Lease, Part, Ticket, Write};
+use keel_machine::{Kept, Lease, Part, Ticket, Write};
 use keel_proof::state::State;
 use keel_proof::{Blob, Role, Time};
 use keel_store::Completion;
@@ -208,4 +209,68 @@ fn the_log_is_read_from_the_device() {
     device.write_all_at(&[0; 32], volume.offset_of(&votes[1])).unwrap();
     let kept = server.try_start().map_or(0, |running| running.recovered.records.len());
     assert_eq!(kept, 0, "the votes came from the page cache");
+}
+
+/// Does `save` with a volume under this folder. The device then ends before the bytes that `save` returns, so that
+/// reading those fails, though the page cache still has them.
+fn fail_reads(folder: &str, save: impl Fn(&Server, &Running) -> Blob) -> Option<(Running, Volume, Server)> {
+    let server = Server::new(Role::Primary);
+    drop(server.start());
+    fs::remove_dir_all(server.path(folder)).unwrap();
+    let volume = Volume::under(&server, folder)?;
+    let running = server.start();
+    let lost = save(&server, &running);
+    assert!(volume.run("sync -f $FOLDER"));
+    let end = volume.offset_of(&lost) / 4096 * 4096;
+    assert!(
+        volume.run(&format!("truncate -s {end} $POOL/volume && losetup -c $(findmnt -n -o SOURCE $FOLDER)"))
+    );
+    Some((running, volume, server))
+}
+
+#[test]
+fn a_chunk_that_cannot_be_read_is_no_longer_kept() {
+    let (id, bytes) = chunk(0, 100_000);
+    let save = |_: &Server, running: &Running| {
+        running.store.write(Part::Chunks, Write::Chunk(id, bytes.clone()));
+        running.sync(Part::Chunks);
+        bytes[50_000..].to_vec().into()
+    };
+    let Some(failing) = fail_reads("packs", save) else { return };
+    let disk = failing.0.store.disk();
+    assert!(!disk.is_sound(&id) && !disk.keeps(&id));
+}
+
+#[test]
+fn a_node_that_cannot_be_read_is_no_longer_stored() {
+    let stored = std::cell::OnceCell::new();
+    let save = |server: &Server, running: &Running| {
+        let state = saved(&State::empty(running.store.disk().nodes(RING)), 0..100);
+        running.checkpoint(server.certify(1, &state));
+        // A node's frame begins with part of its hash, and its parent has all of it.
+        let section = state.map().pin().node(&state.root()).unwrap().children().next().unwrap();
+        stored.get_or_init(|| state);
+        section.0.to_vec().into()
+    };
+    let Some(failing) = fail_reads("nodes", save) else { return };
+    let missing = stored.get().unwrap().read_back(&Default::default(), usize::MAX).unwrap_err();
+    assert!(failing.0.store.disk().nodes(RING).node(&missing.0).is_err());
+}
+
+#[test]
+fn an_index_that_cannot_be_read_does_not_pass_for_one_without_leases() {
+    let (id, bytes) = chunk(0, 100);
+    let save = |_: &Server, running: &Running| {
+        running.store.write(Part::Chunks, Write::Chunk(id, bytes.clone()));
+        running.store.write(Part::Chunks, Write::Lease(id, Lease::Firm(Time(7))));
+        running.sync(Part::Chunks);
+        id.hash.0.to_vec().into()
+    };
+    let Some((running, _volume, server)) = fail_reads("index", save) else { return };
+    drop(running);
+    // An index that is a mount point cannot be set aside, so the start may fail.
+    if let Ok(running) = server.try_start() {
+        let lease = running.store.disk().kept(&id).and_then(|kept| kept.lease);
+        assert!([Some(Time(7)), Some(Kept::LOST_LEASE)].contains(&lease), "its lease is {lease:?}");
+    }
 }

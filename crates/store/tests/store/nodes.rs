@@ -1,6 +1,7 @@
 //! The Merkle map on disk, and how its space comes back.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use keel_machine::{Part, Ticket, Write};
@@ -242,4 +243,35 @@ fn a_lost_table_costs_nothing_and_a_damaged_node_only_itself() {
     drop(running);
     assert!(size_of_state(&server.start(), root).is_some());
     assert!(bytes_in(&server.path("nodes")) < before + 4096, "only that node is written again");
+}
+
+#[test]
+fn the_scrub_finds_damage_to_a_node_that_is_in_memory() {
+    let server = Server::new(Role::Primary);
+    let running = server.start();
+    let nodes = running.store.disk().nodes(RING);
+    let state = saved(&State::empty(nodes.clone()), 0..100);
+    let written = state.map().unflushed();
+    let scrub = || state.read_back(&Default::default(), usize::MAX).map(|(_, rest)| rest);
+    assert_eq!(scrub(), Ok(None), "a node that is not yet stored counts as damaged");
+    running.checkpoint(server.certify(1, &state));
+    assert_eq!(scrub(), Ok(None));
+
+    let (leaf, segment) = (&written[0], files_in(&server.path("nodes")).remove(0));
+    let at = fs::read(&segment).unwrap().windows(leaf.bytes().len()).position(|it| *it == leaf.bytes()[..]);
+    fs::File::options()
+        .write(true)
+        .open(&segment)
+        .unwrap()
+        .write_all_at(&[7; 32], at.unwrap() as u64)
+        .unwrap();
+    assert!(nodes.node(&leaf.hash()).is_ok(), "the node is not in memory");
+    assert!(scrub().is_err(), "the scrub took the node from memory");
+    assert!(nodes.node(&leaf.hash()).is_err(), "a state transfer would not fetch the node");
+
+    running.store.write(Part::Reads, Write::Nodes(RING, vec![(leaf.hash(), leaf.bytes().clone())]));
+    running.checkpoint(server.certify(1, &state));
+    assert_eq!(scrub(), Ok(None));
+    drop(running);
+    assert!(size_of_state(&server.start(), state.root()).is_some());
 }

@@ -15,6 +15,7 @@ use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Condition, Key, Metadata, Op, ProjectId, Receipt, Refusal, Right, Time};
 use keel_wire::reply::Declined;
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio_util::io::InspectReader;
 
 use crate::core::{Done, Operation};
 use crate::handle::updates::UPDATE_PATIENCE;
@@ -32,6 +33,9 @@ const CHECK_RIGHT_AFTER: Duration = Duration::from_secs(2);
 
 /// How long an upload waits to learn its project's quota.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How often content is sent again, if the members have lost part of it and its source can be read again.
+const RESENDS: usize = 2;
 
 /// Content that is ready to be saved in the project for which it was staged.
 #[derive(Clone, Debug)]
@@ -77,7 +81,8 @@ impl User {
         let staged = if bytes.len() as u64 <= Encoder::chunk_bytes(key.project) {
             self.stage_chunk(key, bytes).await?
         } else {
-            Box::pin(self.stage_sized(key, Some(bytes.len() as u64), &bytes[..])).await?
+            let stage = || Box::pin(self.stage_sized(key, Some(bytes.len() as u64), &bytes[..]));
+            resend_if_lost(stage().await, stage).await?
         };
         self.prepare_staged(key, staged, condition, metadata).await
     }
@@ -168,13 +173,22 @@ impl User {
             }
             Opened::Stream(file, before) => (tokio::fs::File::from_std(file), before),
         };
-        let staged =
-            self.stage_sized(key, Some(before.len()), md5.watch(file)).await.map_err(
-                |error| match error {
-                    Error::Io { cause, .. } => failed()(cause),
-                    error => error,
-                },
-            )?;
+        let (size, mut read) = (Some(before.len()), 0);
+        let source = InspectReader::new(md5.watch(file), |piece| read += piece.len() as u64);
+        let mut staged = self.stage_sized(key, size, source).await;
+        // `md5` must see each byte once, so only a file that was read to its end is sent again.
+        if before.is_file() && read == before.len() {
+            let resend = || async {
+                check_unchanged(path, &before).map_err(unreadable)?;
+                let file = tokio::fs::File::open(path).await.map_err(unreadable)?;
+                Box::pin(self.stage_sized(key, size, file)).await
+            };
+            staged = resend_if_lost(staged, resend).await;
+        }
+        let staged = staged.map_err(|error| match error {
+            Error::Io { cause, .. } => failed()(cause),
+            error => error,
+        })?;
         check_unchanged(path, &before).map(|()| staged).map_err(failed())
     }
 
@@ -302,6 +316,24 @@ impl User {
         }
         error
     }
+}
+
+/// Stages content again while most members say that they cannot get some of it. They may have lost their disks, or the
+/// chunks' leases may have ended. Only what is missing travels again.
+async fn resend_if_lost<F: Future<Output = Result<Staged, Error>>>(
+    mut staged: Result<Staged, Error>,
+    resend: impl Fn() -> F,
+) -> Result<Staged, Error> {
+    for _ in 0..RESENDS {
+        let Err(Error::NotStored(FailureReport { servers, .. })) = &staged else { break };
+        let lacking =
+            servers.iter().filter(|said| said.server_error == ServerError::Declined(Declined::NoContent));
+        if 2 * lacking.count() <= servers.len() {
+            break;
+        }
+        staged = resend().await;
+    }
+    staged
 }
 
 fn are_mostly_just_late(report: &FailureReport) -> bool {
