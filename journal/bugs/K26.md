@@ -12,7 +12,16 @@ A copy pins all of its ring's chunks until it ends.
 
 ## Fix
 
-None yet. Since [C2](C2.md) the growth ends at the reserve, where the copy leaves the content out and so finishes.
+None. Since [C2](C2.md) the growth ends at the reserve, where the copy leaves the content out and so finishes.
+
+In the test the ring's new blocks take 2.1 of the link's 3 Mbit/s even during the copy, so each of its six rounds takes over a minute. Three changes were tried:
+
+- End the copy after one round. The member voted after 90 s, which passes the test. But fetching the remaining content then cost it blocks, it fell out of reach again 80 s later, and its disk grew to 22 MB, where it had been 12.
+  A large ring also needs the later rounds.
+- End it after two rounds. The member never voted.
+- Leave the content out of the second round. The member never voted, and began 17 more copies.
+
+So a fix needs content to yield to blocks on the link, in the copy and in the chunks part, and the pin to move with each round. That was judged riskier than the bug.
 
 ## Cost
 
@@ -20,4 +29,4 @@ The member does not vote meanwhile.
 
 ## Tests
 
-In `sim/tests/seats/full_disks.rs`: `a_member_whose_link_is_faster_than_its_ring_catches_up`, which is expected to fail. Two tries to show the disk's growth in the simulator did not show it.
+In `sim/tests/seats/full_disks.rs`: `a_member_whose_link_is_faster_than_its_ring_catches_up`, which is expected to fail. Its member's disk grows to twice the live data, which it does not assert.

@@ -263,10 +263,13 @@ impl Store {
         }
         let (compacting, stopped) = mpsc::channel();
         self.compacting = Some(compacting);
+        // The first step comes before any discard. A large chunk counts as waste until its hole is punched, and a step
+        // in between rewrites its pack for nothing.
+        let mut compactor = Compactor::default();
+        let mut pause = compactor.step(&self.shared.kept)?;
         self.spawn("store-compact".into(), move |shared| {
-            let mut compactor = Compactor::default();
-            while stopped.recv_timeout(compactor.step(&shared.kept)?) == Err(mpsc::RecvTimeoutError::Timeout)
-            {
+            while stopped.recv_timeout(pause) == Err(mpsc::RecvTimeoutError::Timeout) {
+                pause = compactor.step(&shared.kept)?;
             }
             Ok(())
         })?;
