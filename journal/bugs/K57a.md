@@ -20,4 +20,4 @@ A start may copy half a MiB more. A later step, which comes every 3 s, can still
 
 ## Tests
 
-That test, run in the same way.
+That test, which then passed 400 times in 400.

@@ -167,10 +167,10 @@ impl Replica {
         self.check_room(ctx, &update.entry.signed.request.author, &account, weight(&update.entry), source)?;
         // If our disk is nearly full, refuse content from clients, but accept it when another member relays it. So
         // if every disk is full, no member times the leader on a request that the leader must refuse. An exhausted
-        // disk takes none at all, since we store what is in the pool whenever we come to lead (rule X3).
+        // disk takes no save at all, since we store what is in the pool whenever we come to lead, and even an empty file
+        // adds its name and metadata to the state (rule X3).
         let leads = self.pbft.leader() == self.me;
-        let may_refuse = leads || matches!(source, Source::Client(_)) || ctx.context.disk.is_exhausted();
-        // A save that brings no content still adds its name and metadata to the state, and may not take the very last.
+        let may_refuse = leads || matches!(source, Source::Client(_));
         let is_save = update.entry.signed.request.content().is_some();
         if may_refuse && !update.content.is_empty() && ctx.context.disk.nearly_full()
             || is_save && ctx.context.disk.is_exhausted()
