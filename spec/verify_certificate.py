@@ -111,16 +111,16 @@ def check_file(text, cluster):
     require(H("keel/founding/1", founding_summary) == cluster, "it is from another cluster")
 
     founders = {plan.ring: planned_committee(cluster, plan) for plan in founding.rings}
-    record = check_fact(founders[0], save_proof.project)
+    record, published = check_fact(founders[0], save_proof.project)
     require(record.variant == "Project", "the project's record is of another kind")
     if save_proof.ring:
-        ring = check_fact(founders[0], save_proof.ring)
+        ring, _ = check_fact(founders[0], save_proof.ring)
         require(ring.variant in ("Announcement", "Ring"), "the ring's record is of another kind")
         start = ring.committee if ring.variant == "Announcement" else planned_committee(cluster, ring.plan)
     else:
         start = founders.get(save_proof.answer.certificate.header.ring % 2**32)
         require(start, "no such ring was founded")
-    check_answer(start, save_proof.answer.epoch_changes, save_proof.answer.certificate)
+    check_answer(start, save_proof.answer.epoch_changes, save_proof.answer.certificate, published)
     version = look_up(save_proof.answer, record.project.id, save_proof.path, save_proof.number)
     content = version.content
     return {
@@ -140,9 +140,9 @@ def planned_committee(cluster, plan):
 
 
 def check_fact(catalog, fact):
-    """Step 2."""
-    check_answer(catalog, fact.answer.epoch_changes, fact.answer.certificate)
-    return record_in(look_up(fact.answer, 0, fact.path))
+    """Step 2. Returns the record, and the appointments that the catalog has had."""
+    committees = check_answer(catalog, fact.answer.epoch_changes, fact.answer.certificate)
+    return record_in(look_up(fact.answer, 0, fact.path)), {it.appointment for it in committees}
 
 
 def record_in(version):
@@ -151,8 +151,8 @@ def record_in(version):
     return decode("Record", labels[b"record"])
 
 
-def check_answer(start, epoch_changes, certificate):
-    """Step 3. Returns the last committee."""
+def check_answer(start, epoch_changes, certificate, published=()):
+    """Step 3. Returns the committees."""
     committees, child = [start], None
 
     def turn_to(ring):
@@ -170,13 +170,16 @@ def check_answer(start, epoch_changes, certificate):
         if epoch >= committees[-1].epoch:
             turn_to(ring)
             successor, *others = check_epoch_change(committees[-1], epoch_change)
+            if epoch_change.variant == "Recovery" and published is not None:
+                is_known = epoch_change.proven_order.order.appointment in (committees[-1].appointment, *published)
+                require(is_known, "the catalog never published the administrators who signed a recovery")
             committees.append(successor)
             child = others[0] if others else None
     turn_to(certificate.header.ring)
     of_epoch = [committee for committee in committees if committee.epoch == certificate.header.epoch]
     require(of_epoch, "the epochs do not lead to the certificate's")
     check_certificate(of_epoch[0], certificate)
-    return committees[-1]
+    return committees
 
 
 def check_certificate(committee, certificate):
@@ -342,7 +345,7 @@ def check_decision(policy, decision):
     epoch_changes = decode("[EpochChange]", decision.epoch_changes)
     nested = [it.split if it.variant == "Handover" else it.proven_order.decision for it in epoch_changes]
     require(not any(nested), "the catalog's own epochs rest on a split or a decision")
-    catalog = check_answer(policy.catalog, epoch_changes, decision.certificate)
+    catalog = check_answer(policy.catalog, epoch_changes, decision.certificate, published=None)[-1]
     require(catalog.epoch == decision.certificate.header.epoch, "a decision is from a past epoch of the catalog")
     require(catalog.epoch == policy.catalog.epoch + len(epoch_changes), "a decision holds epochs that it does not need")
     branch, founded = divmod(decision.command.split.ring, 2**32)

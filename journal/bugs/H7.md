@@ -1,6 +1,6 @@
 # H7: wrong addresses stopped a healthy cluster for good
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -28,9 +28,12 @@ A running server must be moved or stopped before its new address is published. A
 ## Attacked
 
 Broken: addresses that only the administrator's machine can reach passed, however many. Now the catalog's quorum never depends on a new address, or on a member that hears nobody
-(`no_more_addresses_change_at_once_than_the_catalog_can_do_without`, `too-many-addresses-published`). Two commands that pass this check in the same moment are not caught.
+(`no_more_addresses_change_at_once_than_the_catalog_can_do_without`, `too-many-addresses-published`).
 
-## Still open
+## Two commands at once
 
-Two `add` commands at the same moment both pass the check of addresses.
-The test `orders_that_were_planned_together_change_no_more_addresses_than_the_catalog_can_do_without` in `execution/tests/execution/orders.rs` is marked as expected to fail. It shows that the catalog takes both orders, and does not race the commands themselves.
+Two `add` commands could both pass the check before either order applied. The catalog now refuses an order that changes the addresses of its members if, with those that were written since the order's date, they are more than f.
+The command then exits with 4. Run again, it checks the addresses again and asks for new signatures, since the kept order has the old date.
+
+The test is `orders_that_were_planned_together_change_no_more_addresses_than_the_catalog_can_do_without` in `execution/tests/execution/orders.rs`, and the planted bug is `addresses-of-concurrent-orders-add-up`. It does not race
+the commands themselves, and the new signatures have no test. The rule goes by the order's date, so a machine whose clock is ahead leaves a gap of that length.

@@ -17,11 +17,7 @@ A block executes an order only under the ring's own appointment, which the catal
 
 A `set-owner` order whose run failed now ends with the project's next takeover, such as the same command run again. Until then it is valid for its day, and the error says so.
 
-**Still open.** The keys in a change that a threshold signed and then abandoned can deceive whoever has not read the catalog since that change expired, and an offline check of a certificate. A ring that was down during a true
-change must be recoverable by the new administrators, and an epoch chain alone cannot tell the two cases apart. A proof of publication would need the catalog's epoch chain in the order, and would be circular for the catalog's own recovery.
-No check of the order alone can do it: the signers of an abandoned change and of a published one sign the same bytes. So only the catalog's certificate could, and every proven order and exported certificate would have to carry the
-catalog's founders and epochs, which grow without bound, in at most 64 KiB. A recovery of the catalog that lost the publication would still leave two true stories. That was not built.
-A second signature after publication would leave a cluster with no recovery if the command died between the two.
+The keys in a change that was signed and then abandoned are dealt with below, under [Attacked](#attacked) and [Clients and certificates](#clients-and-certificates).
 
 ## Cost
 
@@ -38,7 +34,7 @@ The planted bugs begin with `publication-`, or are `rotation-kept-for-later`, `u
 With no server, the abandoned keys could fence any ring, have the catalog announce their recovery, show a ring a catalog of their own, and move seats by that catalog's decisions. Rule O4 closes all four. The tests are
 `the_catalog_announces_a_recovery_only_under_administrators_whom_it_has_published`, `a_ring_follows_the_catalogs_recovery_under_unknown_administrators_only_on_its_members_word`,
 `a_catalog_that_other_administrators_have_recovered_decides_nothing`, `no_server_obeys_a_change_of_administrators_that_has_expired_unpublished` and
-`a_client_follows_no_recovery_under_a_change_of_administrators_that_expired_unpublished`. The planted bugs begin with `unpublished-`. The same check in a secondary, a survey and an introduction has no test of its own.
+`a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_published`. The planted bugs begin with `unpublished-`. The same check in a secondary, a survey and an introduction has no test of its own.
 
 That costs each server one write of its `founding.keel` every ten minutes. A ring that missed a change of administrators follows their recovery of the catalog a second or two later. A profile that last read the layout while
 the clocks were over a day ahead refuses a recovery of the catalog under a change that it has missed, until it is given a newer `founding.keel` ([I3c](I3c.md)).
@@ -49,3 +45,26 @@ The fix caused two bugs: see [I3a](I3a.md), and an introduction of servers, whic
 
 A reservation held against replay and expiry (`a_reservation_stops_no_later_epoch_and_none_after_a_day`). Only tests and the simulator keep the date of `Order::new`, `sign` refuses it, and such an order still ends with its administrators.
 `sign` allows a date one minute ahead, so an order can name a version that is written in that minute. It shows that version.
+
+## Clients and certificates
+
+A client refused the abandoned keys only if it had read the layout since they expired, and a check of a certificate never did. Both asked for proof that the change was abandoned. Both now ask for proof that it was published.
+
+- A client follows a recovery by other administrators than the ended epoch's only if its directory, or the catalog's epoch chain, has them. Otherwise it reads the layout and tries again, and calls nobody a liar (`check_published` in `client/src/core/cluster_view.rs`).
+- A certificate already carries the catalog's epoch chain, for its project's record. That chain must have a handover to those administrators. No format has changed.
+
+The cost is one read of the layout for a client that missed both the change and the recovery's announcement. And if the catalog itself is recovered after publishing a change and before handing over to it, an old profile needs a newer
+`founding.keel` ([I3c](I3c.md)), and certificates are refused by whoever has only the cluster's id. So that this takes a failure within seconds, the members now make that handover themselves ([H9b](H9b.md)).
+
+The tests are `a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_published`, `a_client_that_missed_a_change_of_administrators_follows_their_recovery_of_a_ring_that_missed_it_too`, and the vectors
+`invalid-abandoned-administrators`, `invalid-abandoned-administrators-of-the-catalog` and `valid-recovered-unawares`. The planted bugs are `unpublished-recovery-read` and `unpublished-recovery-proves-a-save`.
+
+## Still open
+
+The abandoned keys deceive a server that has not read the catalog since they expired, and whoever takes a `founding.keel` or an invitation that has their recovery of the catalog.
+
+No rule can refuse them there and still recover the cluster. Take two histories. In one, a change is published while a server is down, the catalog's other members are then lost, and the new administrators fence and recover that server.
+In the other, the same change is signed and abandoned, and its keys send the same server the same orders. The server has the same disk and receives the same bytes. If it refuses in both, the first cluster cannot be recovered from
+its only survivor. The same holds for the file that a user is given after the first history. Only a certificate of the publication would tell them apart, and in the first history every copy of it may be lost.
+
+The expected failure is `a_change_of_administrators_that_was_never_published_recovers_no_ring`. It shows the check that such a server is left with.

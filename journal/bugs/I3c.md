@@ -18,6 +18,8 @@ holder's proof (`check_extension` in `proof/src/cluster/directory.rs`). The hold
 What remains is a catalog that stops between publishing the change and that handover, and an order that comes with no epoch chain before the holder has read the catalog again. The holder then has just what it would have if the change
 had been abandoned, and must refuse that (rule O4). Ignoring a date that is ahead of the holder's clock was rejected, since it helps only until the date has passed. A newer `founding.keel` mends the profile or the server.
 
+A client no longer goes by the date at all. It refuses such a recovery whatever the clocks were, unless it has read of the change ([I3](I3.md#clients-and-certificates)). The members now make the handover within seconds if the command does not.
+
 ## Cost
 
 An epoch chain that the date speaks against is verified twice.

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use keel_client::{Recency, User};
+use keel_proof::group::Membership;
 use keel_proof::propagation::Watermarks;
-use keel_proof::{Committee, Key, ProjectId, RingId};
+use keel_proof::{Committee, Key, ProjectId, PublicKey, RingId};
 
 use crate::{RingSurvey, Watched};
 
@@ -16,18 +17,27 @@ const GRACE: Duration = Duration::from_secs(5);
 /// How long to wait for a member of a ring that has stopped.
 const STOPPED_PATIENCE: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Lack {
     News,
     ProjectChange,
     Differs,
+    /// The catalog has lost the removal of this user from this group. The ring has not.
+    LostRemoval {
+        group: String,
+        user: PublicKey,
+    },
     /// The ring's watermarks, or the end of a log, could not be read.
     Unknown,
 }
 
 impl Lack {
-    pub fn in_words(self) -> &'static str {
-        match self {
+    pub fn in_words(&self) -> String {
+        let words = match self {
+            Self::LostRemoval { group, user } => &format!(
+                "it has removed a user from a group, and a recovery of the catalog has lost that; the group's manager \
+                 must run `keel group remove {group} {user}` again, or `keel group add`"
+            ),
             Self::News => "it has yet to apply a revocation, a change of a group or a removal",
             Self::ProjectChange => "it has yet to apply a change of a split project's rights or settings",
             Self::Differs => {
@@ -35,7 +45,8 @@ impl Lack {
                  to them; see `keel project members` and `keel project show`, and set again what differs"
             }
             Self::Unknown => "could not check whether it has every change that other rings have decided",
-        }
+        };
+        words.to_owned()
     }
 }
 
@@ -75,7 +86,19 @@ impl Checker<'_> {
             (Lack::Differs, reached.project.differs || is_ahead),
             (Lack::Unknown, news.and(changes).is_none()),
         ];
-        lacks.into_iter().filter_map(|(lack, holds)| holds.then_some(lack)).collect()
+        let mut lacks = Vec::from_iter(lacks.into_iter().filter_map(|(lack, holds)| holds.then_some(lack)));
+        if let Some(Membership { group, user, .. }) = reached.lost_removal
+            && Some(reached.news) >= news
+        {
+            lacks.push(Lack::LostRemoval { group: self.name_of(group).await, user });
+        }
+        lacks
+    }
+
+    async fn name_of(&self, group: PublicKey) -> String {
+        let groups = self.user.with_patience(STOPPED_PATIENCE).groups(Recency::NEVER_BACKWARD).await;
+        let named = groups.unwrap_or_default().into_iter().find(|it| it.key() == group);
+        named.map_or_else(|| "GROUP".into(), |group| group.name)
     }
 
     /// Whether the ring has applied a change that a recovery of the project's first ring has lost. The log's end is

@@ -149,7 +149,7 @@ impl Status {
     pub async fn with_propagation(mut self, operator: &Operator<Remote>, watched: &Watched) -> Self {
         for (ring, lack) in propagation::check(operator.user(), watched).await {
             let severity = if lack == Lack::Unknown { Severity::Fine } else { Severity::Degraded };
-            add_finding(&mut self.findings, severity, true, Some(ring), lack.in_words().into());
+            add_finding(&mut self.findings, severity, true, Some(ring), lack.in_words());
             self.verdict = self.verdict.max(severity);
         }
         self.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));

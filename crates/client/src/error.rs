@@ -123,6 +123,11 @@ pub enum ServerError {
     Ahead,
     #[error("answered for members that have since been replaced")]
     Retired,
+    #[error(
+        "answered for a recovery by administrators whom the catalog is not known to have published; if that lasts, \
+         ask an administrator for a newer founding.keel"
+    )]
+    UnknownAdministrators,
     /// No honest server would have sent this reply.
     #[error("sent a false answer ({0})")]
     Lied(Invalid),

@@ -89,6 +89,7 @@ impl Execution {
         require(!order.has_expired(time), Refusal::Outdated)?;
         let keys: BTreeSet<Key> = records.iter().map(|(_, record)| record.key()).collect();
         require(keys.len() == records.len(), Refusal::Invalid)?;
+        self.check_addresses(&directory, order, time, records)?;
         for (replaces, record) in records {
             self.check_publication(order, time, *replaces, record)?;
             require(self.fits_layout(&directory, record)?, Refusal::Invalid)?;
@@ -228,6 +229,28 @@ impl Execution {
             self.command_of(successors, order)?;
         }
         Ok(())
+    }
+
+    /// Refuses new addresses for the catalog's members if, with those that other orders have changed since this one was
+    /// planned, they are more than f. A new address may be wrong, and only the catalog's quorum could correct it. The
+    /// order's author has checked the rest.
+    fn check_addresses(
+        &self,
+        directory: &Directory,
+        order: &Order,
+        time: Time,
+        records: &[(VersionNumber, Record)],
+    ) -> Step {
+        let (catalog, mut by_this, mut by_others) = (&self.rules.committee, 0, 0);
+        for member in catalog.servers().filter_map(|server| directory.servers.get(&server)) {
+            let is_moved = |new: &Server| new.id == member.id && new.address != member.address;
+            if records.iter().any(|(_, record)| matches!(record, Record::Server(new) if is_moved(new))) {
+                by_this += 1;
+            } else if let Some(latest) = self.state.latest(&Record::Server(member.clone()).key())? {
+                by_others += usize::from((order.planned..=time).contains(&latest.time));
+            }
+        }
+        require(by_this == 0 || by_others == 0 || by_this + by_others <= catalog.faults(), Refusal::Outdated)
     }
 
     fn check_record(&self, record: &Record) -> Step {

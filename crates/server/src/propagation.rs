@@ -2,7 +2,8 @@
 //!
 //! The job remembers nothing: what is left to do is the difference between a log and a watermark. It reads and
 //! submits as any client does, on a thread of its own. For each ring and each log it has at most one request under
-//! way, and while no project has split and the catalog has no news, it sends nothing.
+//! way, and while no project has split and the catalog has no news, it sends nothing. It also passes each ring to the
+//! administrators whom the catalog has published.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -16,7 +17,7 @@ use keel_machine::{Event, Snapshot};
 use keel_proof::propagation::Watermarks;
 use keel_proof::state::Note;
 use keel_proof::{Committee, Directory, Epoch, EpochChain, Key, Op, RingId, SecretKey, SiteId, Verifier};
-use keel_proof::{EpochChange, Hash};
+use keel_proof::{EpochChange, Hash, KeyRange, ProjectId};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::time::{Instant, sleep};
@@ -28,6 +29,9 @@ const PERIOD: Duration = Duration::from_secs(1);
 
 /// How often a member that has vouched for a change looks whether its ring has applied it.
 const GLANCE: Duration = Duration::from_millis(20);
+
+/// For how many periods the members leave a change of administrators to its command.
+const COMMANDS_TURN: usize = 2;
 
 pub(crate) struct Propagation {
     identity: SecretKey,
@@ -51,6 +55,28 @@ struct Seat {
     watermarks: Watermarks,
     /// Whether the ring has part of a project whose first ring is another.
     continues_a_project: bool,
+}
+
+/// The two steps by which a ring passes to new administrators.
+enum Appointing {
+    /// End the epoch of the ring with this range.
+    Appoint(KeyRange),
+    /// Tell the catalog of the next epoch, so that no client follows the retired keys.
+    Announce(Vec<Op>),
+}
+
+impl Appointing {
+    async fn take(self, user: &User) -> Result<(), keel_client::Error> {
+        match self {
+            Self::Appoint(range) => user.appoint(&range).await,
+            Self::Announce(ops) => {
+                for op in ops {
+                    user.submit(&user.prepare(Key::new(ProjectId::CATALOG, ""), op)?).await?.saved()?;
+                }
+                Ok(())
+            }
+        }
+    }
 }
 
 /// How long a ring has been behind the catalog's log.
@@ -103,9 +129,10 @@ impl Propagation {
         self.news.store(end_of_news, Ordering::Relaxed);
     }
 
-    /// Keeps two tasks for each ring, so that a log that cannot be read holds up no other.
+    /// Keeps three tasks for each ring, so that a log that cannot be read holds up no other.
     async fn run(self: Arc<Self>) {
         let mut tasks = BTreeMap::new();
+        tokio::spawn(Arc::clone(&self).follow_administrators(RingId::CATALOG));
         loop {
             let rings = Vec::from_iter(self.snapshots.lock().keys().copied());
             tasks.retain(|ring, _| rings.contains(ring));
@@ -115,6 +142,7 @@ impl Propagation {
                     let set = entry.insert(tokio::task::JoinSet::new());
                     set.spawn(Arc::clone(&self).follow_catalog(ring));
                     set.spawn(Arc::clone(&self).follow_first_ring(ring));
+                    set.spawn(Arc::clone(&self).follow_administrators(ring));
                 }
             }
             sleep(PERIOD).await;
@@ -157,6 +185,43 @@ impl Propagation {
             }
             tokio::time::sleep_until(until).await;
         }
+    }
+
+    /// Completes a change of administrators whose command has died, or has missed this ring. The members take turns,
+    /// after the command has had its own.
+    async fn follow_administrators(self: Arc<Self>, ring: RingId) {
+        let mut periods = 0;
+        loop {
+            sleep(PERIOD).await;
+            let Some((place, step)) = self.step_towards_administrators(ring) else {
+                periods = 0;
+                continue;
+            };
+            periods += 1;
+            if periods > COMMANDS_TURN + place {
+                periods = 0;
+                self.note(ring, step.take(&self.user()).await);
+            }
+        }
+    }
+
+    /// What is left to do if retired administrators still have a say in the ring, with this member's place in it.
+    fn step_towards_administrators(&self, ring: RingId) -> Option<(usize, Appointing)> {
+        let directory = Arc::clone(&self.directory.lock());
+        let snapshot = self.snapshots.lock().get(&ring).cloned();
+        let epoch_chain = match ring {
+            RingId::CATALOG => self.catalog.lock().clone().or_else(|| directory.epoch_chain(ring))?,
+            _ => snapshot.as_ref()?.epoch_chain.clone(),
+        };
+        let (committee, me) = (epoch_chain.committee(), self.identity.public());
+        let place = committee.members.iter().position(|member| member.identity == me)?;
+        if directory.has_retired_administrators_of(committee) {
+            return Some((place, Appointing::Appoint(committee.range.clone())));
+        }
+        let announced = directory.announcements.get(&ring).map_or(Epoch(0), |known| known.committee.epoch);
+        let is_due = snapshot?.certificate.header.epoch == committee.epoch
+            && directory.has_retired_administrators_of(epoch_chain.committee_at(announced)?);
+        is_due.then(|| (place, Appointing::Announce(directory.unannounced(&epoch_chain))))
     }
 
     /// Whether the ring's watermark in its project's log moves past this number within a period.

@@ -156,6 +156,38 @@ fn retired_administrators_cannot_recover_a_ring() {
     assert!(takes_over(&mut sim, 0, &both), "the recovery is a good one");
 }
 
+/// No block holds these three kinds of order. Each is tried for the epoch that the change ends, and for the next.
+#[test]
+fn no_fence_reservation_or_recovery_outlasts_its_administrators_even_if_its_signer_stays() {
+    let mut sim = cluster();
+    let (project, founders) = (sim.projects[0], sim.committee(RING).clone());
+    let early = list(&mut sim, project).certificate.header.clone();
+    let same_again = rotation(&sim, &[], 0, 0);
+    rotate(&mut sim, &[same_again]);
+    let late = list(&mut sim, project).certificate.header.clone();
+    let changes = epoch_changes(&mut sim, RING);
+    for (ended, last) in [(founders, early), (sim.committee(RING).clone(), late)] {
+        let next =
+            Committee { recovered_from: Some(last.hash()), appointment: None, ..ended.successor(View(0)) };
+        let firm =
+            Reservation { attempt: 0, is_firm: true, last, next, position: None, may_lose_saves: true };
+        let (fence, recovery) = (Command::Fence { ring: RING, epoch: ended.epoch }, firm.recovery());
+        for command in [fence, Command::Reserve(firm.into()), recovery] {
+            let order = order_after(&sim, &[], command).signed_by(&key("administrator", 0));
+            let proven_order = ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order);
+            let instruction =
+                Instruction { ring: RING, proven_order, epoch_changes: Vec::new(), prepared: None };
+            for member in sim.members(RING) {
+                let order = ToConsensus::AdminOrder(Tag(u64::MAX / 8), instruction.clone().into());
+                sim.inject_from_user(1, member, Message::Consensus(order));
+            }
+            sim.run_for(Duration::from_secs(1));
+            assert_eq!(epoch_changes(&mut sim, RING), changes);
+            works(&mut sim);
+        }
+    }
+}
+
 #[test]
 fn a_change_of_administrators_that_the_catalog_never_took_binds_no_ring() {
     let mut sim = cluster();

@@ -317,7 +317,7 @@ fn nobody_signs_on_the_grounds_of_another_catalog_than_their_profile_knows() {
 }
 
 #[test]
-fn a_client_follows_no_recovery_under_a_change_of_administrators_that_expired_unpublished() {
+fn a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_published() {
     let cluster = Installation::running();
     let (profile, usurper) = (Profile::open(cluster.path("ann")).unwrap(), keel_net::random_key());
     let (directory, ring) = (profile.directory(), RingId(1));
@@ -338,8 +338,8 @@ fn a_client_follows_no_recovery_under_a_change_of_administrators_that_expired_un
         let user = profile.connect().unwrap();
         user.client().refresh_layout().await.unwrap();
         let follows = |planned| user.client().follow(ring, &recovery_under_change_at(planned)).is_ok();
-        // The second may have been published since the client read the layout.
-        assert_eq!([keel_net::now() - YEAR, keel_net::now()].map(follows), [false, true]);
+        // The second is what a client sees that has not read the layout since the change was signed.
+        assert_eq!([keel_net::now() - YEAR, keel_net::now()].map(follows), [false, false]);
     });
 }
 

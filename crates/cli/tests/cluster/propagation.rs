@@ -11,6 +11,7 @@ use keel_proof::catalog::{self, Project, Record};
 use keel_proof::group::{Group, Membership};
 use keel_proof::removal::History;
 use keel_proof::{Hash, Key, Ledger, Outcome, Right, SecretKey, Setting, Settings, Versioning};
+use keel_proof::{RingId, Verifier};
 use rustix::process::Signal;
 
 use crate::harness::{Cluster, PATIENCE, eventually, succeeds};
@@ -228,6 +229,70 @@ async fn a_ring_that_was_down_gets_every_change_and_until_then_nobody_says_that_
     scene.cluster.await_all_well();
 }
 
+impl Scene {
+    /// What `keel admin rotate` does before it tells the catalog of the rings' new epochs. The same administrators stay.
+    async fn rotate(&self) -> Result<(), keel_admin::Error> {
+        self.owner.client().refresh_layout().await?;
+        let operator = Operator::remote(self.owner.with_patience(Duration::from_secs(2)));
+        let record = Record::Administrators(self.owner.client().directory().administrators.clone());
+        operator.publish(&self.administrators, vec![record]).await?;
+        operator.spread_appointment().await.map(drop)
+    }
+
+    /// Whether these many rings, the catalog among them, are known to all to obey the latest administrators.
+    async fn have_appointed(&self, rings: usize) -> bool {
+        let client = self.owner.client();
+        let is_read = client.refresh_layout().await.is_ok();
+        let (directory, epoch_changes) = (client.directory(), client.catalog_epoch_changes());
+        let catalog = directory.trace(&Verifier::default(), RingId::CATALOG, &epoch_changes).unwrap();
+        let committees = directory.committees(catalog.committee());
+        let appointed = committees.values().filter(|it| it.appointment == directory.appointment());
+        is_read && appointed.count() >= rings
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_ring_takes_new_administrators_wherever_their_command_is_killed_and_even_if_it_was_down() {
+    let mut scene = Scene::new().await;
+    let directory = scene.owner.client().directory();
+    let rings = directory.committees(&directory.rings[&RingId::CATALOG]).len();
+    for step in 1..STEPS {
+        let has_ended = killed_after(step, scene.rotate()).await.is_some_and(|result| result.is_ok());
+        until(&format!("every ring has them, after step {step}"), async || scene.have_appointed(rings).await)
+            .await;
+        if has_ended {
+            break;
+        }
+    }
+    ONLY_IN_THE_SECOND_RING.iter().for_each(|name| _ = scene.cluster.stop(name, Signal::KILL));
+    scene.owner.client().refresh_layout().await.unwrap();
+    let record = Record::Administrators(directory.administrators.clone());
+    Operator::remote(scene.owner.clone()).publish(&scene.administrators, vec![record]).await.unwrap();
+    until("the other rings have them", async || scene.have_appointed(rings - 1).await).await;
+    ONLY_IN_THE_SECOND_RING.iter().for_each(|name| scene.cluster.start(name));
+    until("the ring that was down has them", async || scene.have_appointed(rings).await).await;
+    scene.cluster.await_all_well();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_missed_a_change_of_administrators_follows_their_recovery_of_a_ring_that_missed_it_too()
+{
+    let mut scene = Scene::new().await;
+    succeeds(&mut scene.cluster.keel("una", &["cp", "cluster.toml", "keel://reef/z"]));
+    let away = Profile::open(scene.cluster.path("una")).unwrap();
+    ONLY_IN_THE_SECOND_RING.iter().for_each(|name| _ = scene.cluster.stop(name, Signal::KILL));
+    scene.rotate().await.unwrap();
+    succeeds(&mut scene.cluster.order(&["recover", "--lost", "b-2,c-2"]));
+    let user = away.connect().unwrap();
+    assert_eq!(user.client().directory().appointment(), None);
+    let read = user
+        .with_patience(PATIENCE)
+        .stat(&Key::new(scene.project.id, "z"), Pick::Latest, Recency::Fresh)
+        .await;
+    assert!(read.unwrap().value.is_some());
+    assert_eq!(user.client().lies(), [].into());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_later_ring_saves_while_the_catalog_and_the_first_ring_have_no_quorum() {
     let mut scene = Scene::new().await;
@@ -269,6 +334,28 @@ async fn a_project_is_whole_or_erased_in_every_ring_wherever_its_removal_is_kill
         }
     }
     panic!("the removal never ran to its end");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_ring_erases_a_project_wherever_its_removal_is_killed_while_another_ring_is_down() {
+    let mut scene = Scene::new().await;
+    for url in ["keel://reef/a", "keel://reef/z"] {
+        succeeds(&mut scene.cluster.keel("una", &["cp", "cluster.toml", url]));
+    }
+    ONLY_IN_THE_SECOND_RING.iter().for_each(|name| _ = scene.cluster.stop(name, Signal::KILL));
+    let owner = scene.owner.with_patience(Duration::from_secs(2));
+    for step in 1..STEPS {
+        if let Some(removed) = killed_after(step, owner.remove_project("reef", History::Erase)).await {
+            assert!(removed.is_err(), "the removal says that it is done");
+            break;
+        }
+    }
+    ONLY_IN_THE_SECOND_RING.iter().for_each(|name| scene.cluster.start(name));
+    scene.await_agreement("once the second is back").await;
+    for path in ["a", "z"] {
+        let found = scene.owner.stat(&Key::new(scene.project.id, path), Pick::Latest, Recency::Fresh).await;
+        assert!(found.unwrap().value.is_some(), "{path} is erased");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

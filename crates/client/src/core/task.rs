@@ -8,7 +8,7 @@ use keel_proof::{Answer, Certificate, Epoch, EpochChange, Invalid, RingId, Serve
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
-use super::cluster_view::ClusterView;
+use super::cluster_view::{ClusterView, UNKNOWN_ADMINISTRATORS};
 use super::operation::{Done, Output};
 use crate::{Error, FailureReport, ServerError, ServerReport};
 
@@ -100,7 +100,13 @@ impl Ctx<'_> {
 
     fn follow(&mut self, ring: RingId, epoch_changes: &[EpochChange]) -> Result<(), ServerError> {
         if !epoch_changes.is_empty() {
-            self.cluster_view.follow(ring, epoch_changes)?;
+            let followed = self.cluster_view.follow(ring, epoch_changes);
+            if followed == Err(UNKNOWN_ADMINISTRATORS) {
+                // The catalog may have published them since we read it. It cannot vouch for its own recovery.
+                self.out.extend((ring != RingId::CATALOG).then_some(Output::LayoutOutdated));
+                return Err(ServerError::UnknownAdministrators);
+            }
+            followed?;
             if self.cluster_view.lacks_a_member(ring) {
                 self.out.push(Output::LayoutOutdated);
             }

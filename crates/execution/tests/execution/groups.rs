@@ -334,6 +334,23 @@ fn a_ring_that_is_level_with_a_recovered_catalog_has_each_member_whom_the_catalo
     assert!(ring.right_of(GUEST).is_some(), "the catalog lists a member who has no right");
 }
 
+#[test]
+fn a_ring_shows_a_removal_that_the_catalog_lost_until_a_manager_decides_again() {
+    for is_member in [false, true] {
+        let ([mut catalog, mut recovered], mut ring) = (catalog_and_recovered(&[true]), Ring::with_project());
+        let lost = |ring: &Ring| ring.tip.state.watermarks(project().id).unwrap().lost_removal;
+        ring.share_with_lab(Right::Write);
+        catalog.guest_in_lab(false);
+        ring.read_all_news_of(&catalog);
+        assert_eq!(lost(&ring), None);
+        ring.read_all_news_of(&recovered);
+        assert_eq!((lost(&ring), ring.right_of(GUEST)), (Some(membership(GUEST, true)), None));
+        recovered.guest_in_lab(is_member);
+        ring.read_all_news_of(&recovered);
+        assert_eq!((lost(&ring), ring.right_of(GUEST).is_some()), (None, is_member));
+    }
+}
+
 /// Two catalogs with one past. The second stands for the first after a recovery that lost its later changes.
 fn catalog_and_recovered(past: &[bool]) -> [Ring; 2] {
     let [catalog, mut recovered] = [(); 2].map(|()| {

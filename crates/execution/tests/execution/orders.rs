@@ -491,9 +491,7 @@ fn a_cap_reaches_a_later_ring_that_split_while_it_was_being_signed() {
 }
 
 /// These are the orders of two `add` commands, each of which has checked the addresses before either was submitted.
-// Known issue H7.
 #[test]
-#[should_panic(expected = "the catalog's quorum depends on new addresses")]
 fn orders_that_were_planned_together_change_no_more_addresses_than_the_catalog_can_do_without() {
     let mut cluster = Cluster::new();
     assert!(cluster.catalog.rules.committee.servers().eq([0, 1, 2, 3].map(ServerId)));
@@ -503,6 +501,8 @@ fn orders_that_were_planned_together_change_no_more_addresses_than_the_catalog_c
     });
     assert_eq!(cluster.submit(&first), DONE);
     assert_ne!(cluster.submit(&second), DONE, "the catalog's quorum depends on new addresses");
+    let planned_anew = cluster.sign(second.command);
+    assert_eq!(cluster.submit(&planned_anew), DONE);
 }
 
 #[test]

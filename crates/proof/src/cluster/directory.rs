@@ -229,15 +229,26 @@ impl Directory {
         self.rotations.values().last().map(Order::digest)
     }
 
+    /// The changes of administrators that the catalog is known to have published.
+    pub fn published_appointments(&self) -> BTreeSet<Hash> {
+        // A recovery of the catalog may have lost the record of a change that rings have taken.
+        let catalog = (0..).map_while(|epoch| self.layouts.last()?.catalog().committee_at(Epoch(epoch)));
+        let announced = self.announcements.values().map(|known| &known.committee);
+        let taken = catalog.map(|it| &**it).chain(announced).filter_map(|committee| committee.appointment);
+        self.rotations.values().map(Order::digest).chain(taken).collect()
+    }
+
+    /// Whether the catalog has published administrators who came after those of this committee.
+    pub fn has_retired_administrators_of(&self, committee: &Committee) -> bool {
+        let mut replaced = self.rotations.values().map(|rotation| rotation.appointment);
+        replaced.any(|appointment| appointment == committee.appointment)
+    }
+
     /// Rule O4: refuses an order that rests on a change of administrators which expired before the catalog published
     /// it. A change that is only unknown must pass, since this directory may be old.
     pub fn check_administrators(&self, proven_order: &ProvenOrder) -> Result<(), Invalid> {
         let Some(layout) = self.layouts.last() else { return Ok(()) };
-        // A recovery of the catalog may have lost the record of a change that rings have taken.
-        let catalog = (0..).map_while(|epoch| layout.catalog().committee_at(Epoch(epoch))).map(|it| &**it);
-        let committees = catalog.chain(self.announcements.values().map(|known| &known.committee));
-        let taken = committees.filter_map(|committee| committee.appointment);
-        let known = BTreeSet::from_iter(self.rotations.values().map(Order::digest).chain(taken));
+        let known = self.published_appointments();
         let mut unknown = proven_order.rotations.iter().rev().take_while(|it| !known.contains(&it.digest()));
         if unknown.any(|rotation| rotation.has_expired(layout.time())) {
             return Err(Invalid::Malformed("the catalog never published these administrators"));

@@ -180,11 +180,19 @@ impl EpochChain {
     }
 
     /// Whether a certified handover brought in these administrators. A recovery could bring in its own signers.
-    pub(crate) fn has_appointed(&self, appointment: Option<crate::Hash>) -> bool {
+    pub fn has_appointed(&self, appointment: Option<crate::Hash>) -> bool {
         self.committees.windows(2).zip(self.epoch_changes.iter()).any(|(pair, epoch_change)| {
             epoch_change.recovery_order().is_none()
                 && pair[0].appointment != appointment
                 && pair[1].appointment == appointment
+        })
+    }
+
+    /// The appointments of the administrators who recovered an epoch that was under others. Nothing in this chain shows
+    /// that the catalog ever published them (rule O4).
+    pub(crate) fn appointed_by_recoveries(&self) -> impl Iterator<Item = Option<crate::Hash>> {
+        self.committees.iter().zip(self.epoch_changes.iter()).filter_map(|(ended, epoch_change)| {
+            Some(epoch_change.recovery_order()?.order.appointment).filter(|it| *it != ended.appointment)
         })
     }
 

@@ -60,6 +60,9 @@ pub struct Watermark {
 pub struct Watermarks {
     pub news: u64,
     pub project: Watermark,
+    /// A membership that the catalog's log has, though this ring has seen it ended. If the ring is level with the log,
+    /// a recovery of the catalog has lost the removal (rule W11).
+    pub lost_removal: Option<Membership>,
 }
 
 /// How much of a project's quota each of its rings may use.

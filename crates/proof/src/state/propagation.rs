@@ -6,7 +6,8 @@ use borsh::BorshDeserialize;
 
 use super::rights::Entries;
 use super::schema::{
-    NEWS, NEWS_BY_RECORD, PACE, Part, RIGHTS_CHECKSUM, VOUCHERS, WATERMARKS, section, transfers_key,
+    LOST_REMOVALS, NEWS, NEWS_BY_RECORD, PACE, Part, RIGHTS_CHECKSUM, VOUCHERS, WATERMARKS, section,
+    transfers_key,
 };
 use super::{Changes, State, long_values};
 use crate::guard::{Moment, Subject};
@@ -115,10 +116,12 @@ impl Changes {
 }
 
 pub(super) fn watermarks(map: &mut Reader<impl Fetch>, project: ProjectId) -> Lookup<Watermarks> {
+    let mut lost_removals = map.section(LOST_REMOVALS)?;
+    let lost_removal = lost_removals.seek(map, &[])?.map(|entry| entry.decode()).transpose()?;
     let mut of = |log: ProjectId| -> Lookup<Watermark> {
         Ok(map.get(WATERMARKS, &log.0.to_be_bytes())?.unwrap_or_default())
     };
-    Ok(Watermarks { news: of(ProjectId::CATALOG)?.number, project: of(project)? })
+    Ok(Watermarks { news: of(ProjectId::CATALOG)?.number, project: of(project)?, lost_removal })
 }
 
 pub(super) fn transfers(map: &mut impl Entries, project: ProjectId, limit: Limit) -> Lookup<Transfers> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::schema::{MEMBERS_SINCE, MEMBERSHIPS, Part, REVOKED, WATERMARKS, section};
+use super::schema::{LOST_REMOVALS, MEMBERS_SINCE, MEMBERSHIPS, Part, REVOKED, WATERMARKS, section};
 use super::{Changes, long_values};
 use crate::group::Membership;
 use crate::map::{Editor, Fetch, MissingNode, Reader};
@@ -82,6 +82,8 @@ impl Changes {
     /// A recovery of the catalog may lose versions, and use their numbers again. So what the catalog has decided in a
     /// later epoch than the ring last heard from counts whatever its number. Only an entry of the log says when it was
     /// decided. And a member stays one only as long as each later epoch that speaks of her says so.
+    ///
+    /// A removal that the catalog has lost still holds. It is noted, so that `keel status` can ask for it again.
     pub fn learn_membership(
         &mut self,
         news: Membership,
@@ -96,9 +98,15 @@ impl Changes {
                 || Some(known.shown_in) < decided_in
                 || known.is_member && known.shown_in < shown_in
         };
-        if !groups.get(&news.group).is_none_or(is_later) {
-            return Ok(());
+        let pair = [news.group.0, news.user.0].concat();
+        if let Some(known) = groups.get(&news.group).filter(|known| !is_later(known)) {
+            return match decided_in {
+                Some(_) if news.is_member && !known.is_member => self.map.insert(LOST_REMOVALS, &pair, &news),
+                Some(_) => self.map.remove(LOST_REMOVALS, &pair),
+                None => Ok(()),
+            };
         }
+        self.map.remove(LOST_REMOVALS, &pair)?;
         groups.insert(news.group, KnownMembership { version, shown_in, is_member: news.is_member });
         self.insert_long(MEMBERSHIPS, &news.user.0, &groups)
     }

@@ -28,6 +28,7 @@
 //! | watermarks | `members` | the epoch of the catalog since which a membership must have been shown |
 //! | news | number | the number, and `News` |
 //! | news by record | the record's path | the number of its entry |
+//! | lost removals | group, user | the `Membership` that the catalog lists, and that this ring has seen ended |
 //!
 //! Notes, memberships, transfers and takeovers can grow without a limit, so they are stored as `long_values`.
 //!
@@ -49,6 +50,7 @@ pub(super) const MEMBERSHIPS: &[u8] = &[6];
 pub(super) const WATERMARKS: &[u8] = &[7];
 pub(super) const NEWS: &[u8] = &[8];
 pub(super) const NEWS_BY_RECORD: &[u8] = &[9];
+pub(super) const LOST_REMOVALS: &[u8] = &[10];
 
 /// Keys in a project's ledger section.
 pub(super) const TAKEOVERS: &[u8] = b"takeovers";

@@ -167,6 +167,7 @@ impl Keyring {
             };
             undated(kept) == undated(&orders)
                 && kept.iter().zip(&orders).all(is_current)
+                && !kept.iter().any(|order| self.is_overtaken(order))
                 && !self.are_outlived(kept)
         };
         let read = || files::read(&file).ok().map(|Orders { orders, .. }| orders);
@@ -202,6 +203,17 @@ impl Keyring {
             orders = signed().unwrap_or(orders);
         }
         Ok(orders)
+    }
+
+    /// Whether the order changes an address, and a server's record has been written since its date. The catalog may
+    /// refuse it for that.
+    fn is_overtaken(&self, order: &Order) -> bool {
+        let Command::Publish(records) = &order.command else { return false };
+        let is_listed = |record: &Record| matches!(record, Record::Server(server) if self.directory.servers.contains_key(&server.id));
+        let versions = self.directory.layouts().iter().flat_map(|layout| layout.versions());
+        let mut since = versions.filter(|version| version.time >= order.planned);
+        records.iter().any(|(_, record)| is_listed(record))
+            && since.any(|version| Record::from_metadata(&version.metadata).as_ref().is_some_and(is_listed))
     }
 
     /// Whether a ring takes one of these orders for expired, because its clocks have been ahead since (rule H5).
