@@ -570,6 +570,26 @@ fn a_recovery_applies_to_one_epoch_under_its_own_administrators_and_voids_every_
     assert_eq!([&sound, &retiring_nobody, &early].map(follows), [true, false, false]);
 }
 
+/// The catalog's only survivor has missed its last handover, so the recovery ends the same epoch a second time.
+// Known issue I3d.
+#[test]
+#[should_panic(expected = "the recovery is passed over")]
+fn whoever_has_followed_a_handover_that_the_catalog_lost_follows_its_recovery() {
+    let (mut cluster, verifier) = (Cluster::new(), Verifier::default());
+    let (ended, last) = (cluster.catalog.rules.committee.clone(), cluster.catalog.tip.header.clone());
+    let appointment = Some(cluster.apply(cluster.replacing(administrators(23))).digest());
+    cluster.appoint();
+    let next = Committee { recovered_from: Some(last.hash()), appointment, ..ended.successor(VIEW) };
+    let order =
+        cluster.sign(Command::Recover { last: last.into(), next: next.clone().into(), position: None });
+    let recovery = [EpochChange::Recovery(cluster.proven(&cluster.rotations(), &order))];
+    let [mut new, mut informed] = [(); 2].map(|()| EpochChain::new(ended.clone()));
+    informed.extend(&verifier, &cluster.catalog.epoch_changes).unwrap();
+    [&mut new, &mut informed].into_iter().for_each(|chain| chain.extend(&verifier, &recovery).unwrap());
+    assert_eq!(**new.committee(), next);
+    assert!(**informed.committee() == next, "the recovery is passed over");
+}
+
 #[test]
 fn a_new_ring_obeys_the_administrators_who_found_it() {
     let mut cluster = Cluster::new();
