@@ -14,7 +14,7 @@ own first path, and took none. The command then divided again, but saves were re
 ## Fix
 
 A ring notes the paths at which it and its forebears have cut the project. It takes the share of the ring that it split from, halved for each cut that the division did not know of (`QuotaShares::of`).
-So both halves have a share, and the shares never add up to more than the quota. What the rings hold can: see [H20e](H20e.md).
+So both halves have a share, and the shares never add up to more than the quota. What the rings hold could, so [H20e](H20e.md) has since replaced the halving.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # H20e: a split during the division of a quota lets a project exceed it
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -12,12 +12,15 @@ Such a split halves the share ([H20c](H20c.md)), whatever each half holds. The l
 
 ## Fix
 
-None was tried. Neither half knows what the other holds. Giving one half no share would bring back H20c. A command that is not killed divides a quota again, which ends the excess room.
+Rule W13. A ring notes at each split what it counted, and then how much of that it has shed, which is what the other half got. A late division is then divided as if it had come before the split, for a quota and for a cap.
+
+The same cause had two more forms. A first quota for a project that split just before gave each half all of it. And a project that split while it was over its quota lost most of that quota. Both now go by the same rule.
 
 ## Cost
 
-None. Nothing is lost, and the excess is at most what the halves already held beyond their shares.
+42 bytes at most for each split in a ring's state, and that note is written again whenever the ring sheds. A ledger is two bytes shorter. What is left is [H20f](H20f.md).
 
 ## Tests
 
-`halves_that_share_a_division_from_before_their_split_stay_within_the_quota` in `execution/tests/execution/splits.rs`, which is expected to fail.
+In `execution/tests/execution/splits.rs`: `halves_that_share_a_division_from_before_their_split_stay_within_the_quota`, `a_quota_that_was_meant_for_an_unsplit_project_is_divided_by_its_halves` and
+`a_project_that_splits_while_it_is_over_its_quota_loses_none_of_the_quota`. The planted bugs begin with `w13-`.

@@ -17,7 +17,7 @@ It says "over its quota" only if no ring has the room, and none is on its way be
 
 A new division by any writer would have been simpler, but she could then fill each ring in turn with the whole cap.
 
-A division that came while both halves of a split still counted each other's files lost their size for good, since each half gave that room up again as it shed them. It no longer does. What is left of that is [M5a](M5a.md).
+A division that came while both halves of a split still counted each other's files lost their size for good, since each half gave that room up again as it shed them. It no longer does. The rest of that was [M5a](M5a.md).
 
 ## Cost
 
@@ -33,7 +33,7 @@ A save that finds its ring full takes two more requests and about ten reads for 
 room, and each has only three successors. Before its last, a save that has found room twice and lost it to others now brings all of the project's room. The other rings must then fetch theirs back.
 
 In the check of the promises, saves that raced in two rings passed the last room to and fro, and all exited with 5, where one should have saved and the rest exited with 6. The rings now take turns at that last attempt, which costs
-a save up to 15 s, and the verdict goes by what the rings hold and moves nothing. The turns are only timed, so writers who begin far apart can still be told to try again. For that reason only the probe `verdicts` shows this, and no test in CI.
+a save up to 15 s, and the verdict goes by what the rings hold and moves nothing. Holds have since replaced the turns: see [M5b](M5b.md).
 
 A client also had a ring give room that the other could not take, since that had missed or refused a division. Each refused save then emptied the rings that still worked. The client now compares the divisions first, which costs two reads.
 

@@ -1,6 +1,6 @@
 # M5a: a division between two quick splits loses room
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -12,12 +12,12 @@ After the second split each half gives up the room of all that it sheds. That is
 
 ## Fix
 
-None. A ring would have to know, for each file that it sheds, which split gave it away. A ring sheds 2,048 entries a second, so the window is short unless the project is huge. Setting the quota again brings the room back.
+Rule W13, as for [H20e](H20e.md). A file's path tells which split gave it away. Shedding it corrects the figures of that split and of each later one, and the ring gives up what its share loses by that.
 
 ## Cost
 
-None.
+That of H20e.
 
 ## Tests
 
-`a_ring_that_splits_again_before_it_has_shed_what_a_division_counted_loses_no_room` in `execution/tests/execution/room.rs`, which is expected to fail.
+`a_ring_that_splits_again_before_it_has_shed_what_a_division_counted_loses_no_room` in `execution/tests/execution/room.rs`. Planted: `w13-last-split-blamed-for-all-that-is-shed`.

@@ -1,6 +1,6 @@
 # M5b: saves that race for the last of a split project's quota end with exit code 5
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -15,12 +15,15 @@ By reading, `collect_room` in `client/src/handle/room.rs` moves room even when a
 
 The rings take turns at a save's last attempt, and the verdict goes by what the rings hold, and moves nothing ([M5](M5.md#attacked)). The same race then gave 9 saves and 15 exits with 6, twice.
 
-The turns are timed from each save's own start. So by reading, writers that begin far apart can still take the room from each other, and exit with 5.
+Those turns were timed from each save's own start, so writers that began far apart could still take the room from each other. The cause was that nothing kept the room between bringing it and using it, and that each loss cost one of
+three successors. The turns are gone. A ring now holds room for a named request (rule W12), and a save makes its last attempt only under such a hold, or once the project as a whole lacks the room. Asking for a hold costs no successor.
 
 ## Cost
 
-A save can wait 15 s for its turn. The quota holds, and the error truly says that the file is not saved.
+A new request, `HoldRoom`, and a note that each growing save reads in a split project with a limit. If a writer dies under a hold, that room is missing for 10 s.
+A save still ends with 5 if it gets no hold in 20 s, as when the rings disagree on the division. A save that fits only because it frees an old version gets no hold.
 
 ## Tests
 
-`audit/bugs/M5b.sh` and the probe `verdicts` in `audit/promise-check` start all their saves together. The script is marked as one that may miss the bug. Writers that begin far apart have no test.
+`room_that_is_held_for_a_save_goes_to_no_other_ring_and_to_no_other_save` and `a_hold_ends_with_its_request_or_in_time` in `execution/tests/execution/room.rs`.
+`a_save_that_fits_outlasts_a_writer_in_another_ring_who_has_the_room` in `cli/tests/cluster/settings.rs`. The planted bugs begin with `w12-`. The probe `verdicts` in `audit/promise-check` races real commands.

@@ -33,11 +33,9 @@ impl Execution {
         require(has_share, Refusal::Outdated)?;
         let shares = shares.iter().map(|(range, share)| (range.first_key(project.id).path, *share));
         let division = QuotaShares { quota: bytes.unwrap_or(0), shares: shares.collect() };
-        let reserved = division.quota.saturating_sub(division.of(&first.path, &self.cuts(project.id)?));
+        let reserved = self.take_division(request, Limit::Cap, &division)?;
         let cap = Cap { bytes: *bytes, reserved, order_expires: *expires };
-        let mut ledger = Ledger { cap, ..ledger };
-        self.note_division(request, Limit::Cap, &mut ledger)?;
-        self.ledgers.insert(project.id, ledger);
+        self.ledgers.insert(project.id, Ledger { cap, ..ledger });
         self.has_changed_project = true;
         Ok(())
     }

@@ -47,6 +47,8 @@ pub(crate) struct Execution {
     pub(crate) released: u64,
     /// Whether the entry that is being executed has changed its project's rights, settings or cap.
     pub(crate) has_changed_project: bool,
+    /// The request that is being executed.
+    pub(crate) request: Option<RequestId>,
     pub(crate) parent: Header,
     outcomes: Vec<(RequestKey, Outcome)>,
     /// How many of this batch's entries have changed a file.
@@ -148,6 +150,7 @@ impl Execution {
             requeued: BTreeSet::new(),
             released: 0,
             has_changed_project: false,
+            request: None,
             parent: parent.clone(),
             outcomes: Vec::new(),
             updates: 0,
@@ -206,6 +209,7 @@ impl Execution {
 
     /// Passes a request to the module that runs its operation.
     pub(crate) fn operate(&mut self, id: RequestId, request: &Request) -> Step<Outcome> {
+        self.request = Some(id);
         match &request.op {
             Op::Save { condition, content, metadata } => {
                 self.authorize_write(request)?;
@@ -235,6 +239,7 @@ impl Execution {
             Op::Vouch { after, change } => self.vouch(request, *after, change)?,
             Op::GiveRoom(give) => self.give_room(request, give)?,
             Op::TakeRoom(take) => self.take_room(request, take)?,
+            Op::HoldRoom(hold) => self.hold_room(request, *hold)?,
             Op::Freeze(history) => self.freeze(request, *history)?,
             Op::Remove(proof) => self.remove(id, request, proof)?,
             Op::CancelRemoval(proof) => self.cancel_removal(id, request, proof)?,

@@ -88,7 +88,7 @@ impl Execution {
         mut ledger: Ledger,
         replacements: impl IntoIterator<Item = Replacement<'a>>,
     ) -> Step {
-        require_room(&self.ledger(project)?, &ledger)?;
+        self.require_room(project, &self.ledger(project)?, &ledger)?;
         for Replacement { key, version, kept, restored, surplus, released_bytes } in replacements {
             self.state.add_version(key, None, version)?;
             if let Some(mut restored) = restored {
@@ -114,16 +114,6 @@ impl Execution {
         Ok(self.drop_old_version(&request.key, number)?)
     }
 
-    /// Divides the quota of a project that a split cuts in two. Each half gets half of the room that is left.
-    pub(crate) fn halve_quota(&mut self, project: ProjectId) -> Result<(), MissingNode> {
-        let mut ledger = self.ledger(project)?;
-        if ledger.allowance().is_some() {
-            ledger.cede_half_of_the_room();
-            self.ledgers.insert(project, ledger);
-        }
-        Ok(())
-    }
-
     /// Drops one old version. Returns that version, or `None` if it was not kept.
     pub(crate) fn drop_old_version(
         &mut self,
@@ -136,7 +126,10 @@ impl Execution {
         if !self.rules.committee.range.contains(key) {
             // This key went to the other half of a split, which expires the version too. The freed room belongs to
             // that half.
-            ledger.cede(version.size());
+            let (mut cuts, first) =
+                (self.cuts(key.project)?, self.rules.committee.range.first_key(key.project));
+            cuts.shed(&mut ledger, version.size(), &first.path, |path| key.path.as_str() < path);
+            self.state.set_note(Note::Cuts(key.project), &cuts)?;
         }
         self.ledgers.insert(key.project, ledger);
         self.release(version.size());
@@ -163,10 +156,11 @@ impl Execution {
     pub(crate) fn release(&mut self, bytes: u64) {
         self.released = self.released.saturating_add(bytes);
     }
-}
 
-/// Refuses a change that exceeds the quota. A change that takes no more room is always allowed, even over the
-/// quota.
-pub(crate) fn require_room(before: &Ledger, after: &Ledger) -> Step {
-    require(before.allowance().is_none_or(|most| after.bytes() <= most.max(before.bytes())), Refusal::Quota)
+    /// Refuses a change that exceeds the quota, or needs room that is held for another request. A change that takes no
+    /// more room is always allowed, even over the quota.
+    pub(crate) fn require_room(&self, project: ProjectId, before: &Ledger, after: &Ledger) -> Step {
+        let Some(most) = before.allowance().filter(|_| after.bytes() > before.bytes()) else { return Ok(()) };
+        require(after.bytes() <= most.saturating_sub(self.held_room(project)?), Refusal::Quota)
+    }
 }

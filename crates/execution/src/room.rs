@@ -2,11 +2,15 @@
 
 use keel_proof::catalog::{Fact, Record};
 use keel_proof::map::MissingNode;
-use keel_proof::room::{GiveRoom, Limit, PartName, TakeRoom, Transfers};
+use keel_proof::propagation::QuotaShares;
+use keel_proof::room::{GiveRoom, HOLD, HoldRoom, Limit, PartName, TakeRoom, Transfers};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Found, Ledger, ProjectId, Query, Refusal, Request, Right};
+use keel_proof::{Committee, Found, ProjectId, Query, Refusal, Request, Right, Time};
 
 use crate::execution::{Execution, Step, require};
+
+/// The most requests for which a ring holds room in one project. Each costs every save a lookup while it lasts.
+const HOLDS: usize = 64;
 
 impl Execution {
     pub(crate) fn give_room(&mut self, request: &Request, GiveRoom { limit, keep, to }: &GiveRoom) -> Step {
@@ -14,7 +18,7 @@ impl Execution {
         let project = request.key.project;
         let (catalog, other) = self.other_ring(project, to)?;
         let mut ledger = self.ledger(project)?;
-        let given = ledger.room(*limit).saturating_sub(*keep);
+        let given = ledger.room(*limit).saturating_sub(self.held_room(project)?.max(*keep));
         *ledger.reserved_mut(*limit) += given;
         self.ledgers.insert(project, ledger);
         let route = (self.rules.committee.range.part_name(project), other.range.part_name(project));
@@ -46,21 +50,61 @@ impl Execution {
         Ok(self.state.set_note(Note::Catalog, &catalog)?)
     }
 
-    /// Notes that this request has given each of a split project's rings a new share of the limit.
-    pub(crate) fn note_division(
+    /// Rule W12. Without it, other writers could take the room that a writer has brought, however often she tried.
+    pub(crate) fn hold_room(&mut self, request: &Request, hold: HoldRoom) -> Step {
+        self.authorize(request, Right::Write)?;
+        let project = request.key.project;
+        require(self.has_split(project), Refusal::Invalid)?;
+        let (ledger, mut holds) = (self.ledger(project)?, self.holds(project)?);
+        holds.retain(|(other, _)| other.request != hold.request);
+        holds.push((hold, self.steady_time() + HOLD));
+        let needed = holds.iter().map(|(hold, _)| hold.bytes).fold(ledger.bytes(), u64::saturating_add);
+        require(
+            holds.len() <= HOLDS && ledger.allowance().is_none_or(|most| needed <= most),
+            Refusal::Quota,
+        )?;
+        Ok(self.state.set_note(Note::Holds(project), &holds)?)
+    }
+
+    /// The room that is held for other requests than the one that is being executed.
+    pub(crate) fn held_room(&self, project: ProjectId) -> Result<u64, MissingNode> {
+        let others =
+            self.holds(project)?.into_iter().filter(|(hold, _)| Some(hold.request.id) != self.request);
+        Ok(others.map(|(hold, _)| hold.bytes).fold(0, u64::saturating_add))
+    }
+
+    /// The holds that have not ended, each with the time at which it does at the latest.
+    fn holds(&self, project: ProjectId) -> Result<Vec<(HoldRoom, Time)>, MissingNode> {
+        let mut holds = Vec::new();
+        if self.has_split(project) {
+            let noted: Vec<(HoldRoom, Time)> = self.state.note(Note::Holds(project))?.unwrap_or_default();
+            for (hold, until) in noted {
+                if self.steady_time() < until && self.state.outcome(&hold.request)?.is_none() {
+                    holds.push((hold, until));
+                }
+            }
+        }
+        Ok(holds)
+    }
+
+    /// Notes that this request gives each of the project's rings a new share of the limit. Returns how much of the limit
+    /// belongs to the other rings.
+    pub(crate) fn take_division(
         &mut self,
         request: &Request,
         limit: Limit,
-        ledger: &mut Ledger,
-    ) -> Result<(), MissingNode> {
-        if self.has_split(request.key.project) {
-            ledger.is_divided[limit as usize] = true;
+        shares: &QuotaShares,
+    ) -> Result<u64, MissingNode> {
+        let project = request.key.project;
+        let mut cuts = self.cuts(project)?;
+        let share = cuts.divide(limit, shares, &self.rules.committee.range.first_key(project).path);
+        if self.has_split(project) {
+            self.state.set_note(Note::Cuts(project), &cuts)?;
             // The first ring runs the request without its guard, and the others have it with.
             let division = Request { op: request.op.unguarded().clone(), ..request.clone() }.id().0;
-            let transfers = Transfers { division, ..Transfers::default() };
-            self.state.set_transfers(request.key.project, limit, &transfers)?;
+            self.state.set_transfers(project, limit, &Transfers { division, ..Transfers::default() })?;
         }
-        Ok(())
+        Ok(shares.quota.saturating_sub(share))
     }
 
     fn count_transfer(

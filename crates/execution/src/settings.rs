@@ -33,15 +33,15 @@ impl Execution {
         require(is_unset(before.settings) || !is_unset(settings), Refusal::Invalid)?;
         if let Some(shares) = shares {
             require(settings.quota == Some(shares.quota), Refusal::Outdated)?;
-            let first = self.rules.committee.range.first_key(project);
-            settings.reserved = shares.quota.saturating_sub(shares.of(&first.path, &self.cuts(project)?));
+            settings.reserved = self.take_division(request, Limit::Quota, shares)?;
+        } else if let Some(quota) = settings.quota.filter(|_| settings.quota != before.settings.quota) {
+            // Its author took the project for unsplit. If it has split since, no ring may have the whole quota.
+            let whole = QuotaShares { quota, shares: vec![(String::new(), quota)] };
+            settings.reserved = self.take_division(request, Limit::Quota, &whole)?;
         } else if settings.quota.is_none() {
             settings.reserved = 0;
         }
         let mut ledger = Ledger { settings, ..before };
-        if shares.is_some() {
-            self.note_division(request, Limit::Quota, &mut ledger)?;
-        }
         self.queue_sweep(project, &mut ledger, self.steady_time(), None)?;
         self.ledgers.insert(project, ledger);
         self.has_changed_project = true;

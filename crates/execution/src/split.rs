@@ -4,6 +4,7 @@
 //! height, outcomes and rights.
 
 use keel_proof::map::MissingNode;
+use keel_proof::room::Cuts;
 use keel_proof::state::Note;
 use keel_proof::{Command, KeyRange, ProjectId, ProvenOrder, Refusal, Request, RingId};
 
@@ -28,14 +29,17 @@ impl Execution {
         self.successors.extend(current.halves(&at, self.view).ok_or(Refusal::Invalid)?);
         self.split = Some(Box::new(proven_order.clone()));
         if !at.path.is_empty() {
-            self.halve_quota(at.project)?;
-            let cuts = [self.cuts(at.project)?, vec![at.path]].concat();
+            let (mut cuts, mut ledger) = (self.cuts(at.project)?, self.ledger(at.project)?);
+            cuts.split(at.path, &mut ledger);
+            if ledger.allowance().is_some() {
+                self.ledgers.insert(at.project, ledger);
+            }
             self.state.set_note(Note::Cuts(at.project), &cuts)?;
         }
         Ok(())
     }
 
-    pub(crate) fn cuts(&self, project: ProjectId) -> Result<Vec<String>, MissingNode> {
+    pub(crate) fn cuts(&self, project: ProjectId) -> Result<Cuts, MissingNode> {
         Ok(self.state.note(Note::Cuts(project))?.unwrap_or_default())
     }
 

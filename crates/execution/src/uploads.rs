@@ -9,7 +9,6 @@ use keel_proof::upload::{MOST_PARTS, Upload, UploadId};
 use keel_proof::{Key, Ledger, Metadata, Refusal, Request, RequestId, Right, Version, VersionNumber};
 
 use crate::execution::{Execution, Step, require};
-use crate::retention::require_room;
 
 impl Execution {
     pub(crate) fn begin_upload(
@@ -48,7 +47,7 @@ impl Execution {
         let mut ledger = before;
         replaced.into_iter().for_each(|bytes| ledger.remove_upload_record(bytes));
         ledger.add_upload_record(content.size);
-        require_room(&before, &ledger)?;
+        self.require_room(key.project, &before, &ledger)?;
         require_room_for_records(&before, &ledger)?;
 
         let part = Version {

@@ -192,6 +192,23 @@ async fn many_saves_at_once_can_use_all_of_a_split_projects_quota() {
     assert!(matches!(save(48).await, Err(keel_client::Error::Refused(keel_proof::Refusal::Quota))));
 }
 
+/// The other writer has the room at each moment at which the save looks for it, and never uses it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_that_fits_outlasts_a_writer_in_another_ring_who_has_the_room() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel admin split --at reef/m --yes; keel project set reef --quota 20kB",
+    );
+    let owner = shell.profile.connect().unwrap();
+    let project = owner.project("reef", Recency::Fresh).await.unwrap().id;
+    let [ours, theirs] = ["z", "a"].map(|path| Key::new(project, path));
+    let never_sent = owner.prepare(theirs, keel_proof::Op::Configure(Vec::new())).unwrap();
+    let hold = keel_proof::room::HoldRoom { request: never_sent.request().request_key(), bytes: 10_000 };
+    owner.decide(project, keel_proof::Op::HoldRoom(hold)).await.unwrap().saved().unwrap();
+    owner.save(&ours, vec![0; 15_000].into(), keel_proof::Condition::Always).await.unwrap().saved().unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ring_gives_no_room_to_one_that_cannot_take_it() {
     let cluster = Cluster::start();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keel_proof::call::Action;
 use keel_proof::catalog::{Fact, announcement_key};
-use keel_proof::room::{GiveRoom, Limit, TakeRoom, Transfers};
+use keel_proof::room::{GiveRoom, HoldRoom, Limit, TakeRoom, Transfers};
 use keel_proof::{Found, Key, Ledger, Op, Outcome, ProjectId, Query, Refusal, Request};
 
 use super::User;
@@ -13,8 +13,12 @@ use crate::{Certified, Error, Recency};
 
 type Part = Certified<Ledger>;
 
-/// The longest that a save waits for its ring's turn. Its request must not expire meanwhile.
-const LONGEST_WAIT: Duration = Duration::from_secs(15);
+/// How long a save goes on trying to have room held. It outlasts a hold that nobody uses, and the save's request does not
+/// expire meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+
+/// The longest pause after the first of those tries, and after any.
+const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
 
 /// Whether the refusal says only that one ring of several has used up its share.
 pub(super) fn is_share_full(outcome: &Certified<Outcome>, project: ProjectId) -> bool {
@@ -35,13 +39,26 @@ impl User {
         self.raise_share(&request.key, share_for(request)).await
     }
 
-    /// Brings all of the project's free room to the ring that holds `key`. Writers in different rings would only take it
-    /// from each other, so each first waits one `turn` for every ring before its own.
-    pub(super) async fn gather_all_room(&self, key: &Key, turn: Duration) -> Result<(), Error> {
-        let parts = self.ledgers(key.project, Recency::Fresh).await.map_err(room_elsewhere)?;
-        let place = parts.iter().take_while(|part| !part.certificate.header.range.contains(key)).count();
-        tokio::time::sleep(turn.saturating_mul(place as u32).min(LONGEST_WAIT)).await;
-        self.raise_share(key, |_| u64::MAX).await.map(drop)
+    /// As [`Self::make_room_for`], and has the ring keep the room for this request (rule W12). Losing the room to another
+    /// writer before that costs no successor, so this tries for as long as the project has the room.
+    pub(super) async fn hold_room_for(&self, request: &Request) -> Result<bool, Error> {
+        let hold = HoldRoom { request: request.request_key(), bytes: share_for(request)(&Ledger::default()) };
+        let (began, mut pause) = (tokio::time::Instant::now(), Duration::ZERO);
+        while self.has_room_for(request).await? {
+            // A first try that fails shows that others need room too, and nobody knows how much they need together.
+            let wanted =
+                |ledger: &Ledger| if pause.is_zero() { share_for(request)(ledger) } else { u64::MAX };
+            self.raise_share(&request.key, wanted).await?;
+            let asked = self.prepare(request.key.clone(), Op::HoldRoom(hold))?;
+            let outcome = self.submit_once(&asked).await.map_err(room_elsewhere)?;
+            if outcome.value != Outcome::Refused(Refusal::Quota) || began.elapsed() > LONGEST_WAIT {
+                return Ok(true);
+            }
+            // The request's id makes the pause random, so that writers in different rings fall out of step.
+            pause = (pause * 2).clamp(PAUSES[0], PAUSES[1]);
+            tokio::time::sleep(pause * u32::from(asked.request().id().0.0[0]) / 256).await;
+        }
+        self.make_room_for(request).await
     }
 
     /// Whether the project as a whole has room for the request. It goes by what the rings hold, since room that is

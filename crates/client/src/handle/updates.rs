@@ -18,7 +18,7 @@ use crate::{Certified, Error, SignedUpdate, Ticket};
 pub(super) const UPDATE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How often a request that a frozen project or a full ring refused is replaced by a new one, its *successor*. More would
-/// be needed only if an owner kept trying to remove the project, or other writers kept taking the room.
+/// be needed only if an owner kept trying to remove the project. Room under a quota is held for the last.
 const SUCCESSORS: usize = 3;
 
 impl User {
@@ -53,24 +53,23 @@ impl User {
     /// one successor, so the update still applies at most once.
     pub async fn submit(&self, signed_update: &SignedUpdate) -> Result<Certified<Outcome>, Error> {
         let (mut signed_update, mut thawed, mut has_room) = (signed_update.clone(), Ok(()), Ok(true));
-        let (project, began) = (signed_update.request().key.project, tokio::time::Instant::now());
+        let project = signed_update.request().key.project;
         for successor in 1..=SUCCESSORS {
             let outcome = self.submit_once(&signed_update).await?;
+            if outcome.value != Outcome::Refused(Refusal::Frozen) && !is_share_full(&outcome, project) {
+                return Ok(outcome);
+            }
+            signed_update = self.session.successor(&signed_update);
             // The successor is submitted even if neither helps, since an earlier call may have got it applied.
             if outcome.value == Outcome::Refused(Refusal::Frozen) {
                 if thawed.is_ok() {
                     thawed = Box::pin(self.thaw(&signed_update.request().key)).await;
                 }
-            } else if !is_share_full(&outcome, project) {
-                return Ok(outcome);
-            } else if successor == SUCCESSORS && matches!(has_room, Ok(true)) {
-                // Other saves keep using the room that is brought, and nobody knows how much they need together.
-                let gather = self.gather_all_room(&signed_update.request().key, began.elapsed());
-                has_room = Box::pin(gather).await.map(|()| true);
+            } else if successor == SUCCESSORS && has_room.is_ok() {
+                has_room = Box::pin(self.hold_room_for(signed_update.request())).await;
             } else if has_room.is_ok() {
                 has_room = Box::pin(self.make_room_for(signed_update.request())).await;
             }
-            signed_update = self.session.successor(&signed_update);
         }
         match (self.submit_once(&signed_update).await?, thawed) {
             (outcome, Err(why)) if outcome.value == Outcome::Refused(Refusal::Frozen) => {

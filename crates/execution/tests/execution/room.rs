@@ -2,7 +2,7 @@
 
 use keel_proof::catalog::{Fact, Record, announcement_key};
 use keel_proof::propagation::QuotaShares;
-use keel_proof::room::{GiveRoom, Limit, TakeRoom};
+use keel_proof::room::{GiveRoom, HOLD, HoldRoom, Limit, TakeRoom};
 use keel_proof::*;
 
 use crate::ring::*;
@@ -52,6 +52,13 @@ impl Halves {
         let op = Op::ConfigureRings(Vec::new(), shares).guarded(guard::Moment::of(&self.lower.tip.header));
         assert_eq!(self.lower.run(OWNER, file(""), op), DONE);
         self.upper.follow_log_of(&self.lower);
+    }
+
+    /// Asks the lower half to hold room for a save of this size, and returns the outcome and that save.
+    fn hold(&mut self, author: u32, bytes: usize) -> (Outcome, Entry) {
+        let entry = self.lower.entry(OWNER, file("held"), save(Condition::Always, &vec![0; bytes]));
+        let hold = HoldRoom { request: entry.signed.request.request_key(), bytes: bytes as u64 };
+        (self.lower.run(author, file("held"), Op::HoldRoom(hold)), entry)
     }
 
     fn shares(&self) -> [u64; 2] {
@@ -116,9 +123,7 @@ fn a_quota_that_is_divided_while_both_halves_count_a_file_loses_no_room() {
     assert_eq!(halves.shares(), [50, 50]);
 }
 
-// Known issue M5a.
 #[test]
-#[should_panic(expected = "room was lost")]
 fn a_ring_that_splits_again_before_it_has_shed_what_a_division_counted_loses_no_room() {
     let mut halves = Halves::holding(20);
     halves.divide(50, 50);
@@ -126,4 +131,40 @@ fn a_ring_that_splits_again_before_it_has_shed_what_a_division_counted_loses_no_
     let mut last = halves.upper.child_ring();
     [&mut halves.upper, &mut last].into_iter().for_each(|ring| ring.idle(3));
     assert_eq!(share_of(&halves.upper) + share_of(&last), 50, "room was lost");
+}
+
+const FULL: Outcome = Outcome::Refused(Refusal::Quota);
+
+#[test]
+fn room_that_is_held_for_a_save_goes_to_no_other_ring_and_to_no_other_save() {
+    let mut halves = Halves::holding(0);
+    let [first, second, third] = [20; 3].map(|bytes| halves.hold(OWNER, bytes));
+    assert_eq!([first.0, second.0, third.0, halves.hold(GUEST, 1).0], [DONE, DONE, FULL, DENIED]);
+    halves.give_upwards(0);
+    assert_eq!(halves.lower.run(OWNER, file("b"), save(Condition::Always, b"1")), FULL);
+    assert_eq!([second.1, first.1].map(|entry| halves.lower.submit(entry)), [saved(1), saved(2)]);
+}
+
+#[test]
+fn a_hold_ends_with_its_request_or_in_time() {
+    let mut halves = Halves::holding(0);
+    let (_, entry) = halves.hold(OWNER, 20);
+    assert_eq!(halves.lower.submit(entry), saved(1));
+    assert_eq!([30, 1].map(|bytes| halves.hold(OWNER, bytes).0), [DONE, FULL]);
+    halves.lower.wait(HOLD);
+    assert_eq!(halves.lower.run(OWNER, file("b"), save(Condition::Always, &[0; 30])), saved(1));
+}
+
+// Known issue H20f.
+#[test]
+#[should_panic(expected = "the rings hold 75 bytes")]
+fn a_ring_that_grows_while_a_quota_is_divided_leaves_the_project_within_it() {
+    let Halves { mut lower, mut upper, .. } = Halves::holding(0);
+    let shares = QuotaShares { quota: 50, shares: vec![("".into(), 25), ("m".into(), 25)] };
+    assert_eq!(lower.run(OWNER, file("b"), save(Condition::Always, &[0; 50])), saved(1));
+    assert_eq!(lower.run(OWNER, file(""), Op::ConfigureRings(vec![Setting::Quota(Some(50))], shares)), DONE);
+    upper.follow_log_of(&lower);
+    upper.run(OWNER, file("z"), save(Condition::Always, &[0; 25]));
+    let held = lower.counted().bytes() + upper.counted().bytes();
+    assert!(held <= 50, "the rings hold {held} bytes under a quota of 50");
 }

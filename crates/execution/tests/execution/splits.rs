@@ -169,13 +169,14 @@ fn rings_that_split_after_a_quota_was_divided_share_their_part_of_it() {
     });
     assert_eq!(first.run(OWNER, file(""), divide(&[("", 8000), ("0040", 1000)])), DONE);
     later.iter_mut().for_each(|ring| ring.follow_log_of(&first));
+    let room = later.iter().chain([&first]).map(|ring| ring.counted().room(room::Limit::Quota));
+    assert!(room.sum::<u64>() <= 9000 - 500);
+    later.iter_mut().chain([&mut first]).for_each(|ring| ring.idle(2));
     let allowances = [&first, &later[2], &later[1], &later[0]].map(|ring| ring.counted().allowance());
     assert_eq!(allowances, [2000, 2000, 4000, 1000].map(Some));
 }
 
-// Known issue H20e.
 #[test]
-#[should_panic(expected = "the halves hold 750 bytes")]
 fn halves_that_share_a_division_from_before_their_split_stay_within_the_quota() {
     let mut lower = Ring::holding(numbered(50));
     assert_eq!(lower.split(Some("0045")), DONE);
@@ -187,6 +188,30 @@ fn halves_that_share_a_division_from_before_their_split_stay_within_the_quota() 
     upper.run(OWNER, file("new"), save(Condition::Always, &[0; 250]));
     let held = lower.counted().bytes() + upper.counted().bytes();
     assert!(held <= 600, "the halves hold {held} bytes under a quota of 600");
+    assert_eq!([&lower, &upper].map(|half| half.counted().allowance()), [Some(500), Some(100)]);
+}
+
+#[test]
+fn a_quota_that_was_meant_for_an_unsplit_project_is_divided_by_its_halves() {
+    let mut lower = Ring::holding(numbered(50));
+    assert_eq!(lower.split(Some("0045")), DONE);
+    let mut upper = lower.child_ring();
+    lower.idle(2);
+    assert_eq!(lower.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(600))])), DONE);
+    upper.follow_log_of(&lower);
+    upper.idle(2);
+    assert_eq!([&lower, &upper].map(|half| half.counted().allowance()), [Some(500), Some(100)]);
+}
+
+/// Otherwise the room would be missing once files were deleted.
+#[test]
+fn a_project_that_splits_while_it_is_over_its_quota_loses_none_of_the_quota() {
+    let mut lower = Ring::holding(numbered(50));
+    assert_eq!(lower.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(100))])), DONE);
+    assert_eq!(lower.split(Some("0030")), DONE);
+    let mut upper = lower.child_ring();
+    [&mut lower, &mut upper].into_iter().for_each(|half| half.idle(2));
+    assert_eq!([&lower, &upper].map(|half| half.counted().allowance()), [Some(60), Some(40)]);
 }
 
 #[test]

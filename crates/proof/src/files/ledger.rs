@@ -74,8 +74,6 @@ pub struct Ledger {
     /// When the ring next looks for expired versions in this project. `None` if the project is not in the queue of
     /// sweeps.
     pub next_sweep: Option<Time>,
-    /// For each [`Limit`], whether it has been divided since the ring last split.
-    pub is_divided: [bool; 2],
 }
 
 impl Default for Settings {
@@ -149,25 +147,9 @@ impl Ledger {
         if count <= LEAST_RECORDS { 0 } else { count.saturating_mul(BYTES_PER_RECORD) }
     }
 
-    /// Gives up the room of versions that went to the other half of a split, which has that room too. A division since
-    /// the split has given each byte of the limit to one ring only, so then there is nothing to give up.
-    pub fn cede(&mut self, bytes: u64) {
-        for limit in Limit::BOTH {
-            if !self.is_divided[limit as usize] {
-                *self.reserved_mut(limit) = self.reserved_mut(limit).saturating_add(bytes);
-            }
-        }
-    }
-
-    /// Gives up half of the room that is left under the quota, and half of the room under the cap.
-    pub fn cede_half_of_the_room(&mut self) {
-        let held = self.bytes();
-        self.is_divided = [false; 2];
-        let limits =
-            [(self.settings.quota, &mut self.settings.reserved), (self.cap.bytes, &mut self.cap.reserved)];
-        for (limit, reserved) in limits {
-            *reserved += limit.unwrap_or(0).saturating_sub(*reserved).saturating_sub(held).div_ceil(2);
-        }
+    /// Lowers this ring's part of a limit.
+    pub fn cede(&mut self, limit: Limit, bytes: u64) {
+        *self.reserved_mut(limit) = self.reserved_mut(limit).saturating_add(bytes);
     }
 
     /// Counts `version` as the file's latest, in place of `previous`. An old version that is restored counts as the

@@ -74,20 +74,6 @@ pub struct QuotaShares {
     pub shares: Vec<(String, u64)>,
 }
 
-impl QuotaShares {
-    /// The share of the ring that begins at `first`, and that the splits at `cuts` have made.
-    ///
-    /// A ring may split after the quota was divided, and before it hears of that. Each such split halves its share,
-    /// so that the shares never add up to more than the quota. ⚠ A half may already hold more than its share.
-    pub fn of(&self, first: &str, cuts: &[String]) -> u64 {
-        let begun = self.shares.iter().filter(|(path, _)| path.as_str() <= first);
-        let Some((start, share)) = begun.max() else { return 0 };
-        let end = self.shares.iter().map(|(path, _)| path).filter(|path| *path > start).min();
-        let later_cuts = cuts.iter().filter(|cut| *cut > start && end.is_none_or(|end| *cut < end));
-        later_cuts.fold(*share, |share, _| share / 2)
-    }
-}
-
 impl Watermark {
     /// The number of the log's next entry. Its upper half is the epoch, so that an entry which a recovery has lost,
     /// and which another ring may have applied, never shares its number with a later one.

@@ -17,7 +17,7 @@ use crate::guard::Guarded;
 use crate::limits::{INLINE_BYTES, KEYRING_ENTRY_BYTES, METADATA_BYTES, PATH_BYTES};
 use crate::propagation::{ProjectChange, QuotaShares};
 use crate::removal::{FreezeProof, History};
-use crate::room::{GiveRoom, TakeRoom};
+use crate::room::{GiveRoom, HoldRoom, TakeRoom};
 use crate::{
     Answer, Committee, EpochChange, ProvenOrder, RingId, Setting, Signature, Time, Verified, Verifier,
     VersionNumber,
@@ -142,6 +142,8 @@ pub enum Op {
     GiveRoom(Box<GiveRoom>),
     /// A writer has this ring take the room that another has given up.
     TakeRoom(Box<TakeRoom>),
+    /// A writer has this ring keep room for one of her requests.
+    HoldRoom(HoldRoom),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.

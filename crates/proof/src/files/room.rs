@@ -4,11 +4,16 @@
 //! takes what it has not taken before. So the shares never add up to more, and anyone can finish a move that was cut short.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::catalog::Fact;
-use crate::{Certificate, Hash, Key, KeyRange, ProjectId, Proof};
+use crate::propagation::QuotaShares;
+use crate::{Certificate, Hash, Key, KeyRange, Ledger, ProjectId, Proof, RequestKey};
+
+/// How long a ring holds room for a request that does not come.
+pub const HOLD: Duration = Duration::from_secs(10);
 
 /// One of the two limits on what a project stores. Each is divided among its rings separately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +54,94 @@ pub struct TakeRoom {
     pub from: Fact,
     /// That ring's answer to [`crate::Query::Transfers`].
     pub transfers: (Certificate, Proof),
+}
+
+/// Has a ring keep free room for one request, which no other request may use and no other ring is given (rule W12).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HoldRoom {
+    pub request: RequestKey,
+    pub bytes: u64,
+}
+
+/// The splits by which a ring, and the rings that it split from, have cut a project in two, oldest first (rule W13).
+///
+/// A half learns only by shedding what the other half holds, and it may hear of a division long after the split. So it
+/// keeps the figures from which each split's shares follow, and corrects its share when one of them changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cuts(Vec<Cut>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Cut {
+    path: String,
+    /// What the ring counted when it split, less what it has since found that earlier splits had given away.
+    held: u64,
+    /// How much of that went to the other half, as far as it has been shed.
+    given: u64,
+    /// The share of each [`Limit`] that the halves divide. `None` if a later division gave each its own.
+    shares: [Option<u64>; 2],
+}
+
+impl Cut {
+    /// This half's part of a share: what it holds, and half of the room. If there is no room, it is in proportion.
+    fn part_of(&self, share: u64) -> u64 {
+        let ours = self.held.saturating_sub(self.given);
+        match share.checked_sub(self.held) {
+            Some(room) => ours + room / 2,
+            None => (u128::from(share) * u128::from(ours) / u128::from(self.held)) as u64,
+        }
+    }
+}
+
+impl Cuts {
+    /// Notes a split at this path, and gives up half of the room under each limit.
+    pub fn split(&mut self, path: String, ledger: &mut Ledger) {
+        let cut =
+            Cut { path, held: ledger.bytes(), given: 0, shares: Limit::BOTH.map(|it| ledger.share(it)) };
+        for limit in Limit::BOTH {
+            let share = ledger.share(limit).unwrap_or(0);
+            ledger.cede(limit, share - cut.part_of(share));
+        }
+        self.0.push(cut);
+    }
+
+    /// The share that a new division gives the ring which begins at `first`. Splits that the division did not know of
+    /// divide it as if they had come after it.
+    pub fn divide(&mut self, limit: Limit, division: &QuotaShares, first: &str) -> u64 {
+        let begun = division.shares.iter().filter(|(path, _)| path.as_str() <= first);
+        let (start, mut share) = begun.max().map_or(("", 0), |(path, share)| (path, *share));
+        let end = division.shares.iter().map(|(path, _)| path.as_str()).filter(|path| *path > start).min();
+        for cut in &mut self.0 {
+            let is_unknown = cut.path.as_str() > start && end.is_none_or(|end| cut.path.as_str() < end);
+            cut.shares[limit as usize] = is_unknown.then_some(share);
+            if is_unknown {
+                share = cut.part_of(share);
+            }
+        }
+        share
+    }
+
+    /// Gives up the room of bytes that the ring which begins at `first` no longer counts, since a split gave them away.
+    /// `is_below` says whether their file is below a path.
+    pub fn shed(&mut self, ledger: &mut Ledger, bytes: u64, first: &str, is_below: impl Fn(&str) -> bool) {
+        let is_ours = |cut: &&mut Cut| is_below(&cut.path) == (first < cut.path.as_str());
+        let mut lost = [0; 2];
+        for (age, cut) in self.0.iter_mut().skip_while(is_ours).enumerate() {
+            let before = cut.shares.map(|share| share.map_or(0, |share| cut.part_of(share)));
+            if age == 0 {
+                cut.given = cut.given.saturating_add(bytes);
+            } else {
+                cut.held = cut.held.saturating_sub(bytes);
+            }
+            for limit in Limit::BOTH.map(|limit| limit as usize) {
+                let Some(share) = cut.shares[limit].map(|it| it.saturating_sub(lost[limit])) else {
+                    continue;
+                };
+                cut.shares[limit] = Some(share);
+                lost[limit] = before[limit].saturating_sub(cut.part_of(share));
+            }
+        }
+        Limit::BOTH.into_iter().for_each(|limit| ledger.cede(limit, lost[limit as usize]));
+    }
 }
 
 impl Limit {

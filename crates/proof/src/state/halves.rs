@@ -10,6 +10,7 @@ use std::sync::Arc;
 use super::schema::{self, Note, Part, RING, section};
 use super::{Changes, State};
 use crate::map::{MissingNode, NodeSource};
+use crate::room::Cuts;
 use crate::upload::Upload;
 use crate::{Key, KeyRange, ProjectId, Version, encode};
 
@@ -95,18 +96,30 @@ impl Changes {
                 self.map.remove(RING, &encode(&Note::Founder(project)))?;
                 // An empty value has no pieces.
                 self.insert_long(RING, &encode(&Note::Cuts(project)), &())?;
+                self.insert_long(RING, &encode(&Note::Holds(project)), &())?;
                 self.remove_watermark(project)?;
+            } else if let Some(project) = schema::project_of(&section).filter(|it| range.meets(*it)) {
+                let mut cuts = self.note(Note::Cuts(project))?.unwrap_or_default();
+                keys.iter().try_for_each(|key| self.shed_entry(range, project, &mut cuts, &section, key))?;
+                self.set_note(Note::Cuts(project), &cuts)?;
             } else {
-                keys.iter().try_for_each(|key| self.shed_entry(range, &section, key))?;
+                keys.iter().try_for_each(|key| self.map.remove(&section, key))?;
             }
         }
         Ok(())
     }
 
-    /// Removes one entry. If the range still has part of the entry's project, the project's ledger is lowered, so
-    /// that it ends up counting only that part.
-    fn shed_entry(&mut self, range: &KeyRange, name: &[u8], key: &[u8]) -> Result<(), MissingNode> {
-        if let Some(project) = schema::versions_of(name).filter(|project| range.meets(*project))
+    /// Removes one entry of a project of which the range still has a part. The project's ledger is lowered, so that it
+    /// ends up counting only that part.
+    fn shed_entry(
+        &mut self,
+        range: &KeyRange,
+        project: ProjectId,
+        cuts: &mut Cuts,
+        name: &[u8],
+        key: &[u8],
+    ) -> Result<(), MissingNode> {
+        if schema::versions_of(name).is_some()
             && let Some(version) = self.map.get::<Version>(name, key)?
         {
             let mut ledger = self.ledger(project)?;
@@ -119,12 +132,11 @@ impl Changes {
             } else {
                 ledger.remove_upload_record(version.size());
             }
-            ledger.cede(before.saturating_sub(ledger.bytes()));
+            let (bytes, first) = (before.saturating_sub(ledger.bytes()), range.first_key(project));
+            let is_below = |path: &str| schema::place_of(path, name).is_some_and(|place| *key < *place);
+            cuts.shed(&mut ledger, bytes, &first.path, is_below);
             self.set_ledger(project, &ledger)?;
-        } else if let Some(project) = schema::project_of(name).filter(|project| range.meets(*project))
-            && name == section(project, Part::Uploads)
-            && self.map.get::<Upload>(name, key)?.is_some()
-        {
+        } else if name == section(project, Part::Uploads) && self.map.get::<Upload>(name, key)?.is_some() {
             let mut ledger = self.ledger(project)?;
             ledger.remove_upload_record(0);
             self.set_ledger(project, &ledger)?;

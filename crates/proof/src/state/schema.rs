@@ -118,12 +118,14 @@ pub enum Note {
     Dismissals(Inviter),
     /// In the catalog: that count, as it was when the manager invited the name with this hash.
     Invited(Hash),
-    /// The paths at which this ring, and the rings that it split from, have cut a project in two.
+    /// A project's [`crate::room::Cuts`].
     Cuts(ProjectId),
     /// The appointments that the ring has lately given up, each with the steady time at which it did.
     Retired,
     /// The last recovery of the catalog for which the ring has begun to read the catalog's log again.
     Reread,
+    /// The room that the ring has lately held in a project, each with the steady time until which it does.
+    Holds(ProjectId),
 }
 
 impl Note {
@@ -232,6 +234,7 @@ mod tests {
             Cuts(ProjectId(9)),
             Retired,
             Reread,
+            Holds(ProjectId(9)),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -251,6 +254,7 @@ mod tests {
                 Cuts(_) => [&[14, 9][..], &[0; 15]].concat(),
                 Retired => vec![15],
                 Reread => vec![16],
+                Holds(_) => [&[17, 9][..], &[0; 15]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }

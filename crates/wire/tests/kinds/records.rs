@@ -77,6 +77,7 @@ fn requests(pins: &mut Pins) {
             from: fact(),
             transfers: (answer().certificate, answer().proof),
         })),
+        Op::HoldRoom(room::HoldRoom { request: RequestKey { expires: TIME, id: RequestId(HASH) }, bytes: 1 }),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -194,7 +195,6 @@ fn state(pins: &mut Pins) {
         old_bytes: 7,
         upload_records: 10,
         next_sweep: Some(TIME),
-        is_divided: [true, false],
     });
     pins.structure(Takeover { order: HASH, owner: USER, time: TIME });
     pins.variants([Right::Read, Right::Write, Right::Own]);
