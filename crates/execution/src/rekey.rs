@@ -1,7 +1,7 @@
 //! Rule R3: a member that has lost its vote log ends the epoch, to come back with a new voting key.
 //!
-//! Each such request doubles that server's wait for the next. Otherwise a liar could force new epochs at will. In
-//! the long run a server gets about one a week, so a ring's epoch chain fits in one message for many years.
+//! Each such request doubles that server's wait for the next. Otherwise a liar could force new epochs at will. Quiet
+//! weeks shorten the wait again, but only for a server's first 128 keys. So no liar can fill a ring's epoch chain.
 
 use std::time::Duration;
 
@@ -17,20 +17,33 @@ const DOUBLINGS: u32 = 18;
 /// Each period of this length without a request undoes one doubling. It is longer than the longest wait, so a
 /// server that asks as often as it may earns nothing back.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Once a server has had this many keys in a ring and its forebears, each further wait is twice the last, from the cap
+/// on. A server that has honestly lost so many disks is replaced, as a liar is.
+const FORGIVEN_KEYS: u32 = 128;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Backoff {
     last: Time,
     doublings: u32,
+    /// How many new keys the server has had.
+    keys: u32,
 }
 
 impl Backoff {
     /// The backoff after a new key at `now`, or `None` if it is too soon for a new key.
     fn after(previous: Option<Self>, now: Time) -> Option<Self> {
-        let Some(Self { last, doublings }) = previous else { return Some(Self { last: now, doublings: 0 }) };
+        let Some(Self { last, doublings, keys }) = previous else {
+            return Some(Self { last: now, doublings: 0, keys: 1 });
+        };
         let quiet = now.since(last);
         let forgiven = u32::try_from(quiet.as_secs() / FORGIVEN_AFTER.as_secs()).unwrap_or(u32::MAX);
-        let next = Self { last: now, doublings: (doublings + 1).saturating_sub(forgiven).min(DOUBLINGS) };
+        let next = Self {
+            last: now,
+            doublings: (doublings + 1).saturating_sub(forgiven).min(DOUBLINGS),
+            keys: keys + 1,
+        };
+        let doublings =
+            keys.checked_sub(FORGIVEN_KEYS).map_or(doublings, |beyond| (DOUBLINGS + beyond).min(31));
         (quiet >= FIRST_WAIT * (1 << doublings)).then_some(next)
     }
 }
@@ -65,8 +78,8 @@ mod tests {
     /// A handover of seven members normally takes under 2 kB, and under 8 kB with the longest batch signatures that
     /// decode.
     #[test]
-    fn two_liars_cannot_fill_a_message_with_handovers_in_eight_years() {
-        const YEARS: Duration = Duration::from_secs(8 * 365 * 24 * 3600);
+    fn two_liars_cannot_fill_a_message_with_handovers_in_a_century() {
+        const YEARS: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
         // One liar asks as soon as it may, and the other waits until a doubling is undone.
         for pause in [Duration::from_secs(600), FORGIVEN_AFTER] {
             let (mut now, mut backoff, mut epochs) = (Time(0), None, 0);
@@ -84,8 +97,8 @@ mod tests {
     #[test]
     fn the_bytes_of_a_backoff() {
         assert_eq!(
-            keel_proof::encode(&Backoff { last: Time(1), doublings: 2 }),
-            [1, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0]
+            keel_proof::encode(&Backoff { last: Time(1), doublings: 2, keys: 3 }),
+            [1, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0]
         );
     }
 }

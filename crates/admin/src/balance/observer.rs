@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keel_proof::balance::{Load, Measurement, OBSERVED_RINGS, Observation, median};
+use keel_proof::limits::CLOCK_TOLERANCE;
 use keel_proof::{Directory, KeyRange, RingId, ServerId, Time};
 use keel_wire::admin::{Activity, Holdings};
 
@@ -43,13 +44,22 @@ impl Observer {
         let free = |server: &ServerId| {
             Some((*server, holdings.get(server)?.0.space.map_or(u64::MAX, |space| space.free)))
         };
+        // Missing votes are not enough, since a lying leader can send a member nothing to vote for. A wrong clock is the
+        // server's own word.
+        let cannot_vote = |server: ServerId| {
+            let is_off = |(held, took): &(Holdings, Duration)| {
+                !(asked - CLOCK_TOLERANCE..=asked + *took + CLOCK_TOLERANCE).contains(&held.clock)
+            };
+            holdings.get(&server).is_some_and(is_off)
+                && survey.rings.values().any(|ring| ring.is_absent(server))
+        };
         Observation {
             rings: rings.into_iter().take(OBSERVED_RINGS).collect(),
             free_bytes: survey.voting.keys().filter_map(free).collect(),
             silent: directory
                 .primaries()
                 .map(|server| server.id)
-                .filter(|id| survey.is_silent(*id))
+                .filter(|id| survey.is_silent(*id) || cannot_vote(*id))
                 .collect(),
             long_histories: survey.long_histories(),
         }

@@ -20,6 +20,9 @@ const AVERAGED_PERIODS: u32 = 6;
 /// The most times that a wait is doubled.
 const DOUBLINGS: u8 = 20;
 
+/// Each period of this length that a server has been free to take seats, and has not failed, undoes one doubling.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
+
 /// The part of the catalog's state that balancing reads.
 #[derive(Clone, Copy)]
 pub struct Situation<'a> {
@@ -83,6 +86,13 @@ impl Backoff {
     fn begin(&mut self, now: Time, first_wait: Duration) {
         self.until = now + first_wait.saturating_mul(1 << self.doublings);
         self.doublings = (self.doublings + 1).min(DOUBLINGS);
+    }
+
+    /// As [`Self::begin`], after forgetting old failures. Otherwise years of restarts would add up to a wait of weeks.
+    fn begin_after_failure(&mut self, now: Time, first_wait: Duration) {
+        let forgiven = now.since(self.until).as_secs() / FORGIVEN_AFTER.as_secs();
+        self.doublings = self.doublings.saturating_sub(forgiven.try_into().unwrap_or(u8::MAX));
+        self.begin(now, first_wait);
     }
 }
 
@@ -163,7 +173,7 @@ impl Balancer {
         let is_dead =
             history.silent_since.zip(limits.replace_after()).is_some_and(|(since, wait)| since + wait <= now);
         if std::mem::replace(&mut history.is_dead, is_dead) && !is_dead {
-            history.failures.begin(now, limits.rest());
+            history.failures.begin_after_failure(now, limits.rest());
         }
     }
 
@@ -235,7 +245,7 @@ impl Balancer {
             && agreed.load(committee).is_some()
             && !situation.policy.paused
         {
-            self.servers.entry(joiner.server).or_default().failures.begin(now, rest);
+            self.servers.entry(joiner.server).or_default().failures.begin_after_failure(now, rest);
         }
         Status::Abandoned
     }

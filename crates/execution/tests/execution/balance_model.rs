@@ -463,6 +463,23 @@ fn a_server_that_plays_dead_in_turns_cannot_keep_seats_moving() {
 }
 
 #[test]
+fn a_server_that_fails_once_a_month_never_waits_long_for_seats() {
+    let mut model = Model::new(2, 0);
+    let server = ServerId(8 + 3);
+    for _ in 0..10 {
+        model.now = model.now + std::time::Duration::from_secs(30 * 24 * 3600);
+        model.dead.insert(server);
+        model.run(12);
+        model.dead.clear();
+        model.run(1);
+    }
+    let before = model.offers_to(server);
+    model.rates = (0..8).map(|home| (model.ring_at(home), 1500)).collect();
+    model.run(30);
+    assert!(model.offers_to(server) > before);
+}
+
+#[test]
 fn one_hot_file_causes_ever_fewer_splits() {
     let mut model = Model::new(2, 0);
     model.rates.insert(model.ring_at(3), 5000);

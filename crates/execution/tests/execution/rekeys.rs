@@ -73,12 +73,11 @@ fn a_liar_cannot_claim_the_key_that_another_server_offers() {
     assert_eq!(catalog.run(IDENTITY + 3, start, Op::NextKeys(vec![offer(3, IDENTITY + 3), wanted])), DONE);
 }
 
-#[test]
-fn a_joiner_must_hold_the_key_that_it_offers() {
-    let mut ring = Ring::with_project();
-    let (committee, joiner) = (ring.rules.committee.clone(), IDENTITY + 9);
+/// The administrators' order that gives the ring's last seat to this server.
+fn order_to_seat(ring: &Ring, server: u32) -> Box<ProvenOrder> {
+    let committee = ring.rules.committee.clone();
     let mut to = committee.next_members();
-    to[3] = NextMember { server: ServerId(9), identity: public(joiner), ..to[3] };
+    to[3] = NextMember { server: ServerId(server), identity: public(IDENTITY + server), ..to[3] };
     let member_change = MemberChange {
         seating: committee.seating(),
         ring: committee.ring,
@@ -88,8 +87,14 @@ fn a_joiner_must_hold_the_key_that_it_offers() {
     };
     let order = Order::new(committee.cluster, Command::ChangeMembers(member_change));
     let order = ADMINISTRATORS.into_iter().fold(order, |order, signer| order.signed_by(&key(signer)));
-    let proven_order = ProvenOrder::new(ring.rules.directory.founding.founding_summary(), Vec::new(), order);
-    let join = |voting| Op::Join { proven_order: Box::new(proven_order.clone()), epoch: Epoch(0), voting };
+    ProvenOrder::new(ring.rules.directory.founding.founding_summary(), Vec::new(), order).into()
+}
+
+#[test]
+fn a_joiner_must_hold_the_key_that_it_offers() {
+    let mut ring = Ring::with_project();
+    let (proven_order, joiner) = (order_to_seat(&ring, 9), IDENTITY + 9);
+    let join = |voting| Op::Join { proven_order: proven_order.clone(), epoch: Epoch(0), voting };
     assert_eq!(ring.run(joiner, file(""), join(offer(50, IDENTITY))), INVALID);
     assert_eq!(ring.run(joiner, file(""), join(offer(50, joiner))), DONE);
 }
@@ -113,9 +118,7 @@ fn each_server_backs_off_up_to_a_cap_and_is_forgiven_in_time() {
     assert_eq!(ring.rekey(82), DONE);
 }
 
-// Known issue G3a.
 #[test]
-#[should_panic(expected = "the epoch chain has outgrown a frame")]
 fn a_liar_that_is_never_replaced_cannot_take_a_rings_epoch_chain_past_a_frame() {
     let (mut ring, mut bytes) = (Ring::with_project(), 0);
     for voting in 100..20_000 {
@@ -123,5 +126,19 @@ fn a_liar_that_is_never_replaced_cannot_take_a_rings_epoch_chain_past_a_frame() 
         ring.rekey(voting);
         bytes += ring.epoch_changes.drain(..).map(|change| encode(&change).len()).sum::<usize>();
         assert!(bytes <= 8 << 20, "the epoch chain has outgrown a frame after {} weeks", voting - 100);
+    }
+}
+
+// Known issue G3a.
+#[test]
+#[should_panic(expected = "the epoch chain has outgrown a frame")]
+fn no_number_of_repairs_takes_a_rings_epoch_chain_past_a_frame() {
+    let (mut ring, mut bytes) = (Ring::with_project(), 0);
+    for (repairs, server) in (0..20_000).zip([9, 3].into_iter().cycle()) {
+        let (proven_order, epoch) = (order_to_seat(&ring, server), ring.rules.committee.epoch);
+        let join = Op::Join { proven_order, epoch, voting: offer(100 + repairs, IDENTITY + server) };
+        assert_eq!(ring.run(IDENTITY + server, file(""), join), DONE);
+        bytes += ring.epoch_changes.drain(..).map(|change| encode(&change).len()).sum::<usize>();
+        assert!(bytes <= 8 << 20, "the epoch chain has outgrown a frame after {repairs} repairs");
     }
 }

@@ -25,6 +25,9 @@ pub const NODES_A_FETCH: usize = 256;
 pub const WINDOW: usize = 32 * NODES_A_FETCH;
 /// How long a source may take for each message, beyond its round trip.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A source is timed by this many answers at least, and for at least this long.
+const TIMED_ANSWERS: u32 = 2;
+const TIMED_FOR: Duration = Duration::from_secs(2);
 
 /// A state that we hold whole, with its content. Any node of a later state whose serial number is at most this
 /// state's was in this state too.
@@ -47,6 +50,17 @@ pub struct Descent {
     /// The finished nodes that are yet to be written, children before parents.
     unwritten: Vec<(Hash, Blob)>,
     root_serial: Option<u64>,
+    timing: Option<Timing>,
+    /// Whether we ask for nothing more, so as to go on with another source. Its answers would otherwise queue behind
+    /// this one's on a slow link.
+    pub is_leaving: bool,
+}
+
+/// The answers that have come since the source's delay was last taken.
+struct Timing {
+    began: Instant,
+    answers: u32,
+    delays: Duration,
 }
 
 /// How the walk came to a node.
@@ -88,6 +102,8 @@ impl Descent {
             open,
             unwritten,
             root_serial: None,
+            timing: None,
+            is_leaving: false,
         }
     }
 
@@ -100,14 +116,27 @@ impl Descent {
         self.fetches.front().is_some_and(|(due, _)| ctx.passed(*due))
     }
 
+    /// The mean time that the source has lately taken beyond its round trip, if it has been timed for long enough.
+    pub fn take_delay(&mut self, ctx: &Ctx) -> Option<Duration> {
+        let timing =
+            self.timing.take_if(|it| it.answers >= TIMED_ANSWERS && ctx.passed(it.began + TIMED_FOR))?;
+        Some(timing.delays / timing.answers)
+    }
+
+    /// Whether we are leaving the source with nodes still to fetch, and it owes us none.
+    pub fn has_left(&self) -> bool {
+        self.is_leaving && self.fetches.is_empty() && !self.wanted.is_empty()
+    }
+
     fn can_go_on(&self, refill: Option<&Refill>) -> bool {
-        !self.wanted.is_empty()
+        !self.is_leaving
+            && !self.wanted.is_empty()
             && self.asked.len() + NODES_A_FETCH <= WINDOW
             && refill.is_none_or(Refill::has_room)
     }
 
     pub fn deadline(&self, refill: Option<&Refill>) -> Option<Instant> {
-        if self.can_go_on(refill) {
+        if self.can_go_on(refill) || self.has_left() {
             Some(Instant::default())
         } else {
             self.fetches.front().map(|(due, _)| *due)
@@ -153,7 +182,12 @@ impl Descent {
         }
         let answered =
             |(_, hashes): &mut (_, Vec<Hash>)| !hashes.iter().any(|hash| self.asked.contains_key(hash));
-        while self.fetches.pop_front_if(answered).is_some() {}
+        while let Some((due, _)) = self.fetches.pop_front_if(answered) {
+            let began = ctx.now.instant;
+            let timing = self.timing.get_or_insert(Timing { began, answers: 0, delays: Duration::ZERO });
+            timing.answers += 1;
+            timing.delays += PATIENCE.saturating_sub(due.since(ctx.now.instant));
+        }
         if !self.unwritten.is_empty() {
             ctx.out.push(Action::Write(Write::Nodes(ctx.ring, std::mem::take(&mut self.unwritten))));
         }

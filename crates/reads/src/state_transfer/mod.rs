@@ -4,7 +4,7 @@
 //! In each round we ask the sources to pin their newest state, pick one of those offers, and fetch the nodes that
 //! we lack. A long round is followed by another, which fetches only what changed meanwhile. The final state is then
 //! recent enough to continue from by blocks. A slow or lying source is dropped, and the verified nodes that it sent
-//! are kept.
+//! are kept. A source that is in time and yet sluggish is compared with the others, since our link may be to blame.
 //!
 //! A member fetches content in a second pass over the nodes, on its own disk. That may take hours, and a source
 //! keeps an old state's nodes for only minutes.
@@ -13,6 +13,7 @@ mod descent;
 mod refill;
 mod supply;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keel_machine::{Action, Instant, Pinned, RareEvent, Snapshot, Ticket, Write};
@@ -40,10 +41,14 @@ const LONG_ROUND: Duration = Duration::from_secs(2);
 const ROUNDS: u32 = 6;
 /// How often a transfer that has no room on the disk looks again.
 const ROOM_EVERY: Duration = Duration::from_secs(1);
+/// A source whose answers take longer than this beyond its round trip is left for any that may be twice as quick.
+const SLUGGISH: Duration = Duration::from_millis(500);
 
 pub struct Transfer {
     /// The sources that have not been dropped.
     sources: Vec<ServerId>,
+    /// The last delay of each source that has been timed.
+    delays: BTreeMap<ServerId, Duration>,
     epoch_chain: EpochChain,
     /// No state older than this is accepted.
     floor: (Epoch, Height),
@@ -90,6 +95,7 @@ impl Transfer {
         let began = ctx.now.instant;
         Self {
             sources,
+            delays: BTreeMap::new(),
             epoch_chain,
             floor,
             base,
@@ -137,7 +143,23 @@ impl Transfer {
 
     fn begin_round(&mut self, ctx: &mut Ctx) {
         (self.round_began, self.is_refilling) = (ctx.now.instant, false);
-        self.stage = ask_for_offers(ctx, &self.sources, &self.epoch_chain);
+        self.stage = ask_for_offers(ctx, &self.quick_sources(), &self.epoch_chain);
+    }
+
+    /// The sources that no other is much quicker than. One that has not been timed counts as quick.
+    fn quick_sources(&self) -> Vec<ServerId> {
+        let delay = |source: &ServerId| self.delays.get(source).copied().unwrap_or_default();
+        let most = self.sources.iter().map(delay).min().unwrap_or_default().saturating_mul(2).max(SLUGGISH);
+        self.sources.iter().copied().filter(|source| delay(source) <= most).collect()
+    }
+
+    /// Notes the present source's delay, and begins to leave it if another may do better.
+    fn compare(&mut self, source: ServerId, delay: Duration) {
+        self.delays.insert(source, delay);
+        let is_quick = self.quick_sources().contains(&source);
+        if let Stage::Fetching(_, descent) = &mut self.stage {
+            descent.is_leaving |= !is_quick;
+        }
     }
 
     fn drop_source(&mut self, ctx: &mut Ctx, source: ServerId, offence: Offence) {
@@ -232,6 +254,10 @@ impl Transfer {
                 self.catch(ctx, source, why);
             } else if descent.is_late(ctx) {
                 self.drop_source(ctx, source, Offence::Slow);
+            } else if descent.has_left() {
+                self.begin_round(ctx);
+            } else if let Some(delay) = descent.take_delay(ctx) {
+                self.compare(source, delay);
             }
         } else {
             // ⚠ A new descent begins only at the next poll. By then the store has handled `Write::BeginCopy`, and
@@ -273,7 +299,14 @@ impl Transfer {
         if !recent && !silent.is_empty() && !ctx.passed(self.round_began + OFFERS) {
             return;
         }
-        self.stage = match best.take() {
+        let best = best.take();
+        let asked = self.quick_sources();
+        if best.is_none() && asked.len() < self.sources.len() {
+            // A sluggish source is better than none.
+            self.delays.extend(asked.into_iter().map(|source| (source, Duration::MAX)));
+            return self.begin_round(ctx);
+        }
+        self.stage = match best {
             Some((source, snapshot)) => {
                 self.fallback = None;
                 let header = &snapshot.certificate.header;

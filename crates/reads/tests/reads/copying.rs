@@ -98,9 +98,7 @@ fn a_second_copy_fetches_only_what_changed() {
     assert!(nodes_sent_to(&world, MEMBER) < whole / 5);
 }
 
-// Known issue K45.
 #[test]
-#[should_panic(expected = "nothing was copied in 20 s")]
 fn a_copy_leaves_a_source_that_is_always_just_in_time() {
     let mut world = with_files();
     world.wipe(MEMBER);
@@ -110,6 +108,20 @@ fn a_copy_leaves_a_source_that_is_always_just_in_time() {
         Some(ms(if is_nodes && *slow.get_or_insert(from) == from { 1900 } else { 0 }))
     });
     copy(&mut world, false);
+}
+
+#[test]
+fn a_copy_goes_on_if_every_source_is_sluggish_or_only_a_sluggish_one_offers() {
+    for others_offer in [true, false] {
+        let mut world = with_files();
+        world.wipe(MEMBER);
+        world.meddler = Box::new(move |from, to, message| match between_mirrors(message) {
+            Some(ToMirror::Nodes { .. }) if to == MEMBER => Some(ms(550)),
+            Some(ToMirror::Pin(_)) if from == MEMBER && to != ServerId(0) && !others_offer => None,
+            _ => Some(ms(0)),
+        });
+        copy(&mut world, false);
+    }
 }
 
 #[test]

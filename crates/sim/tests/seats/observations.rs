@@ -59,14 +59,37 @@ fn a_primary_that_nobody_can_reach_is_silent_though_it_sends_heartbeats() {
     assert_eq!(observe(&mut sim, &mut observer, Some(victim)).silent, [victim].into());
 }
 
-// Known issue K37.
+/// As `observe`, with what each primary says of its clock.
+fn silent_by_survey_and_clocks(sim: &mut Sim) -> Vec<ServerId> {
+    let primaries = Vec::from_iter(sim.directory.primaries().map(|server| server.id));
+    let (asked, job) = (
+        keel_sim::START_TIME + sim.now(),
+        sim.operate(async move |operator| operator.holdings(&primaries).await),
+    );
+    let (holdings, survey) = (sim.finish(&job, JOB).unwrap(), survey(sim));
+    Vec::from_iter(Observer::default().observe(&sim.directory, (asked, &survey), &holdings).silent)
+}
+
 #[test]
-#[should_panic(expected = "it would never be replaced")]
 fn a_primary_that_answers_and_never_votes_is_reported_for_replacement() {
-    let (mut sim, mut observer, idler) = (cluster(1, []), Observer::default(), ServerId(2));
-    sim.set_clock(idler, -8000);
-    sim.run_for(secs(60));
-    assert!(observe(&mut sim, &mut observer, None).silent.contains(&idler), "it would never be replaced");
+    let (mut sim, idler) = (cluster(1, []), ServerId(2));
+    for (offset_ms, silent) in [(-8000, vec![idler]), (0, vec![]), (8000, vec![idler])] {
+        sim.set_clock(idler, offset_ms);
+        sim.run_for(secs(60));
+        assert_eq!(silent_by_survey_and_clocks(&mut sim), silent, "at {offset_ms} ms");
+    }
+}
+
+#[test]
+fn a_leader_cannot_have_a_member_replaced_by_keeping_it_from_voting() {
+    let mut sim = cluster(1, []);
+    sim.run_for(secs(3));
+    let (leader, victim) = (sim.leader(RING), ServerId(2));
+    sim.lose(move |from, to, message| {
+        (from, to) == (Node::Server(leader), Node::Server(victim)) && between_members(message).is_some()
+    });
+    sim.run_for(secs(20));
+    assert_eq!(silent_by_survey_and_clocks(&mut sim), []);
 }
 
 #[test]
