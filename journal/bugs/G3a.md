@@ -1,6 +1,6 @@
 # G3a: one ring's epoch chain can still outgrow a frame
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,12 +13,16 @@ A new member, a new client and an order each get a ring's whole chain in one mes
 
 ## Fix
 
-None was tried, for lack of time. Each of those messages needs pages, as a report has since [G3](G3.md). Refusing new keys at some length would instead keep honest members from coming back after a lost disk.
+Liars can no longer do it. A ring counts each server's new keys, and from the 128th on that server's waits double without end. Two liars then make under 300 epochs in a century.
+The count is each server's own, so a liar cannot use up an honest member's.
+
+Some 5,000 repairs of one ring still fill the frame. That needs pages in answers, redirections, tips, answers to a SYNC, orders and proven layouts, each with a receiver that asks again. It was not tried.
 
 ## Cost
 
-None.
+Four bytes in a ring's state for each server that has had a new key. A server that has lost its disk 128 times waits six days or more for a key, and should be replaced.
 
 ## Tests
 
-`a_liar_that_is_never_replaced_cannot_take_a_rings_epoch_chain_past_a_frame` in `execution/tests/execution/rekeys.rs`, which is expected to fail.
+In `execution/tests/execution/rekeys.rs`: `a_liar_that_is_never_replaced_cannot_take_a_rings_epoch_chain_past_a_frame`, with the planted bug `r3-keys-forgiven-for-ever`.
+`no_number_of_repairs_takes_a_rings_epoch_chain_past_a_frame` is expected to fail.

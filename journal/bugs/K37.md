@@ -1,6 +1,6 @@
 # K37: balancing does not replace a member that answers and never votes, and a lying joiner holds up a repair
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -12,13 +12,18 @@ A primary counts as dead only if it answers no survey. A joiner's progress is it
 
 ## Fix
 
-None. Since [H12](H12.md) the members report whose votes they miss, and `keel status` shows it. Replacing a member on that report was rejected: a lying leader can send an honest member no proposals, and would then choose who loses a seat.
-Judging a joiner by storage challenges was not tried.
+A primary is now reported for replacement if f+1 members of a ring miss its votes, and its own word shows that its clock is more than 3 s off. Each week without a failure halves a server's next wait.
+
+Missing votes alone are still not enough: a lying leader can send an honest member no proposals, and would then choose who loses a seat. So a liar that shows a right clock and never votes stays, as one of the f.
+
+A lying joiner still holds up a repair. Ordering a second joiner early would copy every large ring twice or more, just when it lacks a member. Judging a joiner by storage challenges was not tried.
 
 ## Cost
 
-None.
+A primary whose clock stays wrong for all of `--replace-after` loses its seats.
 
 ## Tests
 
-`a_primary_that_answers_and_never_votes_is_reported_for_replacement` in `sim/tests/seats/observations.rs`, which is expected to fail. The other two parts have no test.
+`a_primary_that_answers_and_never_votes_is_reported_for_replacement` and `a_leader_cannot_have_a_member_replaced_by_keeping_it_from_voting` in `sim/tests/seats/observations.rs`, with the planted bugs
+`observer-overlooks-a-wrong-clock` and `observer-goes-by-missing-votes-alone`. `a_server_that_fails_once_a_month_never_waits_long_for_seats` in `execution/tests/execution/balance_model.rs`, with `balancer-forgives-no-failure`.
+There, `a_lying_joiner_holds_up_a_repair_for_less_than_an_hour` is expected to fail.

@@ -1,6 +1,6 @@
 # K45: a server that is always just in time slows a copy or a transfer
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,8 +13,14 @@ Each of these asks one server, and leaves it only when it misses a fixed timeout
 
 ## Fix
 
-None was tried. A shorter timeout would drop every honest source on a slow link, so it needs a comparison between sources.
+A state transfer times its source. If the answers take over 500 ms beyond the round trip, it goes on with any source that is untimed or was twice as quick. It first waits for what it has asked for, so that two sources never share a slow link.
+No source is dropped for this, so on a slow link each is tried once and the copy goes on. The client's transfers, and a secondary's copy from its parent, are as they were.
+
+## Cost
+
+Each change of source walks the nodes that are on disk again. A source can still add 500 ms to each message.
 
 ## Tests
 
-`copying::a_copy_leaves_a_source_that_is_always_just_in_time` in `reads/tests/reads` is expected to fail. The client's transfers have no such test.
+`a_copy_leaves_a_source_that_is_always_just_in_time` and `a_copy_goes_on_if_every_source_is_sluggish_or_only_a_sluggish_one_offers` in `reads/tests/reads/copying.rs`. Planted: `copy-stays-with-a-sluggish-source`.
+The client's transfers have no such test.

@@ -45,8 +45,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Narrowed: [K33](K33.md). The connections are fixed. The transfers' memory is open. Expected failure: `many_transfers_together_hold_only_the_widest_window_and_a_chunk_each` in `client/src/core/content/window.rs`. |
 | K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
 | K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open, with a test: [K35](K35.md). |
-| K36 | Balancing makes an overload worse. One run made 129 decisions. | Open. The 129 are not traced. |
-| K37 | A lying joiner holds up a repair for days. A primary that answers surveys and does not vote is never replaced. | Open, with a test: [K37](K37.md). |
+| K36 | Balancing makes an overload worse. One run made 129 decisions. | Open: [K36](K36.md). |
+| K37 | A lying joiner holds up a repair for days. A primary that answers surveys and does not vote is never replaced. | Narrowed: [K37](K37.md). The lying joiner is open, with a test. |
 | K38 | `rebalance`, `drain` and `replace` fail if balancing moves the ring first. | No bug. The error is true, and the command succeeds when it is run again. |
 | K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. Expected failure: `only_an_order_gives_a_server_a_seat` in `sim/tests/seats`. It shows only that the catalog lists such a seat. |
 | K40 | A strained ring is slow to replace its leader. | Not traced. |
@@ -54,7 +54,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Narrowed: [K42](K42.md). Expected failure: `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` in `net/src/accept/handshakes.rs`. |
 | K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open. |
 | K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open: [K44](K44.md). |
-| K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Open: [K45](K45.md). |
+| K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Narrowed: [K45](K45.md). The client's transfers are open. |
 | K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | No bug. A passphrase would be a new feature: nothing promises one, and the runbook says that a backup is not encrypted. |
 | K49 | Any listed server can fetch every project that is not private. | Open: [K49](K49.md). Expected failure: `a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat` in `reads/tests/reads`. It does not try a secondary. |
 | K50 | A reader whose right was taken away can go on reading from a secondary that lags. | No bug. She sees only what she could read before. |

@@ -418,6 +418,23 @@ fn a_joiner_holds_up_the_repair_of_a_terabyte_for_under_a_day_and_later_joiners_
     assert_eq!(hours, [17, 34, 69, 138, 277, 277]);
 }
 
+// Known issue K37.
+#[test]
+#[should_panic(expected = "no other joiner was tried")]
+fn a_lying_joiner_holds_up_a_repair_for_less_than_an_hour() {
+    let mut model = Model::new(3, 0);
+    let ring = model.ring_at(3);
+    model.liars.clear();
+    model.sizes.insert(ring, 1_000_000_000_000);
+    model.dead.insert(model.committees[&ring].members[0].server);
+    model.unwilling = model.directory.servers.keys().copied().collect();
+    model.committees.retain(|id, _| [RingId::CATALOG, ring].contains(id));
+    model.run(75);
+    let repairs =
+        model.decided.iter().filter(|it| it.reason == Reason::DeadServer && it.change.ring() == ring);
+    assert!(repairs.count() != 1, "no other joiner was tried");
+}
+
 #[test]
 fn a_dead_member_that_nobody_can_replace_does_not_hold_up_the_replacement_of_another() {
     let mut model = Model::new(2, 0);
