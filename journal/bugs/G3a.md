@@ -13,14 +13,14 @@ A new member, a new client and an order each get a ring's whole chain in one mes
 
 ## Fix
 
-Liars can no longer do it. A ring counts each server's new keys, and from the 128th on that server's waits double without end. Two liars then make under 300 epochs in a century.
+Liars can no longer do it. A ring counts each server's new keys, and from the 256th on that server's waits double without end. Two liars then make under 550 epochs in a century.
 The count is each server's own, so a liar cannot use up an honest member's.
 
 Some 5,000 repairs of one ring still fill the frame. That needs pages in answers, redirections, tips, answers to a SYNC, orders and proven layouts, each with a receiver that asks again. It was not tried.
 
 ## Cost
 
-Four bytes in a ring's state for each server that has had a new key. A server that has lost its disk 128 times waits six days or more for a key, and should be replaced.
+Four bytes in a ring's state for each server that has had a new key. A server that has lost its disk 256 times waits six days or more for a key, and should be replaced.
 
 ## Tests
 

@@ -1,7 +1,7 @@
 //! Rule R3: a member that has lost its vote log ends the epoch, to come back with a new voting key.
 //!
 //! Each such request doubles that server's wait for the next. Otherwise a liar could force new epochs at will. Quiet
-//! weeks shorten the wait again, but only for a server's first 128 keys. So no liar can fill a ring's epoch chain.
+//! weeks shorten the wait again, but only for a server's first 256 keys. So no liar can fill a ring's epoch chain.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ const DOUBLINGS: u32 = 18;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Once a server has had this many keys in a ring and its forebears, each further wait is twice the last, from the cap
 /// on. A server that has honestly lost so many disks is replaced, as a liar is.
-const FORGIVEN_KEYS: u32 = 128;
+const FORGIVEN_KEYS: u32 = 256;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Backoff {
