@@ -18,7 +18,7 @@ and needs f+1 of them (rule O3). With fewer, the signer must name the others wit
 Comparing the header with the others in the file was rejected, since the forger leaves those out. Demanding 2f+1 was rejected too, since only 2f are left after f faults and a site.
 
 With f+1 to 2f that confirm, `sign` shows the names of the others. A forger can then still mislead a signer who does not read them: with a member that lies for him, or by having two disjoint sets of members confirm two successors.
-That those members are lost is the one fact that no file can prove, and `recover` itself rests on it.
+That those members are lost is the one fact that no file can prove, and `recover` itself rests on it. Since [H13d](H13d.md), the signer must name them in that case too.
 
 ## Cost
 

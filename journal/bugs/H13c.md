@@ -1,6 +1,6 @@
 # H13c: `admin sign` refuses an honest recovery after a higher lock has turned up
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,12 +13,18 @@ Each run has the survivors fetch the highest header that anyone shows. Only then
 
 ## Fix
 
-None was tried. Skipping the fetch would not do, since whoever has seen the fence can send it again with that lock. A testimony would have to say what the member held when it took the firm reservation.
+If a firm reservation was made with f+1 survivors, a header that is only prepared above it was never saved (rule F4). So a later run no longer has such a header fetched, and a member's testimony counts its lock
+only up to the reservation. A certificate above it still counts.
+
+**What remains.** Whoever has seen the fence can send it again with the higher lock. If the reserved header was only prepared, the survivors then no longer hold the votes for it, and `sign` says that nothing proves it.
+The testimonies cannot stand in for those votes, since the reserved successor does not include the header's position.
 
 ## Cost
 
-None. Nothing is lost, but the ring stays stopped until the signers pass `--unproven`, and so do without this check.
+None. In what remains nothing is lost, but the ring stays stopped until the signers pass `--unproven`.
 
 ## Tests
 
-`a_recovery_can_be_signed_though_a_higher_lock_turns_up_after_its_reservation` in `sim/tests/seats/successors.rs`, which is expected to fail.
+In `sim/tests/seats/successors.rs`: `a_recovery_can_be_signed_though_a_higher_lock_turns_up_after_its_reservation`, `a_recovery_that_is_run_again_keeps_the_proof_of_its_reserved_header` and
+`a_recovery_can_be_signed_though_its_fence_is_replayed_with_a_higher_lock`. Planted bugs: `testimony-counts-a-late-lock` and `recovery-fetches-a-late-lock`.
+`a_fence_that_is_replayed_with_a_higher_lock_leaves_the_proof_of_the_reserved_header` is expected to fail.

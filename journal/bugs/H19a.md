@@ -1,6 +1,6 @@
 # H19a: an order whose reservation was voided can still be followed
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,17 +13,25 @@ An order verifies for ever, and the servers that it names hear nothing of the or
 
 ## Fix
 
-None yet. The second recovery cannot take up the first order, which would drop the saves. It could have the first order's members promise never to enter that epoch. That needs a record for a ring of which a server has no replica,
-and does not stop a client from following the first order. It was not built. Since [H2](H2.md)'s second fix, the ring resumes only if it hears from no honest survivor.
+Rule F6. A server that a client hands an order first sends SYNC to the old members. An answer with another successor takes it there, and the order then ends nothing. A certificate above the order's header, stamped after
+the order's date, has it refuse. The same holds for an order among an instruction's epoch changes. Having only the old members refuse was tried before, and did not help, since they are not the ones who begin.
 
-No rule closes it. Take two runs. In one, the three are gone for good, and the order's committee must begin without them. In the other, the survivor is gone for good, and the three must resume after their power cut. Now put the two
-halves of those runs on either side of a partition. Each side sees just what it saw before, and so both save. Only giving up one of those two recoveries prevents that. What could still be narrowed is the case in which the two sides can talk
-when the order is handed out. Having the old members refuse it was tried, and does not help, since they are not the ones who begin. The joiners would have to ask them first.
+A certificate above the header alone would not do as a proof. A liar could show one whose blocks it withholds, and no recovery would ever begin. At first every server waited for the answers. That failed
+`a_second_recovery_fences_the_new_members_that_missed_the_first`, and is needless for a survivor whose reservation was made with f+1 survivors, which now follows at once.
+
+**What remains.** No rule closes it. Take two runs. In one, the three are gone for good, and the order's committee must begin without them. In the other, the survivor is gone for good, and the three must resume after their power cut. Now put the two
+halves of those runs on either side of a partition. Each side sees just what it saw before, and so both save. Only giving up one of those two recoveries prevents that.
+
+A lying primary can also say that it has followed the order, and is believed. An honest server that followed it behind a partition says the same. Refusing both would leave that server, and any that it has told, in an epoch
+that the others never enter, while the old members go on saving. The next recovery would go on from the later epoch, and drop more than is dropped now. So that was not built. Clients and the catalog, too, follow whatever order verifies.
 
 ## Cost
 
-None.
+A recovery with no more than f survivors takes up to 3 s longer. A server that is handed an outdated order keeps an empty replica of that ring. If `recover` is run again after its order was fully signed, that order
+is signed anew, so that its date is later than any certificate.
 
 ## Tests
 
-`nobody_follows_an_order_whose_reservation_later_saves_have_voided` in `sim/tests/seats/successors.rs`, which is expected to fail.
+In `sim/tests/seats/successors.rs`: `nobody_follows_an_order_whose_reservation_later_saves_have_voided`, which now allows for that empty replica, `an_outdated_order_drops_nothing_if_it_comes_among_the_epoch_changes_of_an_instruction`
+and `a_liar_that_withholds_a_certified_block_cannot_have_a_recovery_order_refused`. Planted bugs: `f6-order-followed-unasked`, `f6-answers-ignored` and `f6-old-certificate-blocks`.
+`an_outdated_order_drops_nothing_if_a_lying_server_says_that_it_has_followed_it` is expected to fail.

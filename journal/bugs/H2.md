@@ -39,5 +39,8 @@ and `f4_an_answer_to_a_sync_…` in `consensus/tests/member/restart.rs`. Planted
 A relayed reservation at first escaped rule O4, which `no_server_obeys_a_change_of_administrators_that_has_expired_unpublished` now checks too.
 One for another ring or epoch fences nobody: `f4_a_relayed_reservation_for_another_ring_or_epoch_fences_nobody`, with the planted bug `reservation-relayed-from-another-ring`.
 
-**What remains** takes more than f faults and a site: the missing members resume while they hear from no honest survivor, and the order is handed out later. Having members refuse an order below their final header was tried, and undone. The order's three joiners
-fetched the old blocks, and began the epoch by themselves, so the save was still lost. [H19a](H19a.md) shows that no rule closes it across a partition. "What F4 cannot give" in `docs/protocol.md` has the argument. The expected failure is `a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach`.
+That left members that resume while they hear from no honest survivor, with the order handed out later. Having them refuse an order below their final header was tried, and undone. The order's three joiners
+fetched the old blocks, and began the epoch by themselves. Now every server asks the old members first (rule F6, and [H19a](H19a.md)), and `a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach` passes.
+
+**What remains** takes more than f faults and a site, and then a partition or a lying primary when the order is handed out. [H19a](H19a.md) shows that no rule closes it across a partition.
+The expected failure is `a_signed_order_drops_nothing_if_it_is_handed_out_where_the_resumed_members_cannot_be_reached`.

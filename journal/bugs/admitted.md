@@ -66,7 +66,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |
-| K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open: see [K60](K60.md). |
+| K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open, and no fix keeps numbers consecutive: see [K60](K60.md). What such a number can destroy is narrowed: see [K60a](K60a.md). |
 | K66 | A storm left one update unanswered. | Not traced. |
 | K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Not traced. It may be G4. |
 | K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | Not traced. A later run of ten million files was read back in full. |

@@ -174,12 +174,15 @@ impl Grounds {
                 None => missing.push(member.server),
             }
         }
-        // Any f+1 members include a signer of every save, and any 2f+1 an honest one.
-        let unnamed = Vec::from_iter(missing.iter().copied().filter(|server| !lost.contains(server)));
-        if witnesses <= ended.faults() && !unnamed.is_empty() {
-            return Err(Objection::Unconfirmed(directory.server_names(unnamed)));
+        // Any 2f+1 members include an honest signer of every save. Among fewer, the only signers may be liars.
+        if witnesses >= ended.quorum() {
+            return Ok(Vec::new());
         }
-        Ok(if witnesses < ended.quorum() { missing } else { Vec::new() })
+        let is_named = |server: &ServerId| lost.contains(server) || directory.departed.contains_key(server);
+        match Vec::from_iter(missing.iter().copied().filter(|server| !is_named(server))) {
+            unnamed if unnamed.is_empty() => Ok(missing),
+            unnamed => Err(Objection::Unconfirmed(directory.server_names(unnamed))),
+        }
     }
 }
 

@@ -450,7 +450,15 @@ impl<T: Transport> Operator<T> {
     async fn choose_successor(&self, plan: &Recovery, fence: &ProvenOrder) -> Result<Proposal, Detour> {
         let (found, committee) = (&plan.found, plan.found.committee());
         let fenced = self.fence(plan, plan.instruction(fence.clone()), |_, _| false).await?;
-        let highest = highest_proven(&[found, &fenced], |_| true);
+        // A lock above a reservation that loses nothing was never saved. Survivors that fetched it could no longer
+        // prove the reserved header to the signers.
+        let settled = plan.binding(&fenced).filter(|firm| !firm.may_lose_saves);
+        let counts = |server| {
+            let mut locks =
+                [found, &fenced].into_iter().filter_map(|it| it.seats.get(&server)?.held_lock.as_ref());
+            settled.is_none_or(|firm| locks.all(|lock| Some(lock.position()) <= firm.position))
+        };
+        let highest = highest_proven(&[found, &fenced], counts);
         let (highest, now) = match self.fetch_header(plan, fence, &fenced, highest.as_ref()).await {
             Ok(now) => (highest, now),
             // A liar that is named as lost may show a header and withhold its block. If no holder has that header

@@ -384,7 +384,9 @@ impl Seat {
                 Command::Reserve(it) => (it.next.ring, it.next.epoch) == (fenced.ring, fenced.epoch.next()),
                 _ => false,
             };
-            is_for_it && verifier.proven_order(directory.cluster, fenced.appointment, order).is_ok()
+            is_for_it
+                && verifier.proven_order(directory.cluster, fenced.appointment, order).is_ok()
+                && directory.check_administrators(order).is_ok()
         };
         Self {
             shows_fence: [committee].into_iter().chain(epoch_chain.handed_over_from()).any(fences),

@@ -441,7 +441,10 @@ fn apply_order(ctx: &mut Ctx, replicas: &mut Replicas, instruction: Instruction,
         Err(why) => return Reply::Declined(Declined::Invalid(Epoch(0), why.to_string())),
         Ok(Opens::Nothing) => {}
         Ok(Opens::Replica) => {
-            replicas.open_child_ring(ctx, instruction.ring, &instruction.epoch_changes);
+            // The replica follows its ring's own recoveries once it is open, under rule F6.
+            let Instruction { ring, epoch_changes, .. } = &instruction;
+            let before = epoch_changes.iter().take_while(|it| it.cut().is_none() || it.ring() != Ok(*ring));
+            replicas.open_child_ring(ctx, *ring, &epoch_changes[..before.count()]);
             replicas.open(ctx, instruction.ring);
         }
     }

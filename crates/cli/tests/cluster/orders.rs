@@ -25,6 +25,9 @@ use crate::site_by_site::Installation;
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
+/// What the signers of these tests' recoveries know to be lost.
+const LOST: [&str; 2] = ["--lost", "a-1,b-1"];
+
 /// The file that goes from one administrator to the next.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Orders(Vec<Order>, Grounds);
@@ -139,7 +142,7 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
     let mut job = cluster.begin(&["recover", "--lost", "a-1,b-1"]);
     // The fence and the two reservations come first.
     for _ in 0..3 {
-        succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(job.next_file().unwrap()));
+        succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).args(LOST).arg(job.next_file().unwrap()));
     }
     let file = job.next_file().unwrap();
     let with_a_false_key = |order: &mut Order| {
@@ -155,7 +158,7 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
         }
     };
     fails(&mut cluster.sign_forged(&file, with_a_false_state), 1, "ever had the header");
-    succeeds(&mut cluster.sign_forged(&file, |_| {}));
+    succeeds(cluster.sign_forged(&file, |_| {}).args(LOST));
     let (succeeded, said) = cluster.finish(job, Some(file));
     assert!(succeeded, "{said}");
 }
@@ -168,7 +171,7 @@ fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
     let mut job = cluster.begin(&["recover", "--lost", "a-1,b-1"]);
     // The fence and the two reservations come first.
     for _ in 0..3 {
-        succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(job.next_file().unwrap()));
+        succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).args(LOST).arg(job.next_file().unwrap()));
     }
     let directory = Profile::open(cluster.path("ann")).unwrap().directory().clone();
     let from_the_founding = |order: &mut Order| {
@@ -180,7 +183,8 @@ fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
             next.recovered_from = Some(last.hash());
         }
     };
-    let signed = cluster.sign_forged(&job.next_file().unwrap(), from_the_founding).output().unwrap();
+    let signed =
+        cluster.sign_forged(&job.next_file().unwrap(), from_the_founding).args(LOST).output().unwrap();
     assert!(!signed.status.success(), "a recovery from an old header was signed");
 }
 
@@ -205,9 +209,9 @@ fn nobody_signs_a_step_of_a_recovery_that_the_fenced_members_do_not_confirm() {
     succeeds(&mut cluster.keel("cy", &["admin", "users"]));
     ["a-1", "b-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
     let mut job = cluster.begin(&["recover", "--lost", "a-1,b-1"]);
-    let sign = |file: &Path| succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).arg(file));
+    let sign = |file: &Path| succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).args(LOST).arg(file));
     let refuses = |file: &Path, forge: &dyn Fn(&mut Order)| {
-        fails(&mut cluster.sign_forged(file, forge), 1, "too few members confirm this recovery");
+        fails(cluster.sign_forged(file, forge).args(LOST), 1, "too few members confirm this recovery");
     };
     sign(&job.next_file().unwrap());
 
@@ -244,7 +248,7 @@ fn nobody_signs_a_step_of_a_recovery_that_the_fenced_members_do_not_confirm() {
         })
     };
     refuses(&as_if_promised(true), &|_| {});
-    succeeds(&mut cluster.sign_forged(&as_if_promised(false), |_| {}));
+    succeeds(cluster.sign_forged(&as_if_promised(false), |_| {}).args(LOST));
     sign(&firm);
 
     let file = job.next_file().unwrap();
@@ -266,7 +270,8 @@ fn nobody_signs_a_step_of_a_recovery_that_the_fenced_members_do_not_confirm() {
     };
     fails(&mut with_lost("a-1,b-1"), 1, "It lacks the word of d-1.");
     succeeds(&mut with_lost("a-1,b-1,d"));
-    let shown = succeeds(&mut cluster.sign_forged(&file, |_| {}));
+    fails(&mut cluster.sign_forged(&file, |_| {}), 1, "It lacks the word of a-1, b-1.");
+    let shown = succeeds(cluster.sign_forged(&file, |_| {}).args(LOST));
     assert!(shown.contains("without the word of a-1, b-1."), "{shown}");
     let (succeeded, said) = cluster.finish(job, Some(file));
     assert!(succeeded, "{said}");

@@ -35,6 +35,8 @@ pub struct Job {
     lines: Lines<BufReader<ChildStderr>>,
     said: String,
     process: Process,
+    /// The command's `--lost`, which its signers repeat.
+    lost: Vec<String>,
 }
 
 impl Job {
@@ -109,14 +111,17 @@ impl Installation {
     pub fn begin(&self, arguments: &[&str]) -> Job {
         let mut process =
             Process(self.admin(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
-        Job { lines: BufReader::new(process.0.stderr.take().unwrap()).lines(), said: String::new(), process }
+        let lost =
+            arguments.iter().skip_while(|it| **it != "--lost").take(2).map(|it| it.to_string()).collect();
+        let lines = BufReader::new(process.0.stderr.take().unwrap()).lines();
+        Job { lines, said: String::new(), process, lost }
     }
 
     /// Has the second administrator sign each file that the job asks for. Returns whether the job succeeds, and what
     /// it said.
     pub fn finish(&self, mut job: Job, mut file: Option<PathBuf>) -> (bool, String) {
         while let Some(file) = file.take().or_else(|| job.next_file()) {
-            succeeds(self.keel(ADMINISTRATORS[1], &["admin", "sign", "--yes"]).arg(file));
+            succeeds(self.keel(ADMINISTRATORS[1], &["admin", "sign", "--yes"]).arg(file).args(&job.lost));
         }
         (job.process.0.wait().unwrap().success(), job.said)
     }

@@ -320,6 +320,7 @@ impl Replica {
         if let Some(proven_order) = sync_info.reservation {
             self.take_relayed_reservation(ctx, *proven_order);
         }
+        self.pending_order.iter_mut().for_each(|held| held.answered(from, sync_info.nonce));
         self.restart.answered(from, sync_info.nonce, sync_info.is_in_touch);
         self.tick_restart(ctx);
         Ok(())

@@ -60,6 +60,7 @@ impl Replica {
             early: Vec::new(),
             fence_sync: Ticket(0),
             reservations: Reservations::default(),
+            pending_order: None,
         };
         if let Some(snapshot) = snapshot {
             replica.blocks.jump_to(snapshot);
@@ -187,6 +188,7 @@ impl Replica {
 
     /// Runs the periodic work. `stalled` says that this server itself has just been unable to run.
     pub fn tick(&mut self, ctx: &mut Ctx, stalled: bool) {
+        self.tick_pending_order(ctx);
         self.tick_restart(ctx);
         self.tick_membership(ctx);
         self.tick_catch_up(ctx);

@@ -32,7 +32,7 @@ impl Replica {
         self.renew_key(ctx);
         let (ended, committee) =
             (Arc::clone(self.pbft.committee()), Arc::clone(self.epoch_chain.committee()));
-        self.proposer = None;
+        (self.proposer, self.pending_order) = (None, None);
         self.catch_up.choices = Default::default();
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), BlockId::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));

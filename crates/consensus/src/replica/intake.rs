@@ -43,6 +43,12 @@ impl Replica {
         if reply_to.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
             return self.redirect(ctx, &waiter);
         }
+        // Rule F7. The client must first learn whether a recovery has dropped the version that it means.
+        if update.entry.signed.request.op.names_a_version()
+            && self.epoch_chain.since(reply_to.epoch).iter().any(|it| it.cut().is_some())
+        {
+            return self.redirect(ctx, &waiter);
+        }
         let is_open = match intent {
             Intent::Order => self.wait(ctx, request, waiter),
             Intent::Witness(_) => self.is_member() && !self.is_decided(&request),

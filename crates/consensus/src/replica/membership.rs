@@ -178,7 +178,8 @@ impl Replica {
     /// Rules M2 and M3: deletes the ring's data, if the ring has gone on without us. `certified` is a header that a
     /// quorum of this ring has certified.
     pub(super) fn consider_departing(&mut self, ctx: &mut Ctx, certified: &Header) {
-        let without_us = !self.wants_a_seat() && certified.epoch == self.pbft.committee().epoch;
+        let may_sit = self.wants_a_seat() || self.pending_order.is_some();
+        let without_us = !may_sit && certified.epoch == self.pbft.committee().epoch;
         let recent = ctx.now.time.since(certified.time) <= LEAVER_LAG && certified.handover.is_none();
         if self.membership.left || !without_us || !recent || !self.successors_have_all_content(ctx.instant())
         {

@@ -6,7 +6,7 @@
 //! | files | what they do |
 //! |---|---|
 //! | [`dispatch`], [`orders`], [`split`] | take the inputs |
-//! | [`catch_up`], [`fetch_ranges`], [`restart`], [`membership`] | catch up, restart, join and leave |
+//! | [`catch_up`], [`fetch_ranges`], [`restart`], [`membership`], [`pending_order`] | catch up, restart, join and leave |
 //! | [`intake`], [`propose`], [`execute`], [`liveness`] | turn requests into blocks, and time the leader |
 //! | [`certify`], [`epoch`], [`effects`] | run PBFT, and act on its certificates |
 //! | [`renewal`], [`forward`], [`answer`], [`evidence`] | send what the files above have decided |
@@ -28,6 +28,7 @@ mod liveness;
 mod membership;
 mod offload;
 mod orders;
+mod pending_order;
 mod prefetch;
 mod propose;
 mod proposer;
@@ -52,6 +53,7 @@ use self::membership::Membership;
 pub(crate) use self::offload::Output;
 use self::offload::RunningJob;
 pub(crate) use self::orders::{Opens, check_order};
+use self::pending_order::PendingOrder;
 use self::proposer::Proposer;
 pub use self::restart::LONG_GRACE;
 use self::restart::Restart;
@@ -103,6 +105,7 @@ pub(crate) struct Replica {
     /// (rules F1 and F4).
     fence_sync: Ticket,
     reservations: Reservations,
+    pending_order: Option<PendingOrder>,
 }
 
 impl Replica {

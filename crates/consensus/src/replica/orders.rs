@@ -6,7 +6,7 @@
 //!   that was ever saved is then at or below the highest held lock of the fenced members.
 //! - *Reserve* (rule F4). A member is fenced, and notes which successor the administrators mean to give this epoch.
 //! - *Split.* A member submits the order to its ring: see `split`.
-//! - *Recover.* The next epoch builds on the header that the administrators name.
+//! - *Recover.* The next epoch builds on the header that the administrators name: see `pending_order`.
 
 use std::sync::Arc;
 
@@ -60,12 +60,17 @@ pub(crate) fn check_order(ctx: &Ctx, instruction: &Instruction) -> Result<Opens,
 impl Replica {
     /// Carries out an instruction, which must have passed [`check_order`].
     pub fn apply_order(&mut self, ctx: &mut Ctx, instruction: Instruction) -> Result<(), Invalid> {
-        let Instruction { proven_order, epoch_changes, prepared, .. } = instruction;
+        let Instruction { proven_order, mut epoch_changes, prepared, .. } = instruction;
         let (verifier, directory) = (&ctx.context.verifier, &ctx.context.directory);
         // The ring may have heard of new administrators before the directory has.
         let known = self.pbft.committee().appointment;
         let command = verifier.proven_order(directory.cluster, known, &proven_order)?.into_inner().clone();
-        self.follow(ctx, &epoch_changes)?;
+        if let Command::Recover { .. } = command {
+            epoch_changes.push(EpochChange::Recovery(Box::new(proven_order.clone())));
+        }
+        if !self.follow_from_client(ctx, &epoch_changes, &command)? {
+            return Ok(());
+        }
         match command {
             Command::ChangeMembers(member_change)
                 if member_change.joiners().any(|joiner| joiner.server == self.me) =>
@@ -81,7 +86,7 @@ impl Replica {
             }
             Command::Fence { ring, epoch } if ring == self.ring() => self.fence(ctx, epoch, &proven_order),
             Command::Reserve(reservation) => self.reserve(ctx, &reservation, proven_order),
-            Command::Recover { .. } => self.follow(ctx, &[EpochChange::Recovery(Box::new(proven_order))])?,
+            Command::Recover { .. } => {}
             _ => return Err(Invalid::Malformed("the order is not for this server and ring")),
         }
         prepared.map_or(Ok(()), |prepared| self.fetch_chosen_header(ctx, prepared))
@@ -161,9 +166,13 @@ impl Replica {
     fn testimony(&self, ctx: &Ctx, voting: keel_proof::PublicKey) -> SignedTestimony {
         let committee = self.pbft.committee();
         let certified = self.blocks.certificate().filter(|it| it.header.epoch == committee.epoch);
-        let held = self.pbft.held_lock().map(|it| it.position()).max(certified.map(|it| it.position()));
         let taken = self.reservations.after(committee.epoch).filter_map(ProvenOrder::reservation);
         let firm = self.reservations.firm_after(committee.epoch).and_then(ProvenOrder::reservation);
+        // Rule F4: if enough members survived, a header that is only prepared above the reserved one was never saved.
+        let locked = self.pbft.held_lock().map(|it| it.position());
+        let locked =
+            firm.filter(|firm| !firm.may_lose_saves).map_or(locked, |firm| locked.min(firm.position));
+        let held = locked.max(certified.map(|it| it.position()));
         let (promised, reserved) = (taken.map(Reservation::rank).max(), firm.map(Reservation::successor));
         Testimony { voting, held, promised, reserved }.signed_by(&ctx.context.identity, committee)
     }

@@ -308,6 +308,10 @@ impl Replica {
     }
 
     pub(super) fn tick_restart(&mut self, ctx: &mut Ctx) {
+        // A joiner must hear from the members of the epoch that it is about to enter, and not from the old ones.
+        if self.pending_order.is_some() && !self.is_member() {
+            return;
+        }
         self.send_sync(ctx);
         if matches!(self.restart.stage, Stage::CatchingUp(height) if self.blocks.height() >= height)
             && ctx.unchecked.is_empty()

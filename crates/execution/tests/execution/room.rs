@@ -80,6 +80,21 @@ fn room_that_one_ring_has_given_up_is_taken_once_however_late() {
     }
 }
 
+// Known issue K60b.
+#[test]
+#[should_panic(expected = "the room is in both rings")]
+fn a_recovery_that_drops_a_gift_of_room_leaves_that_room_in_one_ring() {
+    let mut halves = Halves::holding(0);
+    let kept = halves.lower.tip.clone();
+    let take = halves.give_upwards(0);
+    assert_eq!(halves.take(&take), DONE);
+    let next = halves.lower.rules.committee.successor(View(0));
+    halves.lower.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
+    halves.lower.tip = kept;
+    halves.lower.idle(3);
+    assert_eq!(halves.shares().iter().sum::<u64>(), 100, "the room is in both rings");
+}
+
 #[test]
 fn a_ring_gives_only_free_room_and_only_to_another_ring_and_for_a_writer() {
     let mut halves = Halves::holding(20);

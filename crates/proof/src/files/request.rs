@@ -262,6 +262,25 @@ impl FromStr for RequestKey {
     }
 }
 
+impl Op {
+    /// Whether the operation names a version of a file by its number. A recovery that drops a save may give that number
+    /// to another.
+    pub fn names_a_version(&self) -> bool {
+        let names = |condition: &Condition| matches!(condition, Condition::Version(number) if number.0 > 0);
+        match self {
+            Self::Save { condition, .. } | Self::Delete { condition } => names(condition),
+            Self::Erase(_) | Self::Move(_) => true,
+            Self::Call(call) => match &call.action {
+                Action::Save { condition, .. }
+                | Action::Delete { condition }
+                | Action::DeleteUnversioned { condition } => names(condition),
+                other => matches!(other, Action::Erase(_) | Action::RollBack { .. }),
+            },
+            _ => false,
+        }
+    }
+}
+
 impl Request {
     pub fn id(&self) -> RequestId {
         RequestId(Hash::of("keel/request/1", self))

@@ -11,11 +11,12 @@ use std::time::Duration;
 use keel_admin::{Error as JobError, Objection};
 use keel_client::core::Recency;
 use keel_proof::catalog::Record;
+use keel_proof::{Administrators, Committee, Directory, Epoch, EpochChange, ServerId, SiteId, VersionNumber};
 use keel_proof::{Command, Condition, Hash, Order, Outcome, Phase, ProvenOrder, Reservation};
-use keel_proof::{Committee, Epoch, ServerId, SiteId, VersionNumber};
+use keel_proof::{ProvenLayout, RingId};
 use keel_sim::{Ask, Detail, Node, Shape, Sim, Told, key};
 use keel_wire::admin::{Activity, Instruction};
-use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::consensus::{SyncInfo, ToConsensus, ToMember};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{Message, Tag};
 
@@ -230,7 +231,32 @@ fn a_ring_whose_quorum_needs_a_named_member_in_place_of_a_keyless_one_is_recover
 
 #[test]
 fn a_liar_that_says_it_is_fenced_gets_no_working_ring_recovered() {
-    let (mut sim, liar) = (cluster(1, []), ServerId(3));
+    plan_while_a_liar_says_it_is_fenced(cluster(1, []), None);
+}
+
+#[test]
+fn a_fence_by_administrators_who_were_never_published_gets_no_working_ring_recovered() {
+    let (mut sim, usurper) = (cluster(1, []), key("administrator", 9));
+    let Directory { cluster, founding, .. } = &*sim.directory;
+    let record = Record::Administrators(Administrators { keys: [usurper.public()].into(), threshold: 1 });
+    let rotate = Command::Publish(vec![(VersionNumber(1), record)]);
+    let given_up = sim.directory.order(founding.time - keel_proof::limits::ORDER_LIFETIME, rotate);
+    let given_up = given_up.signed_by(&key("administrator", 0)).signed_by(&usurper);
+    let fence = sim.directory.order(founding.time, Command::Fence { ring: RING, epoch: Epoch(0) });
+    let fence = Order { appointment: Some(given_up.digest()), ..fence }.signed_by(&usurper);
+    let fence = ProvenOrder::new(founding.founding_summary(), vec![given_up], fence);
+    keel_proof::Verifier::default().proven_order(*cluster, None, &fence).unwrap();
+    sim.run_for(secs(3));
+    let catalog = Ask::List(keel_proof::ProjectId::CATALOG, Recency::Fresh);
+    let Some(Told::Found(found, _)) = sim.call(0, catalog).told().cloned() else { panic!("it is read") };
+    // Rule O4 goes by the date of the operator's proof of the layout.
+    let (chain, pages) = (sim.directory.epoch_chain(RingId::CATALOG), vec![(found.certificate, found.proof)]);
+    Arc::make_mut(&mut sim.directory).adopt(ProvenLayout::from_pages(chain.unwrap(), pages).unwrap().into());
+    plan_while_a_liar_says_it_is_fenced(sim, Some(fence.into()));
+}
+
+fn plan_while_a_liar_says_it_is_fenced(mut sim: Sim, fence: Option<Box<ProvenOrder>>) {
+    let liar = ServerId(3);
     save(&mut sim, 0, 100);
     let lies = Rc::new(RefCell::new(Vec::new()));
     let unsent = Rc::clone(&lies);
@@ -240,7 +266,9 @@ fn a_liar_that_says_it_is_fenced_gets_no_working_ring_recovered() {
                 && report.seats.iter().any(|seat| seat.activity != Activity::Fenced) =>
         {
             let mut lie = report.clone();
-            lie.seats.iter_mut().for_each(|seat| seat.activity = Activity::Fenced);
+            for seat in &mut lie.seats {
+                (seat.activity, seat.fence) = (Activity::Fenced, fence.clone());
+            }
             unsent.borrow_mut().push((to, Message::Reply(*tag, Reply::Report(lie))));
             true
         }
@@ -414,7 +442,7 @@ fn a_recovery_goes_on_from_what_only_followers_prove() {
     sim.cut_power(behind);
     let number = save(&mut sim, 0, 100);
     sim.run_for(secs(3));
-    let rings = [keel_proof::RingId::CATALOG, RING];
+    let rings = [RingId::CATALOG, RING];
     let job = sim.operate(async |operator| operator.survey().await);
     let survey = sim.finish(&job, JOB).unwrap();
     let saved = rings.map(|ring| survey.rings[&ring].certificate().unwrap().header.height);
@@ -485,9 +513,7 @@ fn members_that_come_back_save_nothing_that_a_signed_order_would_drop() {
     audit(&mut sim, number.next());
 }
 
-// Known issue H2.
 #[test]
-#[should_panic(expected = "a save is lost")]
 fn a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach() {
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
     let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
@@ -497,19 +523,140 @@ fn a_signed_order_drops_nothing_that_members_save_out_of_the_survivors_reach() {
     assert_eq!(save(&mut sim, 2, 100), latest.next(), "a save is lost");
 }
 
-// Known issue H19a.
 #[test]
-#[should_panic(expected = "the epoch has two successors")]
 fn nobody_follows_an_order_whose_reservation_later_saves_have_voided() {
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
     save_after_an_interrupted_recovery(&mut sim, &archive, true);
     sim.run_for(secs(5));
     recover(&mut sim, &[]).unwrap();
     let spare = sim.shape.spare(0);
-    let before = activities(&mut sim, spare);
+    // To ask the old members, the spare opens a replica. That must stay without a seat.
+    let seats = |sim: &mut Sim| {
+        Vec::from_iter(activities(sim, spare).into_iter().filter(|it| *it != Activity::Retired))
+    };
+    let before = seats(&mut sim);
     hand_out(&mut sim, archive.recoveries());
     sim.run_for(secs(10));
-    assert_eq!(activities(&mut sim, spare), before, "the epoch has two successors");
+    assert_eq!(seats(&mut sim), before, "the epoch has two successors");
+}
+
+/// The ring's recovery order in this archive, as an epoch change.
+fn epoch_change_in(sim: &Sim, archive: &Archive) -> ProvenOrder {
+    let is_ours = |it: &Order| matches!(&it.command, Command::Recover { next, .. } if next.ring == RING);
+    let order = archive.recoveries().into_iter().find(is_ours).unwrap();
+    ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order)
+}
+
+fn keeps_the_saves_up_to(sim: &mut Sim, latest: VersionNumber) {
+    sim.run_for(secs(10));
+    recover(sim, &[]).unwrap();
+    assert_eq!(save(sim, 2, 100), latest.next(), "a save is lost");
+}
+
+#[test]
+fn an_outdated_order_drops_nothing_if_it_comes_among_the_epoch_changes_of_an_instruction() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
+    let proven_order = epoch_change_in(&sim, &archive);
+    let epoch_changes = vec![EpochChange::Recovery(proven_order.clone().into())];
+    let instruction = Instruction { ring: RING, proven_order, epoch_changes, prepared: None };
+    for server in sim.shape.primaries() {
+        let order = ToConsensus::AdminOrder(Tag(0), Box::new(instruction.clone()));
+        sim.inject_from_user(0, server, Message::Consensus(order));
+    }
+    keeps_the_saves_up_to(&mut sim, latest);
+}
+
+// Known issue H2.
+#[test]
+#[should_panic(expected = "a save is lost")]
+fn a_signed_order_drops_nothing_if_it_is_handed_out_where_the_resumed_members_cannot_be_reached() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
+    let is_resumed = |node| matches!(node, Node::Server(ServerId(1..4)));
+    sim.lose(move |from, to, _| is_resumed(from) != is_resumed(to));
+    hand_out(&mut sim, archive.orders());
+    sim.run_for(secs(10));
+    sim.reconnect();
+    keeps_the_saves_up_to(&mut sim, latest);
+}
+
+fn answer_to_sync(epoch: Epoch, amend: impl FnOnce(&mut SyncInfo)) -> Message {
+    let mut sync_info: SyncInfo = borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
+    amend(&mut sync_info);
+    let message = ToMember::SyncInfo(sync_info.into());
+    Message::Consensus(ToConsensus::Member { ring: RING, epoch, message })
+}
+
+// Known issue H19a.
+#[test]
+#[should_panic(expected = "a save is lost")]
+fn an_outdated_order_drops_nothing_if_a_lying_server_says_that_it_has_followed_it() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    let latest = save_after_an_interrupted_recovery(&mut sim, &archive, true);
+    let recovery = EpochChange::Recovery(epoch_change_in(&sim, &archive).into());
+    let lie = answer_to_sync(Epoch(1), |it| it.epoch_changes = vec![recovery]);
+    servers(0..3).into_iter().for_each(|to| sim.forge(ServerId(3), Node::Server(to), lie.clone()));
+    hand_out(&mut sim, archive.recoveries());
+    keeps_the_saves_up_to(&mut sim, latest);
+}
+
+/// The one survivor has missed the last save. A liar hides its certificate from the operator, and shows it, without the
+/// blocks, to the next members.
+#[test]
+fn a_liar_that_withholds_a_certified_block_cannot_have_a_recovery_order_refused() {
+    let (mut sim, archive, lost) = (cluster(1, 1..4), Archive::default(), servers(1..4));
+    let (survivor, liar) = (ServerId(0), ServerId(3));
+    save(&mut sim, 0, 100);
+    sim.run_for(secs(2));
+    let is_signer = |node| matches!(node, Node::Server(ServerId(1..4)));
+    sim.lose(move |from, to, _| is_signer(from) && !is_signer(to) && matches!(to, Node::Server(_)));
+    save(&mut sim, 1, 100);
+    let job = sim.operate(async |operator| operator.survey().await);
+    let hidden = sim.finish(&job, JOB).unwrap().rings[&RING].certificate().unwrap().clone().into_inner();
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    sim.run_for(secs(1));
+    sim.reconnect();
+    let job = begin_recovering_all(&mut sim, &archive, &lost);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    let order = epoch_change_in(&sim, &archive);
+    assert!(matches!(order.command(), Command::Recover { last, .. } if last.height < hidden.header.height));
+    sim.lose(move |from, _, message| {
+        from == Node::Server(liar) && !matches!(between_members(message), Some(ToMember::SyncInfo(_)))
+    });
+    sim.lose(move |_, to, _| to == Node::Server(liar));
+    sim.start(liar);
+    let lie = answer_to_sync(Epoch(0), |it| it.certificate = Some(hidden));
+    let (next, began) = ([survivor, sim.shape.spare(0), sim.shape.spare(1), sim.shape.spare(2)], sim.now());
+    let ended = (0..).find_map(|_| {
+        assert!(sim.now() < began + JOB);
+        next.iter().for_each(|to| sim.forge(liar, Node::Server(*to), lie.clone()));
+        sim.run_for(Duration::from_millis(100));
+        sim.finish(&job, Duration::ZERO)
+    });
+    ended.unwrap().unwrap();
+    save(&mut sim, 2, 100);
+}
+
+/// One of the two members that confirm may lie for the file's author, and the other may have missed a save.
+#[test]
+fn a_signer_must_name_the_members_that_do_not_confirm_unless_a_quorum_does() {
+    let (mut sim, archive, lost) = (cluster(1, [2, 3]), Archive::default(), servers([2, 3]));
+    save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    lose_recovery_orders(&mut sim);
+    begin_recovering_all(&mut sim, &archive, &lost);
+    assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
+    let order = epoch_change_in(&sim, &archive).order;
+    let job = sim.operate(async move |operator| {
+        let grounds = operator.grounds(std::slice::from_ref(&order)).await;
+        [0, 1, 2].map(|named| grounds.check_testimonies(operator.directory(), &order, &lost[..named]))
+    });
+    let verdicts = sim.finish(&job, JOB).unwrap();
+    assert!(
+        matches!(verdicts, [Err(Objection::Unconfirmed(_)), Err(Objection::Unconfirmed(_)), Ok(_)]),
+        "{verdicts:?}"
+    );
 }
 
 /// The three that are named as lost run on, out of the reach of the survivor, and of the operator until she has
@@ -769,14 +916,41 @@ fn nobody_signs_a_recovery_that_passes_over_the_epoch_which_a_handover_began() {
     assert!(objections.iter().all(|it| *it == Err(Objection::SkipsAnEpoch)), "{objections:?}");
 }
 
-// Known issue H13c. Server 3 alone has a lock on a header that was never saved, and comes back late.
+/// Server 3 alone has a lock on a header that was never saved, and comes back late.
 #[test]
-#[should_panic(expected = "an honest recovery is refused: Unconfirmed")]
 fn a_recovery_can_be_signed_though_a_higher_lock_turns_up_after_its_reservation() {
+    sign_after_a_higher_lock_has_turned_up(false, false);
+}
+
+/// Only the survivors' locks prove the reserved header.
+#[test]
+fn a_recovery_that_is_run_again_keeps_the_proof_of_its_reserved_header() {
+    sign_after_a_higher_lock_has_turned_up(true, false);
+}
+
+/// Anyone who has seen the fence can have the survivors fetch that header.
+#[test]
+fn a_recovery_can_be_signed_though_its_fence_is_replayed_with_a_higher_lock() {
+    sign_after_a_higher_lock_has_turned_up(false, true);
+}
+
+// Known issue H13c.
+#[test]
+#[should_panic(expected = "an honest recovery is refused: Unproven")]
+fn a_fence_that_is_replayed_with_a_higher_lock_leaves_the_proof_of_the_reserved_header() {
+    sign_after_a_higher_lock_has_turned_up(true, true);
+}
+
+fn sign_after_a_higher_lock_has_turned_up(is_only_prepared: bool, is_replayed: bool) {
     let (mut sim, archive, lost) = (cluster(1, [2, 3]), Archive::default(), servers([2, 3]));
     let late = ServerId(3);
     save(&mut sim, 0, 100);
     sim.run_for(secs(1) / 2);
+    if is_only_prepared {
+        sim.lose(|_, _, it| matches!(between_members(it), Some(ToMember::Vote(vote)) if vote.phase == Phase::Commit));
+        crate::begin_save(&mut sim, 2, 100);
+        sim.run_for(secs(1) / 4);
+    }
     sim.lose(move |from, to, message| match between_members(message) {
         Some(ToMember::Propose { .. }) => false,
         Some(ToMember::Vote(vote)) => vote.phase == Phase::Commit || to != Node::Server(late),
@@ -793,6 +967,18 @@ fn a_recovery_can_be_signed_though_a_higher_lock_turns_up_after_its_reservation(
     sim.operate(async |_| {});
     sim.start(late);
     sim.run_for(secs(5));
+    if is_replayed {
+        let job = sim.operate(async |operator| operator.survey().await);
+        let higher = sim.finish(&job, JOB).unwrap().rings[&RING].seats[&late].held_lock.clone().unwrap();
+        let proven_order = *crate::proven_order(&sim, Command::Fence { ring: RING, epoch: Epoch(0) });
+        let prepared = Some(higher.into_inner());
+        let replay = Instruction { ring: RING, proven_order, epoch_changes: Vec::new(), prepared };
+        for survivor in servers([0, 1]) {
+            let order = ToConsensus::AdminOrder(Tag(0), replay.clone().into());
+            sim.inject_from_user(1, survivor, Message::Consensus(order));
+        }
+        sim.run_for(secs(5));
+    }
 
     let again = Archive::default();
     begin_recovering_all(&mut sim, &again, &lost);

@@ -42,7 +42,7 @@ pub struct Sign {
     /// first have the server's own operator confirm it.
     #[arg(long)]
     unproven: bool,
-    /// For a recovery that too few members confirm: the servers or sites that you yourself know to be gone for good.
+    /// For a recovery that no quorum confirms: the servers or sites that you yourself know to be gone for good.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     lost: Vec<String>,
 }
@@ -161,6 +161,11 @@ impl Keyring {
     /// Signs the orders, and waits until their file has enough signatures.
     fn gather(&self, orders: Vec<Order>) -> Result<Vec<Order>> {
         let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/2", &undated(&orders))));
+        // The servers may have refused a recovery order for its date (rule F6), so one that was sent is signed anew.
+        let is_spent = |kept: &[Order]| {
+            kept.iter().any(|order| matches!(order.command, Command::Recover { .. }))
+                && self.shortfall(kept).is_none()
+        };
         let is_reusable = |kept: &[Order]| {
             let is_current = |(kept, new): (&Order, &Order)| {
                 kept.planned <= new.planned && !kept.has_expired(new.planned + LEAST_LIFE)
@@ -169,6 +174,7 @@ impl Keyring {
                 && kept.iter().zip(&orders).all(is_current)
                 && !kept.iter().any(|order| self.is_overtaken(order))
                 && !self.are_outlived(kept)
+                && !is_spent(kept)
         };
         let read = || files::read(&file).ok().map(|Orders { orders, .. }| orders);
         let mut orders = read().filter(|kept| is_reusable(kept)).unwrap_or(orders);

@@ -421,15 +421,31 @@ impl Update {
         }
         // If a recovery lost headers that the user has seen, leave the floor alone. Raising it into the new epoch
         // would hide the loss from the user's next read.
-        let kept = ctx.cluster_view.check_kept(self.ring, self.session.floor(self.ring));
-        if kept.and_then(|()| ctx.cluster_view.check_inherited(self.ring, &self.session)).is_ok() {
+        if self.check_kept(ctx).is_ok() {
             self.session.saw(&outcome.certificate);
         }
         Some(Ok(Done::Updated(outcome)))
     }
 
+    /// Fails if a recovery has lost headers that the user has seen.
+    fn check_kept(&self, ctx: &Ctx) -> Result<(), Error> {
+        ctx.cluster_view.check_kept(self.ring, self.session.floor(self.ring))?;
+        ctx.cluster_view.check_inherited(self.ring, &self.session)
+    }
+
+    /// Rule F7: ends an update that names a version, if the user may know that number for a save that was lost. Once the
+    /// update has been sent, its outcome is unknown.
+    fn stop_if_rewound(&mut self, ctx: &mut Ctx) -> Option<Error> {
+        let rewound =
+            self.signed_update.request().op.names_a_version().then(|| self.check_kept(ctx))?.err()?;
+        Some(if self.sent_in.is_none() { rewound } else { self.give_up(ctx) })
+    }
+
     /// Responds to a reply that is not an outcome.
     fn work_around(&mut self, ctx: &mut Ctx, from: ServerId, server_error: ServerError) -> Step {
+        if let Some(error) = self.stop_if_rewound(ctx) {
+            return Some(Err(error));
+        }
         if server_error == ServerError::Declined(Declined::Lacking) {
             if self.offered.remove(&from) {
                 self.submit(ctx, from, Intent::Order);
@@ -485,6 +501,9 @@ fn rejects(server_error: &ServerError, epoch: Epoch) -> bool {
 
 impl Task for Update {
     fn advance(&mut self, ctx: &mut Ctx) -> Step {
+        if let Some(error) = self.stop_if_rewound(ctx) {
+            return Some(Err(error));
+        }
         if self.sent_in.is_none() {
             self.begin(ctx);
         } else if ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring) {
@@ -503,6 +522,9 @@ impl Task for Update {
     }
 
     fn lost(&mut self, ctx: &mut Ctx, server: ServerId) -> Step {
+        if let Some(error) = self.stop_if_rewound(ctx) {
+            return Some(Err(error));
+        }
         self.kept.remove(&server);
         if self.retries == 0 && ctx.cluster_view.ring(self.ring).leader() == server {
             self.tell_another(ctx);
