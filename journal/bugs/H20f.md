@@ -1,24 +1,23 @@
-# H20f: a division by figures that are out of date lets a project exceed its limit
+# H20f: one of an owner's commands never got a turn, and failed
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
-By reading, and then in a test of the rules. A quota of 50 bytes was divided equally between two empty rings. Before that arrived, one of them saved 50 bytes under the old quota. The other then saved 25.
+On an idle machine, `no_mix_of_commands_kills_splits_and_moves_breaks_a_promise` saw `keel project set` exit with 4: "you have changed the project faster than its rings can follow". The same owner's other commands went on succeeding.
 
 ## Cause
 
-Whoever sets a limit divides it by the ledgers that she has just read. A ring may have grown since. Or both halves of a split may still count each other's files, so that the project looks over its limit and is divided in proportion.
-A ring that holds more than its new share cannot take that from the others.
+The fix of [H20a](H20a.md) gives an owner one turn every 2 s. A refused client waited exactly 2 s, 31 times at most. By reading, one that had just missed a turn so missed every later one.
 
 ## Fix
 
-None. No ring can know of another's excess without waiting for it. So a fix needs two steps: every ring stops growing and reports, and only then is the room given out. A project would then take no saves while one of its rings is down.
+The pause is random, and a change waits for about four minutes. Waiting for a turn no longer uses up the attempts that are meant for a change that is overtaken.
 
 ## Cost
 
-None. Nothing is lost, the excess is what one ring held beyond its share, and setting the limit again ends it.
+A waiting change is submitted twice as often.
 
 ## Tests
 
-`a_ring_that_grows_while_a_quota_is_divided_leaves_the_project_within_it` in `execution/tests/execution/room.rs`, which is expected to fail.
+`each_of_an_owners_many_changes_of_a_split_project_gets_its_turn` in `cli/tests/cluster/settings.rs`, which catches the planted bug `w9-change-gives-up-its-turn`. It shows the longer wait. No test shows that the pause is random.

@@ -1,27 +1,23 @@
-# I3d: a profile could not follow a recovery of the catalog that had lost a handover
+# I3d: `set-owner` failed because an earlier, killed run had just applied
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
-With real servers, one member was stopped, the administrators were changed, and the other three members were lost. `recover` brought the catalog back from the first, and then failed, saying that this member "sent a false answer".
+On a starved machine, `no_mix_of_commands_kills_splits_and_moves_breaks_a_promise` saw `keel admin set-owner` exit with 4: "it no longer applies to the ring's present state".
 
 ## Cause
 
-The survivor had not heard of the catalog's last handover, so the recovery ended that epoch a second time. A profile that has followed the handover passes over any other end of the epoch. For other rings `recover` refuses such a plan, since the catalog
-has announced the later epoch.
+Since the fix of [I3](I3.md), a ring refuses an order that was planned before the project's last takeover. By reading, a killed run's request was still on its way, and applied after the next run had planned its order.
 
 ## Fix
 
-None. One was tried: the survey began from the catalog's epoch chain in the administrator's own profile, so that the recovery would end the later epoch. The catalog then did not come back at all. By reading, an epoch that has prepared nothing
-builds on its handover, which no survivor held. That is worse, so it was undone. To let a recovery displace a handover in a client would let any old recovery order that was never used take a client back.
-
-By reading, a new profile follows the recovery. That was not tried.
+The command plans a new order, up to four in all, which is what its error told the operator to do. The refused order stays dead.
 
 ## Cost
 
-None.
+3 s for each refusal. With a threshold above one, the administrators are asked to sign again.
 
 ## Tests
 
-`whoever_has_followed_a_handover_that_the_catalog_lost_follows_its_recovery` in `execution/tests/execution/orders.rs` is expected to fail. It shows the epoch chain, and not the commands.
+`a_takeover_that_another_overtakes_is_ordered_again` in `cli/tests/cluster/lost_keys.rs`, which catches the planted bug `overtaken-takeover-fails`.

@@ -170,7 +170,7 @@ fn a_hold_ends_with_its_request_or_in_time() {
     assert_eq!(halves.lower.run(OWNER, file("b"), save(Condition::Always, &[0; 30])), saved(1));
 }
 
-// Known issue H20f.
+// Known issue H20g.
 #[test]
 #[should_panic(expected = "the rings hold 75 bytes")]
 fn a_ring_that_grows_while_a_quota_is_divided_leaves_the_project_within_it() {
