@@ -102,6 +102,13 @@ class Machine:
         self.signal(signal.SIGKILL)
         self.processes = []
 
+    def lose_memory(self):
+        """A primary keeps a file in /dev/shm, which no power cut would spare."""
+        for _, _, names in os.walk(self.disk):
+            for name in names:
+                if name.startswith("server-"):
+                    Path("/dev/shm", name.replace("server", "keel")).unlink(missing_ok=True)
+
     def drop_unsynced(self):
         disk = os.open(self.disk, os.O_RDONLY)
         fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH)
@@ -138,7 +145,7 @@ class World:
         time.sleep(max(0, self.start + second - time.time()))
 
     def cut_power(self, sites):
-        for step in (Machine.kill, Machine.drop_unsynced, Machine.unmount, Machine.mount):
+        for step in (Machine.kill, Machine.drop_unsynced, Machine.unmount, Machine.mount, Machine.lose_memory):
             for site in sites:
                 step(self.servers[site])
 

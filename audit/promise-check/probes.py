@@ -306,6 +306,25 @@ def resumes():
         expect("P34", now() < t0 + 20, f"it saves {now() - t0:.0f} s after {count} members came back")
 
 
+def copies():
+    """P34, P13: with one member down, killed members resume at once, and copied folders only once an operator vouches for them."""
+    cluster(wan=0)
+    ann = L.User(w, "ann", "bergen").enrol()
+    ann.insist("project", "create", "p")
+    saves = lambda seconds: any(keel(ann, "--timeout", 5, "cp", "-", "keel://p/a", content=b"more")[0] == 0 for _ in range(seconds // 5))
+    expect("the probe", saves(20), "it saves")
+    down, *others = members(ring_of(ann, "keel://p/a"))
+    down.stop()
+    each(Server.stop, others), each(Server.start, others)
+    expect("P34", saves(20), "it saves after three members were killed")
+    each(Server.copy_disk, others)
+    expect("the probe", saves(20), "it saves after the copies")
+    each(Server.restore_disk, others), each(Server.start, others)
+    expect("P13", not saves(80) and all("waited_with_copied_folder" in s.log.read_text() for s in others), "the copies wait")
+    each(Server.stop, others), [(s.data / "born").unlink() for s in others], each(Server.start, others)
+    expect("P34", saves(90), "it saves once the files `born` are removed")
+
+
 def late_share():
     """P45: a share that one member holds up does not undo a later unshare."""
     cluster(secondaries=SIX[:2])

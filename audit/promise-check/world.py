@@ -177,6 +177,8 @@ class Server(Host):
             self.stop()
             self.fail_disk()
             self.remount()
+            for owner in self.data.glob("server-*"):  # A primary's file in memory goes too.
+                Path("/dev/shm", owner.name.replace("server", "keel")).unlink(missing_ok=True)
 
     def wipe(self):
         with self.lock:

@@ -34,7 +34,7 @@ In `sim/tests/restarts.rs`: `members_that_start_together_do_not_vouch_for_each_o
 `r2_a_late_answer_shows_a_lost_vote_too_and_a_new_vote_does_not_look_lost`. Planted bugs: `r1-old-disks-vouch-for-each-other`, `r1-waits-for-ever-for-a-silent-member`, `r2-late-answer-ignored`, `r2-new-vote-is-a-lost-vote`.
 
 For copies: `members_with_copied_folders_wait_however_long_the_intact_member_is_silent`, with the planted bug `r1-copies-give-up-on-a-silent-member`, `a_moved_folder_is_no_copy_once_its_member_has_been_in_touch`, and the store's
-`a_copy_of_a_folder_has_another_time_of_birth`.
+`a_copy_of_a_folder_has_another_time_of_birth`. With real processes: `audit/promise-check/probes.py copies`.
 
 ## Attacked
 
