@@ -47,8 +47,17 @@ impl Replica {
     /// Enters the newest epoch that these epoch changes prove, and applies the certificate of the handover that
     /// began that epoch.
     pub(super) fn follow(&mut self, ctx: &mut Ctx, epoch_changes: &[EpochChange]) -> Result<(), Invalid> {
-        ctx.context.directory.check_extension(&ctx.context.verifier, &self.epoch_chain, epoch_changes)?;
+        self.check_administrators(ctx, epoch_changes)?;
         self.follow_accepted(ctx, epoch_changes)
+    }
+
+    /// Rule O4, for each recovery among these epoch changes.
+    pub(super) fn check_administrators(
+        &self,
+        ctx: &Ctx,
+        epoch_changes: &[EpochChange],
+    ) -> Result<(), Invalid> {
+        ctx.context.directory.check_extension(&ctx.context.verifier, &self.epoch_chain, epoch_changes)
     }
 
     /// As [`Self::follow`], without rule O4. That rule's verdict changes with time, and a restart must reach every

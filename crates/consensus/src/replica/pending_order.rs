@@ -46,9 +46,9 @@ impl Replica {
         epoch_changes: &[EpochChange],
         command: &Command,
     ) -> Result<bool, Invalid> {
-        let (verifier, mut extended) = (&ctx.context.verifier, self.epoch_chain.clone());
-        ctx.context.directory.check_extension(verifier, &extended, epoch_changes)?;
-        let verdict = extended.extend(verifier, epoch_changes);
+        self.check_administrators(ctx, epoch_changes)?;
+        let mut extended = self.epoch_chain.clone();
+        let verdict = extended.extend(&ctx.context.verifier, epoch_changes);
         let (new, next) = (extended.since(self.pbft.committee().epoch), extended.committee());
         // A move that was planned on that committee shows that the administrators go on from it.
         let is_settled = matches!(command, Command::ChangeMembers(change) if change.is_for(next));
