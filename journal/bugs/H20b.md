@@ -26,3 +26,8 @@ A change of something that was ever changed before takes one more request, since
 
 In `execution/tests/execution/propagation.rs`: `a_share_that_was_held_up_does_not_undo_a_later_removal` and the four tests after it. For invitations, `an_invitation_that_was_held_up_does_not_undo_a_later_withdrawal` in `groups.rs` there. With real servers: `each_change_that_a_client_makes_keeps_out_one_that_was_held_up`
 in `cli/tests/cluster/settings.rs`. The planted bugs begin with `w8-`.
+
+## A request with no guard
+
+A ring still executes a `Share` that has no guard, which could arrive late. By reading, none of Keel's programs signs one: each goes through `submit_change`. Nobody else can take the guard off, since it is signed, and no request applies twice (rule X1).
+A change in a private project always appends to the keyring at a named position, so a later change refuses it.

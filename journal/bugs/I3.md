@@ -56,8 +56,9 @@ A client refused the abandoned keys only if it had read the layout since they ex
 The cost is one read of the layout for a client that missed both the change and the recovery's announcement. And if the catalog itself is recovered after publishing a change and before handing over to it, an old profile needs a newer
 `founding.keel` ([I3c](I3c.md)), and certificates are refused by whoever has only the cluster's id. So that this takes a failure within seconds, the members now make that handover themselves ([H9b](H9b.md)).
 
-The tests are `a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_published`, `a_client_that_missed_a_change_of_administrators_follows_their_recovery_of_a_ring_that_missed_it_too`, and the vectors
-`invalid-abandoned-administrators`, `invalid-abandoned-administrators-of-the-catalog` and `valid-recovered-unawares`. The planted bugs are `unpublished-recovery-read` and `unpublished-recovery-proves-a-save`.
+The tests are `a_client_follows_no_recovery_under_a_change_of_administrators_that_was_never_published`, `a_client_that_missed_a_change_of_administrators_follows_their_recovery_of_a_ring_that_missed_it_too`,
+`a_recovery_by_unknown_administrators_is_believed_only_once_the_catalog_has_shown_them` in `client/tests/core/reads.rs`, and the vectors
+`invalid-abandoned-administrators`, `invalid-abandoned-administrators-of-the-catalog` and `valid-recovered-unawares`. The planted bugs are `unpublished-recovery-read`, `unknown-administrators-make-a-liar` and `unpublished-recovery-proves-a-save`.
 
 ## Still open
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keel_client::core::{Done, Operation};
 use keel_client::{Class, Error, Recency};
+use keel_proof::catalog::Record;
 use keel_proof::content::Slice;
 use keel_proof::*;
 use keel_wire::reads::{Read, Span, ToReads};
@@ -462,6 +463,32 @@ fn a_recall_proves_never_only_between_expiry_and_pruning() {
             other => panic!("{other:?}"),
         }
     }
+}
+
+#[test]
+fn a_recovery_by_unknown_administrators_is_believed_only_once_the_catalog_has_shown_them() {
+    let (mut ring, _, _, mut stage) = two_versions();
+    let (successor, mut directory) = (secret("admin", 9), (*ring.directory).clone());
+    let record = Record::Administrators(Administrators { keys: [successor.public()].into(), threshold: 1 });
+    let rotation = Order::new(directory.cluster, Command::Publish(vec![(VersionNumber(1), record)]));
+    let rotation = rotation.signed_by(&secret("admin", 0)).signed_by(&successor);
+    directory.amend(Record::Rotation { generation: 1, order: encode(&rotation).into() });
+    let (last, appointment) = (ring.certify(START, None).certificate.header.clone(), directory.appointment());
+    let next = ring.epoch_chain.committee().successor(View(0));
+    let next = Committee { recovered_from: Some(last.hash()), appointment, ..next };
+    let order =
+        directory.order(START, Command::Recover { last: last.into(), next: next.into(), position: None });
+    let summary = directory.founding.founding_summary();
+    let recovery = ProvenOrder::new(summary, vec![rotation], order.signed_by(&successor));
+    ring.epoch_chain.extend(&Verifier::default(), &[EpochChange::Recovery(recovery.into())]).unwrap();
+    let later = ring.certify(START, None);
+
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&later, &read, b"two"));
+    assert!(stage.result().is_none() && stage.liars().is_empty());
+    assert!(stage.wants_the_layout());
+    stage.core.cluster_view().amend(directory.into());
+    stage.read_from(&later, &ring, b"two");
 }
 
 #[test]
