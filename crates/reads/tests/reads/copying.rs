@@ -107,7 +107,11 @@ fn a_copy_leaves_a_source_that_is_always_just_in_time() {
         let is_nodes = to == MEMBER && matches!(between_mirrors(message), Some(ToMirror::Nodes { .. }));
         Some(ms(if is_nodes && *slow.get_or_insert(from) == from { 1900 } else { 0 }))
     });
+    let began = world.now().time;
     copy(&mut world, false);
+    // The source is timed by three answers, and the first round would need a fourth.
+    let took = world.now().time.since(began);
+    assert!(took < ms(4 * 1900), "the copy took {took:?}");
 }
 
 #[test]
