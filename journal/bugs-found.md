@@ -468,7 +468,7 @@ profile before each request and writes it before each answer, with one write for
   seldom complains even of a dead leader, and with no fault to spare all must complain within 1.5 s. Two members then seem to have skipped to the
   dead leader's next view to fetch a stray (now `consensus/src/pacemaker/view_sync.rs`), and the rest climbed there one failed view at a time. The other ring had proposed a
   handover as a partition began. Only empty blocks make up for lost votes, and none may follow a handover, so it needed a change of view.
-- **Test.** None reproduces it at will.
+- **Test.** None reproduced it then. [K40](bugs/K40.md) has one for the first cause, and its fix.
 
 ## The demo's secondaries outgrew their test
 

@@ -1,6 +1,6 @@
 # G1a: beside a stranger's flood, an enrolled user can wait among the strangers
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -22,13 +22,18 @@ The failed `ls` was not reproduced, so which of the two it met is a guess.
 A client now introduces its user before a read of a project's page too. Letting pages in as newcomers was rejected, since each stranger's connection could then buy one.
 In one run of the probe with each client, on a loaded machine, `ls --max-stale` took 2.9 to 5.6 s before, and 0.6 to 1.6 s after. The other commands took 1 to 2.5 s in both.
 
-Still open are the save without the right, pages of the catalog, and a server that cannot answer the introduction yet. None of those was tried. A server could recognise a user as soon as it has checked the delegation, and a client could show that before a save, as an operator's does since [G1](G1.md).
+A server now also looks an introduced user up in its copy of the catalog. So an enrolled user is known even if she has no right in the project, or the server cannot answer for its ring.
+And a client introduces its user before a page of the catalog, even one that it reads anonymously. The script that showed the bug then had all three saves refused at once, beside 8,000 connections of a stranger.
 
 ## Cost
 
-One more small read at each server that is asked for pages. The bug costs time, and no answer was wrong.
+One more small read at each server that is asked for pages, and one more lookup for each introduction. The bug cost time, and no answer was wrong.
 
 ## Tests
 
-`updates::a_server_is_told_who_reads_before_it_is_asked_for_a_page` in `client/tests/core`, with the planted bug `introduction-left-out-of-listings`.
-`audit/bugs/G1a.py` shows the first case, and is expected to fail. The probe `flooded` in `audit/promise-check` prints the times of the slow listings.
+`updates::a_server_is_told_who_reads_before_it_is_asked_for_a_page` and `..._of_the_catalog` in `client/tests/core`, and `serving::an_enrolled_user_is_known_by_her_introduction_though_she_has_no_right` in `reads/tests/reads`.
+The planted bugs are `introduction-left-out-of-listings`, `introduction-left-out-of-the-catalogs-pages` and `introduction-needs-a-right`. The probe `flooded` in `audit/promise-check` prints the times of listings.
+
+## Limits
+
+A client is a stranger until it has shown a user, as `docs/guarantees.md` says. That includes a command which only reads the catalog anonymously, and any client of a server that has no current copy of the catalog or of the ring.

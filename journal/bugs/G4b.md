@@ -8,13 +8,17 @@ The load of [G4](G4.md) was tripled for two minutes, on a crowded machine. Goodp
 The largest primary grew from 305 to 374 MiB, and by only 6 MiB in the 50 s after that. Of the saves that were due 30 to 40 s after the overload, 32% got no answer, and 20 s later 1%.
 In a second run it was 16%, and the largest primary ended at 443 MiB.
 
+The simulator shows it too, with processors that are 200 times slower, and a load that is tripled for 40 s. With three seeds, 11 to 14 leaders were replaced. With the one that we followed, over half of the saves still got no answer 26 to 46 s after the overload.
+
 ## Cause
 
-Not traced. Each client holds back only once its own saves have met silence, and the clients together still send more than the primaries can read. Why a leader misses a deadline of 5 s is not known.
+Not traced. Each client holds back only once its own saves have met silence, and the clients together still send more than the primaries can read. In the simulator, the members enter one view up to 9 s apart, so their own messages seem to wait for longer than any deadline.
 
 ## Fix
 
 None beyond G4's. Before its last two parts, the same load left 270 saves a second, and memory did not level off.
+
+We tried allowing overloaded members 12 s in place of 4. In the simulator that halved the changes of leader, and goodput fell by a further 10 to 18%. So those changes are not what keeps the overload going, and that was not kept.
 
 ## Cost
 
@@ -22,4 +26,4 @@ None.
 
 ## Tests
 
-`audit/bugs/G4b.py`, which is expected to fail.
+`a_long_overload_of_slow_processors_replaces_no_leader` in `sim/tests/trials.rs`, and `audit/bugs/G4b.py`, which does not always show the bug. Both are expected to fail.

@@ -10,6 +10,7 @@ Without the fix of [G5](G5.md) it was eight.
 ## Cause
 
 Not traced in full. Only the leader's link is full, so the members measure little delay of their own, and rule L10 holds only now and then. That is on purpose, since a liar can fill its own link.
+In the trace, every complaint is of a guaranteed request that is late, and the first comes 1.5 s into the burst.
 The leader's answers to clients are not paced, and share that link with its proposals.
 
 ## Fix

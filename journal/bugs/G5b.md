@@ -11,6 +11,8 @@ In the other two, reads were slow for 15 to 35 s.
 
 Not traced. Pulls now wait for the pacer of reads, which gives way to any queue and grows back slowly. While pulls are late, they are hedged and readers turn to the primaries, which may keep the demand above that rate.
 
+The simulator did not show it. There, 80 clients read files that had just been saved, behind links of 25 to 40 Mbit/s, and all servers paused for 2 s. With each of twelve loads, the reads recovered.
+
 ## Fix
 
 None.

@@ -23,6 +23,7 @@ A member allowed its leader at most 1 s for the delay that it measures, and at m
 ## Fix
 
 Since [G4](G4.md), members that all measure a long delay allow up to 4 s more. So the ring settles at 1.2 s, and still does not at 2.5 s. With no cap at all, a liar that can slow one honest member's link could delay every save by as much. Rule H3 also ends all progress once a proposal takes 3 s to arrive.
+A cap of 12 s was tried. The ring then settled at 2.5 and 2.8 s, but a long overload got worse ([G4b](G4b.md)), so it was not kept.
 The way round it is to put the real round trips in the cluster's file, and run `keel admin add`.
 
 ## Cost

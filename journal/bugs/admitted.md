@@ -36,12 +36,12 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Not traced. It may be G4. |
 | K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
 | K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open: [K26](K26.md), with an expected failure. |
-| K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Open. Why the leaders are replaced is not traced. |
+| K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Narrowed: [K27](K27.md). A flood still slows others, and the change of leaders was not reproduced. |
 | K28 | One reader can take all 16,384 places for reads that wait, so that a server refuses everyone's fresh reads of that ring. | Fixed: [K28](K28.md). |
 | K29 | Relayed uploads, cold reads and the content that secondaries pull are not shared out among users. | Open: [K29](K29.md). Expected failure, for cold reads only: `one_readers_cold_lookups_leave_room_for_anothers` in `machine/src/prefetch.rs`. |
 | K30 | Any writer can fill the disks, whatever the quota. | Narrowed: [K30](K30.md), with an expected failure. Fixed for unsaved uploads: [M7](M7.md). |
 | K31 | A primary's memory has no bound while its checkpoints are late. One reached 2.85 GiB. | Fixed: [K31](K31.md). That this was the cause there is not proven. |
-| K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that. |
+| K32 | A secondary passed its limit on memory, as frames grew when decoded. | Narrowed: [G2](G2.md). One that is set to 256 MiB can still pass that: [K32](K32.md). |
 | K33 | Nothing bounds the memory of all of a gateway's transfers together. A stranger can take all of `keel web`'s connections. | Narrowed: [K33](K33.md). The connections are fixed. The transfers' memory is open. Expected failure: `many_transfers_together_hold_only_the_widest_window_and_a_chunk_each` in `client/src/core/content/window.rs`. |
 | K34 | Every report carried all past epochs, until it no longer fitted in a frame. | Narrowed: [G3](G3.md). The rest is the same as G3a. |
 | K35 | Balancing stops after about 25 epochs of the catalog, of which one liar can cause 20, unless the policy is set again. | Open, with a test: [K35](K35.md). |
@@ -49,10 +49,10 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K37 | A lying joiner holds up a repair for days. A primary that answers surveys and does not vote is never replaced. | Narrowed: [K37](K37.md). The lying joiner is open, with a test. |
 | K38 | `rebalance`, `drain` and `replace` fail if balancing moves the ring first. | No bug. The error is true, and the command succeeds when it is run again. |
 | K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. Expected failure: `only_an_order_gives_a_server_a_seat` in `sim/tests/seats`. It shows only that the catalog lists such a seat. |
-| K40 | A strained ring is slow to replace its leader. | Not traced. |
+| K40 | A strained ring is slow to replace its leader. | Fixed: [K40](K40.md). |
 | K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Narrowed: [K41](K41.md). |
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Narrowed: [K42](K42.md). Expected failure: `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` in `net/src/accept/handshakes.rs`. |
-| K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open. |
+| K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open: [K43](K43.md). |
 | K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open: [K44](K44.md). |
 | K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Narrowed: [K45](K45.md). The client's transfers are open. |
 | K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | No bug. A passphrase would be a new feature: nothing promises one, and the runbook says that a backup is not encrypted. |

@@ -4,8 +4,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keel_machine::{Action, Context, Event, Input, Instant, Machine, Now, Part, Peer, Recovered};
-use keel_proof::{Directory, EpochChain, RingId};
+use keel_machine::admission::KnownUser;
+use keel_machine::{
+    Action, Context, Event, Input, Instant, Link, Machine, Notice, Now, Part, Peer, Recovered,
+};
+use keel_proof::{Delegation, Directory, EpochChain, Query, RingId};
 use keel_wire::Message;
 use keel_wire::admin::Holdings;
 use keel_wire::reads::{ToMirror, ToReads};
@@ -15,7 +18,7 @@ use crate::ctx::{Ctx, Shared};
 use crate::layout::Layout;
 use crate::mirror::Mirror;
 use crate::prefetch::{Prefetches, reads_large_chunks};
-use crate::serve::ChunkRead;
+use crate::serve::{ChunkRead, is_enrolled};
 use crate::topology::Topology;
 
 /// The reads part of a primary or a secondary.
@@ -139,6 +142,31 @@ impl ReadServer {
     }
 
     fn on_message(&mut self, now: Now, from: Peer, message: ToReads, out: &mut Vec<Action>) {
+        let introduced = match (from, &message) {
+            (Peer::Client(link), ToReads::Read(read)) if matches!(read.query, Query::Right(..)) => {
+                Some((link, read.delegation))
+            }
+            _ => None,
+        };
+        self.route(now, from, message, out);
+        if let Some((link, delegation)) = introduced {
+            self.recognise_if_enrolled(link, &delegation, out);
+        }
+    }
+
+    /// A client introduces its user by reading her right. An enrolled user is no stranger even if she has none, or if
+    /// we cannot answer for that ring. This comes after the ring's own word, which also names her sponsor.
+    fn recognise_if_enrolled(&self, link: Link, delegation: &Delegation, out: &mut Vec<Action>) {
+        let context = &self.topology.context;
+        if let Some(catalog) = self.mirrors.get(&RingId::CATALOG).and_then(Mirror::served)
+            && context.verifier.delegation(context.directory.cluster, &link.key, delegation).is_ok()
+            && is_enrolled(catalog, &delegation.user) == Ok(true)
+        {
+            out.push(Action::Notice(Notice::Recognised { link, user: KnownUser::alone(delegation.user) }));
+        }
+    }
+
+    fn route(&mut self, now: Now, from: Peer, message: ToReads, out: &mut Vec<Action>) {
         let (ring, tag) = match &message {
             ToReads::Read(read) => (read.ring, Some(read.tag)),
             ToReads::ReadChunk { ring, tag, .. } => (*ring, Some(*tag)),

@@ -9,8 +9,9 @@ use std::time::Duration;
 use keel_adversary::Attack;
 use keel_client::core::{Recency, Session};
 use keel_machine::RareEvent;
+use keel_proof::content::Content;
 use keel_proof::limits::INLINE_BYTES;
-use keel_proof::{Blob, Condition, Epoch, Hash, Height, Op, Query, RingId, ServerId, Time};
+use keel_proof::{Blob, Condition, Epoch, Hash, Height, Metadata, Op, Query, RingId, ServerId, Time};
 use keel_sim::trial::{
     CacheTrial, Congestion, Disruption, Harm, Load, Trial, Victims, congestion_rows, rows,
 };
@@ -141,6 +142,15 @@ fn a_burst_leaves_no_lasting_overload_on_slow_processors() {
     assert!(figures.unanswered == 0 && figures.leaders_replaced == 0, "{figures:?}");
 }
 
+// Known issue G4b.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn a_long_overload_of_slow_processors_replaces_no_leader() {
+    let (processors, burst) = (Processors { slowdown: 200 }, Disruption::Burst(Duration::from_secs(40)));
+    let trial = Congestion { processors, clients_a_site: 100, ..a_crowd(30, burst, 55) };
+    assert!(trial.run("tokyo", 0, Detail::Nothing).leaders_replaced == 0, "an honest leader was replaced");
+}
+
 // Known issue G5a.
 #[test]
 #[should_panic(expected = "an honest leader was replaced")]
@@ -255,6 +265,38 @@ fn submit_once(sim: &mut Sim, to: &[ServerId], nonces: Range<u64>) {
             let submit = ToConsensus::Submit { reply_to, update: delete.update(), intent: Intent::Order };
             sim.inject_from_user(0, *member, Message::Consensus(submit));
         }
+    }
+}
+
+// Known issue K27.
+#[test]
+#[should_panic(expected = "another user's save waited")]
+fn a_writers_flood_of_half_a_link_delays_no_other_users_save_by_a_second() {
+    let links = Some(Capacity { primary_mbit_s: Some(100), ..Capacity::campus() });
+    let processors = Some(Processors { slowdown: 1 });
+    let mut sim = Sim::new(1, Shape { links, processors, ..Shape::tolerating(2) }, Detail::Nothing);
+    sim.run_for(Duration::from_secs(3));
+    let session = Session::new(key("user", 0), sim.directory.cluster, &key("link", 0).public());
+    let reply_to = ReplyTo { tag: Tag(u32::MAX.into()), ring: RING, epoch: Epoch(0) };
+    let (bytes, mut calls) = (Blob::from(vec![1; 60_000]), Vec::new());
+    let content = Content::of_chunk(&bytes);
+    let op = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+    for tick in 0..1200 {
+        for (nonce, member) in (0..).zip(sim.members(RING)) {
+            let (now, file) = (START_TIME + sim.now(), sim.file("flood"));
+            let update = session.prepare(now, nonce, file, op.clone(), bytes.clone()).unwrap().update();
+            let submit = ToConsensus::Submit { reply_to, update, intent: Intent::Order };
+            sim.inject_from_user(0, member, Message::Consensus(submit));
+        }
+        if tick % 10 == 0 {
+            calls.push(sim.ask(1, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always)));
+        }
+        sim.run_for(Duration::from_millis(10));
+    }
+    for call in calls {
+        let call = sim.wait(call);
+        let wait = call.ended.as_ref().unwrap().0.at - call.began.at;
+        assert!(wait < Duration::from_secs(1), "another user's save waited for {wait:?}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_machine::RareEvent;
 use keel_proof::{Condition, Phase, RingId, ServerId};
-use keel_sim::{Ask, Detail, NetworkFaults, Node, Shape, Sim};
+use keel_sim::{Ask, Capacity, Detail, NetworkFaults, Node, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 
@@ -280,6 +280,45 @@ fn a_member_that_keeps_stalling_still_complains_of_a_dead_leader() {
     }
     assert!(is_saved(&sim), "{save:?} still waits");
     assert_eq!(sim.check(), Ok(()));
+}
+
+/// The slow network strains the members, which adds 4 s to each deadline, and their stalls restart their timers.
+#[test]
+fn strained_members_that_keep_stalling_still_replace_a_dead_leader() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    slow_network(&mut sim, 300);
+    let stall_for_a_while = |sim: &mut Sim, members: &[ServerId]| {
+        for _ in 0..6 {
+            members.iter().for_each(|member| sim.pause(*member));
+            sim.run_for(Duration::from_millis(300));
+            members.iter().for_each(|member| sim.resume(*member));
+            sim.run_for(Duration::from_millis(2700));
+        }
+    };
+    let mut members = sim.members(RING);
+    stall_for_a_while(&mut sim, &members);
+    let leader = sim.leader(RING);
+    sim.kill(leader);
+    members.retain(|member| *member != leader);
+    let save = sim.ask(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always));
+    stall_for_a_while(&mut sim, &members);
+    assert!(sim.history.call(save).outcome().is_some(), "the dead leader keeps its place");
+    assert_eq!(sim.check(), Ok(()));
+}
+
+// Known issue K43.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn a_copy_behind_links_of_15_mbit_s_replaces_no_leader() {
+    let links = Some(Capacity { primary_mbit_s: Some(15), ..Capacity::default() });
+    let mut sim = Sim::new(0, Shape { links, ..Shape::tolerating(1) }, Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    let save = Ask::Save(sim.file("a"), vec![1; 64 * 1024].into(), Condition::Always);
+    for call in Vec::from_iter((0..100).map(|_| sim.ask(1, save.clone()))) {
+        assert!(sim.wait(call).outcome().is_some());
+    }
+    assert!(!sim.rare.contains_key(&RareEvent::DeposedLeader), "an honest leader was replaced");
 }
 
 #[test]

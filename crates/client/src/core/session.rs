@@ -31,6 +31,7 @@ struct Shared {
     key: SecretKey,
     cluster: ClusterId,
     delegation: Delegation,
+    is_anonymous: bool,
     floors: Mutex<BTreeMap<RingId, Floor>>,
 }
 
@@ -63,7 +64,13 @@ struct Signed {
 impl Session {
     pub fn new(key: SecretKey, cluster: ClusterId, link_key: &PublicKey) -> Self {
         let delegation = Delegation::new(&key, cluster, link_key);
-        Self(Arc::new(Shared { key, cluster, delegation, floors: Mutex::default() }))
+        let is_anonymous = delegation.user == *link_key;
+        Self(Arc::new(Shared { key, cluster, delegation, is_anonymous, floors: Mutex::default() }))
+    }
+
+    /// Whether the user's key is only that of the links, so that the delegation tells a server nothing.
+    pub(crate) fn is_anonymous(&self) -> bool {
+        self.0.is_anonymous
     }
 
     pub fn user(&self) -> PublicKey {

@@ -386,6 +386,26 @@ fn only_the_leaders_late_word_that_it_kept_the_first_copy_undoes_a_throttling() 
 }
 
 #[test]
+fn a_save_that_a_witness_turned_away_does_not_show_that_an_overload_is_over() {
+    for is_turned_away in [false, true] {
+        let mut ring = Ring::new();
+        let mut stage = Stage::new(&ring, HOME, owner());
+        stage.save(&ring);
+        declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_millis(100));
+        stage.core.cancel(stage.tag);
+        let prepared = stage.save(&ring);
+        stage.wait();
+        if is_turned_away {
+            stage.reply(ServerId(10), Reply::Declined(Declined::TurnedAway));
+        }
+        let moment = order(&mut ring, &stage, &prepared);
+        stage.reply(LEADER, answer(&moment, &prepared));
+        stage.sent();
+        assert_eq!(stage.first_sends(&ring), if is_turned_away { submits(&[0]) } else { witnessed(0, 10) });
+    }
+}
+
+#[test]
 fn a_client_that_has_no_save_left_open_is_throttled_no_longer() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
@@ -602,4 +622,13 @@ fn a_server_is_told_who_reads_before_it_is_asked_for_a_page() {
         let (first, asked) = (&sent[0], sent.last().unwrap());
         assert_eq!((first.0, is_introduction(&first.1)), (asked.0, is_page));
     }
+}
+
+#[test]
+fn a_server_is_told_who_reads_before_it_is_asked_for_a_page_of_the_catalog() {
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let query = Query::History { key: keel_proof::catalog::project_key("a"), before: None, limit: 10 };
+    stage.start(Operation::Read { query, span: None, recency: keel_client::Recency::Fresh });
+    assert!(is_introduction(&stage.sent_in_all()[0].1));
 }

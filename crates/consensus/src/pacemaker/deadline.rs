@@ -93,6 +93,8 @@ pub(super) struct Clocks {
     /// No duty counts as having begun before this time. It moves forward when we ourselves were stalled or cut off
     /// (rule L7).
     restarted: Instant,
+    /// What `restarted` was before the last stall moved it.
+    restarted_before: Instant,
     /// Limits how often `restarted` moves, since a faulty leader can cause our stalls: twice in a row, and then
     /// once in 5 s.
     restarts: RateLimit<5000>,
@@ -129,6 +131,7 @@ impl Clocks {
     pub fn new(now: Instant) -> Self {
         Self {
             restarted: now,
+            restarted_before: now,
             restarts: RateLimit::default(),
             is_interrupted: false,
             last_certified: Some(now),
@@ -295,6 +298,7 @@ impl Pacemaker {
         if has_quorum && std::mem::take(&mut self.clocks.is_interrupted) && self.clocks.restarts.is_open(now)
         {
             self.clocks.restarts.spend(now, 5, 1);
+            self.clocks.restarted_before = self.clocks.restarted;
             // If everyone was interrupted, the leader has a backlog and cold connections.
             self.clocks.restarted = self.clocks.restarted.max(now + self.save_time(ctx));
         }
@@ -329,12 +333,16 @@ impl Pacemaker {
     }
 
     /// Rule L4: the deadline of a duty that began at `began`, and takes `cost` on the configured network.
+    ///
+    /// Only the first restart of a duty's timer renews the allowance for strain. If each did, the deadline would always
+    /// lie beyond the next restart, and a strained member that keeps stalling would never complain.
     fn deadline(&self, ctx: &Ctx, began: Instant, cost: Duration) -> Instant {
-        began.max(self.clocks.restarted)
+        let Clocks { restarted, restarted_before, .. } = self.clocks;
+        let renewed = if began < restarted_before { restarted_before } else { began.max(restarted) };
+        (renewed + self.strain.allowance()).max(restarted)
             + cost
             + self.slack(ctx)
             + ctx.delay.on_a_save(ctx.now, &self.committee)
-            + self.strain.allowance()
     }
 
     fn slack(&self, ctx: &Ctx) -> Duration {

@@ -37,6 +37,9 @@ const LONG_QUEUE: usize = 256;
 /// A sponsor's users are *heavy* while they have this much weight in the pool, queued or in flight.
 const HEAVY: usize = 256 * ENTRY_WEIGHT;
 
+/// A user who has this many requests in the pool is the first to find it full.
+const MANY_REQUESTS: usize = 32;
+
 /// A member guarantees at most this many requests of one account at a time (rule L2).
 const GUARANTEED_EACH: usize = 2;
 
@@ -191,8 +194,20 @@ impl Pool {
         let group = self.queue.group(&account.group());
         let is_light_user = group.is_none_or(|group| group.len_of(account) <= group_share / group.senders());
         let is_light_group = group.is_none_or(|group| group.len() <= group_share);
-        (queued < QUEUE || is_light_user && queued < 2 * QUEUE) && self.bytes < POOL_BYTES * 3 / 4
-            || is_light_group && queued < 3 * QUEUE && self.bytes < POOL_BYTES * 7 / 8
+        (queued < QUEUE || is_light_user && queued < 2 * QUEUE || is_light_group && queued < 3 * QUEUE)
+            && self.bytes < self.bytes_open_to(account)
+    }
+
+    /// How full the pool may be for this account to add to it. This goes by what the account holds in the pool, since
+    /// only a leader has a queue, and large saves fill the pool long before they fill that.
+    fn bytes_open_to(&self, account: &Account) -> usize {
+        let holds_many = matches!(account, Account::User(user)
+            if self.by_author.get(&user.key).is_some_and(|requests| requests.len() >= MANY_REQUESTS));
+        match (holds_many, self.is_heavy(account)) {
+            (true, _) => POOL_BYTES * 3 / 4,
+            (false, true) => POOL_BYTES * 13 / 16,
+            (false, false) => POOL_BYTES * 7 / 8,
+        }
     }
 
     /// Whether this author's earlier requests have waited for so long that a further one would only lengthen the queue.
@@ -507,6 +522,30 @@ mod tests {
         while submit(&mut pool, &mut delete, user(1, 1)).is_some() {}
         let request = submit(&mut pool, &mut delete, user(0, 1)).unwrap();
         assert!((0..2).any(|_| pool.dequeue(true) == Some(request)));
+    }
+
+    #[test]
+    fn a_flood_of_large_saves_leaves_room_for_other_users_whether_or_not_we_lead() {
+        for (keys, leads, others_sponsor) in [(1, true, 1), (1, false, 1), (2000, true, 2), (2000, false, 2)]
+        {
+            let (mut pool, mut large) =
+                (Pool::default(), update(Op::Delete { condition: Condition::Always }));
+            large.content = vec![0; 64 * 1024].into();
+            for nonce in 0..2000 {
+                let Account::User(flooder) = user(1 + nonce % keys, 1) else { unreachable!() };
+                let request = &mut large.entry.signed.request;
+                (request.author, request.nonce) = (flooder.key, nonce.into());
+                let (request, account) = (request.request_key(), Account::User(flooder));
+                if pool.has_room(&account, ENTRY_WEIGHT, Class::BestEffort) {
+                    pool.insert(Instant::default(), request, large.clone(), account);
+                    if leads {
+                        pool.enqueue(request);
+                    }
+                }
+            }
+            let has_room = pool.has_room(&user(0, others_sponsor), ENTRY_WEIGHT, Class::BestEffort);
+            assert!(has_room, "a flood under {keys} keys shuts another user out");
+        }
     }
 
     #[test]

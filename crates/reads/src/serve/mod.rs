@@ -328,14 +328,16 @@ fn check_delegation(ctx: &mut Ctx, link: Link, delegation: &Delegation) -> Resul
 /// may read the catalog, their own right, and an outcome.
 fn is_known(snapshot: &Snapshot, read: &Read, found: &Found) -> Result<bool, MissingNode> {
     Ok(match (read.query.project(), found) {
-        (Some(ProjectId::CATALOG), _) => {
-            let enrolment = snapshot.state.latest(&user_key(&read.delegation.user))?;
-            let record = enrolment.and_then(|version| Record::from_metadata(&version.metadata));
-            matches!(record, Some(Record::User(user)) if !user.revoked)
-        }
+        (Some(ProjectId::CATALOG), _) => is_enrolled(snapshot, &read.delegation.user)?,
         (None, _) | (_, Found::Right(None)) => false,
         (Some(_), _) => true,
     })
+}
+
+pub fn is_enrolled(catalog: &Snapshot, user: &PublicKey) -> Result<bool, MissingNode> {
+    let enrolment = catalog.state.latest(&user_key(user))?;
+    let record = enrolment.and_then(|version| Record::from_metadata(&version.metadata));
+    Ok(matches!(record, Some(Record::User(user)) if !user.revoked))
 }
 
 fn check_size(read: &Read) -> Result<(), Invalid> {

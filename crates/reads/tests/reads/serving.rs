@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keel_machine::{Event, Link};
+use keel_machine::{Event, Link, Notice};
 use keel_proof::content::ChunkId;
 use keel_proof::*;
 use keel_wire::consensus::ToConsensus;
@@ -412,4 +412,30 @@ fn a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat() {
     let has_bytes = |sent: &ToMirror| matches!(sent, ToMirror::Chunks(_, chunks) if chunks.iter().any(|(_, bytes)| bytes.is_some()));
     let leaked = world.traffic().any(|(_, to, sent)| to == outsider && has_bytes(sent));
     assert!(!leaked, "a primary with no seat was sent the content");
+}
+
+#[test]
+fn an_enrolled_user_is_known_by_her_introduction_though_she_has_no_right() {
+    let mut world = with_file(1);
+    let [enrolled, revoked, stranger] = ["enrolled", "revoked", "stranger"].map(|name| key(name, 0));
+    for (user, name, revoked) in [(&enrolled, "una", false), (&revoked, "rev", true)] {
+        let user = catalog::User { key: user.public(), name: name.into(), revoked };
+        world.publish(catalog::Record::User(user));
+    }
+    world.run(ms(1000));
+    let borrowed = Delegation::new(&enrolled, world.directory.cluster, &key("link", 1).public());
+    let [enrolled, revoked, stranger] = [enrolled, revoked, stranger].map(|user| world.delegation(&user));
+    // The last server has no seat in the ring, and cannot answer.
+    for server in [ServerId(0), world.ranked(HOME)[0], ServerId(4)] {
+        for (delegation, is_known) in
+            [(enrolled, true), (revoked, false), (stranger, false), (borrowed, false)]
+        {
+            let query = Query::Right(world.project, delegation.user);
+            let read = Read { delegation, query, span: None, ..world.reading("") };
+            world.notices.clear();
+            world.read(server, &read);
+            let is_recognised = |(_, notice): &_| matches!(notice, &Notice::Recognised { .. });
+            assert_eq!(world.notices.iter().any(is_recognised), is_known, "at {server}");
+        }
+    }
 }

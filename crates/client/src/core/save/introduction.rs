@@ -31,6 +31,8 @@ const REFRESH: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Introductions {
     next: BTreeMap<(ServerId, RingId), Next>,
+    /// The last user who was not anonymous. The catalog's pages are often read anonymously on her behalf.
+    last_user: Option<Delegation>,
 }
 
 #[derive(Default)]
@@ -44,6 +46,10 @@ impl Introductions {
     /// The introduction to send before `output`, if one is due.
     pub fn before(&mut self, now: Instant, call: &Call, output: &Output) -> Option<Output> {
         let Output::Send(server, message) = output else { return None };
+        if !call.session.is_anonymous() {
+            self.last_user = Some(call.session.delegation());
+        }
+        let mut delegation = call.session.delegation();
         let (ring, epoch) = match message {
             Message::Consensus(
                 ToConsensus::Submit { reply_to, .. }
@@ -57,8 +63,11 @@ impl Introductions {
         let project = match &call.operation {
             Operation::Update(signed_update) => signed_update.request().key.project,
             Operation::PutChunk { key, .. } | Operation::GetReceipts { key, .. } => key.project,
-            // The catalog's pages are mostly read anonymously, with no user to introduce.
-            Operation::Read { query, .. } => query.project().filter(|it| *it != ProjectId::CATALOG)?,
+            Operation::Read { query, .. } if query.project() == Some(ProjectId::CATALOG) => {
+                delegation = self.last_user?;
+                ProjectId::CATALOG
+            }
+            Operation::Read { query, .. } => query.project()?,
             Operation::Recall { .. } | Operation::Fetch { .. } => return None,
         };
         let due = &mut self.next.entry((*server, ring)).or_default().due;
@@ -66,7 +75,7 @@ impl Introductions {
             return None;
         }
         *due = now + RETRY;
-        Some(Output::Send(*server, introduction(call.session.delegation(), ring, epoch, project)))
+        Some(Output::Send(*server, introduction(delegation, ring, epoch, project)))
     }
 
     /// Notes an answer. It is not verified, since it only decides when to ask the same server again.

@@ -73,8 +73,8 @@ pub(crate) struct Update {
     bypassed_leader: Option<Instant>,
     /// Whether a retry in an overload has found that the leader was silent, or had not kept the update.
     has_narrowed_window: bool,
-    /// The window's width before the last retry, if that throttled it.
-    former_width: Option<usize>,
+    /// When the last retry throttled the window, if it did.
+    throttled: Option<Instant>,
     /// Whether the client has had many updates open beside this one. The last of a copy's updates end with few.
     is_one_of_many: bool,
     next_try: Instant,
@@ -100,7 +100,7 @@ impl Update {
             kept: BTreeMap::new(),
             bypassed_leader: None,
             has_narrowed_window: false,
-            former_width: None,
+            throttled: None,
             is_one_of_many: !ctx.cluster_view.ring(ring).update_window.has_few_open(),
             next_try: now + network + ctx.cluster_view.save_slack.allowed(),
             retries: 0,
@@ -183,7 +183,7 @@ impl Update {
         let (leader, faults) = (ring.leader(), ring.committee().faults());
         // A leader that has kept the update has room for it, however slow the ring is.
         if self.server_errors.of(leader).is_none() {
-            self.former_width = ring.update_window.throttle(now, self.began);
+            self.throttled = ring.update_window.throttle(now, self.began).then_some(now);
             self.bypassed_leader.get_or_insert(now);
             self.has_narrowed_window = true;
         } else if !self.kept.contains_key(&leader) {
@@ -256,8 +256,8 @@ impl Update {
         let ring = ctx.cluster_view.ring(self.ring);
         if from == ring.leader() && self.retries == 1 && self.server_errors.of(from).is_none() {
             self.has_narrowed_window = false;
-            if let Some(width) = self.former_width.take() {
-                ring.update_window.restore(width);
+            if let Some(throttled) = self.throttled.take() {
+                ring.update_window.restore(throttled);
                 ctx.cluster_view.windows_to_check.push(self.ring);
             }
         }
@@ -394,7 +394,8 @@ impl Update {
     /// wait was then the leader's own doing. Otherwise a leader that ignores the client could keep its window at one update.
     fn was_prompt_by_way_of_witnesses(&self, ctx: &mut Ctx) -> bool {
         let ring = ctx.cluster_view.ring(self.ring);
-        let overloaded = self.kept.keys().filter(|member| **member != ring.leader());
+        let witnesses = self.told.iter().filter(|member| **member != ring.leader());
+        let overloaded = witnesses.filter(|it| self.kept.contains_key(it) || self.was_turned_away_by(**it));
         self.bypassed_leader.is_some_and(|at| ctx.now.instant.since(at + self.network * 2) < PROMPT)
             && overloaded.count() < ring.committee().faults()
     }

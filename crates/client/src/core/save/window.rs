@@ -25,6 +25,8 @@ pub(crate) struct UpdateWindow {
     open_bytes: usize,
     width: usize,
     narrowed: Option<Instant>,
+    /// The width before the last narrowing, for as long as only one update's silent leader speaks for that.
+    former_width: Option<usize>,
     /// Each update with the bytes of its content.
     waiting: FairQueue<PublicKey, (Tag, usize)>,
 }
@@ -32,7 +34,7 @@ pub(crate) struct UpdateWindow {
 impl Default for UpdateWindow {
     fn default() -> Self {
         let waiting = FairQueue::default();
-        Self { open: 0, open_bytes: 0, width: FIRST_WIDTH, narrowed: None, waiting }
+        Self { open: 0, open_bytes: 0, width: FIRST_WIDTH, narrowed: None, former_width: None, waiting }
     }
 }
 
@@ -74,19 +76,26 @@ impl UpdateWindow {
     /// Halves the window, because an update that started at `began` has waited long for a busy leader. As in TCP,
     /// only an update that started after the last narrowing shows that the window is still too wide.
     pub fn narrow(&mut self, now: Instant, began: Instant) {
+        self.former_width = None;
         self.halve(now, began, LEAST_WIDTH.min(self.width));
     }
 
-    /// The same, in an overload in which the leader has not even replied. Returns the former width, if it has changed.
-    pub fn throttle(&mut self, now: Instant, began: Instant) -> Option<usize> {
+    /// The same, in an overload in which the leader has not even replied. Returns whether that narrowed the window.
+    pub fn throttle(&mut self, now: Instant, began: Instant) -> bool {
         let former = self.width;
         self.halve(now, began, 1);
-        (self.width < former).then_some(former)
+        if self.width < former {
+            self.former_width = Some(former);
+        }
+        self.width < former
     }
 
-    /// Undoes a throttling, because the leader's reply was only late.
-    pub fn restore(&mut self, width: usize) {
-        self.width = self.width.max(width);
+    /// Undoes the throttling of that moment, because the leader's reply was only late. It stays if the leader has since
+    /// had no room for an update, or another update has narrowed the window further.
+    pub fn restore(&mut self, throttled: Instant) {
+        if let Some(width) = self.former_width.take_if(|_| self.narrowed == Some(throttled)) {
+            self.width = self.width.max(width);
+        }
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -102,5 +111,28 @@ impl UpdateWindow {
             self.narrowed = Some(now);
             self.width = (self.open.min(self.width) / 2).max(least);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_late_reply_undoes_no_narrowing_that_another_update_has_justified() {
+        let at = |seconds| Instant(Duration::from_secs(seconds));
+        let width_after = |meanwhile: &dyn Fn(&mut UpdateWindow)| {
+            let mut window = UpdateWindow { open: 400, width: 400, ..UpdateWindow::default() };
+            assert!(window.throttle(at(3), at(0)));
+            meanwhile(&mut window);
+            window.restore(at(3));
+            window.width
+        };
+        assert_eq!(width_after(&|_| {}), 400);
+        assert_eq!(width_after(&|window| window.narrow(at(4), at(1))), 200);
+        assert_eq!(width_after(&|window| window.narrow(at(7), at(4))), 100);
+        assert_eq!(width_after(&|window| _ = window.throttle(at(7), at(4))), 100);
     }
 }
