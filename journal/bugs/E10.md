@@ -16,7 +16,7 @@ Rule Q5. `Lister` in `client/src/handle/lister.rs` reads a ring's pages under on
 Every command that lists uses it, `restore -r` and `sync --delete` among them, and so does each reply of the gateway.
 
 Reading until two passes agree would never end in a busy folder. Keeping old states for readers would tie a listing to one server and its memory.
-Where the project has not kept the version of that time, the file is listed as it is now: [E10a](E10a.md).
+Where the project has not kept the version of that time, the file is listed as it is now, unless files have been moved: [E10a](E10a.md).
 
 ## Cost
 

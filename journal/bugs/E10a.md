@@ -1,6 +1,6 @@
 # E10a: a listing can show half of a move whose old version is not kept
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -12,12 +12,18 @@ A later state no longer holds what the earlier one had. An S3 tool also asks for
 
 ## Fix
 
-None. Failing such a listing would make a large folder unlistable for as long as any file in it is being saved, since a save cannot be told from a move. Servers would have to keep earlier states for readers.
+Failing every listing that meets a dropped version would make a large folder unlistable for as long as any file in it is being saved. So each move now notes its time in the project's state.
+A page that lacks a version of the listing's moment is torn if files have been moved since (rule Q5). `Lister` holds back a ring's pages until it has them all, starts again after a torn one, and fails after six tries.
+
+**Open:** an S3 tool's pages. No fix is possible there. Each page is a request of its own, which P19 says must reflect every earlier update. Let a file move from the last page's range to the first's, between the two.
+The first page cannot show it yet, and the last must not show it any more. A tool may also begin a page at any name, with nothing that ties it to an earlier one.
 
 ## Cost
 
-None.
+Where old versions are not kept, a listing of over 1,000 files fails with exit code 5 if, during each of six tries, one of its files changes and any file of the project in that ring is moved.
+A listing of a busy folder is held in memory, as that of an idle one was. One more write for each move. Not measured.
 
 ## Tests
 
-`lookups::a_listing_at_a_moment_shows_a_moved_file_whose_old_version_is_not_kept` in `proof/tests/verifier` is expected to fail.
+`moves::a_listing_of_many_pages_shows_no_half_of_a_move_where_no_old_version_is_kept` in `cli/tests/cluster`, and `lookups::a_listing_at_a_moment_is_torn_...` in `proof/tests/verifier`.
+Planted: `listing-misses-that-files-have-moved`, `listing-takes-a-torn-page`. `s3::a_tools_pages_show_no_half_of_a_move` in `cli/tests/cluster` is expected to fail.

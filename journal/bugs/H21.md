@@ -40,3 +40,6 @@ since only it knows whether the call has applied. The test is `s3::a_bucket_whos
 
 For two hours, writes to a bucket whose name was used before need the old project's ring, against P37.
 The test `a_bucket_whose_name_was_used_before_takes_writes_while_the_old_ring_has_no_quorum` in `cli/tests/cluster/s3.rs` is marked as expected to fail.
+
+Only that ring knows whether the call has applied, so a write that went on without it could apply twice, against P73. A first attempt is no exception, since it may arrive after its retry.
+Its signature's date could excuse it after half an hour, but that would rest P73 on the tool's clock. A whole fix would copy the old rings' tokens into the new project when it is created, which was not tried.

@@ -28,9 +28,17 @@ The gateway's test is `strangers_displace_no_connection_that_has_signed_a_reques
 - Under a shell's usual limit of 1,024 open files, the process ran out of files before its places were full, so nobody was displaced. The test had raised the limit for it. `keel web` and `keel s3` now raise their own
   (`a_gateway_may_open_more_files_than_a_shell_usually_allows`, `connections-use-up-a-gateways-files`).
 - A copy from a project whose name S3 does not allow takes a route of its own, which did not keep its connection. So strangers could cut such a copy off (`connections-that-copy-are-displaced`).
-- They can still cut off the start of an upload of unknown length: [K33a](K33a.md).
+- They could also cut off the start of an upload of unknown length: [K33a](K33a.md).
+
+## The transfers' memory
+
+1,000 transfers could have 8 GiB in flight. A client now counts all that its windows hold. From 58 MiB on, a transfer starts a chunk only while it has no more than an equal part of that, so stalled transfers stop no other.
+Over seven transfers at once have narrower windows than before, which was not timed. The test is `many_transfers_together_hold_only_the_widest_window_and_a_chunk_each` in `client/src/core/content/window.rs`.
+Planted: `transfers-have-no-common-bound`.
+
+One window could also grow to 80 MiB, where P41 promises 60. It now stops at 58, which by arithmetic lowers the top rate over a path of 300 ms from 280 to 200 MB/s.
+The test is `one_transfer_holds_no_more_than_the_documents_say`. Planted: `transfer-holds-more-than-is-promised`.
 
 ## Still open
 
-Nothing bounds the memory of all of a gateway's transfers together. 1,000 may have 8 GiB in flight.
-`many_transfers_together_hold_only_the_widest_window_and_a_chunk_each` in `client/src/core/content/window.rs` is marked as expected to fail. It adds up the windows, and does not weigh the process.
+Each connection also has buffers of its own: a few MiB, and up to 64 MiB of an `aws-chunked` body. Only the 1,000 connections bound their sum. No test weighs the process under that load.

@@ -1,6 +1,6 @@
 # K33a: strangers can cut off the start of an S3 upload of unknown length
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -13,8 +13,12 @@ A connection that has signed an earlier request is safe.
 
 ## Fix
 
-None was made. The gateway would have to check signatures itself, ahead of the library. An access key's id is no secret, so it cannot earn the place. Before K33's fix, the same strangers kept every new client out, which was worse.
+Before it reads such a body, the gateway shows the request's head alone to a second instance of the library, which has no operations (`s3/src/front/early.rs`). A valid signature keeps the connection.
+
+## Cost
+
+Such a request's signature is checked twice.
 
 ## Tests
 
-`strangers_cut_off_no_slow_upload_of_unknown_length` in `cli/tests/cluster/s3.rs` is marked as expected to fail.
+`strangers_cut_off_no_slow_upload_of_unknown_length` in `cli/tests/cluster/s3.rs`. Planted: `connections-that-upload-from-a-pipe-are-displaced`.

@@ -40,6 +40,12 @@ pub enum Error {
     NotStored(FailureReport),
     #[error("no server gave an answer in time: {0}")]
     Unavailable(FailureReport),
+    /// A listing of several pages could have shown half of a move.
+    #[error(
+        "files kept being moved during the listing, and the project does not keep the versions that they replaced; \
+         try again when the moves have ended, or keep old versions"
+    )]
+    KeepsMoving,
     #[error("every answer failed verification: {0}")]
     Unverified(FailureReport),
     #[error(
@@ -162,6 +168,7 @@ impl Error {
             | Self::RoomElsewhere(_)
             | Self::Refused(Refusal::Frozen)
             | Self::NotStored(_)
+            | Self::KeepsMoving
             | Self::Unavailable(_) => Class::Unavailable,
             Self::Denied | Self::ChangedHands { .. } | Self::Refused(Refusal::Denied | Refusal::Quota) => {
                 Class::Denied

@@ -58,11 +58,14 @@ impl Document for Memory {
 impl Profile {
     /// `$KEEL_HOME`, or else `keel` in the XDG state directory.
     pub fn usual_place() -> Result<PathBuf, Error> {
-        let variable = |name| std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
-        variable(HOME_VARIABLE)
-            .or_else(|| Some(variable("XDG_STATE_HOME")?.join("keel")))
-            .or_else(|| Some(variable("HOME")?.join(".local/state/keel")))
+        path_in(HOME_VARIABLE)
+            .or_else(|| Some(Self::state_directory()?.join("keel")))
             .ok_or_else(|| Error::io("cannot find your profile")(io::Error::other("set KEEL_HOME")))
+    }
+
+    /// The XDG state directory, which is the same for all profiles of an account.
+    pub fn state_directory() -> Option<PathBuf> {
+        path_in("XDG_STATE_HOME").or_else(|| Some(path_in("HOME")?.join(".local/state")))
     }
 
     /// Writes a profile. If the folder holds a profile of the same cluster and user, its memory is kept. A profile
@@ -290,6 +293,10 @@ fn read<T>(folder: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Option<T>) ->
 /// Reads the `memory` file. Damage is an error, since starting afresh would silently let reads go backward.
 fn read_memory(folder: &Path) -> Result<Memory, Error> {
     if folder.join(MEMORY).exists() { document(folder, MEMORY) } else { Ok(Memory::default()) }
+}
+
+fn path_in(variable: &str) -> Option<PathBuf> {
+    std::env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from)
 }
 
 fn read_directory(folder: &Path) -> Result<Directory, Error> {

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use keel_proof::balance::Policy;
 use keel_proof::catalog::{Announcement, LAYOUT, Record};
-use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key};
+use keel_proof::catalog::{administrators_key, announcement_key, group_key, ring_key, token_of_claim};
 use keel_proof::content::Content;
 use keel_proof::guard::Subject;
 use keel_proof::limits::METADATA_BYTES;
@@ -69,7 +69,8 @@ impl Execution {
         let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };
         let record = Record::from_metadata(metadata).filter(own).ok_or(Refusal::Denied)?;
         require(*condition == Condition::Absent && record.key() == *key, Refusal::Denied)?;
-        require(*content == Content::of_chunk(&[]) && *metadata == record.to_metadata(), Refusal::Invalid)?;
+        let claim = record.to_claim(token_of_claim(metadata));
+        require(*content == Content::of_chunk(&[]) && *metadata == claim, Refusal::Invalid)?;
         self.check_record(&record)
     }
 

@@ -41,6 +41,7 @@ impl Execution {
             replacements.push(self.plan_replacement(&mut ledger, key, previous.as_ref(), version)?);
         }
         self.apply_replacements(project, ledger, replacements)?;
+        self.state.note_move(project, self.time)?;
         Ok(Outcome::Saved(writes.first().map(|(.., saved)| saved.number).unwrap_or_default()))
     }
 }

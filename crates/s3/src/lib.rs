@@ -18,3 +18,8 @@ mod front;
 
 pub use front::{AccessKey, Gateway, REGION};
 pub use keel_http::{Options, Tls};
+
+/// The sizes of the parts that a version with this metadata was uploaded in, if the gateway noted them.
+pub fn part_sizes(metadata: &keel_proof::Metadata) -> Option<Vec<u64>> {
+    bucket::Labels(metadata.clone()).part_sizes()
+}

@@ -290,6 +290,20 @@ fn a_links_writer_cannot_wipe_out_its_mark_by_dating_it_later() {
     );
 }
 
+#[test]
+fn no_profile_of_an_account_follows_a_link_that_one_of_them_downloaded() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    plant(&cluster, &[("links/data", "120777", "../outside"), ("s/key", "100644", "x")]);
+    // The link in `copy` has no mark of any kind.
+    shell.script("mkdir -p outside/sub copy; keel sync keel://demo/links work; ln -s ../outside copy/data");
+    let other = Shell::elsewhere(&cluster);
+    let mut download =
+        other.command(&format!("cp keel://demo/s/key {}/", shell.path("copy/data/sub").display()));
+    download.env("XDG_STATE_HOME", shell.profile.folder().join("state"));
+    crate::harness::fails(&mut download, 2, "came from Keel");
+}
+
 // Known issue E2a.
 #[test]
 #[should_panic(expected = "the download went through the link")]

@@ -69,6 +69,33 @@ fn a_listing_of_many_pages_sees_a_move_whole_or_not_at_all() {
 }
 
 #[test]
+fn a_listing_of_many_pages_shows_no_half_of_a_move_where_no_old_version_is_kept() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.run("project set demo --keep-versions 0");
+    shell.script("mkdir -p f/a1; cd f; touch a1/x $(seq -f m%g 2500); keel cp -r . keel://demo/f");
+    // Each listing's count of the names of one file, or `None` if it gave up.
+    let seen_during = |work: &str| {
+        std::thread::scope(|threads| {
+            let worker = threads.spawn(|| shell.script(&format!("for n in $(seq 80); do {work}; done")));
+            let mut seen = Vec::new();
+            while !worker.is_finished() {
+                let listed = shell.command("ls -r keel://demo/f/").output().unwrap();
+                let gave_up = String::from_utf8_lossy(&listed.stderr).contains("kept being moved");
+                assert_eq!(listed.status.code(), Some(if gave_up { 5 } else { 0 }));
+                let names = String::from_utf8(listed.stdout).unwrap();
+                seen.push((!gave_up).then(|| names.lines().filter(|name| name.ends_with("/x")).count()));
+            }
+            seen
+        })
+    };
+    let seen = seen_during("keel mv -r keel://demo/f/a$n keel://demo/f/a$((n + 1))");
+    assert!(seen.iter().flatten().all(|names| *names == 1), "half of a move was seen: {seen:?}");
+    let seen = seen_during("keel cp f/m1 keel://demo/f/z; keel rm keel://demo/f/z");
+    assert!(seen.iter().all(|names| *names == Some(1)), "saves and deletes stopped a listing: {seen:?}");
+}
+
+#[test]
 fn of_two_moves_of_one_file_at_once_only_one_happens() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

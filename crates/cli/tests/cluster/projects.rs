@@ -40,7 +40,7 @@ impl<'a> Shell<'a> {
 
     pub fn command(&self, line: &str) -> std::process::Command {
         let mut command = self.cluster.keel(&line.split(' ').collect::<Vec<_>>());
-        command.current_dir(&self.folder).env(HOME_VARIABLE, self.profile.folder());
+        command.current_dir(&self.folder).envs(self.places());
         command
     }
 
@@ -60,7 +60,15 @@ impl<'a> Shell<'a> {
         let programs = Path::new(KEEL).parent().unwrap().display();
         let mut shell = std::process::Command::new("sh");
         shell.args(["-ec", script]).env("PATH", format!("{programs}:{}", std::env::var("PATH").unwrap()));
-        succeeds(shell.current_dir(&self.folder).env(HOME_VARIABLE, self.profile.folder()))
+        succeeds(shell.current_dir(&self.folder).envs(self.places()))
+    }
+
+    /// Each profile is in an account of its own.
+    fn places(&self) -> [(&str, std::path::PathBuf); 2] {
+        [
+            (HOME_VARIABLE, self.profile.folder().into()),
+            ("XDG_STATE_HOME", self.profile.folder().join("state")),
+        ]
     }
 
     pub fn json(&self, line: &str, field: &str) -> Vec<Value> {

@@ -130,6 +130,28 @@ fn an_operation_takes_only_the_parameters_and_headers_that_it_implements() {
 }
 
 #[test]
+fn a_value_that_is_not_text_cannot_be_added_to_a_signed_header() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let head =
+        gateway.sign("DELETE /demo/a", &["amz-sdk-invocation-id:one"], "") + "connection:close\r\n\r\n";
+    let (line, rest) = head.split_once("\r\n").unwrap();
+    let send = |added: &[u8]| {
+        let (mut stream, mut status) = (gateway.begin(&format!("{line}\r\n")), [0; 12]);
+        stream.write_all(&[added, rest.as_bytes()].concat()).unwrap();
+        stream.read_exact(&mut status).unwrap();
+        String::from_utf8_lossy(&status[9..]).into_owned()
+    };
+    assert_eq!(send(b""), "204");
+    shell.script("echo new | keel cp - keel://demo/a");
+    // The first would hide the call's token, and the second a chunked body from its limit.
+    let statuses = [&b"amz-sdk-invocation-id:\xff\r\n"[..], b"x-amz-content-sha256:\xff\r\n"].map(send);
+    assert_eq!(shell.run("cat keel://demo/a"), "new\n");
+    assert_eq!(statuses, ["400", "400"]);
+}
+
+#[test]
 fn strangers_displace_no_connection_that_has_signed_a_request() {
     raise_file_limit();
     let cluster = Cluster::start();
@@ -153,9 +175,7 @@ fn strangers_displace_no_connection_that_has_signed_a_request() {
     }
 }
 
-// Known issue K33a.
 #[test]
-#[should_panic(expected = "the upload was cut off")]
 fn strangers_cut_off_no_slow_upload_of_unknown_length() {
     raise_file_limit();
     let cluster = Cluster::start();
@@ -404,19 +424,33 @@ fn a_retry_whose_xml_is_damaged_is_not_told_that_its_call_failed() {
     assert_eq!(attempt(2, other, sound), 200);
 }
 
+#[test]
+fn the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes() {
+    check_the_certificate_of_a_joined_file("open", "");
+}
+
 // Known issue K17.
 #[test]
 #[should_panic(expected = "exit status: 7")]
-fn the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes() {
+fn the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes() {
+    check_the_certificate_of_a_joined_file("secret", "--private");
+}
+
+fn check_the_certificate_of_a_joined_file(project: &str, options: &str) {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
+    shell.run(format!("project create {project} {options}").trim_end());
     let (gateway, parts) = (Gateway::start(&shell, ""), ["a".repeat((5 << 20) + 1), "b".repeat(2 << 20)]);
-    let begun = gateway.ask("POST /demo/joined?uploads=", &[], "").1;
+    let begun = gateway.ask(&format!("POST /{project}/joined?uploads="), &[], "").1;
     let upload = begun.split_once("<UploadId>").unwrap().1.split_once('<').unwrap().0;
     let mut list = String::new();
     for (number, part) in (1..).zip(&parts) {
         assert_eq!(
-            gateway.status(&format!("PUT /demo/joined?partNumber={number}&uploadId={upload}"), &[], part),
+            gateway.status(
+                &format!("PUT /{project}/joined?partNumber={number}&uploadId={upload}"),
+                &[],
+                part
+            ),
             200
         );
         shell.write("part", part);
@@ -424,22 +458,53 @@ fn the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes() {
         list += &format!("<Part><PartNumber>{number}</PartNumber><ETag>{etag}</ETag></Part>");
     }
     let list = format!("<CompleteMultipartUpload>{list}</CompleteMultipartUpload>");
-    assert_eq!(gateway.status(&format!("POST /demo/joined?uploadId={upload}"), &[], &list), 200);
+    assert_eq!(gateway.status(&format!("POST /{project}/joined?uploadId={upload}"), &[], &list), 200);
     shell.write("joined", parts.concat());
-    shell.run("certificate export keel://demo/joined proof");
+    shell.run(&format!("certificate export keel://{project}/joined proof"));
     shell.run("certificate check proof --local joined");
+    shell.write("longer", parts.concat() + "b");
+    shell.fails("certificate check proof --local longer", 7, "not shown to be of");
 }
 
-// Known issue F9b.
+// Known issue E10a.
 #[test]
-#[should_panic(expected = "the bucket was made twice")]
-fn a_creation_whose_gateway_stopped_before_it_was_noted_applies_once() {
+#[should_panic(expected = "the file has neither name")]
+fn a_tools_pages_show_no_half_of_a_move() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     let gateway = Gateway::start(&shell, "");
-    // A first attempt leaves just this, if its gateway stops before the new ring has noted the call.
+    shell.run("cp keel://demo/hello.txt keel://demo/z-moved");
+    let first = gateway.ask("GET /demo?max-keys=1", &[], "").1;
+    shell.run("mv keel://demo/z-moved keel://demo/a-moved");
+    let pages = first + &gateway.ask("GET /demo?marker=hello.txt", &[], "").1;
+    assert!(pages.contains("-moved</Key>"), "the file has neither name");
+}
+
+#[test]
+fn a_creation_whose_gateway_stopped_before_it_was_noted_applies_once() {
+    let mut cluster = Cluster::start();
+    // The first attempt claims the name, and its gateway is killed while the new project's ring has no quorum.
+    let (stopping, down) = (Gateway::start(&Shell::new(&cluster), ""), ["bergen-primary", "lisbon-primary"]);
+    cluster.kill(&down);
+    let head = stopping.sign("PUT /reef", &["amz-sdk-invocation-id:one", "amz-sdk-request:attempt=1"], "");
+    let _first = stopping.begin(&format!("{head}content-length:0\r\n\r\n"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let user = runtime.block_on(async { cluster.profile().connect().unwrap() });
+    eventually("the name is claimed", || {
+        matches!(
+            runtime.block_on(user.client().look_up_project("reef", keel_client::Recency::Fresh)),
+            Ok(Some(_))
+        )
+    });
+    drop(stopping);
+    down.into_iter().for_each(|name| cluster.restart(name));
+    let shell = Shell::new(&cluster);
+    eventually("the ring saves", || {
+        shell.command("cp keel://demo/hello.txt keel://demo/a").output().unwrap().status.success()
+    });
     shell.script("keel project create reef; keel project rm reef");
-    gateway.attempt("PUT /reef", 2);
+    let gateway = Gateway::start(&shell, "");
+    assert_eq!(gateway.attempt("PUT /reef", 2), 200);
     assert_eq!(gateway.status("HEAD /reef", &[], ""), 404, "the bucket was made twice");
 }
 

@@ -172,6 +172,18 @@ fn a_file_that_a_program_has_open_to_write_is_neither_replaced_nor_deleted() {
 }
 
 #[test]
+fn a_kept_file_that_was_written_to_is_reported_and_neither_uploaded_nor_deleted() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    // No state of a file has the digest in this name.
+    shell.script("mkdir -p d/.keel-kept-$(id -u); echo 1 > d/a; (cd d/.keel-kept-*; echo late > 0.0.0.a)");
+    shell.fails("sync d keel://demo/d", 4, "a program wrote to this file after");
+    assert_eq!(shell.run("ls -r keel://demo/d"), "d/a\n");
+    shell.fails("sync --delete --force keel://demo/d d", 4, "a program wrote to this file after");
+    shell.script("rm d/.keel-kept-*/0.0.0.a; keel sync keel://demo/d d");
+}
+
+#[test]
 fn a_first_sync_does_not_undo_a_newer_change_of_permissions() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

@@ -2,7 +2,7 @@
 //!
 //! Every edit writes a text that no other edit does. A text may vanish only if a person who had a copy
 //! overwrote or deleted it. After every sync, each other text must still be somewhere. Meanwhile folders come back
-//! from backups, copies fail, syncs are killed, programs keep files open, and links lead to a folder that no sync may touch.
+//! from backups, copies fail, syncs are killed, programs keep files open or mapped, and links lead to a folder that no sync may touch.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use keel_client::Draft;
 use keel_proof::Hash;
 
 use crate::harness::Cluster;
@@ -142,14 +143,26 @@ struct Writer {
     old: BTreeSet<String>,
 }
 
-/// Has each of a folder's files opened by a program.
-fn open_files(top: &Path) -> Vec<Writer> {
+/// A [`Writer`] that has only a mapping, and no descriptor.
+const MAPPER: &str = "
+import mmap, os, sys
+mapped = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+os.closerange(3, 100)
+print(flush=True)
+text = sys.stdin.buffer.read()
+mapped[:len(text)] = text
+os._exit(0)";
+
+/// Has each of a folder's files opened or mapped by a program.
+fn open_files(top: &Path, maps: bool) -> Vec<Writer> {
     let is_file = |name: &&str| {
         top.join(name).is_file() && !Path::new(name).ancestors().any(|it| top.join(it).is_symlink())
     };
     let open = |name| {
-        let (path, mut command) = (top.join(name), Command::new("sh"));
-        command.args(["-ec", "exec 3<>\"$0\"; echo; cat >&3"]).arg(&path);
+        let line =
+            if maps { ["python3", "-c", MAPPER] } else { ["sh", "-ec", "exec 3<>\"$0\"; echo; cat >&3"] };
+        let (path, mut command) = (top.join(name), Command::new(line[0]));
+        command.args(&line[1..]).arg(&path);
         let mut program = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         program.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
         Writer { program, name, inode: path.metadata().unwrap().ino(), old: texts(&path) }
@@ -161,8 +174,25 @@ fn unstorable(shell: &Shell, folder: &str) -> PathBuf {
     shell.path(folder).join(OsStr::from_bytes(b"\xe9"))
 }
 
-/// With `has_more_faults`, programs keep files open during the syncs, and the project is now and then made anew.
-fn run(shell: &Shell, seed: u64, has_more_faults: bool) {
+/// Makes every upload of bytes fail, and the downloads of some names, or lets them work again.
+fn break_copies(shell: &Shell, folders: &[String], is_broken: bool) {
+    shell.run(&format!("project set demo --quota {}", if is_broken { "1" } else { "unlimited" }));
+    for (folder, name) in folders.iter().flat_map(|folder| ["a", "g"].map(|name| (folder, name))) {
+        let draft = shell.path(folder).join(Draft::hidden_name(name.as_ref()));
+        _ = if is_broken { fs::create_dir(draft) } else { fs::remove_dir(draft) };
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum More {
+    Nothing,
+    /// Programs keep files open during the syncs, and the project is now and then made anew.
+    OpenFilesAndReusedNames,
+    /// Programs keep files mapped during the syncs, and copies that a sync has begun fail.
+    MappingsAndFailedCopies,
+}
+
+fn run(shell: &Shell, seed: u64, more: More) {
     let (mut rng, mut wanted) = (SeededRng { seed, throws: 0 }, BTreeSet::new());
     let mut more_rng = SeededRng { seed: !seed, throws: 0 };
     let (shared, names) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
@@ -176,7 +206,7 @@ fn run(shell: &Shell, seed: u64, has_more_faults: bool) {
         BTreeSet::from_iter([first, second, "all"].iter().flat_map(|it| texts(&shell.path(it))))
     };
     for round in 0..ROUNDS {
-        if has_more_faults && more_rng.below(10) == 0 {
+        if more == More::OpenFilesAndReusedNames && more_rng.below(10) == 0 {
             shell.script(&format!(
                 "keel rm -r keel://demo; keel project rm --erase-history demo; keel project create demo
                  mkdir -p empty; keel cp -r empty {shared}"
@@ -191,8 +221,17 @@ fn run(shell: &Shell, seed: u64, has_more_faults: bool) {
             choose_sync(shell, &folder.name, &shared, &mut rng)
         });
         let writers = names.each_ref().map(|name| {
-            if has_more_faults && more_rng.below(2) == 0 { open_files(&shell.path(name)) } else { Vec::new() }
+            let has_writers = more != More::Nothing && more_rng.below(2) == 0;
+            if has_writers {
+                open_files(&shell.path(name), more == More::MappingsAndFailedCopies)
+            } else {
+                Vec::new()
+            }
         });
+        let is_broken = more == More::MappingsAndFailedCopies && more_rng.below(3) == 0;
+        if is_broken {
+            break_copies(shell, &names, true);
+        }
         let start = |line| shell.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         for (mut sync, codes) in syncs.each_ref().map(|(line, codes)| (start(line), codes)) {
             if rng.below(10) == 0 {
@@ -202,8 +241,14 @@ fn run(shell: &Shell, seed: u64, has_more_faults: bool) {
                 continue;
             }
             let ended = sync.wait_with_output().unwrap();
-            let is_expected = ended.status.code().is_some_and(|code| codes.contains(&code));
+            let is_expected = ended
+                .status
+                .code()
+                .is_some_and(|code| codes.contains(&code) || is_broken && [1, 6].contains(&code));
             assert!(is_expected, "seed {seed}, round {round}: {ended:?}");
+        }
+        if is_broken {
+            break_copies(shell, &names, false);
         }
         // What is written through an open file replaces its text, as any edit does.
         for (folder, writers) in folders.iter().zip(writers) {
@@ -237,12 +282,19 @@ fn run(shell: &Shell, seed: u64, has_more_faults: bool) {
 fn no_series_of_edits_and_syncs_loses_an_edit() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    (0..SEEDS).for_each(|seed| run(&shell, seed, false));
+    (0..SEEDS).for_each(|seed| run(&shell, seed, More::Nothing));
 }
 
 #[test]
 fn no_series_of_edits_and_syncs_loses_an_edit_with_open_files_and_reused_names() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
-    (0..SEEDS).for_each(|seed| run(&shell, seed, true));
+    (0..SEEDS).for_each(|seed| run(&shell, seed, More::OpenFilesAndReusedNames));
+}
+
+#[test]
+fn no_series_of_edits_and_syncs_loses_an_edit_with_mapped_files_and_failed_copies() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    (0..SEEDS).for_each(|seed| run(&shell, seed, More::MappingsAndFailedCopies));
 }

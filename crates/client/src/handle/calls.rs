@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keel_proof::Time;
 use keel_proof::call::{Action, CALL_RETENTION, Call, Effect};
-use keel_proof::catalog::{Record, project_key};
+use keel_proof::catalog::{Record, project_key, token_of_claim};
 use keel_proof::limits::PAGE_ITEMS;
 use keel_proof::upload::{PartsPage, UploadId, UploadsPage};
 use keel_proof::{Found, Hash, Invalid, Key, Op, Outcome, ProjectId, Query, Setting, Versioning};
@@ -91,6 +91,10 @@ impl User {
                 if let (true, Some(Record::Project(project))) =
                     (is_removed, Record::from_metadata(&version.metadata))
                 {
+                    // The call that created the project may have stopped before the ring heard of it.
+                    if version.author == self.key() && token_of_claim(&version.metadata) == Some(token) {
+                        return Ok(Some(Effect::Cancelled));
+                    }
                     let asked =
                         unpinned.submit_bare(Key::new(project.id, path), token, Action::Recall).await?;
                     if let Outcome::Repeated(effect) = asked.value {

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
-use keel_proof::{EpochChange, SiteId, Version, VersionNumber};
+use keel_proof::{EpochChange, Hash, SiteId, Version, VersionNumber};
 use keel_proof::{KeyRange, Op, ProvenLayout, Right};
 
 use super::names::NAME_LEASE;
@@ -251,7 +251,19 @@ impl User {
     /// Claims the name in the catalog, and then founds the project in its ring. If it is interrupted between the
     /// two steps, calling it again finishes the job.
     pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
-        self.found_project(self.plan_project(name, home, faults).await?).await
+        self.create_project_once(name, home, faults, None).await
+    }
+
+    /// As [`Self::create_project`], for one attempt of a call. The claim has the call's token, where
+    /// [`Self::effect_in_removed`] finds it.
+    pub async fn create_project_once(
+        &self,
+        name: &str,
+        home: SiteId,
+        faults: u8,
+        token: Option<Hash>,
+    ) -> Result<Project, Error> {
+        self.claim_and_found(self.plan_project(name, home, faults).await?, token).await
     }
 
     /// As [`Self::create_project`], for a project whose files only its members can read. This user holds its key.
@@ -275,6 +287,10 @@ impl User {
 
     /// As [`Self::create_project`], for a caller who chooses the ring and the id.
     pub async fn found_project(&self, wanted: Project) -> Result<Project, Error> {
+        self.claim_and_found(wanted, None).await
+    }
+
+    async fn claim_and_found(&self, wanted: Project, token: Option<Hash>) -> Result<Project, Error> {
         wanted.check().map_err(Error::Invalid)?;
         let (name, home, faults) = (wanted.name.clone(), wanted.home, wanted.faults);
         let is_private = wanted.id.is_private();
@@ -290,7 +306,7 @@ impl User {
 
         let record = Record::Project(wanted);
         let key = record.key();
-        let claim = self.prepare_save(&key, Bytes::new(), Condition::Absent, record.to_metadata()).await?;
+        let claim = self.prepare_save(&key, Bytes::new(), Condition::Absent, record.to_claim(token)).await?;
         let claim = self.submit(&claim).await?;
         if !matches!(claim.value, Outcome::Conflict { .. }) {
             claim.saved()?;

@@ -5,6 +5,9 @@ use keel_proof::{Header, Key, Listed};
 use super::{Page, Paging, User};
 use crate::{Certified, Error, Recency};
 
+/// How often a listing may start again because a page was torn.
+const RESTARTS: u8 = 5;
+
 /// Reads a listing from its first page to its last.
 pub struct Lister<'a> {
     user: &'a User,
@@ -17,13 +20,14 @@ pub struct Lister<'a> {
     next: Option<(String, Recency)>,
     /// The header at whose time the rest of its range is listed.
     fixed: Option<Header>,
+    restarts: u8,
 }
 
 impl<'a> Lister<'a> {
     /// Lists the live files whose path starts with `prefix.path`, from the path `from` on.
     pub fn new(user: &'a User, prefix: Key, from: &str, recency: Recency) -> Self {
         let next = Some((from.to_owned(), recency));
-        Self { user, prefix, delimiter: None, deleted: false, asked: recency, next, fixed: None }
+        Self { user, prefix, delimiter: None, deleted: false, asked: recency, next, fixed: None, restarts: 0 }
     }
 
     /// The next items, which may be none, or `None` at the end.
@@ -35,14 +39,21 @@ impl<'a> Lister<'a> {
     /// moment.
     pub async fn next_of(&mut self, wanted: usize) -> Result<Option<Vec<Listed>>, Error> {
         // Several headers may have one time. So the pages of a ring's first header are held back until they are all
-        // that is needed, or a header with a later time shows that the first's time names one state.
+        // that is needed, or a header with a later time shows that the first's time names one state. The pages of
+        // that time are held back too, since a later one may be torn.
         let (mut held, mut first) = (Vec::new(), None::<Header>);
         let Some((start, _)) = self.next.clone() else { return Ok(None) };
-        while let Some(page) = self.read(wanted.saturating_sub(held.len())).await? {
+        loop {
+            let page = match self.read(wanted.saturating_sub(held.len())).await {
+                Err(Error::KeepsMoving) if self.restarts < RESTARTS => {
+                    (self.restarts, self.fixed) = (self.restarts + 1, None);
+                    self.next = Some((start, self.asked));
+                    return Ok(Some(Vec::new()));
+                }
+                page => page?,
+            };
+            let Some(page) = page else { break };
             let (header, Page { items, .. }) = (page.certificate.header.clone(), page.value);
-            if self.fixed.is_some() {
-                return Ok(Some(items));
-            }
             if let Some(first) = first.take_if(|first| *first != header) {
                 self.fixed = Some(first).filter(|first| first.time < header.time);
                 // After a split, the start may be in a ring that this user has not read yet.
@@ -52,10 +63,10 @@ impl<'a> Lister<'a> {
                 return Ok(Some(Vec::new()));
             }
             held.extend(items);
-            if held.len() >= wanted || !self.goes_on_in(&header) {
+            if held.len() >= wanted || !self.goes_on_in(self.fixed.as_ref().unwrap_or(&header)) {
                 break;
             }
-            first = Some(header);
+            first = self.fixed.is_none().then_some(header);
         }
         Ok(Some(held))
     }

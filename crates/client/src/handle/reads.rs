@@ -165,7 +165,8 @@ impl User {
         self.list_at(prefix, paging, None, recency).await
     }
 
-    /// Like [`Self::list`]. With a `moment`, the files are as they were then.
+    /// Like [`Self::list`]. With a `moment`, the files are as they were then, and the page may be
+    /// [torn](Error::KeepsMoving).
     pub(super) async fn list_at(
         &self,
         prefix: &Key,
@@ -181,6 +182,9 @@ impl User {
         };
         let key = query.key().unwrap_or_else(|| prefix.clone());
         let (reading, provenance) = self.ask(&key, query, None, recency).await?;
+        if reading.found == Found::Torn {
+            return Err(Error::KeepsMoving);
+        }
         let Found::Page { mut items, next } = reading.found else { unreachable!("a page was looked up") };
         let versions = items.iter_mut().filter_map(|item| match item {
             Listed::File { path, version } => Some((&**path, version)),

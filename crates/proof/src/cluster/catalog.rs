@@ -11,6 +11,7 @@ use crate::{Administrators, Answer, Blob, Committee, Cut, Invalid, Key, Metadata
 use crate::{EpochChange, Hash, RingId, RingPlan, Server, Site, SiteId, Time, encode};
 
 const LABEL: &str = "record";
+const CALL_LABEL: &str = "call";
 
 /// The records under this prefix are those that amend a [`crate::Directory`].
 pub const LAYOUT: &str = "layout/";
@@ -232,6 +233,19 @@ impl Record {
     pub fn from_metadata(metadata: &Metadata) -> Option<Self> {
         borsh::from_slice(metadata.get(LABEL)?).ok()
     }
+
+    /// The metadata of the save that claims a project's name. It has the token of the call that makes the claim, if
+    /// there is one.
+    pub fn to_claim(&self, token: Option<Hash>) -> Metadata {
+        let mut metadata = self.to_metadata();
+        metadata.extend(token.map(|token| (CALL_LABEL.to_owned(), encode(&token).into())));
+        metadata
+    }
+}
+
+/// The token in a claim: see [`Record::to_claim`].
+pub fn token_of_claim(metadata: &Metadata) -> Option<Hash> {
+    borsh::from_slice(metadata.get(CALL_LABEL)?).ok()
 }
 
 pub fn administrators_key() -> Key {

@@ -41,6 +41,13 @@ impl Builder {
         self.uncut.drain(..self.uncut.len() - rest.len());
     }
 
+    /// Ends a chunk here, as one ends at the end of each part of a file that was joined. More bytes must follow.
+    pub fn cut(&mut self, out: &mut Vec<Chunk>) {
+        if !self.uncut.is_empty() {
+            emit(std::mem::take(&mut self.uncut).into(), &mut self.indexer, out);
+        }
+    }
+
     pub fn finish(mut self, out: &mut Vec<Chunk>) -> Content {
         emit(self.uncut.into(), &mut self.indexer, out);
         self.indexer.finish(out)

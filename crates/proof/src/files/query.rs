@@ -127,6 +127,9 @@ pub enum Found {
     News(Vec<(u64, News)>),
     NextChange(Option<ProjectChange>),
     Transfers(Transfers),
+    /// A result of `ListAt`: a file's version of that moment is no longer kept, and files have been moved since. The
+    /// page could show half of a move.
+    Torn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

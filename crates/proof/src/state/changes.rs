@@ -101,6 +101,11 @@ impl Changes {
         self.insert_long(&section(project, Part::Ledger), schema::TAKEOVERS, &all)
     }
 
+    /// Notes that files of the project were moved at this time, which listings need to know (rule Q5).
+    pub fn note_move(&mut self, project: ProjectId, time: Time) -> Result<(), MissingNode> {
+        self.map.insert(&section(project, Part::Ledger), schema::MOVED, &time)
+    }
+
     pub fn is_revoked(&self, user: &PublicKey) -> Result<bool, MissingNode> {
         Ok(self.map.get::<()>(REVOKED, &user.0)?.is_some())
     }

@@ -132,6 +132,12 @@ fn version_at(
     Ok(if is_kept { found } else { Some(latest) })
 }
 
+fn has_moved_since(map: &mut Reader<impl Fetch>, project: ProjectId, moment: Time) -> Lookup<bool> {
+    let timeline: Timeline = long_values::get(map, RING, &encode(&Note::Timeline))?.unwrap_or_default();
+    let moved: Option<Time> = map.get(&section(project, Part::Ledger), schema::MOVED)?;
+    Ok(moved.is_some_and(|moved| moved > moment && timeline.is_present(moved)))
+}
+
 /// Whether a page should end. The proof's size counts too, since a deleted file adds to the proof and adds no item.
 pub(super) fn is_full(map: &Reader<impl Fetch>, items: usize, limit: u32) -> bool {
     items >= limit.clamp(1, PAGE_ITEMS) as usize || map.fetched_bytes() > PAGE_PROOF_BYTES
@@ -165,6 +171,10 @@ impl Listing<'_> {
                 && let Some(latest) = version.take_if(|latest| latest.time > moment)
             {
                 version = version_at(map, &Key::new(self.prefix.project, path), latest, moment)?;
+                let is_later = version.as_ref().is_some_and(|version| version.time > moment);
+                if is_later && has_moved_since(map, self.prefix.project, moment)? {
+                    return Ok(Found::Torn);
+                }
             }
             let shown = version.filter(|version| version.content.is_some() || self.deleted);
             item = match (shown, self.folder_of(path)) {

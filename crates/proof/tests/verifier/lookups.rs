@@ -304,22 +304,21 @@ fn a_listing_at_a_moment_shows_a_file_that_was_saved_while_the_clocks_were_ahead
     assert_eq!(ring.ask(list_at(now, None)), Found::Page { items: ring.plain_listing("", None), next: None });
 }
 
-// Known issue E10a.
+/// Rule Q5.
 #[test]
-#[should_panic(expected = "the file has neither name")]
-fn a_listing_at_a_moment_shows_a_moved_file_whose_old_version_is_not_kept() {
-    let mut ring = Ring::timed([("old".into(), true)], Time);
-    let mut changes = ring.state.change();
-    for (path, number, live) in [("old", 2, false), ("new", 1, true)] {
-        changes.add_version(&file(path), None, &version(number, live)).unwrap();
+fn a_listing_at_a_moment_is_torn_if_a_version_is_not_kept_and_files_have_moved_since() {
+    let page = Found::Page { items: vec![], next: None };
+    for (moved, found) in [(None, page.clone()), (Some(Time(1)), page), (Some(Time(2)), Found::Torn)] {
+        let mut ring = Ring::timed([("old".into(), true)], Time);
+        let mut changes = ring.state.change();
+        for (path, number, live) in [("old", 2, false), ("new", 1, true)] {
+            changes.add_version(&file(path), None, &version(number, live)).unwrap();
+        }
+        moved.into_iter().for_each(|time| changes.note_move(file("").project, time).unwrap());
+        ring.state = changes.finish().unwrap();
+        ring.certificate = certify(&ring.state, committee(1).range);
+        assert_eq!(ring.ask(list_at(Time(1), None)), found);
     }
-    ring.state = changes.finish().unwrap();
-    ring.certificate = certify(&ring.state, committee(1).range);
-    assert_ne!(
-        ring.ask(list_at(Time(1), None)),
-        Found::Page { items: vec![], next: None },
-        "the file has neither name"
-    );
 }
 
 #[test]

@@ -113,7 +113,8 @@ pub async fn create_bucket(
     {
         return Ok(created);
     }
-    // The project's ring remembers the call, so that no other attempt makes the bucket again once it is deleted.
+    // No other attempt may make the bucket again once it is deleted. A claim has the token of the call that made it.
+    // The project's ring remembers the calls that found the name claimed.
     let remember = async |project: &Project, token: Option<Hash>| match token {
         Some(token) => match user.use_up(Key::new(project.id, ""), token).await {
             Err(Error::Refused(_)) => Ok(()),
@@ -144,7 +145,7 @@ pub async fn create_bucket(
     // A creation that was cut short keeps its home, which another gateway may have chosen.
     let (home, faults) =
         claimed.map_or((home, directory.usual_faults(home)), |project| (project.home, project.faults));
-    let project = match user.create_project(&name, home, faults).await {
+    let project = match user.create_project_once(&name, home, faults, attempt.token).await {
         Err(Error::NameTaken(_))
             if client.known_project(&name).is_none_or(|project| project.owner == user.key()) =>
         {

@@ -11,20 +11,21 @@ use http::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use http::{HeaderName, HeaderValue};
 use s3s::dto::StreamingBlob;
 use s3s::header::X_AMZ_CONTENT_SHA256;
-use s3s::{HttpRequest, S3Result};
+use s3s::{Body, HttpRequest, S3Result};
 
+use super::early::EarlyCheck;
 use crate::api::UnknownLength;
 use crate::failure::fail;
 
 const DECODED_LENGTH: HeaderName = HeaderName::from_static("x-amz-decoded-content-length");
 
-/// The longest short body. It is buffered before the signature has been checked, so it must be small.
+/// The longest short body. It is buffered even for a stranger, so it must be small.
 const SHORT_BYTES: usize = 1024 * 1024;
 const SHORT_BODY_TIME: Duration = Duration::from_secs(60);
 
 /// Gives the request a length if it has none. This may add an `x-amz-` header, so it must come after the check
 /// that every such header is signed.
-pub(super) async fn supply(mut request: HttpRequest) -> S3Result<HttpRequest> {
+pub(super) async fn supply(mut request: HttpRequest, early: &EarlyCheck) -> S3Result<HttpRequest> {
     let headers = request.headers();
     let payload = headers.get(X_AMZ_CONTENT_SHA256).map_or(&b"UNSIGNED-PAYLOAD"[..], HeaderValue::as_bytes);
     if payload.starts_with(b"STREAMING-") {
@@ -39,7 +40,9 @@ pub(super) async fn supply(mut request: HttpRequest) -> S3Result<HttpRequest> {
         return Ok(request);
     }
     let is_unsigned = payload == b"UNSIGNED-PAYLOAD";
-    let (mut rest, mut start) = (std::mem::take(request.body_mut()), BytesMut::new());
+    let (head, mut rest) = request.into_parts();
+    early.keep_if_signed(&head).await;
+    let (mut request, mut start) = (HttpRequest::from_parts(head, Body::empty()), BytesMut::new());
     let deadline = tokio::time::Instant::now() + SHORT_BODY_TIME;
     while start.len() <= SHORT_BYTES {
         match tokio::time::timeout_at(deadline, rest.next()).await {

@@ -1,5 +1,6 @@
 //! The gateway's HTTP front end: the listener, the access keys, and the checks that come before any operation.
 
+mod early;
 mod errors;
 mod keel_source;
 mod keys;
@@ -26,6 +27,7 @@ use tokio::runtime::Runtime;
 use crate::api::{Api, ChunkLimit, XmlBody, escape_returns};
 use crate::bucket::{Account, Attempt};
 use crate::failure::Failure;
+use early::EarlyCheck;
 pub use keys::AccessKey;
 pub use keys::REGION;
 use quirks::Quirks;
@@ -75,8 +77,10 @@ impl Gateway {
         service
             .set_access(supported::Supported(XmlBudget::new(gateway.keys.iter().map(|key| key.id.clone()))));
         service.set_validation(supported::ProjectNames);
-        let service = service.build();
-        runtime.spawn(listener.serve(service_fn(move |request| answer(service.clone(), request))));
+        let (service, early) = (service.build(), EarlyCheck::new(&gateway.keys));
+        runtime.spawn(
+            listener.serve(service_fn(move |request| answer(service.clone(), early.clone(), request))),
+        );
         runtime.spawn(async move { client.warm(&[]).await });
         Ok(gateway)
     }
@@ -137,9 +141,13 @@ impl Drop for Gateway {
     }
 }
 
-async fn answer(service: S3Service, request: Request<Incoming>) -> Result<HttpResponse, Infallible> {
+async fn answer(
+    service: S3Service,
+    early: EarlyCheck,
+    request: Request<Incoming>,
+) -> Result<HttpResponse, Infallible> {
     let (quirks, resource) = (Quirks::of(request.headers()), request.uri().path().to_owned());
-    let response = match admit(request.map(Body::from)).await {
+    let response = match admit(request.map(Body::from), &early).await {
         Ok(request) => call(service, request).await,
         Err(refusal) => refusal.to_http_response().ok(),
     };
@@ -167,7 +175,7 @@ async fn call(service: S3Service, request: HttpRequest) -> Option<HttpResponse> 
     error.to_http_response().ok()
 }
 
-async fn admit(request: HttpRequest) -> S3Result<HttpRequest> {
+async fn admit(request: HttpRequest, early: &EarlyCheck) -> S3Result<HttpRequest> {
     signed::check(request.method(), request.uri(), request.headers())?;
-    Ok(XmlBody::watch(ChunkLimit::watch(length::supply(request).await?)))
+    Ok(XmlBody::watch(ChunkLimit::watch(length::supply(request, early).await?)))
 }

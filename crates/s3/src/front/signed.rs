@@ -5,7 +5,7 @@
 //! and only Signature Version 4 is accepted: no form uploads, and no Version 2.
 
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
-use http::{HeaderMap, Method, Uri};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
 use s3s::S3Result;
 
 use super::keys::REGION;
@@ -35,9 +35,17 @@ pub(super) fn check(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result
     // A request may have several lists of signed headers. A header must be in all of them, whichever s3s uses.
     let is_signed = |name| lists.iter().all(|list| list.split(';').any(|signed| signed == name));
     // The gateway adds a length of 0 to a request that has none, which would match a signed length of 0.
-    let is_listed = |name| lists.iter().any(|list| list.split(';').any(|it| it.eq_ignore_ascii_case(name)));
+    let is_listed =
+        |name: &str| lists.iter().any(|list| list.split(';').any(|it| it.eq_ignore_ascii_case(name)));
     if let Some(name) = LENGTHS.into_iter().find(|name| is_listed(name) && !headers.contains_key(*name)) {
         fail!(AccessDenied, "the header {name} is signed, but was not sent");
+    }
+    // s3s checks the signature without such a value, and the gateway would read it in place of the signed one.
+    let is_hidden = |(name, value): &(&HeaderName, &HeaderValue)| {
+        str::from_utf8(value.as_bytes()).is_err() && (is_listed(name.as_str()) || *name == PAYLOAD_HASH)
+    };
+    if let Some((name, _)) = headers.iter().find(is_hidden) {
+        fail!(InvalidRequest, "the header {name} is not UTF-8");
     }
     let mut names = headers.keys().map(|name| name.as_str());
     match names.find(|name| name.starts_with("x-amz-") && *name != PAYLOAD_HASH && !is_signed(*name)) {

@@ -95,7 +95,12 @@ fn is_of_file(
 ) -> Result<bool> {
     let unreadable = || format!("cannot read {}", path.display());
     if !project.id.is_private() {
-        return Ok(Some(content_of(path).with_context(unreadable)?) == version.content);
+        let matches = |parts: &[u64]| {
+            anyhow::Ok(Some(content_of(path, parts).with_context(unreadable)?) == version.content)
+        };
+        // A copy of a joined file keeps its labels, and may have been cut anew.
+        let parts = keel_s3::part_sizes(&version.metadata);
+        return Ok(parts.map_or(Ok(false), |parts| matches(&parts))? || matches(&[])?);
     }
     let open = || {
         let user = options.profile()?.connect()?;
@@ -112,11 +117,18 @@ fn is_of_file(
         .with_context(unreadable)
 }
 
-fn content_of(path: &Path) -> std::io::Result<Content> {
+/// The content of all of a file, if it begins with parts of these sizes.
+fn content_of(path: &Path, parts: &[u64]) -> std::io::Result<Content> {
     let (mut file, mut builder, mut bytes) =
         (File::open(path)?, Builder::default(), vec![0; CHUNK_BYTES as usize]);
-    while let length @ 1.. = file.read(&mut bytes)? {
-        builder.push(&bytes[..length], &mut Vec::new());
+    for size in parts.iter().chain([&u64::MAX]) {
+        let (mut part, mut is_first) = (file.by_ref().take(*size), true);
+        while let length @ 1.. = part.read(&mut bytes)? {
+            if std::mem::take(&mut is_first) {
+                builder.cut(&mut Vec::new());
+            }
+            builder.push(&bytes[..length], &mut Vec::new());
+        }
     }
     Ok(builder.finish(&mut Vec::new()))
 }

@@ -2,6 +2,7 @@
 //! enough on a slow path that no chunk queues until it times out.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use keel_machine::flow::{self, Feedback};
@@ -15,8 +16,9 @@ const NARROWEST: u64 = 2 * MIB;
 /// Enough for any path within a site.
 const AMPLE: u64 = 8 * MIB;
 
-/// Enough for 280 MB/s over a path of 300 ms. A client's transfers share it, though each may have `AMPLE`.
-const WIDEST: u64 = 80 * MIB;
+/// Enough for 200 MB/s over a path of 300 ms, and with two more chunks the 60 MiB that a transfer may hold. A client's
+/// transfers share it, though each may have `AMPLE` while they have less than this in flight together.
+const WIDEST: u64 = 58 * MIB;
 
 /// A chunk that takes longer than this spent most of the time in a queue.
 pub(super) const PROMPT: Duration = Duration::from_millis(1500);
@@ -33,6 +35,8 @@ pub struct Windows {
     open: Arc<()>,
     /// Those that have grown share the widest size equally.
     grown: Arc<()>,
+    /// The bytes that all of them have in flight.
+    under_way: AtomicU64,
 }
 
 /// The window of one upload or download.
@@ -50,8 +54,12 @@ impl Windows {
         Window { among: self, _open, share: None, flow: flow::Window::new(self.narrowest(), LIGHTEST) }
     }
 
+    fn count(&self) -> u64 {
+        Arc::strong_count(&self.open) as u64 - 1
+    }
+
     fn narrowest(&self) -> u64 {
-        LIGHTEST.max(NARROWEST / (Arc::strong_count(&self.open) as u64 - 1))
+        LIGHTEST.max(NARROWEST / self.count())
     }
 
     fn widest(&self) -> u64 {
@@ -61,13 +69,17 @@ impl Windows {
 }
 
 impl Window<'_> {
+    /// Once the client has `WIDEST` in flight, each transfer gets only an equal part of that. That is at least one
+    /// chunk, so transfers that stall stop no other.
     pub fn has_room(&self) -> bool {
-        self.flow.has_room()
+        let is_crowded = self.among.under_way.load(Ordering::Relaxed) >= WIDEST;
+        self.flow.has_room() && (!is_crowded || self.flow.under_way() <= WIDEST / self.among.count())
     }
 
     /// Starts a chunk.
     pub fn begin(&mut self, bytes: u64) {
         self.flow.begin(bytes);
+        self.among.under_way.fetch_add(bytes.max(LIGHTEST), Ordering::Relaxed);
     }
 
     /// Finishes a chunk, and adjusts the width by the time that the chunk took.
@@ -80,8 +92,15 @@ impl Window<'_> {
             (Feedback::Prompt, self.among.narrowest())
         };
         self.flow.end(bytes, feedback, narrowest..=self.among.widest());
+        self.among.under_way.fetch_sub(bytes.max(LIGHTEST), Ordering::Relaxed);
         let has_grown = self.flow.width() > AMPLE && self.flow.under_way() >= AMPLE / 2;
         self.share = has_grown.then(|| Arc::clone(&self.among.grown));
+    }
+}
+
+impl Drop for Window<'_> {
+    fn drop(&mut self) {
+        self.among.under_way.fetch_sub(self.flow.under_way(), Ordering::Relaxed);
     }
 }
 
@@ -126,9 +145,22 @@ mod tests {
         assert_eq!(after(&mut one, &[150]), WIDEST);
     }
 
-    // Known issue K33.
     #[test]
-    #[should_panic(expected = "the transfers hold")]
+    fn one_transfer_holds_no_more_than_the_documents_say() {
+        assert!(after(&mut Windows::default().open(), &[150]) + 2 * MIB <= 60 * MIB);
+    }
+
+    #[test]
+    fn transfers_that_stall_stop_no_other_and_leave_nothing_counted() {
+        let windows = Windows::default();
+        let mut stalled = [(); 100].map(|()| windows.open());
+        stalled.iter_mut().for_each(|window| window.begin(8 * MIB));
+        assert!(windows.open().has_room());
+        drop(stalled);
+        assert_eq!(windows.under_way.load(Ordering::Relaxed), 0);
+    }
+
+    #[test]
     fn many_transfers_together_hold_only_the_widest_window_and_a_chunk_each() {
         let windows = Windows::default();
         let mut transfers = Vec::from_iter((0..1000).map(|_| windows.open()));

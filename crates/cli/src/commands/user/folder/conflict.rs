@@ -35,6 +35,11 @@ pub enum Conflict {
     #[error("left alone, because a program has it open to write; close it there, and sync again")]
     Open,
     #[error(
+        "a program wrote to this file after a sync had replaced or deleted it; take what you need from it, and \
+         remove it"
+    )]
+    WrittenLate,
+    #[error(
         "left alone, because what the destination has under that name cannot be read; --force replaces it"
     )]
     Unreadable,

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keel_client::WHOLE;
 use keel_proof::content::Content;
-use keel_proof::{Key, ProjectId};
+use keel_proof::{Hash, Key, ProjectId};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
@@ -58,6 +58,11 @@ impl Stamp {
     /// Whether the two are the same but for the change time, which a rename moves.
     pub(super) fn is_renamed_from(self, earlier: Self) -> bool {
         Self { changed: earlier.changed, ..self } == earlier
+    }
+
+    /// A short text that a write changes, and a rename does not.
+    pub(super) fn digest(self) -> String {
+        format!("{:.16}", Hash::of("kept file 1", &(self.size, self.modified)))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A file system has no conditional rename. So the old file is checked, moved aside in one step, and checked again.
 //! If a write came between the two checks, or a program has the old file open to write, that file is put back.
+//! If nothing can tell whether a program has it open, it is [kept].
 
 use std::ffi::OsStr;
 use std::io;
@@ -12,8 +13,8 @@ use keel_client::Draft;
 use rustix::fs::{AtFlags, RenameFlags, linkat, renameat, renameat_with, unlinkat};
 use rustix::io::Errno;
 
-use super::writers::{has_writer, hold_writers};
-use super::{Conflict, LocalEntry, LocalPath, Stamp};
+use super::writers::{Writer, find_writer, hold_writers};
+use super::{Conflict, LocalEntry, LocalPath, Stamp, kept};
 
 /// What must be at a local path for a change to go ahead: the counterpart of a ring's `Condition`.
 #[derive(Clone, Copy)]
@@ -56,7 +57,8 @@ impl Target<'_> {
         let is_guarded = matches!(expect, Expect::Unchanged(_));
         let lease = is_guarded.then(|| hold_writers(self.folder, self.name)).flatten();
         self.check(expect)?;
-        ensure!(!is_guarded || lease.is_some() || !has_writer(self.folder, self.name), Conflict::Open);
+        let is_open = || find_writer(self.folder, self.name) == Writer::Found;
+        ensure!(!is_guarded || lease.is_some() || !is_open(), Conflict::Open);
         change()
     }
 
@@ -78,7 +80,7 @@ impl Target<'_> {
                         if checked.is_err() {
                             self.exchange_back(&aside, written).with_context(|| kept_as(&aside))?;
                         }
-                        checked
+                        checked.map(|writer| _ = self.keep_if_unsure(&aside, stamp, writer))
                     }
                     Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => {
                         self.replace_in_two_steps(&aside, expect)
@@ -113,14 +115,27 @@ impl Target<'_> {
     fn remove_then(&self, expect: Expect, then: impl FnOnce() -> Result<()>) -> Result<()> {
         let aside = self.aside();
         renameat(self.folder, self.name, self.folder, &aside).map_err(io::Error::from)?;
-        let checked =
-            if let Expect::Unchanged(stamp) = expect { self.check_aside(&aside, stamp) } else { Ok(()) };
-        let unlink = |()| Ok(unlinkat(self.folder, &aside, AtFlags::empty()).map_err(io::Error::from)?);
-        let removed = checked.and_then(|()| then()).and_then(unlink);
+        let remove = || {
+            let stamp = if let Expect::Unchanged(stamp) = expect { Some(stamp) } else { None };
+            let writer = stamp.map(|stamp| self.check_aside(&aside, stamp)).transpose()?;
+            then()?;
+            if !stamp.zip(writer).is_some_and(|(stamp, writer)| self.keep_if_unsure(&aside, stamp, writer)) {
+                unlinkat(self.folder, &aside, AtFlags::empty()).map_err(io::Error::from)?;
+            }
+            Ok(())
+        };
+        let removed = remove();
         if removed.is_err() {
             self.take_name(&aside).with_context(|| kept_as(&aside))?;
         }
         removed
+    }
+
+    /// Keeps the old file if it may have a writer, and tells whether it did. One on another file system than the top
+    /// cannot be kept.
+    fn keep_if_unsure(&self, aside: &str, stamp: Stamp, writer: Writer) -> bool {
+        let is_draft = Draft::is_hidden_name(&self.name.to_string_lossy());
+        writer == Writer::Unknown && !is_draft && kept::keep(self.folder, aside, self.path, stamp).is_ok()
     }
 
     fn exchange(&self, other: &str) -> Result<(), Errno> {
@@ -154,11 +169,12 @@ impl Target<'_> {
 
     /// Checks a file that has been moved aside, where no more programs can open it. Writers are looked for first,
     /// since one may write and close at any moment. That also opens the file, which makes NFS fetch its stamp anew.
-    fn check_aside(&self, aside: &str, stamp: Stamp) -> Result<()> {
+    fn check_aside(&self, aside: &str, stamp: Stamp) -> Result<Writer> {
         let aside = OsStr::new(aside);
-        ensure!(!has_writer(self.folder, aside), Conflict::Open);
+        let writer = find_writer(self.folder, aside);
+        ensure!(writer != Writer::Found, Conflict::Open);
         ensure!(matches!(self.stamp_of(aside), Ok(Some(now)) if now.is_renamed_from(stamp)), Conflict::Raced);
-        Ok(())
+        Ok(writer)
     }
 
     fn stamp_of(&self, name: &OsStr) -> Result<Option<Stamp>> {

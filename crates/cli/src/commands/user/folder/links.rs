@@ -4,13 +4,15 @@
 //! The profile has an empty file for each such link. It knows a link by its own name and its target, which stay the
 //! same when the folder that holds the link is moved or copied.
 //!
-//! For the sake of other profiles, the folder that holds such links also lists them in an extended attribute, if its
+//! The account's state directory has the same files, for the account's other profiles.
+//!
+//! For the sake of other accounts, the folder that holds such links also lists them in an extended attribute, if its
 //! file system has those. The list is a Bloom filter, so no number of links can overflow it. And each link
 //! has [`MARK_TIME`] as its access time, which needs no such attribute.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{env, io};
@@ -24,6 +26,7 @@ use super::LocalPath;
 use crate::commands::user::exit::usage;
 
 const FOLDER: &str = "links";
+const ACCOUNTS_FOLDER: &str = "keel-links";
 
 const ATTRIBUTE: &str = "user.keel.links";
 /// With 100 downloaded links in a folder, one in a thousand of the user's own links there is taken for one.
@@ -37,22 +40,24 @@ pub(super) const MARK_TIME: i64 = 4_102_444_800;
 /// The most links that Linux follows in one path.
 const MOST_LINKS: usize = 40;
 
-pub struct DownloadedLinks(PathBuf);
+pub struct DownloadedLinks {
+    of_profile: PathBuf,
+    of_account: Option<PathBuf>,
+}
 
 impl DownloadedLinks {
     pub fn of(profile: &Profile) -> Self {
-        Self(profile.folder().join(FOLDER))
+        let of_account = Profile::state_directory().map(|state| state.join(ACCOUNTS_FOLDER));
+        Self { of_profile: profile.folder().join(FOLDER), of_account }
     }
 
     /// Notes a link durably. Call it before the link is made.
     pub fn note(&self, link: &LocalPath, target: &OsStr) -> Result<()> {
         let (folder, name) = link.open_parent()?;
         let mark = mark(&name, target);
-        fs::create_dir_all(&self.0)?;
-        File::create(self.0.join(mark.to_string()))?;
-        File::open(&self.0)?.sync_all()?;
-        File::open(self.0.join(".."))?.sync_all()?;
-        // Not every folder can have the attribute.
+        add_to_notes(&self.of_profile, mark)?;
+        // Not every account has a home to write in, and not every folder can have the attribute.
+        _ = self.of_account.as_ref().map(|notes| add_to_notes(notes, mark));
         _ = add_to_filter(&folder.into(), mark);
         Ok(())
     }
@@ -80,7 +85,9 @@ impl DownloadedLinks {
             let has_mark_time = path
                 .symlink_metadata()
                 .is_ok_and(|link| link.atime() == MARK_TIME || link.mtime() >= MARK_TIME);
-            if self.0.join(mark.to_string()).try_exists()? || is_in_filter(&reached, mark) || has_mark_time {
+            let is_noted = self.of_profile.join(mark.to_string()).try_exists()?
+                || self.of_account.as_ref().is_some_and(|notes| notes.join(mark.to_string()).exists());
+            if is_noted || is_in_filter(&reached, mark) || has_mark_time {
                 let [link, target] = [&path, &target].map(|path| LocalPath::top(path));
                 return usage(format!(
                     "{link} is a link to {target}, which came from Keel; remove it, or name what you \
@@ -94,6 +101,13 @@ impl DownloadedLinks {
 
 fn mark(name: &OsStr, target: &OsStr) -> Hash {
     Hash::of("downloaded link 1", &(name.as_encoded_bytes(), target.as_encoded_bytes()))
+}
+
+fn add_to_notes(notes: &Path, mark: Hash) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(notes)?;
+    File::create(notes.join(mark.to_string()))?;
+    File::open(notes)?.sync_all()?;
+    File::open(notes.join(".."))?.sync_all()
 }
 
 /// The four bits that stand for a mark in a filter, each as a byte's index and a mask.

@@ -12,7 +12,7 @@ use keel_proof::limits::PATH_BYTES;
 use rustix::fs::{Access, AtFlags, Dir};
 
 use super::entry::Special;
-use super::{Entry, Excludes, Kind, LocalEntry, LocalPath};
+use super::{Entry, Excludes, Kind, LocalEntry, LocalPath, kept};
 use crate::commands::user::address::Address;
 use crate::commands::user::user_ctx::UserCtx;
 
@@ -120,7 +120,7 @@ impl Walk<'_> {
             if matches!(&*text, "." | "..") {
                 continue;
             }
-            if self.excludes.cover(&name) {
+            if self.excludes.cover(&name) || kept::is_folder_name(&text) {
                 self.listing.excluded.push(name);
             } else if Draft::is_hidden_name(&text) {
                 self.listing.drafts.push((name, path));

@@ -11,7 +11,7 @@ use keel_client::Draft;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use super::Kind;
+use super::{Kind, kept};
 use crate::commands::user::show::printable;
 
 const OPEN_FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
@@ -76,6 +76,11 @@ impl LocalPath {
         Self { below: self.below.join(name), ..self.clone() }
     }
 
+    /// The way from the top to here.
+    pub(super) fn name(&self) -> &Path {
+        &self.below
+    }
+
     pub(super) fn is_top(&self) -> bool {
         self.below.as_os_str().is_empty()
     }
@@ -121,7 +126,7 @@ impl LocalPath {
     }
 }
 
-fn open_subfolder(folder: &OwnedFd, name: &OsStr) -> Result<OwnedFd> {
+pub(super) fn open_subfolder(folder: &OwnedFd, name: &OsStr) -> Result<OwnedFd> {
     match rustix::fs::openat(folder, name, OPEN_FOLDER | OFlags::NOFOLLOW, Mode::empty()) {
         Err(Errno::LOOP | Errno::NOTDIR) => {
             bail!("{} is a link or a file, not a folder", printable(&name.to_string_lossy()))
@@ -131,9 +136,12 @@ fn open_subfolder(folder: &OwnedFd, name: &OsStr) -> Result<OwnedFd> {
 }
 
 /// Whether a component of a name is safe. A draft's name is not, since such a file could replace a download in
-/// progress.
+/// progress, and neither is that of a folder of kept files.
 fn is_plain(part: &str) -> bool {
-    !(matches!(part, "" | "." | "..") || part.contains('\0') || Draft::is_hidden_name(part))
+    !(matches!(part, "" | "." | "..")
+        || part.contains('\0')
+        || Draft::is_hidden_name(part)
+        || kept::is_folder_name(part))
 }
 
 impl fmt::Display for LocalPath {

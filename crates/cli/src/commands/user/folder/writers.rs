@@ -18,15 +18,32 @@ const SET_SIGNAL: libc::c_int = 10;
 
 const OWNER_WRITES: u32 = 0o200;
 
-/// It misses a program on another machine. In a file that gets no lease, it also misses other users' programs.
-pub(super) fn has_writer(folder: &OwnedFd, name: &OsStr) -> bool {
+/// The `statfs` types of Lustre, GPFS, BeeGFS, CephFS, GFS2 and OCFS2, where a lease may speak for one machine only.
+const CLUSTERED: [u32; 6] = [0x0bd0_0bd0, 0x4750_4653, 0x1983_0326, 0x00c3_6400, 0x0116_1970, 0x7461_636f];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Writer {
+    Found,
+    Absent,
+    /// None was found, but a program of another user or on another machine would not have been.
+    Unknown,
+}
+
+pub(super) fn find_writer(folder: &OwnedFd, name: &OsStr) -> Writer {
     // A link cannot be opened, and has no writers.
-    let Ok(file) = open_file(folder, name) else { return false };
-    let is_remote = rustix::fs::fstatfs(&file).is_ok_and(|it| REMOTE.contains(&(it.f_type as u32)));
+    let Ok(file) = open_file(folder, name) else { return Writer::Absent };
+    #[cfg(test)]
+    if tests::IS_BLIND.get() {
+        return Writer::Unknown;
+    }
+    let is_on =
+        |types: &[u32]| rustix::fs::fstatfs(&file).is_ok_and(|it| types.contains(&(it.f_type as u32)));
     match try_lease(&file) {
-        Ok(()) => false,
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock && !is_remote => true,
-        Err(_) => has_visible_writer(&file),
+        Ok(()) if is_on(&CLUSTERED) => Writer::Unknown,
+        Ok(()) => Writer::Absent,
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && !is_on(&REMOTE) => Writer::Found,
+        Err(_) if has_visible_writer(&file) => Writer::Found,
+        Err(_) => Writer::Unknown,
     }
 }
 
@@ -63,8 +80,15 @@ fn has_visible_writer(file: &File) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
+    use std::cell::Cell;
+
     use super::*;
+
+    thread_local! {
+        /// Hides every writer from this thread, as if it were on another machine.
+        pub static IS_BLIND: Cell<bool> = const { Cell::new(false) };
+    }
 
     #[test]
     fn a_writer_is_found_without_a_lease_and_a_reader_is_not() {

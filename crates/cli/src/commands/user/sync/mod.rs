@@ -7,7 +7,7 @@ mod plan;
 mod record;
 
 use std::cell::RefCell;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use serde_json::json;
@@ -15,7 +15,7 @@ use serde_json::json;
 use super::address::Place;
 use super::batch::Batch;
 use super::exit::usage;
-use super::folder::{DownloadedLinks, Excludes, LocalPath, require_slash_on_link};
+use super::folder::{DownloadedLinks, Excludes, LocalPath, require_slash_on_link, review_kept};
 use super::show::{Line, printable};
 use super::user_ctx::UserCtx;
 use apply::Applier;
@@ -87,9 +87,11 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
     }
     let mut batch = Batch::new(user_ctx);
     if !args.dry_run {
-        carry_out(user_ctx, args, top, plan, record, &mut batch)
+        carry_out(user_ctx, args, top.clone(), plan, record, &mut batch)
             .await
             .unwrap_or_else(|error| batch.add_error(error));
+        let written_late = top.iter().flat_map(|top| review_kept(top, SystemTime::now()));
+        written_late.for_each(|conflict| batch.add_error(conflict));
     } else if !is_idle {
         user_ctx.show(intentions(&plan))?;
     }
