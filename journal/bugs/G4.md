@@ -45,6 +45,20 @@ The script was run again, unchanged, after later changes. It passed each time, b
 | 2dbb5226 and [G4c](G4c.md)'s change, while other work swamped the machine | The wait was 0.5 to 0.9 s before the burst. Up to 56% of ten seconds' saves got no answer, and it took 50 s to clear. No run without the change had that load. |
 | the same, once more, with less other work | Every save was answered. The wait was 2.1 s in the burst's ten seconds, and then 0.3 to 0.6 s. |
 
+Six more runs came with the fix of [K40](K40.md), and **two of them failed**. The script had eight cores that other work was told to avoid, and the other 24 were swamped.
+
+| code | the machine's load | result |
+|---|---|---|
+| K40's first form | 83 to 80 | Passed. Every save was answered. |
+| the same | 105 to 168 | Passed. Every save was answered. |
+| the same | 172 to 212 | **Failed.** From the burst to the end, 34 to 73% got no answer. |
+| 47b92cad, before others' changes were merged | 97 to 146 | Passed. Every save was answered. |
+| the same | 116 to 192 | Passed. In one spell of ten seconds, 1% got no answer. |
+| the same | 134 to 140 | **Failed.** After the burst 14 to 29% got no answer, to the end, though the median wait was about a second. |
+
+Both failures began with a median wait of 0.5 s before the burst, and all passes with 0.3 s. So those runs had less room, but a load that was carried before the burst was not carried after it. That is not traced, and stays open under [G4b](G4b.md).
+No run without K40's fix was made beside these, so we have not shown that the fix is blameless.
+
 ## Cost
 
 While the members are overloaded, a lying or dead leader lasts up to 4 s longer, and a save that it ignores reaches a witness 2 to 4 s late. Liars can bring that about if one honest member is 200 ms slow. It also failed saves on rings that had room for them: see [G4a](G4a.md) and [G4c](G4c.md).

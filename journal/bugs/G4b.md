@@ -8,6 +8,8 @@ The load of [G4](G4.md) was tripled for two minutes, on a crowded machine. Goodp
 The largest primary grew from 305 to 374 MiB, and by only 6 MiB in the 50 s after that. Of the saves that were due 30 to 40 s after the overload, 32% got no answer, and 20 s later 1%.
 In a second run it was 16%, and the largest primary ended at 443 MiB.
 
+A burst of only 5 s can do lasting harm too, on primaries that have almost no room: see the last runs in [G4](G4.md).
+
 The simulator shows it too, with processors that are 200 times slower, and a load that is tripled for 40 s. With three seeds, 11 to 14 leaders were replaced. With the one that we followed, over half of the saves still got no answer 26 to 46 s after the overload.
 
 ## Cause

@@ -28,6 +28,16 @@ The script was run again, unchanged, after later changes. It passed each time, b
 | 2dbb5226 and [G4c](G4c.md)'s change, while other work swamped the machine | Every save was answered, in 0.24 to 0.58 s. The reads did not recover, as in G5b, and up to 23% of them failed. |
 | the same, once more, with less other work | Every save was answered, in 0.10 to 0.23 s. 1% of the reads failed in the pause's ten seconds, and they had recovered 20 s after it. |
 
+Five more runs came with the fix of [K40](K40.md), on the cores that [G4](G4.md) describes. Each passed, and answered every save. A sixth was stopped early, since the code had changed.
+
+| code | the machine's load | the reads |
+|---|---|---|
+| K40's first form | 80 to 105 | They recovered within 20 s. |
+| the same | 149 to 172 | They did not recover, and up to 6% failed. |
+| 47b92cad, before others' changes were merged | 146 to 116 | They recovered within 20 s. |
+| the same | 192 to 134 | They did not recover, and up to 33% failed. |
+| the same | 140 to 94 | They recovered within 55 s. |
+
 ## Cost
 
 See G4. With no pause, the script's saves waited 0.10 s at the median, and 99% of its reads 0.1 s, as before.
