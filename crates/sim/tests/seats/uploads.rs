@@ -14,6 +14,10 @@ const USER: usize = 1;
 
 /// Puts the chunks of a large file on the ring's members, and saves nothing.
 fn upload(sim: &mut Sim) -> Content {
+    upload_to(sim, &sim.members(RING))
+}
+
+fn upload_to(sim: &mut Sim, members: &[ServerId]) -> Content {
     sim.run_for(secs(3));
     let (content, chunks) = split(sim.rng.bytes(3_000_000).into());
     let delegation =
@@ -23,7 +27,7 @@ fn upload(sim: &mut Sim) -> Content {
     for chunk in chunks {
         let put =
             Message::Chunks(ToChunks::Upload(uploader, Step::Put { bytes: chunk.bytes, relays: Vec::new() }));
-        sim.members(RING).into_iter().for_each(|member| sim.inject_from_user(USER, member, put.clone()));
+        members.iter().for_each(|member| sim.inject_from_user(USER, *member, put.clone()));
     }
     sim.run_for(secs(2));
     content
@@ -58,6 +62,16 @@ fn an_upload_outlives_all_the_members_that_took_it_while_a_successor_is_silent()
         assert!(sim.holds_nothing_of(leaver, sim.projects[0]));
         sim.kill(leaver);
     }
+    finish(&mut sim, content);
+}
+
+#[test]
+fn a_leaver_hands_off_an_upload_that_no_other_member_has() {
+    let mut sim = cluster(1, [2]);
+    let content = upload_to(&mut sim, &servers([2]));
+    replace(&mut sim, servers([2]));
+    sim.run_for(secs(10));
+    assert!(sim.holds_nothing_of(ServerId(2), sim.projects[0]));
     finish(&mut sim, content);
 }
 
