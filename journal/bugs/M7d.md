@@ -14,6 +14,9 @@ The bound of [M7](M7.md) is one for the whole project, and a member does not not
 
 None was tried. It needs a bound for each writer, and so a sender in each lease. Such a writer could also fill the quota with saves, but those would name her.
 
+A count for each writer that is kept only in memory was considered, with a second allowance for those who did not fill the first. But a member cannot tell whose chunks have since been saved, so honest writers would be blamed in time.
+And their uploads would keep the project from ever being idle, so an upload that was abandoned by accident would never make way.
+
 ## Cost
 
 None. No saved version is at risk.
