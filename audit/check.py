@@ -71,7 +71,8 @@ def may_be_over_limit(index, name, version, keep, time):
 
 def was_over_limit(index, name, version, limit, time):
     """Whether more newer versions than the limit were surely kept for a whole sweep that began by `time`."""
-    erasures, sweep_us = erasures_above(index, name, version), SWEEP_S * 1e6
+    erasures = [it for it in erasures_above(index, name, version) if it["outcome"] != "refused"]
+    sweep_us = SWEEP_S * 1e6
     for moment in [time, *(it["start_us"] - sweep_us for it in erasures)]:
         newest = index.known_before(name, moment)
         erased = {it["asked"] for it in erasures if it["start_us"] - sweep_us < moment and it["asked"] <= newest}

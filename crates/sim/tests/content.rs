@@ -192,6 +192,30 @@ fn the_receipt_of_a_member_that_lost_its_disk_is_replaced_after_the_handover() {
     assert_eq!(sim.check(), Ok(()));
 }
 
+/// Of the members that the client knows of, one is gone and one is silent. So only two can reject its receipts.
+#[test]
+fn the_receipt_of_a_dead_member_is_replaced_while_another_member_is_silent() {
+    let mut sim = cluster(Shape { spares: vec![SiteId(0)], ..Shape::tolerating(1) });
+    let (dead, silent) = (ServerId(0), ServerId(3));
+    sim.lose(move |from, to, _| (from, to) == (Node::Server(silent), Node::User(USER)));
+    let (call, receipts) = claim(&mut sim, &noise(0, ONE_CHUNK));
+    assert_eq!(receipts[0].server, dead);
+    sim.cut_power(dead);
+    sim.operate(async move |operator| {
+        let mut moves = operator.plan_replacement(&operator.survey().await, &[dead])?;
+        moves.retain(|it| it.member_change.ring == RingId(1));
+        operator.carry_out(&vec![key("administrator", 0)], &moves, |_| {}).await
+    });
+    assert!(sim.run_until(secs(20), |sim| !sim.members(RingId(1)).contains(&dead)));
+    // The operator's job would go on to announce the new members in the catalog.
+    sim.operate(async |_| {});
+    sim.run_for(secs(2));
+    sim.reconnect();
+    sim.cut_power(silent);
+    saved(&mut sim, call);
+    assert_eq!(sim.check(), Ok(()));
+}
+
 #[test]
 fn an_abandoned_upload_is_collected_by_the_rings_time_and_by_no_clock() {
     let mut sim = cluster(Shape { secondaries: Vec::new(), ..Shape::tolerating(1) });

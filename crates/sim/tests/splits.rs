@@ -13,7 +13,7 @@ use keel_proof::{Condition, Found, Key, Listed, Outcome, RingId, ServerId, SiteI
 use keel_proof::{Epoch, Hash, Op, Phase, Setting, encode};
 use keel_sim::{Ask, CallId, Detail, Job, Node, Shape, Sim, Told, key};
 use keel_wire::admin::{Cursor, PAGE_ITEMS, Report};
-use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::consensus::{ToConsensus, ToMember, Update};
 use keel_wire::reply::{Declined, Reply};
 use keel_wire::{FRAME_BYTES, Message};
 
@@ -113,10 +113,33 @@ fn audit(sim: &mut Sim, user: usize) {
     }
     assert_eq!(paths, FILES);
     assert_eq!(sim.check(), Ok(()));
+    assert_eq!(keel_sim::finish_backfill(sim), Ok(()));
 }
 
 fn is_of(ring: RingId, message: &Message) -> bool {
     matches!(message, Message::Consensus(ToConsensus::Member { ring: of, .. }) if *of == ring)
+}
+
+/// Two members have no power, and two liars do all but tell clients of rejections. The ring saves all the while.
+#[test]
+fn a_large_save_whose_receipts_a_split_has_voided_gets_new_ones_beside_liars_and_a_power_cut() {
+    let mut sim = cluster(2, []);
+    let is_large = |update: &Update| !update.entry.receipts.is_empty();
+    sim.lose(move |_, _, message| {
+        matches!(message, Message::Consensus(ToConsensus::Submit { update, .. }) if is_large(update))
+    });
+    let call = begin_save(&mut sim, 1, "t", 65_537);
+    sim.run_for(secs(1));
+    split(&mut sim, RING, "m");
+    sim.reconnect();
+    [0, 3].into_iter().for_each(|server| sim.cut_power(ServerId(server)));
+    sim.lose(|from, _, message| {
+        matches!(from, Node::Server(ServerId(5 | 6)))
+            && matches!(message, Message::Reply(_, Reply::Declined(Declined::Invalid(..))))
+    });
+    save(&mut sim, 1, "t", 100);
+    saved(&mut sim, call);
+    assert_eq!(sim.check(), Ok(()));
 }
 
 #[test]

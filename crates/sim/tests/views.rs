@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keel_machine::RareEvent;
 use keel_proof::{Condition, Phase, RingId, ServerId};
-use keel_sim::{Ask, Capacity, Detail, NetworkFaults, Node, Shape, Sim};
+use keel_sim::{Ask, Capacity, Detail, NetworkFaults, Node, Processors, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 
@@ -222,6 +222,31 @@ fn a_leader_cannot_keep_its_backoff_by_making_every_block_slow() {
     }
 }
 
+/// The leader sends its proposals to one follower, its votes to all, and nothing else. So it answers no fetch.
+#[test]
+fn a_leader_cannot_keep_its_backoff_by_ignoring_fetches() {
+    let mut sim = with_long_backoff();
+    timed_save(&mut sim);
+    let leader = sim.leader(RING);
+    let favoured = Node::Server(ServerId((leader.0 + 1) % 4));
+    sim.lose(move |from, to, message| match message {
+        Message::Consensus(ToConsensus::Member { ring: RING, message, .. })
+            if from == Node::Server(leader) =>
+        {
+            match message {
+                ToMember::Propose { .. } => to != favoured,
+                other => !matches!(other, ToMember::Vote(_)),
+            }
+        }
+        _ => false,
+    });
+    let began = sim.now();
+    while sim.now() < began + Duration::from_secs(8) {
+        timed_save(&mut sim);
+    }
+    assert_ne!(sim.leader(RING), leader);
+}
+
 #[test]
 fn a_home_member_that_trails_is_not_asked_to_lead() {
     let (mut sim, home) = (Sim::new(0, Shape::tolerating(1), Detail::Faults), ServerId(1));
@@ -409,4 +434,27 @@ fn a_ring_that_is_slow_and_idle_takes_two_saves_a_second() {
     slow_network(&mut sim, 1200);
     begin_saves(&mut sim, 120, 500);
     assert_all_are_answered(sim);
+}
+
+/// Five idle rings take a fifth of a consensus thread that is 256 times slower than usual, and so should take
+/// three fifths of this one. But blocks are then late, and the leaders add empty ones until no time is left.
+// Known issue K74.
+#[test]
+#[should_panic(expected = "an idle cluster has no time for a save")]
+fn an_idle_cluster_saves_on_processors_that_can_carry_its_idle_work() {
+    assert!(saves_when_slowed_by(512));
+    assert!(saves_when_slowed_by(768), "an idle cluster has no time for a save");
+}
+
+fn saves_when_slowed_by(slowdown: u32) -> bool {
+    let processors = |slowdown| Some(Processors { slowdown });
+    let shape = Shape { projects: 4, processors: processors(1), ..Shape::tolerating(1) };
+    let mut sim = Sim::new(0, shape, Detail::Nothing);
+    sim.shape.processors = processors(slowdown);
+    for server in sim.shape.servers() {
+        sim.kill(server);
+        sim.start(server);
+    }
+    sim.run_for(Duration::from_secs(90));
+    sim.call(0, Ask::Save(sim.file("a"), vec![1].into(), Condition::Always)).outcome().is_some()
 }

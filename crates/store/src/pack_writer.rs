@@ -174,3 +174,39 @@ impl PackWriter {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use keel_proof::{Hash, ProjectId, Role};
+
+    use super::*;
+    use crate::Config;
+
+    /// The writer takes one long run of jobs. It is then held between the two checkpoints at the end of that run.
+    #[test]
+    fn the_queue_has_room_again_before_a_long_run_of_jobs_has_ended() {
+        let (folder, queue) = (tempfile::tempdir().unwrap(), Queue::new());
+        let shared = Shared::open(folder.path(), &Config::new(Role::Primary), Box::new(drop)).unwrap();
+        for nth in 0..34 {
+            let bytes = Blob::from(vec![nth; 1 << 20]);
+            let write = Write::Chunk(ChunkId { project: ProjectId(1), hash: Hash::of_bytes(&bytes) }, bytes);
+            queue.push(Job::Write(write), 1 << 20, false);
+        }
+        (0..2).for_each(|_| queue.push(Job::Checkpoint(Ticket::default(), Vec::new()), 0, true));
+        assert!(queue.is_busy());
+        queue.close();
+
+        let (chores, done) = mpsc::sync_channel(0);
+        let writer = PackWriter::new(Part::Chunks, Arc::new(shared), chores);
+        let is_busy = std::thread::scope(|threads| {
+            threads.spawn(|| writer.run(&queue).unwrap());
+            done.iter().find(|chore| matches!(chore, Chore::Checkpoint(..))).unwrap();
+            let is_busy = queue.is_busy();
+            done.iter().for_each(drop);
+            is_busy
+        });
+        assert!(!is_busy);
+    }
+}

@@ -61,6 +61,10 @@ fn a_change_at_the_destination_is_left_alone_in_either_direction() {
     shell.script("keel sync keel://demo/d e; echo \"a day's work\" > e/paper");
     shell.fails("sync keel://demo/d e", 4, CHANGED);
     assert_eq!(text(&shell, "e/paper"), "a day's work\n");
+    shell.script("touch -d @1 e/paper");
+    shell.fails("sync keel://demo/d e", 4, CHANGED);
+    assert_eq!(text(&shell, "e/paper"), "a day's work\n");
+    shell.script("touch e/paper");
     // One record serves both directions, so the edit goes up.
     shell.run("sync e keel://demo/d");
     assert_eq!(shell.run("cat keel://demo/d/paper"), "a day's work\n");

@@ -278,6 +278,52 @@ fn run(shell: &Shell, seed: u64, more: More) {
     ));
 }
 
+/// No fault excuses anything here: every sync ends with 0 or 4, and none leaves a draft. The links lead nowhere.
+#[test]
+fn syncs_without_faults_lose_no_edit_and_leave_no_draft() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    for seed in 0..3 {
+        let (mut rng, mut wanted) = (SeededRng { seed, throws: 0 }, BTreeSet::new());
+        let (shared, names) = (format!("keel://demo/{seed}"), PEOPLE.map(|name| format!("{name}{seed}")));
+        let folders = names.clone().map(|name| Folder { name, lost: Vec::new(), backups: 0 });
+        let [first, second] = &names;
+        shell.script(&format!(
+            "mkdir -p {first} outside; keel sync {first} {shared}; keel sync {shared} {second}"
+        ));
+        for round in 0..ROUNDS {
+            let lines = folders.each_ref().map(|folder| {
+                (0..rng.below(3)).for_each(|_| edit(&shell, folder, &mut rng, &mut wanted));
+                let (sync, name) = (["sync", "sync --delete"][rng.below(2)], &folder.name);
+                if rng.below(2) == 0 {
+                    format!("{sync} {shared} {name}")
+                } else {
+                    format!("{sync} {name} {shared}")
+                }
+            });
+            shell.script("rm -rf outside/*");
+            let start =
+                |line| shell.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+            for sync in lines.each_ref().map(|line| start(line)) {
+                let ended = sync.wait_with_output().unwrap();
+                assert!(matches!(ended.status.code(), Some(0 | 4)), "seed {seed}, round {round}: {ended:?}");
+            }
+            shell.script(&format!("rm -rf all; keel cp -r {shared} all || true"));
+            let kept =
+                BTreeSet::from_iter([first, second, "all"].iter().flat_map(|it| texts(&shell.path(it))));
+            assert!(
+                wanted.is_subset(&kept),
+                "seed {seed}, round {round}: {lines:?} lost {:?}",
+                &wanted - &kept
+            );
+        }
+        shell.script(&format!(
+            "keel sync --delete --force {first} {shared}; keel sync --delete --force {shared} {second}
+             diff -r --no-dereference {first} {second}; keel verify -r {shared} --local {second}"
+        ));
+    }
+}
+
 #[test]
 fn no_series_of_edits_and_syncs_loses_an_edit() {
     let cluster = Cluster::start();

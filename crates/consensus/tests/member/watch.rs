@@ -67,6 +67,37 @@ fn a_heartbeat_that_is_due_is_timed_like_a_request() {
     assert_eq!(stage.complaint(), Some(View(1)));
 }
 
+/// Member 1 is alone in view 1. To take it in, the member asks for its leader's next view, which is view 4.
+#[test]
+fn a_stray_is_taken_in_only_under_a_leader_that_is_fit() {
+    for is_fit in [true, false] {
+        let (mut stage, mut tip) = settled();
+        let progress = |tip: &Header, view, fit| Progress {
+            ring: RING,
+            epoch: Epoch(0),
+            view: View(view),
+            certified: tip.height,
+            fit,
+            busy: false,
+            link_is_full: false,
+            delay_ms: 0,
+            has_content_before: None,
+        };
+        stage.heartbeat(1, progress(&tip, 1, true));
+        lead(&mut stage, &mut tip, Duration::from_millis(1200));
+        assert_eq!(stage.complaint(), None);
+        for _ in 0..22 {
+            stage.heartbeat(0, progress(&tip, 0, is_fit));
+            stage.heartbeat(1, progress(&tip, 1, true));
+            stage.heartbeat(2, progress(&tip, 0, true));
+            tip = stage.child(&tip, 0);
+            certify(&mut stage, &tip);
+            stage.run_alone(Duration::from_millis(50));
+        }
+        assert_eq!(stage.said().any(|said| *said == ToMember::Complain(View(4))), is_fit);
+    }
+}
+
 #[test]
 fn a_censored_request_is_complained_of_and_relayed_to_every_member() {
     let (mut stage, mut tip) = settled();

@@ -195,6 +195,7 @@ fn attack(fault: &PlannedFault) -> Attack {
         FaultKind::Equivocate => Attack::Equivocate,
         FaultKind::ReplayOld => Attack::ReplayOld,
         FaultKind::SlowLeader => Attack::SlowLeader { delay },
+        FaultKind::RashLeader => Attack::RashLeader,
         FaultKind::Censor => Attack::Censor,
         FaultKind::Starve => Attack::Starve,
         FaultKind::ImitateCongestion => Attack::ImitateCongestion,

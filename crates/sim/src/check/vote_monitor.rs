@@ -29,8 +29,9 @@ pub struct VoteMonitor {
     /// When each member last sent a vote, and when its heartbeat last said that it was fit to vote.
     pub last_votes: BTreeMap<(ServerId, RingId), Duration>,
     pub last_fit: BTreeMap<(ServerId, RingId), Duration>,
-    /// When each member's heartbeats last showed a rise in its final height, and the height that they last showed.
-    pub last_rise: BTreeMap<(ServerId, RingId), (Duration, Height)>,
+    /// When each member's latest final header first became final on any server. It has all that was saved until then.
+    pub level_as_of: BTreeMap<(ServerId, RingId), Duration>,
+    first_final: BTreeMap<Hash, Duration>,
     finals: BTreeMap<(RingId, Height), Header>,
     /// The epoch of the first final block that holds each request.
     ordered: BTreeMap<RequestKey, Epoch>,
@@ -55,7 +56,8 @@ impl VoteMonitor {
             seats: BTreeMap::new(),
             last_votes: BTreeMap::new(),
             last_fit: BTreeMap::new(),
-            last_rise: BTreeMap::new(),
+            level_as_of: BTreeMap::new(),
+            first_final: BTreeMap::new(),
             finals: BTreeMap::new(),
             ordered: BTreeMap::new(),
             parents: BTreeMap::new(),
@@ -129,13 +131,6 @@ impl VoteMonitor {
                         .filter(|progress| progress.fit)
                         .map(|progress| ((server, progress.ring), now)),
                 );
-                for progress in rings {
-                    let (at, height) = self.last_rise.entry((server, progress.ring)).or_default();
-                    if *height < progress.certified {
-                        *at = now;
-                    }
-                    *height = progress.certified;
-                }
                 return Ok(());
             }
             _ => return Ok(()),
@@ -180,6 +175,7 @@ impl VoteMonitor {
     /// Records the headers that a server has made final, and checks that no other node has different ones.
     pub fn finalized<'a>(
         &mut self,
+        now: Duration,
         server: ServerId,
         epoch_chain: &EpochChain,
         mut headers: impl Iterator<Item = &'a Header>,
@@ -195,7 +191,11 @@ impl VoteMonitor {
                 .child_rings(Epoch(0))
                 .for_each(|new| _ = self.epoch_chains.entry(new.ring()).or_insert(new));
         }
-        headers.try_for_each(|header| self.check_final(header, || format!("s{server}")))
+        headers.try_for_each(|header| {
+            let first = *self.first_final.entry(header.hash()).or_insert(now);
+            self.level_as_of.insert((server, committee.ring), first);
+            self.check_final(header, || format!("s{server}"))
+        })
     }
 
     fn check_final(&mut self, header: &Header, who: impl Fn() -> String) -> Verdict {

@@ -240,7 +240,8 @@ impl Sim {
         );
         blocks.iter().for_each(|block| self.vote_monitor.note_order(block));
         let headers = blocks.iter().map(|block| &block.header).chain([header]);
-        self.violations.extend(self.vote_monitor.finalized(server, &snapshot.epoch_chain, headers).err());
+        let verdict = self.vote_monitor.finalized(self.now(), server, &snapshot.epoch_chain, headers);
+        self.violations.extend(verdict.err());
     }
 
     fn notice(&mut self, server: ServerId, notice: Notice) {

@@ -80,7 +80,8 @@ fn read(sim: &mut Sim, user: usize, recency: Recency) -> Result<(ServerId, Blob)
     }
 }
 
-/// Asserts that every version up to `latest` can be read, and that the checkers find no violation.
+/// Asserts that every version up to `latest` can be read, that the checkers find no violation, and that the present
+/// members come to hold all content.
 #[track_caller]
 fn audit(sim: &mut Sim, latest: VersionNumber) {
     let ask = |n| {
@@ -92,6 +93,7 @@ fn audit(sim: &mut Sim, latest: VersionNumber) {
         assert!(matches!(call.told(), Some(Told::Found(_, bytes)) if !bytes.is_empty()), "{call:?}");
     }
     assert_eq!(sim.check(), Ok(()));
+    assert_eq!(keel_sim::finish_backfill(sim), Ok(()));
 }
 
 fn begin_replacing(sim: &mut Sim, leavers: Vec<ServerId>) -> Job<Result<(), JobError>> {

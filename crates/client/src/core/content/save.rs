@@ -1,7 +1,7 @@
 //! A save of large content: first gather receipts, and then submit the update.
 //!
-//! Receipts travel outside the signed bytes. So if the ring rejects them, because they have expired or a member has
-//! been replaced, the client gathers new receipts for the same request.
+//! Receipts travel outside the signed bytes. So if f+1 members reject them, because they have expired, a member has
+//! been replaced or the ring has split, the client gathers new receipts for the same request.
 
 use keel_machine::Instant;
 use keel_proof::ServerId;
@@ -35,7 +35,7 @@ impl Save {
         content: Content,
     ) -> Result<Self, Error> {
         let is_getting_receipts = !signed_update.has_receipts();
-        let phase = phase(ctx, &session, &signed_update, content, is_getting_receipts)?;
+        let phase = phase(ctx, &session, &signed_update, content, is_getting_receipts, 0)?;
         Ok(Self { session, signed_update, content, phase, is_getting_receipts, renewals: 0 })
     }
 
@@ -47,7 +47,14 @@ impl Save {
             result => return Some(result.map_err(|error| self.unknown_if_submitted(error))),
         }
         self.is_getting_receipts = !self.is_getting_receipts;
-        match phase(ctx, &self.session, &self.signed_update, self.content, self.is_getting_receipts) {
+        match phase(
+            ctx,
+            &self.session,
+            &self.signed_update,
+            self.content,
+            self.is_getting_receipts,
+            self.renewals,
+        ) {
             Ok(next) => self.phase = next,
             Err(error) => return Some(Err(error)),
         }
@@ -71,6 +78,7 @@ fn phase(
     signed_update: &SignedUpdate,
     content: Content,
     is_getting_receipts: bool,
+    renewals: u32,
 ) -> Result<Box<dyn Task>, Error> {
     Ok(if is_getting_receipts {
         Box::new(GetReceipts::new(
@@ -83,7 +91,9 @@ fn phase(
         )?)
     } else {
         let ring = ctx.cluster_view.ring_of(&signed_update.request().key)?;
-        Box::new(Update::new(ctx, session.clone(), signed_update.clone(), ring))
+        Box::new(
+            Update::new(ctx, session.clone(), signed_update.clone(), ring).renewable(renewals < RENEWALS),
+        )
     })
 }
 

@@ -77,6 +77,8 @@ pub(crate) struct Update {
     throttled: Option<Instant>,
     /// Whether the client has had many updates open beside this one. The last of a copy's updates end with few.
     is_one_of_many: bool,
+    /// Whether the caller answers a rejection by gathering new receipts, and submitting the request again.
+    can_renew: bool,
     next_try: Instant,
     retries: u32,
     tally: Tally,
@@ -102,11 +104,18 @@ impl Update {
             has_narrowed_window: false,
             throttled: None,
             is_one_of_many: !ctx.cluster_view.ring(ring).update_window.has_few_open(),
+            can_renew: false,
             next_try: now + network + ctx.cluster_view.save_slack.allowed(),
             retries: 0,
             tally: Tally::default(),
             server_errors: ServerErrors::default(),
         }
+    }
+
+    /// With `can_renew`, the task ends as soon as f+1 members reject the update. A split or a handover voids its
+    /// receipts, and the members that we know of may then include too few that answer to make 2f+1.
+    pub fn renewable(self, can_renew: bool) -> Self {
+        Self { can_renew, ..self }
     }
 
     /// Sends the update to the leader and the witnesses, and asks for its outcome. A new epoch starts it again.
@@ -474,7 +483,8 @@ impl Update {
         self.server_errors.note(ctx, from, server_error);
         let committee = ctx.cluster_view.committee(self.ring);
         let said = committee.servers().filter_map(|member| self.server_errors.of(member));
-        if said.filter(|server_error| rejects(server_error, committee.epoch)).count() >= committee.quorum() {
+        let enough = if self.can_renew { committee.faults() + 1 } else { committee.quorum() };
+        if said.filter(|server_error| rejects(server_error, committee.epoch)).count() >= enough {
             return Some(Err(self.give_up(ctx)));
         }
         if self.sent_in < Some(committee.epoch) {

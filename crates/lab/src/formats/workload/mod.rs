@@ -159,6 +159,7 @@ pub enum FaultKind {
     Equivocate,
     ReplayOld,
     SlowLeader,
+    RashLeader,
     Censor,
     Starve,
     CostlyBlocks,
