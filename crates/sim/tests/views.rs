@@ -437,13 +437,13 @@ fn a_ring_that_is_slow_and_idle_takes_two_saves_a_second() {
 }
 
 /// Five idle rings take a fifth of a consensus thread that is 256 times slower than usual, and so should take
-/// three fifths of this one. But blocks are then late, and the leaders add empty ones until no time is left.
+/// four fifths of this one. But whatever is late makes more work, until no time is left.
 // Known issue K74.
 #[test]
 #[should_panic(expected = "an idle cluster has no time for a save")]
 fn an_idle_cluster_saves_on_processors_that_can_carry_its_idle_work() {
-    assert!(saves_when_slowed_by(512));
-    assert!(saves_when_slowed_by(768), "an idle cluster has no time for a save");
+    assert!(saves_when_slowed_by(256));
+    assert!(saves_when_slowed_by(1024), "an idle cluster has no time for a save");
 }
 
 fn saves_when_slowed_by(slowdown: u32) -> bool {

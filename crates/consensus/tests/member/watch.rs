@@ -86,8 +86,13 @@ fn a_stray_is_taken_in_only_under_a_leader_that_is_fit() {
         stage.heartbeat(1, progress(&tip, 1, true));
         lead(&mut stage, &mut tip, Duration::from_millis(1200));
         assert_eq!(stage.complaint(), None);
-        for _ in 0..22 {
-            stage.heartbeat(0, progress(&tip, 0, is_fit));
+        for step in 0..16 {
+            // The member stalls, and so restarts the timers by which it would have complained of the leader.
+            if step == 12 {
+                let stall = Duration::from_millis(300);
+                (stage.now.instant, stage.now.time) = (stage.now.instant + stall, stage.now.time + stall);
+            }
+            stage.heartbeat(0, progress(&tip, 0, is_fit || step < 8));
             stage.heartbeat(1, progress(&tip, 1, true));
             stage.heartbeat(2, progress(&tip, 0, true));
             tip = stage.child(&tip, 0);

@@ -273,6 +273,10 @@ impl SimulatedDisk {
         }
     }
 
+    pub fn has_checkpoint(&self, ring: RingId) -> bool {
+        self.contents.lock().checkpoints.contains_key(&ring)
+    }
+
     pub fn fill(&self) {
         self.contents.lock().nearly_full = true;
     }
