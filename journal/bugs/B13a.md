@@ -26,7 +26,8 @@ in it, and so need not wait. That would help only rings that are added to a runn
 
 Some storms now miss their limits, which are unchanged. At first the storms excused that, which made them less strict. Now such a seed fails under a name of its own (`check_liveness` in `sim/src/storm/healed.rs`), so `cargo xtask sim` reports it,
 and the tests take it for an expected failure. To be counted as this bug, an honest member must have been waiting during the check, in a ring with a member that lies or is down, and must have sat out the whole minute,
-which it reports as `gave_up_on_silent_member`. The check is then made once more, with the same limit, and the storm runs on, so that any other failure comes first. A wait in one ring can still be blamed for a late check in another.
+which it reports as `gave_up_on_silent_member`, or must still have been waiting when the check failed. A liar that is nearly silent can end the wait at any time (`heard_from_enough_members`), and until then the
+member's other rings wait too, for up to 10 s ([K59](K59.md)). The check is then made once more, with the same limit, and the storm runs on, so that any other failure comes first. A wait in one ring can still be blamed for a late check in another.
 
 ## Tests
 

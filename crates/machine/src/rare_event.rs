@@ -85,6 +85,8 @@ pub enum RareEvent {
     WaitedForSilentMember,
     /// Went on without a silent member after that minute. If the disks of the others were old, saves may be lost.
     GaveUpOnSilentMember,
+    /// Ended its wait for a silent member early, since enough members have answered after all.
+    HeardFromEnoughMembers,
     /// Began to wait for a silent member however long it takes, since this data folder is a copy and may be old. Start the
     /// silent member. If it is gone for good, see "A ring below quorum" in the runbook.
     WaitedWithCopiedFolder,

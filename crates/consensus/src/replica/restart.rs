@@ -359,6 +359,8 @@ impl Replica {
         if unheard.is_empty() || waited >= Some(grace) {
             if !unheard.is_empty() && grace > GRACE {
                 ctx.rare(ring, RareEvent::GaveUpOnSilentMember);
+            } else if *has_reported {
+                ctx.rare(ring, RareEvent::HeardFromEnoughMembers);
             }
             ctx.unchecked.remove(&ring);
             self.restart.unheard = unheard;

@@ -38,8 +38,8 @@ pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
 
 /// Runs a check of liveness. Known issue B13a: if members restart together and one that lies or is lost does not answer,
 /// rule R1 has them wait for [`LONG_GRACE`]. If an honest member of such a ring was waiting during a check that failed,
-/// and had to sit out the whole wait, the storm fails with [`LATE_FOR_A_SILENT_MEMBER`]. But it first makes the check
-/// again and runs to its end, so that this failure hides no other.
+/// and either sat out the whole wait or was still in it when the check failed, the storm fails with
+/// [`LATE_FOR_A_SILENT_MEMBER`]. But it first makes the check again and runs to its end, so that this failure hides no other.
 fn check_liveness<T>(
     sim: &mut Sim,
     check: impl Fn(&mut Sim) -> Result<T, Violation>,
@@ -52,10 +52,11 @@ fn check_liveness<T>(
         waits.retain(|&(ring, server), &mut (reported, gave_up)| {
             !is_silent(server) && has_silent(ring) && gave_up.unwrap_or(reported + LONG_GRACE) > began
         });
-        let gave_up = |sim: &Sim, seat| sim.long_waits[seat].1.is_some();
+        let has_ended =
+            |sim: &Sim, seat| sim.long_waits.get(seat).is_none_or(|(_, gave_up)| gave_up.is_some());
         let end = waits.values().map(|(reported, _)| *reported + LONG_GRACE).max().unwrap_or_default();
-        sim.run_until(end.saturating_sub(sim.now()), |sim| waits.keys().all(|seat| gave_up(sim, seat)));
-        if !waits.keys().any(|seat| gave_up(sim, seat)) {
+        sim.run_until(end.saturating_sub(sim.now()), |sim| waits.keys().all(|seat| has_ended(sim, seat)));
+        if !waits.keys().any(|seat| has_ended(sim, seat)) {
             return Err(violation);
         }
         sim.late

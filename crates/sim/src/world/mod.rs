@@ -92,6 +92,7 @@ pub struct Sim {
     /// The child rings whose split a server's chunks part was told of before their chunks were pinned (rule S4).
     pub unpinned_children: BTreeSet<(RingId, ServerId)>,
     /// Each member's latest long wait for a silent member (rule R1): when it reported the wait, and when it gave up.
+    /// A wait that has ended early is not listed.
     pub(crate) long_waits: BTreeMap<(RingId, ServerId), (Duration, Option<Duration>)>,
     /// The first check of liveness that failed because of such a wait.
     pub(crate) late: Option<crate::Violation>,
@@ -253,6 +254,7 @@ impl Sim {
                 match what {
                     RareEvent::WaitedForSilentMember => *wait.or_default() = (now, None),
                     RareEvent::GaveUpOnSilentMember => wait.or_default().1 = Some(now),
+                    RareEvent::HeardFromEnoughMembers => _ = self.long_waits.remove(&(ring, server)),
                     _ => {}
                 }
             }
