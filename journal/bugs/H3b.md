@@ -20,4 +20,4 @@ If an unnamed member is really gone, the command says so 30 s later. Other rings
 
 ## Tests
 
-`a_recovery_waits_for_a_survivor_that_is_still_starting` in `sim/tests/seats/successors.rs`.
+`a_recovery_waits_for_a_survivor_that_is_still_starting` in `sim/tests/seats/successors.rs`, and the planted bug `recovery-takes-a-starting-member-for-silent`.

@@ -21,4 +21,4 @@ None.
 
 ## Tests
 
-`nobody_accuses_an_honest_secondary_after_two_recoveries` in `sim/tests/seats/successors.rs` makes the second recovery at five moments, with a secondary that keeps up and one that does not. Every storm fails on a false accusation too.
+`nobody_accuses_an_honest_secondary_after_two_recoveries` in `sim/tests/seats/successors.rs` makes the second recovery at five moments, with a secondary that keeps up and one that does not. Run once with 20 more seeds, which makes 200 pairs of recoveries, it showed no accusation either. Every storm fails on a false accusation too.

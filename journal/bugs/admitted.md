@@ -67,25 +67,25 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |
 | K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open, and no fix keeps numbers consecutive: see [K60](K60.md). What such a number can destroy is narrowed: see [K60a](K60a.md). |
-| K66 | A storm left one update unanswered. | Not traced. |
-| K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Not traced. It may be G4. |
-| K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | Not traced. A later run of ten million files was read back in full. |
-| K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Not traced. |
-| K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Not traced. |
-| K71 | Many reads failed in runs that passed. | Not traced. |
-| K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Not traced. |
-| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Not traced. |
-| K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Not traced. |
-| K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Not traced. |
-| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Not traced. It may be G4. |
+| K66 | A storm left one update unanswered. | Not traced, since its record is gone. Starved runs leave updates unanswered for the reasons in [K67](K67.md), and [K78a](K78a.md) was another. |
+| K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Open: shown again, and traced in [K67](K67.md) to G4b and to faults that overlap on a starved machine. |
+| K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | Not run again at those sizes. Both audits had been stopped before their end, and no version is known to be lost. A later run of ten million files was read back in full. |
+| K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Same as G4b, as far as it showed again: saves took up to 13.4 s on a starved machine, but the leaders were replaced. See [K67](K67.md). |
+| K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Not traced, since the records are gone. Waits as long showed again on a starved machine: see [K67](K67.md). |
+| K71 | Many reads failed in runs that passed. | Same as [K67](K67.md): shown again, where rings had stalled for longer than a read may lag. |
+| K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
+| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Not traced. A smaller load showed a like step of about 30 MiB, which then levelled off: see [K67](K67.md). No server has run for an hour. |
+| K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
+| K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | It did not show with 300,000 files. Ten million were not tried again: see [K67](K67.md). |
+| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | It did not show in three runs at a load average of 160 to 185. The test is unchanged. |
 | K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
 | K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |
 | K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Fixed: [K78](K78.md). |
 | K81 | If servers take over 600 ms to answer, two slow answers make every later read wait 1 s or more. | No bug, apart from [D5](D5.md), which is fixed. Each answer lowers the wait to the time that it took, and a test now shows that. |
-| K84 | No test floods a secondary of the default size. | Open, in the tests. |
-| K85 | Two attacks by slow leaders are no longer tried, or are in no storm. | Open, in the tests. |
-| K86 | The simulator's scripted scenarios get only the looser checks of progress and of what is kept. | Open, in the tests. |
-| K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Narrowed. The stray's free turn now has `a_member_that_strays_twice_in_a_minute_is_fetched_back_both_times` in `sim/tests/views.rs`. The rest is open, in the tests. |
+| K84 | No test floods a secondary of the default size. | Fixed: `a_secondary_of_the_default_size_takes_bounded_memory_in_a_flood_too`. |
+| K85 | Two attacks by slow leaders are no longer tried, or are in no storm. | Fixed. The storms draw the rash leader, the lab has `rash_leader`, and the old attack is back as `a_leader_cannot_keep_its_backoff_by_ignoring_fetches`. For the rash leader's bar, see [K72](K72.md). |
+| K86 | The simulator's scripted scenarios get only the looser checks of progress and of what is kept. | Narrowed. The audits of the scenarios of moves, recoveries and splits now demand that the present members hold all content. Under a lying leader, a member must have caught up, and not only advanced. A limit by age still seldom binds in a storm. |
+| K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Fixed. These have a test and a planted bug each: `stray-has-no-free-turn`, `stray-is-taken-in-under-a-dead-leader`, `queue-is-freed-only-after-a-whole-run` and `child-ring-inherits-from-a-fork`. The client's part of the fix for slow disks got no new test. The test that passed without its fix is of code that is gone, since the ring now decides a version's id. |
 | K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete. | Open, in the tests. It does now refuse a message that is larger than a frame, and with crowds of clients it shows the collapses of saves in [G4](G4.md) and [G5](G5.md). |
 | K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Open, in the tests. The fixes in this folder added tests of some, but the list has not been gone through. |
 | Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Fixed: see [Q1](Q1.md). |

@@ -1,0 +1,43 @@
+# K67: on starved machines, storms leave updates unanswered and reads failed
+
+**State:** open
+
+This also covers K66 and K69 to K71, and says what was run for K68, K73, K75 and K76. Nothing of the first sightings was kept, so each cause is that of the new runs.
+Those were made once each unless a count is given, with the development build, on 24 cores that others were using, at a load average of 80 to 185. They had the fix of K78a, and not yet that of [K40](K40.md).
+
+## How it showed
+
+| id | what was run | result |
+|---|---|---|
+| K67, K71 | `audit/machines.py power-random` | 5,350 of 13,962 updates got no answer, and 40,483 of 101,070 reads failed. Nothing was lost or wrong. |
+| K67, K71 | `audit/machines.py partitions` | 864 of 14,366 updates, and 17,163 of 102,754 reads. Nothing was lost or wrong. |
+| K71 | `quiet.toml` with `bad-parents.toml`, 28 s | No operation failed, with the echo up to 419 ms late. |
+| K69 | the lab's part of `pause-f2`, three times | The longest saves took 13.4, 12.6 and 5.0 s. Three leaders were replaced each time, after stalls of 3.4 to 6.8 s. |
+| K76 | the test, three times | It passed. |
+| K75 | `many-files.toml` with 300,000 files, at a tenth of its load | No leader was replaced, in a preload of 75 s or after it. The longest stall was 112 ms. Ten million files were not tried. |
+| K73 | `churn 4000 32 40 30` | The four members went from 140 to 148 MiB in minute 5 to 176 to 186 MiB in minute 24, nearly all of that between minutes 13 and 19. The cause was not traced. The index's tables in memory are a guess. |
+| K68 | nothing at those sizes | Both audits were stopped before their end, as [scaling.md](../../docs/scaling.md) says. The audits of the runs above found every version. |
+
+## Cause
+
+**Updates (K67).** Most of the errors name members that are overloaded, and many are a client's giving up after 10 s, as rule L10 has it. That is [G4b](G4b.md).
+In `power-random`, a restarted member also took 2 s or more to vote, while the next cut came within 4 s and one or two members lied. In the two rings whose logs were read, more than f members were so out for most of their stalls. One of those lasted about 35 s.
+Some members also began the wait of [B13a](B13a.md).
+
+**Reads (K71).** They failed after their whole 10 s. The commonest errors say that servers held only headers older than the reader allowed, or could not reach a quorum. So they follow from the stalled rings, and refusing was right.
+
+**A paused leader (K69).** The members were overloaded, and rule L10 then gives a leader up to 4 s more. In the one log that was read, the first complaint came about 4 s into the pause. That no leader is replaced at all did not recur: see also [K40](K40.md).
+
+**Single long waits (K66, K70).** [K78a](K78a.md) is one cause for saves of over 64 KiB, and is fixed. It takes a split or a handover, which `pause-f2` does not order. That it caused any of these sightings is not shown.
+
+## Fix
+
+None here.
+
+## Cost
+
+Time.
+
+## Tests
+
+None of its own. G4b has an expected failure, and so has [K74](K74.md), which is the same collapse with no load at all.
