@@ -68,7 +68,11 @@ fn an_upload_outlives_all_the_members_that_took_it_while_a_successor_is_silent()
 #[test]
 fn a_leaver_hands_off_an_upload_that_no_other_member_has() {
     let mut sim = cluster(1, [2]);
-    let content = upload_to(&mut sim, &servers([2]));
+    let (content, joiner) = (upload_to(&mut sim, &servers([2])), Node::Server(sim.shape.spare(0)));
+    // The joiner would get the upload as a newcomer.
+    sim.lose(move |_, to, message| {
+        to == joiner && matches!(message, Message::Chunks(ToChunks::Member { message: Transfer::Take, .. }))
+    });
     replace(&mut sim, servers([2]));
     sim.run_for(secs(10));
     assert!(sim.holds_nothing_of(ServerId(2), sim.projects[0]));
