@@ -31,3 +31,4 @@ In 48 simulated runs of a split and up to six moves, beside liars and power cuts
 
 `a_large_save_whose_receipts_a_split_has_voided_gets_new_ones_beside_liars_and_a_power_cut` in `sim/tests/splits.rs`, and `the_receipt_of_a_dead_member_is_replaced_while_another_member_is_silent` in `sim/tests/content.rs`.
 Without the fix, neither save is answered in 30 s. The planted bug is `void-receipts-need-a-quorum-of-rejections`.
+The full storm was run again once, but on so starved a machine that it was void ([K67](K67.md)). So it does not confirm the fix.
