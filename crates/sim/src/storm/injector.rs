@@ -30,6 +30,8 @@ pub struct FaultInjector {
     lost_logs: BTreeMap<ServerId, u32>,
     backups: BTreeMap<ServerId, Backup>,
     undos: Vec<(Duration, Undo)>,
+    /// When the last stall of checkpoints ends. A stall cannot be undone.
+    stalls_end: Option<Duration>,
     rng: SeededRng,
 }
 
@@ -77,7 +79,7 @@ impl FaultInjector {
         }
         let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
         let (lost_logs, backups, undos) = Default::default();
-        let mut injector = Self { done: 0, kinds, faulty, lost_logs, backups, undos, rng };
+        let mut injector = Self { done: 0, kinds, faulty, lost_logs, backups, undos, stalls_end: None, rng };
         if faults == Faults::Forgeries {
             let liar = injector.rng.pick(&sim.shape.primaries());
             injector.forge(sim, liar);
@@ -146,6 +148,7 @@ impl FaultInjector {
             Kind::FullDisk => self.fill_disks(sim, victim),
             Kind::LateCheckpoints => {
                 sim.stall_checkpoints(victim, most);
+                self.stalls_end = self.stalls_end.max(Some(sim.now() + most));
                 Vec::new()
             }
             Kind::Redial => {
@@ -195,6 +198,9 @@ impl FaultInjector {
 
     /// Undoes every fault that is still active, except the attacks.
     pub fn end(self, sim: &mut Sim) {
+        if let Some(end) = self.stalls_end {
+            sim.run_for(end.saturating_sub(sim.now()));
+        }
         self.undos.into_iter().for_each(|(_, undo)| undo.apply(sim));
     }
 
