@@ -17,7 +17,7 @@ and logs `waited_for_silent_member`. It goes on asking a member that it went on 
 
 A member now also notices that its folder is a copy, by the time of birth of an empty file, which it logs whenever it is in touch. A copy never gives up on a silent member, and stays a copy through further restarts until it has been in touch.
 
-What remains is the same case with snapshots of the device, and the intact members silent for over a minute. Files that are restored over the old ones, or to a file system without times of birth, look like such a snapshot. No rule can close that and also let a ring start by itself after a power cut with one member gone:
+What remains is the same case with snapshots of the device, and the intact members silent for over a minute. Files that are restored over the old ones across a reboot, or to a file system without times of birth, look like such a snapshot. No rule can close that and also let a ring start by itself after a power cut with one member gone:
 [protocol.md](../../docs/protocol.md#restarts) has the argument.
 
 ## Cost
@@ -45,3 +45,5 @@ For copies: `members_with_copied_folders_wait_however_long_the_intact_member_is_
   Every signed vote is now noted: `r2_a_vote_that_was_signed_too_late_to_be_sent_does_not_look_lost`, with the planted bug `r2-unsent-vote-is-a-lost-vote`.
 - **Held.** The longer wait hides none of the planted bugs of R1 to R3.
 - The first reproduction, as it was written, now stops in its setup: it restarts three members and expects a save before the minute is over. The tests above have its case.
+- **Broken, and mended.** An old log that was put back in place, with no reboot, was treated like a power cut, though the count in memory showed its loss. The server now makes `born` anew, so the folder is a copy from then on:
+  `an_old_log_that_is_put_back_in_place_makes_the_folder_a_copy` in the store's tests, with the planted bug `r1-a-known-loss-is-forgotten`. A log whose last synced group is damaged counts as a copy too.

@@ -24,7 +24,7 @@ Rejected: making do with f+1 answers from members that are in touch. That is eno
 
 ## Cost
 
-One write of 16 bytes to memory for each sync of the log, which was not measured. The file stays until the next reboot.
+One write of 48 bytes to memory for each sync of the log, which was not measured. The file stays until the next reboot.
 
 The count knows only of runs on this machine. A server that is moved to another machine, votes there, and is then started from its old folder on the first, takes that folder for whole, as a paused copy of it would.
 
@@ -32,3 +32,12 @@ The count knows only of runs on this machine. A server that is moved to another 
 
 In `sim/tests/restarts.rs`: `a_ring_resumes_within_seconds_if_fewer_than_half_restart_while_a_liar_answers_no_sync` and `a_ring_resumes_within_seconds_if_all_its_members_are_killed_and_one_stays_down`. The store's
 `a_streak_outlasts_a_restart_but_not_an_old_log_or_a_reboot`. Planted bugs: `r1-a-whole-log-counts-for-nothing` and `r1-an-old-log-keeps-its-streak`.
+
+## Attacked
+
+Broken twice, and mended. In each case an old log passed for whole.
+
+- **Two folders with one key shared a count,** as the clusters of two runs of the lab with one seed do. The count now names its folder's path, and any other folder starts a new streak. So a folder that is moved loses its streak:
+  `the_tally_of_another_folder_neither_vouches_for_a_log_nor_accuses_it`, with the planted bug `r1-another-folders-tally-vouches`.
+- **A server that could not use its count left it there,** as when another user had linked to the file. A later start believed it. The server now removes such a file:
+  `a_tally_that_has_missed_a_run_vouches_for_no_log`, with the planted bug `r1-a-stale-tally-vouches`. A run that cannot reach the file at all, as in a container, is like one on another machine.

@@ -14,6 +14,7 @@ It came with the fix of [B7](B7.md). By rule H5 a leap of the ring's time counts
 
 None is possible without losing versions, as [protocol.md](../../docs/protocol.md#headers-and-blocks) proves. A leap could count once the clocks had stood by it for long, but clocks that stayed wrong for that long would then erase the history. Any such wait only sets how long the clocks must be wrong, since up to then the ring sees the same in both cases. Nor do the users' requests tell them apart: the members take only those that agree with their clocks.
 Hiding such versions without erasing them has the same flaw: under wrong clocks a read would prove that a version is gone which must be kept (P6).
+The proof is of what a ring can do by itself. An order in which the administrators confirm an outage would be evidence from outside, and was not tried.
 Keeping a version too long is the smaller harm, and it is bounded: a version goes at the latest once its ring has run for the whole limit.
 
 ## Cost

@@ -17,7 +17,7 @@ None. Tried: a member that knows of a handover ignores every other certificate o
 simulator's tests of seats, splits, keys and restarts. The storms were not run.
 
 It was not kept, because the thief only has to answer first. With the test's two answers swapped, the member still made the fork final. Until it hears of the handover, a member cannot tell that certificate from a true one.
-[protocol.md](../../docs/protocol.md) proves, under rule E1, that no rule can. And every member that is behind a handover would lose its fetches in ranges, and hold all the blocks up to the handover before any was final.
+[protocol.md](../../docs/protocol.md) proves, under rule E1, that no rule can, if the thief also has those servers' identity keys. Against one who has only their voting keys, a member could wait until f+1 members had each shown it the certificate. That was not tried. And every member that is behind a handover would lose its fetches in ranges, and hold all the blocks up to the handover before any was final.
 
 ## Cost
 

@@ -36,4 +36,4 @@ Two `add` commands could both pass the check before either order applied. The ca
 The command then exits with 4. Run again, it checks the addresses again and asks for new signatures, since the kept order has the old date.
 
 The test is `orders_that_were_planned_together_change_no_more_addresses_than_the_catalog_can_do_without` in `execution/tests/execution/orders.rs`, and the planted bug is `addresses-of-concurrent-orders-add-up`. It does not race
-the commands themselves, and the new signatures have no test. The rule goes by the order's date, so a machine whose clock is ahead leaves a gap of that length.
+the commands themselves. The new signatures are tested by `a_change_of_address_is_signed_anew_only_if_another_has_overtaken_it` in `cli/tests/cluster/orders.rs`, with the planted bug `overtaken-order-is-kept`. The rule goes by the order's date, so a machine whose clock is ahead leaves a gap of that length.

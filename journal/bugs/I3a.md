@@ -37,5 +37,6 @@ fall close together. To take the appointment only after the first ring has would
 
 That is a proof. In one history the retired administrators sign the order while in office, the first ring applies it, the change of administrators follows, and the later ring takes the change before it reads the order. In the other, the thief signs the same order
 afterwards, and certifies the same block with the same time. The later ring receives the same bytes at the same moments, so it applies both or neither. Neither means that a true order which the first ring has applied never reaches the others. The 10 minutes only choose where one error ends and the other begins.
+The proof holds for the messages that rings have now. If such orders were published in the catalog first, a later ring could see that one came before the change. That was not tried.
 
 The test `a_stolen_first_ring_and_retired_keys_take_over_no_later_ring` in `execution/tests/execution/orders.rs` is marked as expected to fail.

@@ -15,6 +15,7 @@ An order is valid for a day, so that its signatures can be gathered, and the rin
 None. Only a message to the ring could end the order sooner, and the run failed because no message got through. Such a message exists: any later `set-owner` of that project ends the order, even one that names its present owner ([I3](I3.md)). To let an owner's change end it would let an owner defeat every order. The order can only do what the administrators signed.
 
 No rule in the ring can do better. A run that gives up and sends nothing more looks to the ring just like a run that is still waiting for a slow link, or for a signature. So the ring must refuse both orders or neither, and can choose only how long orders last.
+But the day is needed only to gather signatures. If an order also needed a fresh signature from whoever delivers it, a stranger could use it for minutes and not for a day. That changes a format, and was not tried.
 
 ## Cost
 

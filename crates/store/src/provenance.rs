@@ -4,7 +4,7 @@
 //! - The time at which the file system made the empty file `born`. A copy of that file has another.
 //! - A *tally* in the machine's memory, of how many records have been synced. It outlives the process, but not a reboot.
 
-use std::fs::{File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -12,61 +12,74 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use keel_machine::Provenance;
-use keel_proof::{PublicKey, encode};
+use keel_proof::{Hash, PublicKey, encode};
 use rustix::fs::{Mode, OFlags};
 
 use crate::log::Progress;
 
 const TMPFS_MAGIC: i128 = 0x0102_1994;
 
-/// `memory` is where to keep the tally. Without a usable one, the server merely has no streak.
+/// `memory` is where to keep the tally. Without a usable one, the server merely has no streak. The streak goes on if the log
+/// has all the records that the tally has counted.
 pub fn examine(
     folder: &Path,
     memory: Option<&Path>,
     identity: PublicKey,
     recovered: Progress,
 ) -> io::Result<(Provenance, Option<Tally>)> {
-    let path = folder.join("born");
+    let ours = folder.join("lock").metadata()?;
+    let file = memory.and_then(|memory| open_tally(&memory.join(format!("keel-{identity}")), &ours));
+    let place = Hash::of_bytes(folder.canonicalize()?.as_os_str().as_encoded_bytes());
+    let kept = file.as_ref().and_then(|file| read_tally(file, place));
+    let is_short = kept.is_some_and(|(_, synced)| synced > recovered.0);
+
+    let (path, draft) = (folder.join("born"), folder.join("born.new"));
     let is_newborn = !path.exists();
-    if is_newborn {
-        File::create(&path)?;
+    // An old log that was put back in place is a copy too. This notes that on the disk, before the tally starts again.
+    if is_newborn || is_short {
+        File::create(&draft).and_then(|_| fs::rename(&draft, &path))?;
     }
     let born = path.metadata()?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let ours = folder.join("lock").metadata()?;
-    let tally =
-        memory.and_then(|memory| Tally::open(&memory.join(format!("keel-{identity}")), &ours, recovered));
+
+    let streak = kept.filter(|_| !is_short).map_or_else(|| RandomState::new().hash_one(()), |(it, _)| it);
+    let tally = file.map(|file| Tally { file, place, streak }).filter(|tally| tally.count(recovered).is_ok());
     let streak = tally.as_ref().map(|tally| tally.streak);
     Ok((Provenance { born: born.map(|time| time.as_nanos() as u64), is_newborn, streak }, tally))
 }
 
+fn open_tally(path: &Path, ours: &Metadata) -> Option<File> {
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    // Any user of the machine may have put a file there. And one on a disk could be rolled back with the log.
+    let is_usable = |file: &File| {
+        file.metadata().is_ok_and(|found| found.is_file() && found.uid() == ours.uid() && found.nlink() == 1)
+            && rustix::fs::fstatfs(file).is_ok_and(|system| i128::from(system.f_type) == TMPFS_MAGIC)
+    };
+    let file = rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR).ok().map(File::from).filter(is_usable);
+    // A tally that misses this run's votes would later vouch for a log without them.
+    if file.is_none() {
+        fs::remove_file(path).ok();
+    }
+    file
+}
+
+/// The streak, and how many records had been synced. A count of another folder's records says nothing of ours.
+fn read_tally(file: &File, place: Hash) -> Option<(u64, u64)> {
+    let mut bytes = [0; 48];
+    file.read_exact_at(&mut bytes, 0).ok()?;
+    let (counted_in, kept): (Hash, _) = borsh::from_slice(&bytes).ok()?;
+    (counted_in == place).then_some(kept)
+}
+
 pub struct Tally {
     file: File,
+    /// The hash of the folder's path.
+    place: Hash,
     streak: u64,
 }
 
 impl Tally {
-    /// The streak goes on if the log has all the records that the tally has counted.
-    fn open(path: &Path, ours: &Metadata, Progress(recovered): Progress) -> Option<Self> {
-        let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR).ok()?);
-        // Any user of the machine may have put a file there. And one on a disk could be rolled back with the log.
-        let found = file.metadata().ok()?;
-        let is_ours = found.is_file() && found.uid() == ours.uid() && found.nlink() == 1;
-        if !is_ours || i128::from(rustix::fs::fstatfs(&file).ok()?.f_type) != TMPFS_MAGIC {
-            return None;
-        }
-        let mut bytes = [0; 16];
-        let kept = file.read_exact_at(&mut bytes, 0).and_then(|()| borsh::from_slice::<(u64, u64)>(&bytes));
-        let streak = match kept {
-            Ok((streak, synced)) if synced <= recovered => streak,
-            _ => RandomState::new().hash_one(()),
-        };
-        let tally = Self { file, streak };
-        tally.count(Progress(recovered)).ok().map(|()| tally)
-    }
-
     /// ⚠ Call this before a sync is reported, since a vote is signed as soon as it is.
     pub fn count(&self, Progress(synced): Progress) -> io::Result<()> {
-        self.file.write_all_at(&encode(&(self.streak, synced)), 0)
+        self.file.write_all_at(&encode(&(self.place, self.streak, synced)), 0)
     }
 }

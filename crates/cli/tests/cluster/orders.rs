@@ -479,6 +479,29 @@ fn no_address_is_published_that_would_cut_a_server_off() {
     assert!(!succeeded && said.contains("too few of the catalog's members"), "{said}");
 }
 
+/// The catalog refuses an order that is older than the other change, so the kept one would fail at every run.
+#[test]
+fn a_change_of_address_is_signed_anew_only_if_another_has_overtaken_it() {
+    let cluster = Installation::running();
+    let respell = |port| cluster.file().replacen(&format!(":{port}"), &format!(":0{port}"), 1);
+    fs::write(cluster.path("first.toml"), respell(7401)).unwrap();
+    fs::write(cluster.path("second.toml"), respell(7403)).unwrap();
+    fs::write(cluster.path("both.toml"), respell(7403).replacen(":7401", ":07401", 1)).unwrap();
+    let abandoned = |layout| {
+        let mut job = cluster.begin(&["add", layout]);
+        let file = job.next_file().unwrap();
+        (Orders::from_text(&fs::read(&file).unwrap()).unwrap().0[0].planned, file)
+    };
+    let kept = abandoned("second.toml");
+    assert_eq!(abandoned("second.toml"), kept);
+
+    succeeds(&mut cluster.order(&["add", "first.toml"]));
+    cluster.await_all_well();
+    let anew = abandoned("both.toml");
+    assert!(anew.1 == kept.1 && anew.0 > kept.0, "the overtaken order is kept");
+    succeeds(&mut cluster.order(&["add", "both.toml"]));
+}
+
 /// The administrator's machine may reach an address that no server can.
 #[test]
 fn no_more_addresses_change_at_once_than_the_catalog_can_do_without() {

@@ -14,7 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use fixture::{IDENTITY, RING, Server, chunk, key, saved};
-use keel_machine::{Part, Ticket, Write};
+use keel_machine::{Part, Provenance, Ticket, Write};
 use keel_proof::state::State;
 use keel_proof::{Blob, Height, Role};
 use keel_store::{Completion, Error};
@@ -82,6 +82,81 @@ fn a_streak_outlasts_a_restart_but_not_an_old_log_or_a_reboot() {
     assert!(second != first && vote() == second);
     files_in(memory.path()).iter().for_each(|file| fs::remove_file(file).unwrap());
     assert_ne!(vote(), second);
+}
+
+/// A primary with a tally, whose log has one vote. The function puts that log back, over the same files.
+fn primary_with_a_snapshot() -> (Server, tempfile::TempDir, impl Fn()) {
+    let (mut server, memory) = (Server::new(Role::Primary), tempfile::tempdir_in("/dev/shm").unwrap());
+    server.config.memory = Some(memory.path().into());
+    start_and_vote(&server);
+    let snapshot = Vec::from_iter(
+        files_in(&server.path("log")).into_iter().map(|file| (fs::read(&file).unwrap(), file)),
+    );
+    (server, memory, move || snapshot.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap()))
+}
+
+fn start_and_vote(server: &Server) -> Provenance {
+    let running = server.start();
+    running.store.write(Part::Consensus, Write::Record(record("vote")));
+    running.sync(Part::Consensus);
+    running.recovered.provenance
+}
+
+#[test]
+fn an_old_log_that_is_put_back_in_place_makes_the_folder_a_copy() {
+    let (server, memory, restore) = primary_with_a_snapshot();
+    let before = start_and_vote(&server);
+    // Some file systems keep no time of birth, and the others' clocks are coarse.
+    let birth = |name| server.path(name).metadata().unwrap().created().ok();
+    let has_moved_on = || {
+        fs::remove_file(server.path("probe")).ok();
+        fs::write(server.path("probe"), "").unwrap();
+        birth("probe") != birth("born")
+    };
+    while before.born.is_some() && !has_moved_on() {}
+    restore();
+    let restored = start_and_vote(&server);
+    assert!(!restored.is_newborn);
+    assert!(before.born.is_none() || restored.born != before.born, "the loss is forgotten");
+
+    // A reboot changes nothing, and an operator can vouch for an old log before its first start.
+    files_in(memory.path()).iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert_eq!(start_and_vote(&server).born, restored.born);
+    restore();
+    fs::remove_file(server.path("born")).unwrap();
+    assert!(start_and_vote(&server).is_newborn);
+}
+
+/// Some systems let any user link to another's file, and a server uses no tally that has a second name.
+#[test]
+fn a_tally_that_has_missed_a_run_vouches_for_no_log() {
+    let (server, memory, restore) = primary_with_a_snapshot();
+    let streak = server.start().recovered.provenance.streak;
+    let link = memory.path().join("link");
+    fs::hard_link(&files_in(memory.path())[0], &link).unwrap();
+    start_and_vote(&server);
+    fs::remove_file(link).unwrap();
+    restore();
+    assert_ne!(start_and_vote(&server).streak, streak, "an old log passes for whole");
+}
+
+/// Two clusters on one machine may have the same keys, as the lab's do.
+#[test]
+fn the_tally_of_another_folder_neither_vouches_for_a_log_nor_accuses_it() {
+    let (server, memory, restore) = primary_with_a_snapshot();
+    let mut other = Server::new(Role::Primary);
+    other.config.memory = Some(memory.path().into());
+    let running = other.start();
+    let before = start_and_vote(&server);
+    running.store.write(Part::Consensus, Write::Record(record("vote")));
+    running.sync(Part::Consensus);
+    drop(running);
+    restore();
+    let restored = start_and_vote(&server);
+    assert_ne!(restored.streak, before.streak, "an old log passes for whole");
+
+    let [.., born] = [(); 3].map(|()| start_and_vote(&other).born);
+    assert!(start_and_vote(&server).born == before.born && start_and_vote(&other).born == born);
 }
 
 #[test]
