@@ -21,7 +21,8 @@ The first page cannot show it yet, and the last must not show it any more. A too
 ## Cost
 
 Where old versions are not kept, a listing of over 1,000 files fails with exit code 5 if, during each of six tries, one of its files changes and any file of the project in that ring is moved.
-A listing of a busy folder is held in memory, as that of an idle one was. One more write for each move. Not measured.
+A listing of a busy folder is held in memory, as that of an idle one was. One more write for each move, which was not timed.
+While four writers kept saving and moving in a folder of 5,000 files, 3 of 15 listings failed with `--keep-versions 0`, and none with 3 or with the default. A writer who saves fast enough can outrun any such count.
 
 ## Tests
 

@@ -41,4 +41,5 @@ The test is `one_transfer_holds_no_more_than_the_documents_say`. Planted: `trans
 
 ## Still open
 
-Each connection also has buffers of its own: a few MiB, and up to 64 MiB of an `aws-chunked` body. Only the 1,000 connections bound their sum. No test weighs the process under that load.
+Each connection also has buffers of its own: a few MiB, and up to 64 MiB of an `aws-chunked` body. Only the 1,000 connections bound their sum.
+`s3::unfinished_chunks_of_many_uploads_do_not_fill_the_gateways_memory` in `cli/tests/cluster` is expected to fail: eight such uploads took 479 MiB.

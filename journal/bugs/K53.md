@@ -26,7 +26,7 @@ s3s leaves such a value out when it checks the signature. The gateway read it in
 
 ## Fix
 
-The gateway refuses a request in which a signed header, or the payload's hash, has a value that is not UTF-8. s3s was not upgraded.
+The gateway refuses a request in which a signed header, or the payload's hash, has a value that is not UTF-8. s3s was not upgraded. A space that is not ASCII did the same: [K53a](K53a.md).
 
 ## Cost
 

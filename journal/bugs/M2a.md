@@ -21,7 +21,7 @@ file for ever would close this, and that fills the disk. A file that cannot be m
 
 ## Cost
 
-On such file systems a replaced or deleted file frees no space for a week, so a folder can take three times its size. The hidden folder shows in other tools. It was tried by hand with a file that got no lease, and on no real NFS.
+On such file systems a replaced or deleted file frees no space for a week, so a folder can take three times its size. Other tools, such as `aws s3 sync`, upload the hidden folder, and `keel` then fails to download those names. It was tried by hand with a file that got no lease, and on no real NFS.
 
 ## Tests
 

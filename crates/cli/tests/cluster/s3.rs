@@ -95,6 +95,13 @@ impl Gateway {
         self.ask(line, headers, body).0
     }
 
+    /// The status of the answer to a request that is sent just as it is.
+    fn status_of(&self, request: &str) -> String {
+        let mut start = [0; 12];
+        self.begin(request).read_exact(&mut start).unwrap();
+        String::from_utf8_lossy(&start[9..]).into_owned()
+    }
+
     /// Sends one attempt of the only call that has this line.
     fn attempt(&self, line: &str, number: u8) -> u16 {
         self.status(line, &["amz-sdk-invocation-id:one", &format!("amz-sdk-request:attempt={number}")], "")
@@ -149,6 +156,40 @@ fn a_value_that_is_not_text_cannot_be_added_to_a_signed_header() {
     let statuses = [&b"amz-sdk-invocation-id:\xff\r\n"[..], b"x-amz-content-sha256:\xff\r\n"].map(send);
     assert_eq!(shell.run("cat keel://demo/a"), "new\n");
     assert_eq!(statuses, ["400", "400"]);
+}
+
+#[test]
+fn a_space_that_is_not_ascii_cannot_be_added_to_a_signed_header() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let head = gateway.sign("DELETE /demo/a", &["amz-sdk-invocation-id:one"], "") + "\r\n";
+    assert_eq!(gateway.status_of(&head), "204");
+    shell.script("echo new | keel cp - keel://demo/a");
+    let status = gateway.status_of(&head.replace("id:one", "id:one\u{a0}"));
+    assert_eq!((&*shell.run("cat keel://demo/a"), &*status), ("new\n", "400"));
+    assert_eq!(gateway.status("PUT /demo/b", &["x-amz-meta-town:São Paulo"], "b"), 200);
+}
+
+#[test]
+fn a_body_cannot_be_swapped_for_one_of_another_length_than_was_signed() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.script("echo old | keel cp - keel://demo/a");
+    let hashed = gateway.sign("PUT /demo/a", &[], "new");
+    let measured = gateway.sign_payload("PUT /demo/a", &["content-length:3"], "UNSIGNED-PAYLOAD".into());
+    for request in [
+        format!("{hashed}\r\n"),
+        format!("{hashed}content-length:0\r\n\r\n"),
+        format!("{hashed}transfer-encoding:chunked\r\n\r\n0\r\n\r\n"),
+        format!("{hashed}content-length:3\r\ntransfer-encoding:chunked\r\n\r\n4\r\nnews\r\n0\r\n\r\n"),
+        format!("{measured}transfer-encoding:chunked\r\n\r\n4\r\nnews\r\n0\r\n\r\n"),
+    ] {
+        let status = gateway.status_of(&request);
+        assert!(status.starts_with('4'), "{status} for {request}");
+    }
+    assert_eq!(shell.run("cat keel://demo/a"), "old\n");
 }
 
 #[test]
@@ -548,6 +589,23 @@ fn requests_with_much_xml_do_not_fill_the_gateways_memory() {
     let status = std::fs::read_to_string(format!("/proc/{}/status", gateway._process.0.id())).unwrap();
     let kib: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
     assert!(kib < 600 << 10, "the gateway took {} MiB", kib >> 10);
+}
+
+// Known issue K33.
+#[test]
+#[should_panic(expected = "the gateway took")]
+fn unfinished_chunks_of_many_uploads_do_not_fill_the_gateways_memory() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let (payload, trailer) = ("STREAMING-UNSIGNED-PAYLOAD-TRAILER", "x-amz-trailer:x-amz-checksum-crc32");
+    let head = gateway.sign_payload("PUT /demo/a", &[trailer], payload.into());
+    // Each upload sends all but the last byte of a chunk of 48 MiB.
+    let (head, bytes) = (head + "content-length:60000000\r\n\r\n3000001\r\n", vec![0; 48 << 20]);
+    let uploads = [(); 8].map(|()| gateway.begin(&head));
+    uploads.iter().for_each(|mut upload| _ = upload.write_all(&bytes));
+    let status = std::fs::read_to_string(format!("/proc/{}/status", gateway._process.0.id())).unwrap();
+    let kib: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(kib < 160 << 10, "the gateway took {} MiB", kib >> 10);
 }
 
 #[test]

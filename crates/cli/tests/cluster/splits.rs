@@ -64,6 +64,30 @@ fn a_user_who_began_between_two_splits_exports_certificates_of_every_ring() {
     }
 }
 
+// Known issue K55.
+#[test]
+#[should_panic(expected = "a stranger was shown")]
+fn a_split_shows_no_name_to_someone_who_is_no_member() {
+    let cluster = Cluster::start();
+    let (owner, stranger) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    owner.script("keel rm keel://demo/hello.txt; mkdir f; touch $(seq -f f/jones%g 100 299)");
+    owner.run("cp -r f keel://demo/patients");
+    stranger.fails("ls keel://demo/patients/", 6, "");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let user = runtime.block_on(async { stranger.profile.connect().unwrap() });
+    let project = runtime.block_on(user.client().look_up_project("demo", Recency::Fresh)).unwrap().unwrap();
+    let ring_of = |path| user.client().directory().ring_of(&Key::new(project.id, path)).unwrap();
+    owner.run(&format!("admin split {} --yes", ring_of("a").0));
+    eventually("the stranger knows both rings", || {
+        _ = runtime.block_on(user.client().refresh_layout());
+        ring_of("a") != ring_of("z")
+    });
+    assert!(
+        !format!("{:?}", user.client().directory()).contains("patients/"),
+        "a stranger was shown a folder"
+    );
+}
+
 fn a_quota_is_divided_among_the_rings(cluster: &Cluster) {
     let shown = succeeds(&mut cluster.keel(&["project", "show", "demo", "--json"]));
     let shown: serde_json::Value = serde_json::from_str(&shown).unwrap();

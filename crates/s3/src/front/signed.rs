@@ -40,18 +40,24 @@ pub(super) fn check(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result
     if let Some(name) = LENGTHS.into_iter().find(|name| is_listed(name) && !headers.contains_key(*name)) {
         fail!(AccessDenied, "the header {name} is signed, but was not sent");
     }
-    // s3s checks the signature without such a value, and the gateway would read it in place of the signed one.
     let is_hidden = |(name, value): &(&HeaderName, &HeaderValue)| {
-        str::from_utf8(value.as_bytes()).is_err() && (is_listed(name.as_str()) || *name == PAYLOAD_HASH)
+        !is_checked_whole(value) && (is_listed(name.as_str()) || *name == PAYLOAD_HASH)
     };
     if let Some((name, _)) = headers.iter().find(is_hidden) {
-        fail!(InvalidRequest, "the header {name} is not UTF-8");
+        fail!(InvalidRequest, "the header {name} is not UTF-8, or has a space that is not ASCII");
     }
     let mut names = headers.keys().map(|name| name.as_str());
     match names.find(|name| name.starts_with("x-amz-") && *name != PAYLOAD_HASH && !is_signed(*name)) {
         Some(name) => fail!(AccessDenied, "the header {name} is not signed"),
         None => Ok(()),
     }
+}
+
+/// Whether s3s checks the signature over this value as the gateway reads it. It skips a value that is not UTF-8, and
+/// trims every space of Unicode, so anyone could add either to a signed request.
+fn is_checked_whole(value: &HeaderValue) -> bool {
+    let is_plain = |text: &str| text.chars().all(|char| char.is_ascii() || !char.is_whitespace());
+    str::from_utf8(value.as_bytes()).is_ok_and(is_plain)
 }
 
 fn signed_headers(uri: &Uri, headers: &HeaderMap) -> S3Result<Vec<String>> {
