@@ -76,11 +76,11 @@ fn a_split_shows_no_name_to_someone_who_is_no_member() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let user = runtime.block_on(async { stranger.profile.connect().unwrap() });
     let project = runtime.block_on(user.client().look_up_project("demo", Recency::Fresh)).unwrap().unwrap();
-    let ring_of = |path| user.client().directory().ring_of(&Key::new(project.id, path)).unwrap();
-    owner.run(&format!("admin split {} --yes", ring_of("a").0));
-    eventually("the stranger knows both rings", || {
+    let ring = user.client().directory().ring_of(&Key::new(project.id, "")).unwrap();
+    owner.run(&format!("admin split {} --yes", ring.0));
+    eventually("the stranger knows of the split", || {
         _ = runtime.block_on(user.client().refresh_layout());
-        ring_of("a") != ring_of("z")
+        user.client().directory().announcements.contains_key(&ring)
     });
     assert!(
         !format!("{:?}", user.client().directory()).contains("patients/"),
