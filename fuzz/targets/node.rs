@@ -11,6 +11,6 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
 
 libfuzzer_sys::fuzz_target!(init: write_seeds("node", seeds()), |bytes: &[u8]| {
     if let Ok(node) = Node::decode(bytes.to_vec().into()) {
-        assert!(node.children().count() == 0 || contents_of(&node, keel_proof::Time(0)).is_empty());
+        assert!(node.children().count() == 0 || contents_of(&node).is_empty());
     }
 });
