@@ -1,7 +1,10 @@
 //! Changes of a project's settings and rights that run at the same time.
 
-use futures_util::future::join_all;
+use std::task::Poll;
+
+use futures_util::future::{FusedFuture, FutureExt, join_all, poll_fn};
 use keel_client::{Pick, Recency};
+use keel_proof::room::Limit;
 use keel_proof::{Key, Op, Right, SecretKey, Setting, Settings, Versioning};
 
 use crate::harness::{Cluster, eventually};
@@ -157,7 +160,7 @@ fn a_split_project_can_use_all_of_its_quota_in_any_ring_and_no_more() {
 
 #[tokio::test]
 async fn room_that_a_writer_left_between_two_rings_is_not_lost() {
-    use keel_proof::room::{GiveRoom, Limit};
+    use keel_proof::room::GiveRoom;
 
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
@@ -207,6 +210,67 @@ async fn a_save_that_fits_outlasts_a_writer_in_another_ring_who_has_the_room() {
     let hold = keel_proof::room::HoldRoom { request: never_sent.request().request_key(), bytes: 10_000 };
     owner.decide(project, keel_proof::Op::HoldRoom(hold)).await.unwrap().saved().unwrap();
     owner.save(&ours, vec![0; 15_000].into(), keel_proof::Condition::Always).await.unwrap().saved().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_at_any_step_of_setting_a_quota_leaves_no_room_beyond_it() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("keel project create reef; keel admin split --at reef/m --yes");
+    let owner = shell.profile.connect().unwrap();
+    let project = owner.project("reef", Recency::Fresh).await.unwrap().id;
+    let set_quota = async |quota| owner.configure(project, vec![Setting::Quota(quota)]).await?.saved();
+    for step in 1..=5 {
+        set_quota(None).await.unwrap();
+        let (mut setting, mut polls) = (Box::pin(set_quota(Some(step * 1000 + 200)).fuse()), 0);
+        poll_fn(|context| {
+            polls += 1;
+            let is_done = setting.poll_unpin(context).map(Result::unwrap).is_ready();
+            if is_done || polls == step { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        let key = Key::new(project, format!("a{step}"));
+        owner.save(&key, vec![0; 1000].into(), keel_proof::Condition::Always).await.unwrap().saved().unwrap();
+        if !setting.is_terminated() {
+            setting.await.unwrap();
+        }
+        let parts = owner.ledgers(project, Recency::Fresh).await.unwrap();
+        let room: u64 = parts.iter().map(|part| part.room(Limit::Quota)).sum();
+        assert!(room <= 200, "a save at step {step} leaves room for {room} bytes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cap_that_was_divided_by_old_figures_is_divided_again() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel admin split --at reef/m --yes; head -c 9000 /dev/urandom > most",
+    );
+    let owner = shell.profile.connect().unwrap();
+    let project = owner.client().project("reef").await.unwrap();
+    let ledgers = owner.ledgers(project.id, Recency::Fresh).await.unwrap();
+    shell.script("keel cp most keel://reef/a; head -c 1000 most > rest; head -c 1001 most > more");
+    let (operator, signers) =
+        (keel_admin::Operator::remote(owner.clone()), vec![shell.profile.key().clone()]);
+    operator.impose_cap(&signers, project, (&owner, ledgers), Some(10_000)).await.unwrap();
+    shell.fails("cp more keel://reef/z", 6, "quota");
+    shell.run("cp rest keel://reef/z");
+}
+
+/// While a quota is being divided, the rings' shares can add up to more.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_another_setting_leaves_the_shares_of_a_quota_alone() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel admin split --at reef/m --yes; keel project set reef --quota 20kB
+         head -c 5000 /dev/urandom > some; keel cp some keel://reef/a; keel project set reef --keep-for 1h",
+    );
+    let owner = shell.profile.connect().unwrap();
+    let project = owner.project("reef", Recency::Fresh).await.unwrap().id;
+    let parts = owner.ledgers(project, Recency::Fresh).await.unwrap();
+    assert_eq!(Vec::from_iter(parts.iter().map(|part| part.allowance())), [Some(10_000); 2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

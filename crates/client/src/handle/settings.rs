@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use keel_proof::guard::Moment;
 use keel_proof::propagation::{CHANGE_PERIOD, QuotaShares};
+use keel_proof::room::Limit;
 use keel_proof::{
     Found, Invalid, Key, Ledger, Op, Outcome, ProjectId, PublicKey, Query, Refusal, Right, Setting,
 };
@@ -23,11 +24,14 @@ const CHANGE_ATTEMPTS: usize = 32;
 /// How often a change waits for its owner's next turn (rule W9). That comes to about four minutes.
 const TURN_WAITS: usize = 256;
 
+/// How often a limit is divided while saves keep overtaking the division. Each time, less room is left for them.
+pub const DIVISIONS: usize = 16;
+
 pub(super) type Grant = (PublicKey, Option<Right>);
 
 impl User {
-    /// Changes these settings, and leaves the others as they are. It also divides the quota among the project's
-    /// rings again, even if there are no changes.
+    /// Changes these settings, and leaves the others as they are. A quota is divided among the project's rings, even if
+    /// it is the same as before.
     pub async fn configure(
         &self,
         project: ProjectId,
@@ -35,34 +39,45 @@ impl User {
     ) -> Result<Certified<Outcome>, Error> {
         // A new quota comes with its shares, so that no ring ever has the one without the other.
         let quota = |change: &Setting| if let Setting::Quota(quota) = change { Some(*quota) } else { None };
-        let (op, divided_among) = match changes.iter().rev().find_map(quota).flatten() {
+        let (op, divided_by) = match changes.iter().rev().find_map(quota).flatten() {
             Some(quota) => match self.ledgers(project, Recency::Fresh).await? {
-                parts if parts.len() == 1 => (Op::Configure(changes), 1),
-                parts => (Op::ConfigureRings(changes, shares_of(project, quota, &parts)), parts.len()),
+                parts if parts.len() == 1 => (Op::Configure(changes), Some(parts)),
+                parts => (Op::ConfigureRings(changes, shares_of(project, quota, &parts)), Some(parts)),
             },
-            None => (Op::Configure(changes), 0),
+            None => (Op::Configure(changes), None),
         };
         let decided = self.decide(project, op).await?;
         self.await_decision(project, &decided).await?;
-        if decided.saved().is_ok() && decided.next_part(project).is_some() {
-            self.divide_quota_again(project, divided_among).await.map_err(Error::unfinished)?;
+        if let Some(parts) = divided_by
+            && decided.saved().is_ok()
+            && decided.next_part(project).is_some()
+        {
+            self.divide_quota_again(project, parts).await.map_err(Error::unfinished)?;
         }
         Ok(decided)
     }
 
-    /// Divides the project's quota, if it has one, unless that has just been done for as many rings as it has.
-    async fn divide_quota_again(&self, project: ProjectId, divided_among: usize) -> Result<(), Error> {
-        let parts = self.ledgers(project, Recency::Fresh).await?;
-        let Some(quota) = parts[0].settings.quota.filter(|_| parts.len() != divided_among) else {
-            return Ok(());
-        };
-        let op = Op::ConfigureRings(Vec::new(), shares_of(project, quota, &parts));
-        let divided = self.submit_change(project, op).await?;
-        // Whoever has changed the quota meanwhile has divided it too.
-        if divided.value != OVERTAKEN {
-            divided.saved()?;
+    /// Divides the project's quota again, for as long as the figures of the last division prove out of date (rule W14).
+    async fn divide_quota_again(
+        &self,
+        project: ProjectId,
+        mut divided_by: Vec<Certified<Ledger>>,
+    ) -> Result<(), Error> {
+        for _ in 0..DIVISIONS {
+            let parts = self.ledgers(project, Recency::Fresh).await?;
+            let is_due =
+                parts.len() != divided_by.len() || needs_dividing_again(Limit::Quota, &divided_by, &parts);
+            let Some(quota) = parts[0].settings.quota.filter(|_| is_due) else { return Ok(()) };
+            let op = Op::ConfigureRings(Vec::new(), shares_of(project, quota, &parts));
+            let divided = self.submit_change(project, op).await?;
+            // Whoever has changed the quota meanwhile has divided it too.
+            if divided.value != OVERTAKEN {
+                divided.saved()?;
+            }
+            self.await_rings(project).await?;
+            divided_by = parts;
         }
-        self.await_rings(project).await
+        Err(Error::Refused(Refusal::Overtaken))
     }
 
     /// Sets users' rights in a project that this user owns. `None` takes a right away.
@@ -190,6 +205,19 @@ pub fn divide_quota(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
         Some(room) => bytes + room as u64 / held.len() as u64,
         None => (u128::from(*bytes) * u128::from(quota) / total) as u64,
     })
+}
+
+/// Rule W14: whether one ring holds more than its share of a limit while another may still grow. The limit was divided by
+/// the ledgers `before`, and every ring had that division when `after` was read.
+pub fn needs_dividing_again(limit: Limit, before: &[Certified<Ledger>], after: &[Certified<Ledger>]) -> bool {
+    let held = before.iter().map(|part| part.bytes()).fold(0, u64::saturating_add);
+    // Room that is moving between two rings shows in neither's ledger, so it counts that the division had any to give.
+    let had_room = |part: &Ledger| match limit {
+        Limit::Quota => part.settings.quota > Some(held),
+        Limit::Cap => part.cap.bytes > Some(held),
+    };
+    after.iter().any(|part| part.share(limit).is_some_and(|share| share < part.bytes()))
+        && after.iter().any(|part| had_room(part) || part.room(limit) > 0)
 }
 
 #[cfg(test)]

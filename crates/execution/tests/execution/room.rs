@@ -183,3 +183,20 @@ fn a_ring_that_grows_while_a_quota_is_divided_leaves_the_project_within_it() {
     let held = lower.counted().bytes() + upper.counted().bytes();
     assert!(held <= 50, "the rings hold {held} bytes under a quota of 50");
 }
+
+// Known issue H20h.
+#[test]
+#[should_panic(expected = "the rings hold 55 bytes")]
+fn a_project_that_is_over_its_quota_cannot_fill_again_what_one_ring_has_freed() {
+    let Halves { mut lower, mut upper, .. } = Halves::holding(0);
+    assert_eq!(lower.run(OWNER, file("b"), save(Condition::Always, &[0; 45])), saved(1));
+    assert_eq!(upper.run(OWNER, file("y"), save(Condition::Always, &[0; 15])), saved(1));
+    let shares = QuotaShares { quota: 40, shares: vec![("".into(), 30), ("m".into(), 10)] };
+    let changes = vec![Setting::Quota(Some(40)), Setting::KeepVersions(Some(0))];
+    assert_eq!(lower.run(OWNER, file(""), Op::ConfigureRings(changes, shares)), DONE);
+    upper.follow_log_of(&lower);
+    assert_eq!(upper.run(OWNER, file("y"), Op::Delete { condition: Condition::Always }), saved(2));
+    let outcome = upper.run(OWNER, file("z"), save(Condition::Always, &[0; 10]));
+    let held = lower.counted().bytes() + upper.counted().bytes();
+    assert_eq!(outcome, FULL, "the rings hold {held} bytes under a quota of 40");
+}

@@ -67,6 +67,7 @@ pub struct Transfer {
 
 enum Stage {
     Choosing {
+        asked: Vec<ServerId>,
         silent: Vec<ServerId>,
         best: Option<(ServerId, Snapshot)>,
     },
@@ -173,7 +174,7 @@ impl Transfer {
     }
 
     pub fn on_pinned(&mut self, ctx: &mut Ctx, from: ServerId, tip: Tip) {
-        let Stage::Choosing { silent, best } = &mut self.stage else { return };
+        let Stage::Choosing { silent, best, .. } = &mut self.stage else { return };
         let Some(at) = silent.iter().position(|source| *source == from) else { return };
         if skips_epochs(&self.epoch_chain, &tip) {
             return;
@@ -293,17 +294,16 @@ impl Transfer {
 
     /// Picks an offer. The nearest source answers first, and is taken unless its state is old.
     fn choose(&mut self, ctx: &mut Ctx) {
-        let Stage::Choosing { silent, best } = &mut self.stage else { return };
+        let Stage::Choosing { asked, silent, best } = &mut self.stage else { return };
         let recent =
             best.as_ref().is_some_and(|(_, best)| ctx.now.time.since(best.certificate.header.time) < RECENT);
         if !recent && !silent.is_empty() && !ctx.passed(self.round_began + OFFERS) {
             return;
         }
         let best = best.take();
-        let asked = self.quick_sources();
-        if best.is_none() && asked.len() < self.sources.len() {
+        if best.is_none() && self.sources.iter().any(|source| !asked.contains(source)) {
             // A sluggish source is better than none.
-            self.delays.extend(asked.into_iter().map(|source| (source, Duration::MAX)));
+            self.delays.extend(asked.iter().map(|source| (*source, Duration::MAX)));
             return self.begin_round(ctx);
         }
         self.stage = match best {
@@ -354,7 +354,7 @@ impl Transfer {
 
 fn ask_for_offers(ctx: &mut Ctx, sources: &[ServerId], epoch_chain: &EpochChain) -> Stage {
     ctx.broadcast(sources.to_vec(), ToMirror::Pin(epoch_chain.committee().epoch));
-    Stage::Choosing { silent: sources.to_vec(), best: None }
+    Stage::Choosing { asked: sources.to_vec(), silent: sources.to_vec(), best: None }
 }
 
 /// Whether the recovered ring builds on this header from an earlier epoch. Such a ring certifies nothing until its

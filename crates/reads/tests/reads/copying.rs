@@ -129,6 +129,33 @@ fn a_copy_goes_on_if_every_source_is_sluggish_or_only_a_sluggish_one_offers() {
 }
 
 #[test]
+fn a_liar_whose_turn_comes_after_the_sluggish_sources_cannot_end_a_copy() {
+    let mut world = with_files();
+    world.wipe(MEMBER);
+    let (liar, mut heard) = (ServerId(3), std::collections::BTreeSet::new());
+    world.meddler = Box::new(move |from, to, message| match between_mirrors(message) {
+        Some(ToMirror::Nodes { .. }) if to == MEMBER => {
+            heard.insert(from);
+            Some(ms(1100))
+        }
+        Some(ToMirror::Pinned(tip)) if from == liar => {
+            let mut forged = QuorumCert::clone(&tip.certificate.0);
+            forged.votes.pop();
+            tip.certificate = Certificate(forged.into());
+            (heard.len() == 2).then_some(ms(0))
+        }
+        _ => Some(ms(0)),
+    });
+    world.lagging.insert(MEMBER);
+    let epoch_chain = world.directory.epoch_chain(RING).unwrap();
+    world.tell(MEMBER, Event::Behind { epoch_chain, damaged: false, from_anyone: false });
+    world.run_busy(ms(60_000));
+    assert_eq!(world.blamed(), [liar].into());
+    let is_copied = world.told.iter().any(|told| matches!(told, (MEMBER, Event::Copied(_))));
+    assert!(is_copied, "the copy was given up");
+}
+
+#[test]
 fn a_copy_survives_a_source_that_lies_and_one_that_stalls_and_still_ends_recent() {
     let mut world = with_files();
     world.wipe(MEMBER);
