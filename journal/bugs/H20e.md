@@ -18,7 +18,7 @@ The same cause had two more forms. A first quota for a project that split just b
 
 ## Cost
 
-42 bytes at most for each split in a ring's state, and that note is written again whenever the ring sheds. A ledger is two bytes shorter. What is left is [H20g](H20g.md) and [H20h](H20h.md).
+42 bytes at most for each split in a ring's state, and that note is written again whenever the ring sheds. A ledger is two bytes shorter. What is left is [H20g](H20g.md).
 
 ## Tests
 

@@ -16,7 +16,7 @@ A ring that holds more than its new share cannot take that from the others. The 
 Rule W14. The command reads the ledgers again once every ring has the limit, and divides it again until no ring is over its share, or no ring has room. Only a command that names a limit divides it.
 
 Saves that are made before the command ends can still exceed the limit. No ring can know of another's excess without waiting for it. So to stop those, every ring would have to stop growing and report before any room is given out,
-and a project would take no saves while one of its rings is down. That was not tried. A project that is over its limit, or looks so, is [H20h](H20h.md).
+and a project would take no saves while one of its rings is down. That was not tried. A project that is over its limit, or looks so, was [H20h](H20h.md).
 
 ## Cost
 

@@ -161,6 +161,7 @@ impl Execution {
     /// more room is always allowed, even over the quota.
     pub(crate) fn require_room(&self, project: ProjectId, before: &Ledger, after: &Ledger) -> Step {
         let Some(most) = before.allowance().filter(|_| after.bytes() > before.bytes()) else { return Ok(()) };
+        require(!self.is_overdrawn(project, before)?, Refusal::Quota)?;
         require(after.bytes() <= most.saturating_sub(self.held_room(project)?), Refusal::Quota)
     }
 }

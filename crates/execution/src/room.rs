@@ -5,7 +5,7 @@ use keel_proof::map::MissingNode;
 use keel_proof::propagation::QuotaShares;
 use keel_proof::room::{GiveRoom, HOLD, HoldRoom, Limit, PartName, TakeRoom, Transfers};
 use keel_proof::state::Note;
-use keel_proof::{Committee, Found, ProjectId, Query, Refusal, Request, Right, Time};
+use keel_proof::{Committee, Found, Ledger, ProjectId, Query, Refusal, Request, Right, Time};
 
 use crate::execution::{Execution, Step, require};
 
@@ -63,7 +63,23 @@ impl Execution {
             holds.len() <= HOLDS && ledger.allowance().is_none_or(|most| needed <= most),
             Refusal::Quota,
         )?;
+        for limit in Limit::BOTH {
+            self.state.set_overdrawn(project, limit, false)?;
+        }
         Ok(self.state.set_note(Note::Holds(project), &holds)?)
+    }
+
+    /// Rule W15: whether the project may be over a limit, so that what this ring has freed may be owed to another. A writer
+    /// settles that before she asks for a hold.
+    pub(crate) fn is_overdrawn(&self, project: ProjectId, ledger: &Ledger) -> Result<bool, MissingNode> {
+        for limit in
+            Limit::BOTH.into_iter().filter(|it| self.has_split(project) && ledger.share(*it).is_some())
+        {
+            if self.state.note::<bool>(Note::Overdrawn(project, limit))?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The room that is held for other requests than the one that is being executed.
@@ -100,6 +116,7 @@ impl Execution {
         let share = cuts.divide(limit, shares, &self.rules.committee.range.first_key(project).path);
         if self.has_split(project) {
             self.state.set_note(Note::Cuts(project), &cuts)?;
+            self.state.set_overdrawn(project, limit, share <= self.ledger(project)?.bytes())?;
             // The first ring runs the request without its guard, and the others have it with.
             let division = Request { op: request.op.unguarded().clone(), ..request.clone() }.id().0;
             self.state.set_transfers(project, limit, &Transfers { division, ..Transfers::default() })?;

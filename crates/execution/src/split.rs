@@ -4,7 +4,7 @@
 //! height, outcomes and rights.
 
 use keel_proof::map::MissingNode;
-use keel_proof::room::Cuts;
+use keel_proof::room::{Cuts, Limit};
 use keel_proof::state::Note;
 use keel_proof::{Command, KeyRange, ProjectId, ProvenOrder, Refusal, Request, RingId};
 
@@ -30,6 +30,11 @@ impl Execution {
         self.split = Some(Box::new(proven_order.clone()));
         if !at.path.is_empty() {
             let (mut cuts, mut ledger) = (self.cuts(at.project)?, self.ledger(at.project)?);
+            for limit in Limit::BOTH {
+                if ledger.share(limit).is_some_and(|share| share < ledger.bytes()) {
+                    self.state.set_overdrawn(at.project, limit, true)?;
+                }
+            }
             cuts.split(at.path, &mut ledger);
             if ledger.allowance().is_some() {
                 self.ledgers.insert(at.project, ledger);

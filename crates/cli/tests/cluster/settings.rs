@@ -258,6 +258,28 @@ async fn a_cap_that_was_divided_by_old_figures_is_divided_again() {
     shell.run("cp rest keel://reef/z");
 }
 
+#[test]
+fn a_split_project_that_was_over_its_quota_can_use_only_what_it_has_freed_beyond_the_excess() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script(
+        "keel project create reef; keel admin split --at reef/m --yes
+         for kb in 1 5 10 11 30; do head -c ${kb}000 /dev/urandom > $kb; done
+         keel cp 30 keel://reef/a; keel cp 10 keel://reef/b; keel cp 10 keel://reef/c; keel cp 30 keel://reef/y
+         keel project set reef --quota 40kB --keep-versions 0; keel rm keel://reef/y",
+    );
+    shell.fails("cp 1 keel://reef/z", 6, "quota");
+    shell.script("keel project set reef --quota 45kB; keel rm keel://reef/b; keel cp 5 keel://reef/z");
+    shell.fails("cp 1 keel://reef/d", 6, "quota");
+    // Each ring gets 30 kB here. The first holds 40 kB, so the second may not use all that it frees.
+    shell.script(
+        "keel project set reef --quota unlimited; keel cp 30 keel://reef/y; keel cp 5 keel://reef/x
+         keel project set reef --quota 60kB; keel rm keel://reef/y; keel rm keel://reef/x; keel cp 5 keel://reef/w",
+    );
+    shell.fails("cp 11 keel://reef/v", 6, "quota");
+    shell.run("cp 10 keel://reef/v");
+}
+
 /// While a quota is being divided, the rings' shares can add up to more.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_of_another_setting_leaves_the_shares_of_a_quota_alone() {

@@ -42,23 +42,51 @@ impl User {
     /// As [`Self::make_room_for`], and has the ring keep the room for this request (rule W12). Losing the room to another
     /// writer before that costs no successor, so this tries for as long as the project has the room.
     pub(super) async fn hold_room_for(&self, request: &Request) -> Result<bool, Error> {
-        let hold = HoldRoom { request: request.request_key(), bytes: share_for(request)(&Ledger::default()) };
-        let (began, mut pause) = (tokio::time::Instant::now(), Duration::ZERO);
+        let hold = |bytes| {
+            let hold = HoldRoom { request: request.request_key(), bytes };
+            self.prepare(request.key.clone(), Op::HoldRoom(hold))
+        };
+        let (project, began, mut pause) = (request.key.project, tokio::time::Instant::now(), Duration::ZERO);
         while self.has_room_for(request).await? {
-            // A first try that fails shows that others need room too, and nobody knows how much they need together.
-            let wanted =
-                |ledger: &Ledger| if pause.is_zero() { share_for(request)(ledger) } else { u64::MAX };
-            self.raise_share(&request.key, wanted).await?;
-            let asked = self.prepare(request.key.clone(), Op::HoldRoom(hold))?;
-            let outcome = self.submit_once(&asked).await.map_err(room_elsewhere)?;
-            if outcome.value != Outcome::Refused(Refusal::Quota) || began.elapsed() > LONGEST_WAIT {
+            let asked = hold(share_for(request)(&Ledger::default()))?;
+            if self.settle_debts(project).await? {
+                // A first try that fails shows that others need room too, and nobody knows how much they need together.
+                let wanted =
+                    |ledger: &Ledger| if pause.is_zero() { share_for(request)(ledger) } else { u64::MAX };
+                self.raise_share(&request.key, wanted).await?;
+                if self.submit_once(&asked).await.map_err(room_elsewhere)?.value
+                    != Outcome::Refused(Refusal::Quota)
+                {
+                    return Ok(true);
+                }
+            }
+            if began.elapsed() > LONGEST_WAIT {
                 return Ok(true);
             }
             // The request's id makes the pause random, so that writers in different rings fall out of step.
             pause = (pause * 2).clamp(PAUSES[0], PAUSES[1]);
             tokio::time::sleep(pause * u32::from(asked.request().id().0.0[0]) / 256).await;
         }
+        if !self.settle_debts(project).await? {
+            return Ok(false);
+        }
+        // The save may still fit, by freeing an old version. An overdrawn ring would refuse it until it is asked for a hold.
+        self.submit_once(&hold(0)?).await.map_err(room_elsewhere)?;
         self.make_room_for(request).await
+    }
+
+    /// Rule W15: brings room to each ring that holds more than its share. Returns whether none does any longer.
+    async fn settle_debts(&self, project: ProjectId) -> Result<bool, Error> {
+        let debtors = async || {
+            let mut parts = self.ledgers(project, Recency::Fresh).await.map_err(room_elsewhere)?;
+            parts.retain(|part| part.allowance().is_some_and(|most| most < part.bytes()));
+            Ok::<_, Error>(parts)
+        };
+        let owing = debtors().await?;
+        for part in &owing {
+            self.raise_share(&first_key(part, project), Ledger::bytes).await?;
+        }
+        Ok(owing.is_empty() || debtors().await?.is_empty())
     }
 
     /// Whether the project as a whole has room for the request. It goes by what the rings hold, since room that is

@@ -184,9 +184,7 @@ fn a_ring_that_grows_while_a_quota_is_divided_leaves_the_project_within_it() {
     assert!(held <= 50, "the rings hold {held} bytes under a quota of 50");
 }
 
-// Known issue H20h.
 #[test]
-#[should_panic(expected = "the rings hold 55 bytes")]
 fn a_project_that_is_over_its_quota_cannot_fill_again_what_one_ring_has_freed() {
     let Halves { mut lower, mut upper, .. } = Halves::holding(0);
     assert_eq!(lower.run(OWNER, file("b"), save(Condition::Always, &[0; 45])), saved(1));
@@ -199,4 +197,18 @@ fn a_project_that_is_over_its_quota_cannot_fill_again_what_one_ring_has_freed() 
     let outcome = upper.run(OWNER, file("z"), save(Condition::Always, &[0; 10]));
     let held = lower.counted().bytes() + upper.counted().bytes();
     assert_eq!(outcome, FULL, "the rings hold {held} bytes under a quota of 40");
+}
+
+#[test]
+fn the_halves_of_a_project_that_was_over_its_quota_grow_only_once_a_writer_has_asked_for_a_hold() {
+    let mut lower = Ring::with_project();
+    assert_eq!(lower.run(OWNER, file("a"), save(Condition::Always, &[0; 60])), saved(1));
+    let changes = vec![Setting::Quota(Some(40)), Setting::KeepVersions(Some(0))];
+    assert_eq!(lower.run(OWNER, file(""), Op::Configure(changes)), DONE);
+    assert_eq!(lower.split(Some("m")), DONE);
+    assert_eq!(lower.run(OWNER, file("a"), Op::Delete { condition: Condition::Always }), saved(2));
+    assert_eq!(lower.run(OWNER, file("b"), save(Condition::Always, b"1")), FULL);
+    let request = lower.entry(OWNER, file("c"), save(Condition::Always, b"")).signed.request.request_key();
+    assert_eq!(lower.run(OWNER, file("c"), Op::HoldRoom(HoldRoom { request, bytes: 0 })), DONE);
+    assert_eq!(lower.run(OWNER, file("b"), save(Condition::Always, b"1")), saved(1));
 }

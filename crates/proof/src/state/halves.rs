@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::schema::{self, Note, Part, RING, section};
 use super::{Changes, State};
 use crate::map::{MissingNode, NodeSource};
-use crate::room::Cuts;
+use crate::room::{Cuts, Limit};
 use crate::upload::Upload;
 use crate::{Key, KeyRange, ProjectId, Version, encode};
 
@@ -97,6 +97,9 @@ impl Changes {
                 // An empty value has no pieces.
                 self.insert_long(RING, &encode(&Note::Cuts(project)), &())?;
                 self.insert_long(RING, &encode(&Note::Holds(project)), &())?;
+                for limit in Limit::BOTH {
+                    self.set_overdrawn(project, limit, false)?;
+                }
                 self.remove_watermark(project)?;
             } else if let Some(project) = schema::project_of(&section).filter(|it| range.meets(*it)) {
                 let mut cuts = self.note(Note::Cuts(project))?.unwrap_or_default();
@@ -107,6 +110,17 @@ impl Changes {
             }
         }
         Ok(())
+    }
+
+    /// See [`Note::Overdrawn`].
+    pub fn set_overdrawn(
+        &mut self,
+        project: ProjectId,
+        limit: Limit,
+        is_overdrawn: bool,
+    ) -> Result<(), MissingNode> {
+        let note = Note::Overdrawn(project, limit);
+        if is_overdrawn { self.set_note(note, &true) } else { self.set_note(note, &()) }
     }
 
     /// Removes one entry of a project of which the range still has a part. The project's ledger is lowered, so that it

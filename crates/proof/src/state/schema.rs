@@ -128,6 +128,8 @@ pub enum Note {
     Reread,
     /// The room that the ring has lately held in a project, each with the steady time until which it does.
     Holds(ProjectId),
+    /// Present from when the ring gets a share of a limit that leaves it no room, until a writer asks for a hold.
+    Overdrawn(ProjectId, Limit),
 }
 
 impl Note {
@@ -237,6 +239,7 @@ mod tests {
             Retired,
             Reread,
             Holds(ProjectId(9)),
+            Overdrawn(ProjectId(9), Limit::Cap),
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -257,6 +260,7 @@ mod tests {
                 Retired => vec![15],
                 Reread => vec![16],
                 Holds(_) => [&[17, 9][..], &[0; 15]].concat(),
+                Overdrawn(..) => [&[18, 9][..], &[0; 15], &[1]].concat(),
             };
             assert_eq!(crate::encode(&note), pinned);
         }
