@@ -20,7 +20,7 @@ A server that keeps up by blocks still stores every state, which is [C2b](C2b.md
 
 ## Cost
 
-A member with under 64 MiB free no longer tries a copy that might have fitted, and waits until someone frees space. A secondary with under 1 GiB free copies no state. Both figures are less on a disk of under 20 GiB.
+A member with under 64 MiB free no longer tries a copy that might have fitted, and waits until someone frees space, which is [C2c](C2c.md). A secondary with under 1 GiB free copies no state. Both figures are less on a disk of under 20 GiB.
 Nodes that are queued for the disk are not counted, so on a very small disk a copy can still overshoot. An exhausted leader is now replaced for any save that it refuses.
 
 ## Tests

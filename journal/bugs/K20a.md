@@ -19,9 +19,11 @@ A member takes chunks on another's word only while it is new, and within the sam
 ## Cost
 
 Each change of members costs those that stay a search of the ring's chunks, at 5,000 a second. `keel status` does not wait for it, so in a ring of millions of chunks a pipe can still fail if all disks are lost within minutes. A restart ends a search.
-An abandoned upload gets a new lease on the newcomer. For 48 hours, a lying member can put junk on a newcomer: up to a sixteenth of its room, and four times a project's bound on unsaved uploads.
+An abandoned upload gets a new lease on the newcomer. For 48 hours, a lying member can put junk on a newcomer: up to a sixteenth of its room, and four times a project's bound on unsaved uploads. Each restart of the newcomer allows as much again.
+The junk can hold the newcomer at that bound four times, for about two minutes each. It is handed on to a later newcomer like any upload.
 
 ## Tests
 
 In `sim/tests/seats/full_disks.rs`: `an_upload_keeps_its_chunks_while_the_members_lose_their_disks_in_turn`, `a_joiner_gets_the_uploads_of_a_leaver_that_is_dead` and `only_a_newcomer_takes_uploads_on_a_members_word`.
+The bounds on a liar are in `a_member_hands_a_newcomer_only_its_share_of_a_disk` and `a_member_cannot_keep_a_newcomer_at_a_projects_bound`.
 The planted bugs are `uploads-are-not-handed-to-a-newcomer` and `uploads-are-taken-from-any-member`.

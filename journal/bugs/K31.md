@@ -12,7 +12,7 @@ New nodes of the map stay in memory until a checkpoint has stored them, and noth
 
 ## Fix
 
-Rule X5. Once 400,000 updates have become final during one checkpoint, the server proposes and executes only empty blocks until that is stored, and says so in its log. A heavy update counts as several. The rings of a checkpoint share one pace.
+Rule X5. Once 400,000 updates have become final during one checkpoint, the server proposes and executes only empty blocks until that is stored, and says so in its log. A heavy update counts as several. The rings of a checkpoint share one pace. At first the rule also dropped blocks that the member had voted for ([K31a](K31a.md)).
 
 ## Cost
 

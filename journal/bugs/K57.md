@@ -20,6 +20,7 @@ The scrub reads each stored copy of a node from the device. A copy that fails tw
 
 Small files get half as many challenges as before. A file is picked by size only once a pass has met it, which may take an hour. The scrub makes one direct read for each node, on the thread of the chunks part.
 A good copy in memory is dropped with the bad one on the disk, so a member may stop voting until the node has been fetched. A child ring's nodes are scrubbed only once it has its own copies.
+A writer can draw the challenges that go by size to a huge file of repeated bytes. The other half are not affected.
 A member that fetches a chunk from another when it is challenged is still not caught, and cannot be while all copies are the same bytes.
 
 ## Tests

@@ -160,6 +160,11 @@ impl Replica {
         if is_from_a_cheat || is_over_the_limit || self.blocks.holds(hash) {
             return None;
         }
+        // Rule H4. A block that is passed over below is dropped. One that we have held before may be held by too few
+        // others, and takes no more memory or space than it did.
+        if orphan.supplier == self.me {
+            return self.rules_for(ctx, &orphan.full_block.block);
+        }
         // Rule X5. We fall behind, and catch up once the checkpoint is stored.
         if *ctx.waits_for_checkpoint && !orphan.full_block.block.batch.entries.is_empty() {
             return None;

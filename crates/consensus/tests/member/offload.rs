@@ -63,6 +63,30 @@ fn a_block_is_executed_again_if_its_parents_state_is_replaced_meanwhile() {
     assert_eq!((jobs(&stage), stage.prepared(0, &b)), (2, true));
 }
 
+/// Rules H4 and X5. A copy and a late checkpoint wait for the same disk, and so tend to end together.
+#[test]
+fn a_member_whose_checkpoint_is_late_keeps_its_candidates_through_a_copy() {
+    let mut stage = Stage::keeping_unstored(3, 1);
+    while !stage.actions.iter().any(|action| matches!(action, Action::Checkpoint(..))) {
+        stage.run_for(MOMENT);
+    }
+    let [a, b, c] = stage.chain(0);
+    [&a, &b, &c].into_iter().for_each(|header| stage.propose(0, header));
+    stage.votes(&[0, 1], Prepare, 0, &c);
+    stage.votes(&[0, 1, 2], Commit, 0, &a);
+    assert!(stage.committed(0, &c) && stage.noticed(RareEvent::WaitedForCheckpoint));
+
+    stage.blocks_are_withheld = true;
+    stage.handle(Input::Event(Event::Copied(stage.peers.snapshot(&b))));
+    stage.hear(2, ToMember::Fetch { header: c.hash(), above: b.height });
+    let full_blocks = vec![stage.peers.full_block(&c.hash()).unwrap()];
+    let served = ToMember::Fetched { header: c.hash(), full_blocks };
+    assert!(
+        stage.said().any(|message| *message == served),
+        "a block that the member voted to commit is gone"
+    );
+}
+
 #[test]
 fn a_block_that_was_drafted_in_an_earlier_view_is_not_proposed_and_its_requests_are_kept() {
     let mut stage = Stage::new(0);

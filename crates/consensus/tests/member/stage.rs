@@ -104,6 +104,15 @@ impl Stage {
         stage
     }
 
+    /// As [`Self::new`], but only this many updates may wait for a checkpoint. No checkpoint ever ends on a stage.
+    pub fn keeping_unstored(me: u32, updates: u64) -> Self {
+        let mut stage = Self::starting(me);
+        stage.member = stage.member.keeping_unstored(updates);
+        stage.run_for(STEP * 2);
+        stage.answer_the_roll();
+        stage
+    }
+
     /// The leader of a new ring, which has certified [`Peers::enrolment`].
     pub fn leading_users() -> Self {
         let mut stage = Self::new(0);

@@ -30,8 +30,8 @@ pub struct FaultInjector {
     lost_logs: BTreeMap<ServerId, u32>,
     backups: BTreeMap<ServerId, Backup>,
     undos: Vec<(Duration, Undo)>,
-    /// When the last stall of checkpoints ends. A stall cannot be undone.
-    stalls_end: Option<Duration>,
+    /// When each server's stalls of checkpoints end by themselves.
+    stalls: BTreeMap<ServerId, Duration>,
     rng: SeededRng,
 }
 
@@ -78,8 +78,8 @@ impl FaultInjector {
             sim.start_eavesdropping();
         }
         let faulty = sim.shape.twins.iter().map(|twin| (*twin, None)).collect();
-        let (lost_logs, backups, undos) = Default::default();
-        let mut injector = Self { done: 0, kinds, faulty, lost_logs, backups, undos, stalls_end: None, rng };
+        let (lost_logs, backups, undos, stalls) = Default::default();
+        let mut injector = Self { done: 0, kinds, faulty, lost_logs, backups, undos, stalls, rng };
         if faults == Faults::Forgeries {
             let liar = injector.rng.pick(&sim.shape.primaries());
             injector.forge(sim, liar);
@@ -148,7 +148,8 @@ impl FaultInjector {
             Kind::FullDisk => self.fill_disks(sim, victim),
             Kind::LateCheckpoints => {
                 sim.stall_checkpoints(victim, most);
-                self.stalls_end = self.stalls_end.max(Some(sim.now() + most));
+                let end = self.stalls.entry(victim).or_default();
+                *end = (*end).max(sim.now() + most);
                 Vec::new()
             }
             Kind::Redial => {
@@ -198,9 +199,8 @@ impl FaultInjector {
 
     /// Undoes every fault that is still active, except the attacks.
     pub fn end(self, sim: &mut Sim) {
-        if let Some(end) = self.stalls_end {
-            sim.run_for(end.saturating_sub(sim.now()));
-        }
+        let now = sim.now();
+        self.stalls.into_iter().filter(|(_, end)| now < *end).for_each(|(server, _)| sim.end_stall(server));
         self.undos.into_iter().for_each(|(_, undo)| undo.apply(sim));
     }
 

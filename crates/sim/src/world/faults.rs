@@ -110,6 +110,19 @@ impl Sim {
         });
     }
 
+    /// Ends a stall of the server's checkpoints before its time.
+    pub fn end_stall(&mut self, server: ServerId) {
+        self.trace_fault(format_args!("s{server}'s checkpoints go on"));
+        for index in self.all_hosts_of(server) {
+            let mut effects = Vec::new();
+            self.hosts[index]
+                .process
+                .iter_mut()
+                .for_each(|process| process.storage.hurry_checkpoints(&mut effects));
+            self.take_effect(index, effects);
+        }
+    }
+
     /// Makes each of the server's prefetches take up to this long, until the server is next started.
     pub fn slow_prefetches(&mut self, server: ServerId, time: Duration) {
         self.change(server, |host| host.process.iter_mut().for_each(|process| process.prefetch_time = time));

@@ -23,7 +23,7 @@ const FLUSH_BYTES: usize = 64 * 1024;
 pub enum Finish {
     LogSync,
     LaneCommit(Part),
-    Checkpoint(Part, Ticket, Vec<Snapshot>),
+    Checkpoint(Part, Ticket),
     Prefetch(Part, Ticket, Vec<Lookup>),
 }
 
@@ -48,6 +48,8 @@ pub struct Storage {
     carried: Vec<ChunkId>,
     lanes: BTreeMap<Part, Lane>,
     pub checkpointer_free: Instant,
+    /// The checkpoints that are being stored, oldest first.
+    checkpoints: Vec<((Part, Ticket), Vec<Snapshot>)>,
     rng: SeededRng,
 }
 
@@ -99,6 +101,7 @@ impl Storage {
             carried: Vec::new(),
             lanes: [(Part::Consensus, ring_lane)].into(),
             checkpointer_free: Instant::default(),
+            checkpoints: Vec::new(),
             rng,
         }
     }
@@ -134,10 +137,22 @@ impl Storage {
                 self.disk.prefetch_and_wait(lookups);
                 out.push(report(part, Input::Prefetched(ticket)));
             }
-            Finish::Checkpoint(part, ticket, snapshots) => {
+            Finish::Checkpoint(part, ticket) => {
+                let Some(at) = self.checkpoints.iter().position(|(id, _)| *id == (part, ticket)) else {
+                    return;
+                };
+                let (_, snapshots) = self.checkpoints.remove(at);
                 snapshots.iter().for_each(|snapshot| self.disk.checkpoint(snapshot));
                 out.push(report(part, Input::Checkpointed(ticket)));
             }
+        }
+    }
+
+    /// Finishes the checkpoints that are being stored, without further delay.
+    pub fn hurry_checkpoints(&mut self, out: &mut Vec<Effect>) {
+        self.checkpointer_free = Instant::default();
+        for &((part, ticket), _) in &self.checkpoints {
+            out.push(Effect::Later(Duration::ZERO, Task::Storage(Finish::Checkpoint(part, ticket))));
         }
     }
 
@@ -200,7 +215,8 @@ impl Storage {
         out.extend(ticket.map(|ticket| report(part, Input::Synced(ticket))));
         for (ticket, snapshots) in checkpoints {
             self.checkpointer_free = self.checkpointer_free.max(now) + self.rng.millis(1..400);
-            let finish = Task::Storage(Finish::Checkpoint(part, ticket, snapshots));
+            self.checkpoints.push(((part, ticket), snapshots));
+            let finish = Task::Storage(Finish::Checkpoint(part, ticket));
             out.push(Effect::Later(self.checkpointer_free.since(now), finish));
         }
     }

@@ -309,6 +309,78 @@ fn a_leaver_hands_over_only_its_share_of_a_disk() {
     assert!((MB..7 * MB).contains(&sim.disk_used(member)), "it keeps {} bytes", sim.disk_used(member));
 }
 
+/// Gives these members new disks, one after another, and then stops [`SMALL`], which is to lie to them.
+fn make_newcomers(sim: &mut Sim, members: &[ServerId]) {
+    for member in members {
+        sim.wipe(*member);
+        sim.start(*member);
+        sim.run_for(secs(30));
+    }
+    sim.kill(SMALL);
+}
+
+#[test]
+fn a_member_hands_a_newcomer_only_its_share_of_a_disk() {
+    let (mut sim, member) = (with_quota(1000 * MB, &[]), ServerId(0));
+    make_newcomers(&mut sim, &[member]);
+    sim.resize_disk(member, 100 * MB);
+    for _ in 0..20 {
+        let (chunk, bytes) = junk(&mut sim);
+        forge(&mut sim, member, chunk, Transfer::Take);
+        forge(&mut sim, member, chunk, Transfer::Here(bytes));
+    }
+    assert!((MB..7 * MB).contains(&sim.disk_used(member)), "it keeps {} bytes", sim.disk_used(member));
+}
+
+#[test]
+fn a_member_cannot_keep_a_newcomer_at_a_projects_bound() {
+    let mut sim = with_quota(2 * MB, &[]);
+    make_newcomers(&mut sim, &servers(0..2));
+    save_new(&mut sim, "before", MB / 2);
+    for _ in 0..12 {
+        sim.run_for(secs(45));
+        for _ in 0..25 {
+            let (chunk, bytes) = junk(&mut sim);
+            for member in servers(0..2) {
+                forge(&mut sim, member, chunk, Transfer::Take);
+                forge(&mut sim, member, chunk, Transfer::Here(bytes.clone()));
+            }
+        }
+    }
+    let began = sim.now();
+    save_new(&mut sim, "after", MB / 2);
+    assert!(sim.now() - began < secs(5), "a member's junk has held up a save");
+}
+
+#[test]
+fn a_ring_with_no_space_at_all_deletes_and_collects() {
+    let mut sim = without_history(&[]);
+    save_new(&mut sim, "garbage", 2 * MB);
+    sim.run_for(secs(5));
+    servers(0..4).into_iter().for_each(|member| sim.resize_disk(member, sim.disk_used(member)));
+    servers(0..4).into_iter().for_each(|member| sim.cut_power(member));
+    servers(0..4).into_iter().for_each(|member| sim.start(member));
+    delete(&mut sim, "garbage");
+    // A power cut may bring back the upload's lease.
+    let limit = sim.shape.periods.lease + secs(100);
+    assert!(sim.run_until(limit, |sim| servers(0..4).iter().all(|member| sim.disk_used(*member) < MB)));
+    save_new(&mut sim, "after", 100_000);
+    assert_eq!(sim.check(), Ok(()));
+}
+
+// Known issue C2c.
+#[test]
+#[should_panic(expected = "the member never collects")]
+fn a_member_that_is_behind_and_has_almost_no_space_collects_what_the_others_have_deleted() {
+    let mut sim = without_history(&[]);
+    save_new(&mut sim, "garbage", 20 * MB);
+    sim.run_for(secs(5));
+    sim.resize_disk(SMALL, sim.disk_used(SMALL) + 50_000);
+    save_new(&mut sim, "small", 1000);
+    delete(&mut sim, "garbage");
+    assert!(sim.run_until(secs(800), |sim| sim.disk_used(SMALL) < MB), "the member never collects");
+}
+
 /// Small files come inside blocks, so a member cannot decline them.
 #[test]
 fn small_files_do_not_take_the_last_of_a_members_disk() {

@@ -1,0 +1,25 @@
+# C2c: a member that is behind and has almost no space frees none, whatever is deleted
+
+**State:** open
+
+## How it showed
+
+While trying to break the fix of [C2a](C2a.md), which caused it. In the test, a member with 50 kB free misses one small file. The others then delete 20 MB, and the member keeps them for good.
+Without that fix it copies the state and collects them. This breaks promise P42.
+
+## Cause
+
+A member that is behind learns of a delete only by copying the state, and with under a thirty-second of its reserve free, at most 64 MiB, it waits for room first.
+
+## Fix
+
+None, and none was written. A copy needs some room, so a lower bound only narrows the case. The last of the disk is also what the log and the index live on.
+C2a's fix stays, since without it a copy that does not fit stops the server in all its rings.
+
+## Cost
+
+The member does not vote in that ring, and its log says why. It goes on once someone frees 64 MiB, and a little more for the copy. Nothing is lost. Members that are not behind still delete and collect with no space at all, as far as the simulator shows, whose disks refuse no write.
+
+## Tests
+
+In `sim/tests/seats/full_disks.rs`: `a_member_that_is_behind_and_has_almost_no_space_collects_what_the_others_have_deleted`, which is expected to fail, and `a_ring_with_no_space_at_all_deletes_and_collects`.
