@@ -83,12 +83,12 @@ fn an_abandoned_upload_is_collected_after_its_lease_and_a_saved_one_never() {
         let holds = |server: &ServerId| sim.holds(*server, sim.projects[0], Hash::of_bytes(bytes));
         sim.shape.primaries().into_iter().filter(holds).count()
     };
-    // Neither a crash nor a new epoch ends a lease.
+    // Neither a crash nor a new epoch ends a lease, and the member that lost its disk is handed the upload.
     sim.wipe(ServerId(3));
     sim.shape.primaries().into_iter().for_each(|server| sim.cut_power(server));
     sim.shape.primaries().into_iter().for_each(|server| sim.start(server));
     sim.run_for(Duration::from_secs(300));
-    assert_eq!((copies(&sim, &saved), copies(&sim, &abandoned)), (4, 3));
+    assert_eq!((copies(&sim, &saved), copies(&sim, &abandoned)), (4, 4));
     sim.run_for(Duration::from_secs(400));
     assert_eq!((copies(&sim, &saved), copies(&sim, &abandoned)), (4, 0));
     assert_eq!(sim.check(), Ok(()));
