@@ -27,11 +27,13 @@ that the others never enter, while the old members go on saving. The next recove
 
 ## Cost
 
-A recovery with no more than f survivors takes up to 3 s longer. A server that is handed an outdated order keeps an empty replica of that ring. If `recover` is run again after its order was fully signed, that order
-is signed anew, so that its date is later than any certificate.
+A recovery with no more than f survivors takes up to 3 s longer. A server that is handed an outdated order keeps an empty replica of that ring. If `recover` is run again after it has used its order, that order
+is signed anew, so that its date is later than any certificate ([H19b](H19b.md)). If the operator's clock is behind, a liar who withholds a certified block can have the order refused until that clock has passed the block's stamp, or is set right.
 
 ## Tests
 
 In `sim/tests/seats/successors.rs`: `nobody_follows_an_order_whose_reservation_later_saves_have_voided`, which now allows for that empty replica, `an_outdated_order_drops_nothing_if_it_comes_among_the_epoch_changes_of_an_instruction`
 and `a_liar_that_withholds_a_certified_block_cannot_have_a_recovery_order_refused`. Planted bugs: `f6-order-followed-unasked`, `f6-answers-ignored` and `f6-old-certificate-blocks`.
+For child rings, `an_outdated_order_drops_nothing_of_a_child_ring` (`f6-child-ring-opened-past-its-recovery`) and `a_child_ring_is_recovered_twice_onto_servers_that_never_held_it`. For a slow clock,
+`a_recovery_ends_though_only_some_of_the_next_members_follow_its_order` and `a_recovery_whose_order_all_refuse_for_its_date_ends_when_it_is_run_with_a_true_clock`.
 `an_outdated_order_drops_nothing_if_a_lying_server_says_that_it_has_followed_it` is expected to fail.

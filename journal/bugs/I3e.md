@@ -1,6 +1,6 @@
 # I3e: a profile could not follow a recovery of the catalog that had lost a handover
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -13,15 +13,22 @@ has announced the later epoch.
 
 ## Fix
 
-None. One was tried: the survey began from the catalog's epoch chain in the administrator's own profile, so that the recovery would end the later epoch. The catalog then did not come back at all. By reading, an epoch that has prepared nothing
+None for the cause. One was tried: the survey began from the catalog's epoch chain in the administrator's own profile, so that the recovery would end the later epoch. The catalog then did not come back at all. By reading, an epoch that has prepared nothing
 builds on its handover, which no survivor held. That is worse, so it was undone. To let a recovery displace a handover in a client would let any old recovery order that was never used take a client back.
 
-By reading, a new profile follows the recovery. That was not tried.
+A new profile was then tried, with real servers. If the lost handover only moved a seat, it follows the recovery, recovers the other rings, and gives orders. `recover` now ends by saying so, in place of an error that blames the servers.
+
+If the lost handover appointed the administrators who sign the recovery, no profile could follow. One that knows them has followed that handover, and a new one refuses their order (rule O4). So `recover` now refuses that plan before it
+changes anything, and asks for a member that has heard of the handover. A recovery by the former administrators was tried too, but their profile learnt of the change as soon as it connected.
+
+**What remains.** Without such a member, that catalog cannot be recovered. Commands other than `recover` still call the servers liars, since an answer does not show which end of an epoch its server has followed.
 
 ## Cost
 
-None.
+`recover` ends with one more survey, if the catalog has ever changed its epoch.
 
 ## Tests
 
 `whoever_has_followed_a_handover_that_the_catalog_lost_follows_its_recovery` in `execution/tests/execution/orders.rs` is expected to fail. It shows the epoch chain, and not the commands.
+Those are in `cli/tests/cluster/orders.rs`: `a_recovery_that_the_operators_profile_cannot_follow_says_so_and_blames_no_server` and `the_catalog_is_not_recovered_by_administrators_whose_appointment_it_has_lost`, with the planted bug
+`catalog-recovered-where-nobody-can-follow`. The steps with a new profile took minutes, and are in no test.

@@ -21,7 +21,7 @@ that never saw the dropped save. A condition that named the version's request wo
 ## Cost
 
 One more round trip for a client's first such update after a recovery, unless the catalog has told it first. A user who has seen a dropped save cannot move files or save on a condition in that ring until she accepts the loss,
-as she already could not read. If she sends an earlier request again, she gets that error and not its outcome.
+as she already could not read. If she sends an earlier request again, its outcome is unknown ([K60c](K60c.md)).
 
 ## Tests
 

@@ -20,7 +20,7 @@ use keel_proof::{
 use keel_proof::{ServerId, SignedTestimony, Testimony};
 use rustix::process::Signal;
 
-use crate::harness::{Process, fails, succeeds};
+use crate::harness::{Process, eventually, fails, succeeds};
 use crate::site_by_site::Installation;
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -161,6 +161,67 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
     succeeds(cluster.sign_forged(&file, |_| {}).args(LOST));
     let (succeeded, said) = cluster.finish(job, Some(file));
     assert!(succeeded, "{said}");
+}
+
+/// The servers may refuse a recovery order for its date (rule F6).
+#[test]
+fn a_recovery_that_is_run_again_has_its_order_signed_anew_only_if_it_was_used() {
+    let (mut cluster, left) = (Installation::running(), ["a-2", "b-2", "c-1", "d-1"]);
+    cluster.add(&left[..2]);
+    succeeds(&mut cluster.keel("bo", &["admin", "users"]));
+    ["a-1", "b-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    let recover = ["recover", "--lost", "a-1,b-1"];
+    let sign = |cluster: &Installation, file: &Path| {
+        succeeds(cluster.keel("bo", &["admin", "sign", "--yes"]).args(LOST).arg(file));
+    };
+    let mut job = cluster.begin(&recover);
+    (0..3).for_each(|_| sign(&cluster, &job.next_file().unwrap()));
+    let file = job.next_file().unwrap();
+    left.iter().for_each(|name| _ = cluster.stop(name, Signal::TERM));
+    sign(&cluster, &file);
+    eventually("the order is used", || file.with_extension("used").exists());
+    drop(job);
+    left.iter().for_each(|name| cluster.start(name));
+    eventually("the servers are up", || left.iter().all(|it| !cluster.get(it, "/metrics").is_empty()));
+
+    assert_eq!(cluster.begin(&recover).next_file(), Some(file.clone()), "a used order is not signed anew");
+    sign(&cluster, &file);
+    let mut job = cluster.begin(&recover);
+    assert_eq!(job.next_file(), None, "the signatures that were given meanwhile are thrown away");
+    let (succeeded, said) = cluster.finish(job, None);
+    assert!(succeeded, "{said}");
+}
+
+/// The catalog's only survivor has missed the change of administrators.
+#[test]
+fn the_catalog_is_not_recovered_by_administrators_whose_appointment_it_has_lost() {
+    let mut cluster = Installation::running();
+    cluster.add(&["a-2", "b-2", "c-2"]);
+    cluster.stop("d-1", Signal::TERM);
+    let keys = ["ann", "bo"].map(|person| cluster.key_of(person));
+    succeeds(&mut cluster.order(&["rotate", "--threshold", "2", &keys[0], &keys[1]]));
+    ["a-1", "b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    cluster.start("d-1");
+    fails(&mut cluster.order(&["recover", "--lost", "a-1,b-1,c-1"]), 5, "no profile could follow");
+    cluster.start("c-1");
+    succeeds(&mut cluster.order(&["recover", "--lost", "a-1,b-1"]));
+    succeeds(&mut cluster.order(&["invite", "una"]));
+}
+
+/// The catalog's only survivor has missed the move of a seat.
+#[test]
+fn a_recovery_that_the_operators_profile_cannot_follow_says_so_and_blames_no_server() {
+    let mut cluster = Installation::running();
+    cluster.add(&["a-2", "a-3", "b-2", "c-2"]);
+    cluster.stop("a-3", Signal::TERM);
+    cluster.stop("d-1", Signal::TERM);
+    succeeds(&mut cluster.order(&["replace", "a-1"]));
+    succeeds(&mut cluster.admin(&["users"]));
+    ["a-1", "a-2", "b-1", "c-1"].iter().for_each(|name| _ = cluster.stop(name, Signal::KILL));
+    ["a-3", "d-1"].iter().for_each(|name| cluster.start(name));
+    eventually("the spare is up", || !cluster.get("a-3", "/metrics").is_empty());
+    let recover = ["recover", "--lost", "a-1,a-2,b-1,c-1", "--ring", "0"];
+    fails(&mut cluster.order(&recover), 5, "Log in with a new profile");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::cmp::{Reverse, max_by_key};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -59,6 +60,8 @@ struct Signed {
     receipts: Mutex<Vec<Receipt>>,
     /// When the upload of that content began, or else when the update was signed.
     upload_began: Mutex<Time>,
+    /// Whether any attempt has sent the update to a server, so that it may have applied.
+    was_sent: AtomicBool,
 }
 
 impl Session {
@@ -111,7 +114,8 @@ impl Session {
         }
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (receipts, upload_began) = (Mutex::default(), Mutex::new(time));
-        Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) })
+        let was_sent = AtomicBool::new(false);
+        Ok(SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began, was_sent }) })
     }
 
     /// A new request for the same update as `refused`. Its nonce comes from the refused request's id, so every call
@@ -122,7 +126,9 @@ impl Session {
         let (key, signed) = (request.request_key(), request.sign(&self.0.key));
         let (bytes, receipts) = (refused.shared.bytes.clone(), refused.shared.receipts.lock().clone());
         let (receipts, upload_began) = (Mutex::new(receipts), Mutex::new(refused.upload_began()));
-        SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began }) }
+        // An earlier call may have sent the same successor.
+        let was_sent = AtomicBool::new(true);
+        SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began, was_sent }) }
     }
 
     pub fn floor(&self, ring: RingId) -> Floor {
@@ -186,6 +192,14 @@ impl SignedUpdate {
 
     pub(crate) fn set_upload_began(&self, time: Time) {
         *self.shared.upload_began.lock() = time;
+    }
+
+    pub(crate) fn was_sent(&self) -> bool {
+        self.shared.was_sent.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn set_sent(&self) {
+        self.shared.was_sent.store(true, Ordering::SeqCst);
     }
 
     pub(crate) fn has_receipts(&self) -> bool {

@@ -115,7 +115,7 @@ fn move_just_after_a_save() -> (Sim, Blob) {
 }
 
 /// Splits the ring that has this path, there.
-fn split_at(sim: &mut Sim, path: &str) {
+pub fn split_at(sim: &mut Sim, path: &str) {
     split_at_key(sim, sim.file(path));
 }
 

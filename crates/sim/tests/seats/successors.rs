@@ -2,13 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use keel_admin::{Error as JobError, Objection};
+use keel_admin::{Authority, Error as JobError, Objection, Recovered};
 use keel_client::core::Recency;
 use keel_proof::catalog::Record;
 use keel_proof::{Administrators, Committee, Directory, Epoch, EpochChange, ServerId, SiteId, VersionNumber};
@@ -605,6 +606,46 @@ fn an_outdated_order_drops_nothing_if_a_lying_server_says_that_it_has_followed_i
 /// blocks, to the next members.
 #[test]
 fn a_liar_that_withholds_a_certified_block_cannot_have_a_recovery_order_refused() {
+    let (mut sim, ended) = recover_while_a_liar_shows_a_certificate(0..4, Duration::ZERO);
+    ended.unwrap();
+    save(&mut sim, 2, 100);
+}
+
+/// By an operator's slow clock, the liar's certificate is later than the order. Those who are shown it refuse.
+#[test]
+fn a_recovery_ends_though_only_some_of_the_next_members_follow_its_order() {
+    for deceived in [1..2, 1..4] {
+        let (mut sim, ended) = recover_while_a_liar_shows_a_certificate(deceived, secs(3600));
+        ended.unwrap();
+        save(&mut sim, 2, 100);
+    }
+}
+
+#[test]
+fn a_recovery_whose_order_all_refuse_for_its_date_ends_when_it_is_run_with_a_true_clock() {
+    let (mut sim, ended) = recover_while_a_liar_shows_a_certificate(0..4, secs(3600));
+    assert!(matches!(ended, Err(JobError::Refused { .. })), "{ended:?}");
+    recover(&mut sim, &servers(1..4)).unwrap();
+    save(&mut sim, 2, 100);
+}
+
+/// Signs recovery orders as an operator would whose clock is so far behind.
+struct SlowClock(Archive, Duration);
+
+impl Authority for SlowClock {
+    fn sign(&self, mut orders: Vec<Order>) -> Result<Vec<Order>, JobError> {
+        for order in orders.iter_mut().filter(|order| matches!(order.command, Command::Recover { .. })) {
+            order.planned = order.planned - self.1;
+        }
+        self.0.sign(orders)
+    }
+}
+
+/// `deceived` counts the next members from the survivor.
+fn recover_while_a_liar_shows_a_certificate(
+    deceived: Range<usize>,
+    behind: Duration,
+) -> (Sim, Result<Vec<Recovered>, JobError>) {
     let (mut sim, archive, lost) = (cluster(1, 1..4), Archive::default(), servers(1..4));
     let (survivor, liar) = (ServerId(0), ServerId(3));
     save(&mut sim, 0, 100);
@@ -617,7 +658,12 @@ fn a_liar_that_withholds_a_certified_block_cannot_have_a_recovery_order_refused(
     lost.iter().for_each(|server| sim.cut_power(*server));
     sim.run_for(secs(1));
     sim.reconnect();
-    let job = begin_recovering_all(&mut sim, &archive, &lost);
+    let authority = SlowClock(archive.clone(), behind);
+    let job = sim.operate(async move |operator| {
+        let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
+        let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
+        operator.recover(&authority, &plans, |_| {}).await?.into_iter().collect()
+    });
     assert!(sim.run_until(JOB, |_| archive.recoveries().len() == 2));
     let order = epoch_change_in(&sim, &archive);
     assert!(matches!(order.command(), Command::Recover { last, .. } if last.height < hidden.header.height));
@@ -630,12 +676,64 @@ fn a_liar_that_withholds_a_certified_block_cannot_have_a_recovery_order_refused(
     let (next, began) = ([survivor, sim.shape.spare(0), sim.shape.spare(1), sim.shape.spare(2)], sim.now());
     let ended = (0..).find_map(|_| {
         assert!(sim.now() < began + JOB);
-        next.iter().for_each(|to| sim.forge(liar, Node::Server(*to), lie.clone()));
+        next[deceived.clone()].iter().for_each(|to| sim.forge(liar, Node::Server(*to), lie.clone()));
         sim.run_for(Duration::from_millis(100));
         sim.finish(&job, Duration::ZERO)
     });
-    ended.unwrap().unwrap();
-    save(&mut sim, 2, 100);
+    (sim, ended.unwrap())
+}
+
+/// As for a founded ring: the order of an interrupted recovery is handed out after the missing members have resumed.
+#[test]
+fn an_outdated_order_drops_nothing_of_a_child_ring() {
+    let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
+    crate::leavers::split_at(&mut sim, "a");
+    let child = *sim.rings().last().unwrap();
+    let (lost, first) = (servers(1..4), save(&mut sim, 0, 100));
+    assert!(child != RING && sim.range(child).contains(&sim.file("file")));
+    let job = sim.operate(async |operator| operator.survey().await);
+    let split = sim.finish(&job, JOB).unwrap().rings[&child].epoch_chain.since(Epoch(0)).to_vec();
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    let sent = lose_recovery_orders(&mut sim);
+    begin_recovering_all(&mut sim, &archive, &lost);
+    assert!(sim.run_until(JOB, |_| sent.borrow().len() == 3));
+    sim.operate(async |_| {});
+    sim.run_for(secs(1));
+    sim.reconnect();
+    lost.iter().for_each(|server| sim.start(*server));
+    sim.isolate(&[Node::Server(ServerId(0))]);
+    sim.run_for(keel_consensus::LONG_GRACE + secs(1));
+    assert_eq!(save(&mut sim, 1, 100), first.next());
+    sim.reconnect();
+
+    let is_ours = |it: &Order| matches!(&it.command, Command::Recover { next, .. } if next.ring == child);
+    let order = archive.recoveries().into_iter().find(is_ours).unwrap();
+    let proven_order = ProvenOrder::new(sim.directory.founding.founding_summary(), Vec::new(), order);
+    let epoch_changes = [split, vec![EpochChange::Recovery(proven_order.clone().into())]].concat();
+    let instruction = Instruction { ring: child, proven_order, epoch_changes, prepared: None };
+    for server in sim.shape.primaries() {
+        let order = ToConsensus::AdminOrder(Tag(0), Box::new(instruction.clone()));
+        sim.inject_from_user(0, server, Message::Consensus(order));
+    }
+    keeps_the_saves_up_to(&mut sim, first.next());
+}
+
+/// The second recovery's joiners open the child ring from before the first, and must follow both.
+#[test]
+fn a_child_ring_is_recovered_twice_onto_servers_that_never_held_it() {
+    let mut sim = cluster(1, [1, 2, 3, 1, 2, 3]);
+    crate::leavers::split_at(&mut sim, "a");
+    let (child, mut lost) = (*sim.rings().last().unwrap(), Vec::new());
+    for number in 1..3 {
+        assert_eq!(save(&mut sim, 0, 100), VersionNumber(number));
+        sim.run_for(secs(2));
+        let victims = Vec::from_iter(sim.members(child).into_iter().filter(|it| *it != ServerId(0)));
+        victims.iter().for_each(|server| sim.cut_power(*server));
+        lost.extend(victims);
+        assert!(recover(&mut sim, &lost).unwrap().iter().any(|it| it.ring == child));
+    }
+    assert_eq!(save(&mut sim, 0, 100), VersionNumber(3));
+    audit(&mut sim, VersionNumber(3));
 }
 
 /// One of the two members that confirm may lie for the file's author, and the other may have missed a save.

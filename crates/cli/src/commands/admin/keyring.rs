@@ -161,11 +161,12 @@ impl Keyring {
     /// Signs the orders, and waits until their file has enough signatures.
     fn gather(&self, orders: Vec<Order>) -> Result<Vec<Order>> {
         let file = self.folder.join(format!("{:.12}.keel", Hash::of("keel/orders/2", &undated(&orders))));
-        // The servers may have refused a recovery order for its date (rule F6), so one that was sent is signed anew.
-        let is_spent = |kept: &[Order]| {
-            kept.iter().any(|order| matches!(order.command, Command::Recover { .. }))
-                && self.shortfall(kept).is_none()
-        };
+        // The servers may have refused a recovery order for its date (rule F6), so one that was used is signed anew.
+        // One whose signatures came while no job was running is still good.
+        let (used, name) = (file.with_extension("used"), |orders: &[Order]| {
+            String::from_iter(orders.iter().map(|order| format!("{}\n", order.digest())))
+        });
+        let is_spent = |kept: &[Order]| fs::read_to_string(&used).is_ok_and(|it| it == name(kept));
         let is_reusable = |kept: &[Order]| {
             let is_current = |(kept, new): (&Order, &Order)| {
                 kept.planned <= new.planned && !kept.has_expired(new.planned + LEAST_LIFE)
@@ -207,6 +208,9 @@ impl Keyring {
             );
             std::thread::sleep(POLL);
             orders = signed().unwrap_or(orders);
+        }
+        if orders.iter().any(|order| matches!(order.command, Command::Recover { .. })) {
+            files::write(&used, &name(&orders))?;
         }
         Ok(orders)
     }

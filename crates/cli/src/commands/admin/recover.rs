@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use keel_admin::{Recovered, Recovery};
-use keel_proof::{Directory, RingId, ServerId};
+use keel_proof::{Directory, Epoch, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
 use super::{seats, words};
@@ -21,6 +21,46 @@ pub struct Args {
 }
 
 pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
+    let result = recover(admin_ctx, args).await;
+    // Such a profile takes the catalog's true answers for false ones, so its own error would blame honest servers.
+    if has_parted_from_the_catalog(admin_ctx).await {
+        return unavailable(
+            "the catalog was recovered from before a change of epoch that this profile has followed, so this profile \
+             cannot verify its answers. Log in with a new profile, from a founding.keel that is older than that change, \
+             and run this command again there. Everyone whose profile has followed that change needs a new one",
+        );
+    }
+    result
+}
+
+/// Whether the servers show another end of one of the catalog's epochs than this profile has followed.
+async fn has_parted_from_the_catalog(admin_ctx: &AdminCtx) -> bool {
+    let followed = admin_ctx.user_ctx.user.client().catalog_epoch_changes();
+    if followed.is_empty() {
+        return false;
+    }
+    let survey = admin_ctx.operator.survey().await;
+    let shown = survey.rings.get(&RingId::CATALOG).map_or(&[][..], |it| it.epoch_chain.since(Epoch(0)));
+    followed.iter().zip(shown).any(|(ours, theirs)| ours.last_header() != theirs.last_header())
+}
+
+/// Refuses to recover the catalog under administrators whose appointment it has lost. Nobody could follow it then: a
+/// profile that knows them has followed the lost handover, and any other refuses their order (rule O4).
+fn check_followable(admin_ctx: &AdminCtx, plan: &Recovery) -> Result<()> {
+    let (old, followed) =
+        (plan.found.committee(), admin_ctx.user_ctx.user.client().committee(RingId::CATALOG));
+    let completes_a_handover = plan.highest().is_some_and(|header| header.handover.is_some());
+    if followed.epoch > old.epoch && followed.appointment != old.appointment && !completes_a_handover {
+        return unavailable(
+            "no member that answers has heard that the catalog took on the present administrators, so no profile could \
+             follow their recovery of it. Nothing was changed. Bring back a member of the catalog that has heard of it, \
+             and run this command again. Until then, `--ring` recovers other rings",
+        );
+    }
+    Ok(())
+}
+
+async fn recover(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let lost = admin_ctx.servers(&args.lost)?;
     let survey = operator.survey().await;
@@ -34,6 +74,9 @@ pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
     if planned.is_empty() {
         say!("Every ring asked about is saving, so there is nothing to recover.");
         return seats::announce(admin_ctx).await;
+    }
+    if let Some(Ok(plan)) = planned.get(&RingId::CATALOG) {
+        check_followable(admin_ctx, plan)?;
     }
     let (mut plans, stopped) = (Vec::new(), planned.len());
     for plan in planned.into_values() {

@@ -305,6 +305,7 @@ impl Update {
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
         let (reply_to, update) = (self.reply_to(ctx), self.signed_update.update());
         self.sent_in = Some(reply_to.epoch);
+        self.signed_update.set_sent();
         if intent == Intent::Order {
             self.answering.insert(server);
         }
@@ -444,11 +445,11 @@ impl Update {
     }
 
     /// Rule F7: ends an update that names a version, if the user may know that number for a save that was lost. Once the
-    /// update has been sent, its outcome is unknown.
+    /// update has been sent, by this attempt or an earlier one, its outcome is unknown.
     fn stop_if_rewound(&mut self, ctx: &mut Ctx) -> Option<Error> {
         let rewound =
             self.signed_update.request().op.names_a_version().then(|| self.check_kept(ctx))?.err()?;
-        Some(if self.sent_in.is_none() { rewound } else { self.give_up(ctx) })
+        Some(if self.signed_update.was_sent() { self.give_up(ctx) } else { rewound })
     }
 
     /// Responds to a reply that is not an outcome.
