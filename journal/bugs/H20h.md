@@ -20,7 +20,7 @@ Giving each ring what it holds less the whole excess would be simpler. But the s
 
 ## Cost
 
-A new note in a ring's state. The first save that grows an overdrawn ring takes four attempts, and needs all of the project's rings to be up. Every save's last attempt reads the ledgers once more.
+A new note in a ring's state. The first save that grows an overdrawn ring takes four attempts, and needs all of the project's rings to be up ([H20i](H20i.md)). Every save's last attempt reads the ledgers once more.
 The rings trust a writer to settle first, so one who changes her client can still use what a ring has freed.
 
 ## Tests

@@ -212,3 +212,18 @@ fn the_halves_of_a_project_that_was_over_its_quota_grow_only_once_a_writer_has_a
     assert_eq!(lower.run(OWNER, file("c"), Op::HoldRoom(HoldRoom { request, bytes: 0 })), DONE);
     assert_eq!(lower.run(OWNER, file("b"), save(Condition::Always, b"1")), saved(1));
 }
+
+// Known issue H20i. The hold that would end the refusal needs every ring of the project to be up.
+#[test]
+#[should_panic(expected = "the save fits its ring's share")]
+fn a_project_that_was_never_over_its_quota_saves_within_a_share_without_its_other_rings() {
+    let mut halves = Halves::holding(0);
+    assert_eq!(halves.lower.run(OWNER, file("b"), save(Condition::Always, &[0; 50])), saved(1));
+    assert_eq!(halves.upper.run(OWNER, file("y"), save(Condition::Always, &[0; 50])), saved(1));
+    halves.divide(50, 50);
+    let mut lower = halves.lower;
+    assert_eq!(lower.run(OWNER, file(""), Op::Configure(vec![Setting::KeepVersions(Some(0))])), DONE);
+    assert_eq!(lower.run(OWNER, file("b"), Op::Delete { condition: Condition::Always }), saved(2));
+    let outcome = lower.run(OWNER, file("c"), save(Condition::Always, b"1"));
+    assert_eq!(outcome, saved(1), "the save fits its ring's share");
+}
