@@ -29,6 +29,8 @@ and the tests take it for an expected failure. To be counted as this bug, an hon
 which it reports as `gave_up_on_silent_member`, or must still have been waiting when the check failed. A liar that is nearly silent can end the wait at any time (`heard_from_enough_members`), and until then the
 member's other rings wait too, for up to 10 s ([K59](K59.md)). The check is then made once more, with the same limit, and the storm runs on, so that any other failure comes first. A wait in one ring can still be blamed for a late check in another.
 
+Storms 3200138 and 3200758, and 3100281 and 3100687 of the handovers, had waits that ended early. Printing whom each waiting member had not heard showed that it was only liars.
+
 ## Tests
 
 In `sim/tests/restarts.rs`: the expected failure `a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive`, and `members_wait_as_long_for_the_intact_one_however_new_their_old_disks_are`,

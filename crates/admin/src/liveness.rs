@@ -141,9 +141,14 @@ impl RingSurvey {
 
     /// The highest header that any member has prepared or certified. Only a certificate beyond this proves
     /// progress: a liar can hold back a certificate and show it later, but its honest signers had prepared that
-    /// header already.
+    /// header already. Nor does a certificate of an epoch that has ended prove any.
     fn newest_prepared(&self) -> Option<(Epoch, Position)> {
         let locks = self.seats.values().filter_map(|seat| seat.held_lock.as_ref());
-        locks.map(|lock| (lock.header.epoch, lock.position())).max().max(self.newest_certified())
+        let start = (self.committee().epoch, Position::default());
+        locks
+            .map(|lock| (lock.header.epoch, lock.position()))
+            .chain([start])
+            .max()
+            .max(self.newest_certified())
     }
 }

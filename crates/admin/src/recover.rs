@@ -281,8 +281,19 @@ impl<T: Transport> Operator<T> {
         };
         // Only a recovery lets a fenced member vote again.
         let is_due = |ring: &RingSurvey| needs_the_lost(ring) || !fenced_members(ring, lost).is_empty();
-        let others = first.rings.iter().filter(|(_, ring)| !is_due(ring)).map(|(id, _)| *id);
-        let Watched { mut survey, stopped, .. } = self.watch(first, &Vec::from_iter(others), lost).await;
+        let mut watched = BTreeSet::new();
+        let mut unwatched = |survey: &Survey| {
+            let others = survey.rings.iter().filter(|(_, ring)| !is_due(ring)).map(|(id, _)| *id);
+            Vec::from_iter(others.filter(|id| watched.insert(*id)))
+        };
+        let Watched { mut survey, mut stopped, .. } = self.watch(first, &unwatched(first), lost).await;
+        // A later survey may clear a ring that was due, or find a new ring, on the word of a liar who alone knows of a
+        // handover. Such a ring must show that it saves, like any other.
+        while let rings @ [_, ..] = &unwatched(&survey)[..] {
+            let again = self.watch(&survey, rings, lost).await;
+            stopped.extend(again.stopped);
+            survey = again.survey;
+        }
         if !stopped.is_empty() || survey.rings.values().any(is_due) {
             self.ask_followers(&mut survey, lost).await;
         }

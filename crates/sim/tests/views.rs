@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use keel_machine::RareEvent;
-use keel_proof::{Condition, Phase, RingId, ServerId};
-use keel_sim::{Ask, Capacity, Detail, NetworkFaults, Node, Processors, Shape, Sim};
+use keel_proof::{Condition, Key, Phase, RingId, ServerId};
+use keel_sim::{Ask, CallId, Capacity, Detail, NetworkFaults, Node, Processors, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
 
@@ -403,6 +403,79 @@ fn a_leader_that_ignores_a_client_cannot_make_a_moments_overload_fail_its_saves(
     });
     begin_saves(&mut sim, 300, 100);
     assert_all_are_answered(sim);
+}
+
+/// A cluster whose users have just been told of an overload, which is over.
+fn after_a_moments_overload() -> Sim {
+    let mut sim = Sim::new(0, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    slow_network(&mut sim, 150);
+    for _ in 0..5 {
+        (0..4).for_each(|user| _ = begin_a_save(&mut sim, user));
+        sim.run_for(Duration::from_millis(200));
+    }
+    assert!(
+        sim.run_until(Duration::from_secs(5), |sim| sim.history.calls.iter().all(|it| it.ended.is_some()))
+    );
+    slow_network(&mut sim, 0);
+    sim.run_for(Duration::from_secs(6));
+    sim
+}
+
+fn begin_a_save(sim: &mut Sim, user: usize) -> CallId {
+    let file = sim.file(&sim.history.calls.len().to_string());
+    sim.ask(user, Ask::Save(file, vec![1].into(), Condition::Always))
+}
+
+/// The first retry in an overload comes within 4 s, and the second no sooner than after 6 s.
+#[track_caller]
+fn assert_is_answered_at_the_first_retry(sim: &mut Sim, call: CallId) {
+    let began = sim.history.call(call).began.at;
+    assert!(sim.wait(call).outcome().is_some());
+    let took = sim.now() - began;
+    assert!((Duration::from_secs(2)..Duration::from_secs(5)).contains(&took), "{took:?}");
+}
+
+#[test]
+fn a_witness_answers_a_save_whose_outcome_the_client_has_missed() {
+    let mut sim = after_a_moments_overload();
+    sim.lose(|_, to, _| to == Node::User(0));
+    let call = begin_a_save(&mut sim, 0);
+    sim.run_for(Duration::from_secs(1));
+    sim.reconnect();
+    assert_is_answered_at_the_first_retry(&mut sim, call);
+}
+
+#[test]
+fn a_client_whose_own_member_leads_and_ignores_it_asks_a_witness_for_the_outcome() {
+    let mut sim = after_a_moments_overload();
+    let leader = sim.leader(RING);
+    sim.cut(&[Node::User(leader.0 as usize)], &[Node::Server(leader)]);
+    let call = begin_a_save(&mut sim, leader.0 as usize);
+    assert_is_answered_at_the_first_retry(&mut sim, call);
+}
+
+#[test]
+fn a_lost_save_does_not_sit_out_an_overloads_pause_once_a_later_save_is_prompt() {
+    for project in [0, 1] {
+        let mut sim = after_a_moments_overload();
+        sim.lose(|from, _, _| from == Node::User(0));
+        let lost = begin_a_save(&mut sim, 0);
+        sim.run_for(Duration::from_millis(100));
+        sim.reconnect();
+        sim.call(0, Ask::Save(Key::new(sim.projects[project], "later"), vec![1].into(), Condition::Always));
+        assert!(sim.run_until(Duration::from_secs(1), |sim| sim.history.call(lost).outcome().is_some()));
+    }
+}
+
+// Known issue G4f.
+#[test]
+#[should_panic(expected = "the save waited")]
+fn a_leader_that_ignores_a_client_costs_it_little_once_an_overload_is_over() {
+    let mut sim = after_a_moments_overload();
+    sim.cut(&[Node::User(0)], &[Node::Server(sim.leader(RING))]);
+    let took = timed_save(&mut sim);
+    assert!(took < Duration::from_secs(1), "the save waited {took:?}");
 }
 
 /// The members count as overloaded throughout, though they have nothing else to do.

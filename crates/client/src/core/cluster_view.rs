@@ -57,6 +57,9 @@ pub struct ClusterView {
     pub(super) windows_to_check: Vec<RingId>,
     /// The rings whose leader has changed. The core tells their open updates.
     pub(super) new_leaders: Vec<RingId>,
+    /// For each update whose outcome the open updates are yet to hear of: its ring, and when it was last tried. The ring
+    /// is `None` if the outcome has ended an overload, since other rings may have the same members.
+    pub(super) answered_tries: Vec<(Option<RingId>, Instant)>,
 }
 
 /// What the client knows of one ring.
@@ -102,6 +105,7 @@ impl ClusterView {
             downlink: Transit::default(),
             windows_to_check: Vec::new(),
             new_leaders: Vec::new(),
+            answered_tries: Vec::new(),
         };
         cluster_view.amend(directory);
         cluster_view

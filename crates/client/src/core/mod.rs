@@ -126,6 +126,7 @@ impl Core {
     fn admit(&mut self, now: Now, out: &mut Vec<Output>) {
         self.reroute(now, out);
         self.tell_of_new_leaders(now, out);
+        self.tell_of_answered_tries(now, out);
         while let Some(&ring) = self.cluster_view.windows_to_check.last() {
             let Some((tag, bytes)) = self.cluster_view.ring(ring).update_window.admit() else {
                 self.cluster_view.windows_to_check.pop();
@@ -158,6 +159,21 @@ impl Core {
                 });
             }
             self.cluster_view.windows_to_check.push(ring);
+        }
+    }
+
+    fn tell_of_answered_tries(&mut self, now: Now, out: &mut Vec<Output>) {
+        while let Some((ring, tried)) = self.cluster_view.answered_tries.pop() {
+            let is_told = |other| {
+                ring.map_or_else(|| !self.cluster_view.is_overloaded(now.instant, other), |it| it == other)
+            };
+            let open = self.pending.iter().filter(|(_, it)| it.admitted.is_some() && is_told(it.ring));
+            for tag in Vec::from_iter(open.map(|(tag, _)| *tag)) {
+                self.run(now, tag, out, |task, ctx| {
+                    task.on_answered_try(ctx, tried);
+                    None
+                });
+            }
         }
     }
 

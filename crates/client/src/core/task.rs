@@ -31,6 +31,10 @@ pub(crate) trait Task: Send {
     /// The ring of this task has a new leader.
     fn on_new_leader(&mut self, _: &mut Ctx) {}
 
+    /// An update that was last tried at that time has its outcome. Called only if that has ended an overload, or if the
+    /// update shares a throttled window with this task.
+    fn on_answered_try(&mut self, _: &mut Ctx, _: Instant) {}
+
     fn wake(&self) -> Instant;
 
     /// The error to report once the deadline has passed.

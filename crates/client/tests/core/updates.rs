@@ -406,6 +406,31 @@ fn a_save_that_a_witness_turned_away_does_not_show_that_an_overload_is_over() {
 }
 
 #[test]
+fn a_throttled_client_offers_an_overtaken_save_to_the_leader_once() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    stage.save(&ring);
+    declined_for(&mut stage, &MEMBERS, &Declined::Overloaded, Duration::from_millis(100));
+    let prepared = stage.save(&ring);
+    (0..2).for_each(|_| stage.start_another(Operation::Update(prepared.clone())));
+    stage.sent();
+    // The leader is silent, and the witness keeps each save at its first retry.
+    let retried = [(); 3].map(|()| {
+        stage.wait();
+        let Message::Consensus(ToConsensus::Submit { reply_to, .. }) = stage.sent()[0].1 else { panic!() };
+        stage.tag = reply_to.tag;
+        stage.reply(ServerId(10), Reply::Declined(Declined::Overloaded));
+        reply_to.tag
+    });
+    let moment = order(&mut ring, &stage, &prepared);
+    for (tag, offers) in [(retried[1], vec![0]), (retried[2], vec![])] {
+        stage.tag = tag;
+        stage.reply(ServerId(10), answer(&moment, &prepared));
+        assert_eq!(stage.told(&prepared), Sent { offers, ..Sent::default() });
+    }
+}
+
+#[test]
 fn a_client_that_has_no_save_left_open_is_throttled_no_longer() {
     let ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());

@@ -50,8 +50,9 @@ impl Replica {
             return self.redirect(ctx, &waiter);
         }
         let is_open = match intent {
-            Intent::Order => self.wait(ctx, request, waiter),
-            Intent::Witness(_) => self.is_member() && !self.is_decided(&request),
+            Intent::Witness(_) if !self.is_decided(&request) => self.is_member(),
+            // A witness answers only a copy that comes after the outcome, since the client may have missed that.
+            Intent::Order | Intent::Witness(_) => self.wait(ctx, request, waiter),
         };
         if is_open {
             let refusal = self.take_in(ctx, request, update, Source::Client(intent)).err();

@@ -79,7 +79,10 @@ pub(crate) struct Update {
     is_one_of_many: bool,
     /// Whether the caller answers a rejection by gathering new receipts, and submitting the request again.
     can_renew: bool,
+    last_try: Instant,
     next_try: Instant,
+    /// Whether the next try is an overload's long pause away, and the leader has not been offered the update meanwhile.
+    is_pausing_long: bool,
     retries: u32,
     tally: Tally,
     server_errors: ServerErrors,
@@ -105,7 +108,9 @@ impl Update {
             throttled: None,
             is_one_of_many: !ctx.cluster_view.ring(ring).update_window.has_few_open(),
             can_renew: false,
+            last_try: now,
             next_try: now + network + ctx.cluster_view.save_slack.allowed(),
+            is_pausing_long: false,
             retries: 0,
             tally: Tally::default(),
             server_errors: ServerErrors::default(),
@@ -128,6 +133,7 @@ impl Update {
         let intent = if can_reach_leader { Intent::Witness(ctx.cluster_view.site()) } else { Intent::Order };
         if can_reach_leader && ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring) {
             self.next_try = ctx.back_off(FIRST_PAUSE_IN_AN_OVERLOAD, 0, LONGEST_PAUSE_IN_AN_OVERLOAD);
+            self.is_pausing_long = true;
         } else {
             for witness in self.witnesses(ctx) {
                 self.told.insert(witness);
@@ -217,8 +223,18 @@ impl Update {
                 self.submit(ctx, witness, Intent::Witness(ctx.cluster_view.site()));
             }
         }
+        // If the silent leader is our own member, nobody else has been asked for the outcome, and the next retry is far off.
+        if self.retries == 0
+            && self.server_errors.of(leader).is_none()
+            && self.local_member(ctx) == Some(leader)
+            && self.answering.iter().all(|member| *member == leader)
+            && let Some(&witness) = self.told.iter().find(|member| **member != leader)
+        {
+            self.ask_for_outcome(ctx, witness, false);
+        }
         self.retries += 1;
         self.next_try = ctx.back_off(FIRST_PAUSE_IN_AN_OVERLOAD, self.retries, LONGEST_PAUSE_IN_AN_OVERLOAD);
+        self.is_pausing_long = true;
     }
 
     /// Offers the update to a member that was told before, unless that has lately said that the update is in its queue.
@@ -415,12 +431,18 @@ impl Update {
         let now = ctx.now.instant;
         let excess = now.since(self.began + self.network);
         ctx.cluster_view.save_slack.observe(excess);
+        let was_overloaded = ctx.cluster_view.is_overloaded(now, self.ring);
         if excess < PROMPT && self.kept.is_empty() || self.was_prompt_by_way_of_witnesses(ctx) {
             for member in Arc::clone(ctx.cluster_view.committee(self.ring)).servers() {
                 ctx.cluster_view.servers.overloaded.lift(member);
             }
         }
         let is_overloaded = ctx.cluster_view.is_overloaded(now, self.ring);
+        if was_overloaded && !is_overloaded {
+            ctx.cluster_view.answered_tries.push((None, self.last_try));
+        } else if ctx.cluster_view.ring(self.ring).update_window.is_throttled() {
+            ctx.cluster_view.answered_tries.push((Some(self.ring), self.last_try));
+        }
         let ring = ctx.cluster_view.ring(self.ring);
         if !is_overloaded {
             ring.update_window.end_throttling();
@@ -516,6 +538,7 @@ impl Task for Update {
         if let Some(error) = self.stop_if_rewound(ctx) {
             return Some(Err(error));
         }
+        (self.last_try, self.is_pausing_long) = (ctx.now.instant, false);
         if self.sent_in.is_none() {
             self.begin(ctx);
         } else if ctx.cluster_view.is_overloaded(ctx.now.instant, self.ring) {
@@ -549,6 +572,14 @@ impl Task for Update {
         let leader = ctx.cluster_view.ring(self.ring).leader();
         self.told.insert(leader);
         self.offer(ctx, leader);
+    }
+
+    /// Rule L10. The update or its answer may have been lost, and it holds a place in the window. A long pause is cut short
+    /// only once, and by one small message.
+    fn on_answered_try(&mut self, ctx: &mut Ctx, tried: Instant) {
+        if self.last_try < tried && std::mem::take(&mut self.is_pausing_long) {
+            self.on_new_leader(ctx);
+        }
     }
 
     fn wake(&self) -> Instant {

@@ -1,0 +1,25 @@
+# G4f: after an overload, a lying leader can delay each client's next save by seconds
+
+**State:** open
+
+## How it showed
+
+Storms 880163, 3200154 and 4000626 failed "saves keep a rate". In each a liar led, and the network or the disks had lately been slow. Saves took 2 to 4 s each. None was lost.
+
+## Cause
+
+Rule L10. A client that has heard of an overload sends a save to the leader alone, and brings in a witness after 2 to 4 s. It believes that for 30 s, or until a save is prompt, so each client pays at least once. The members go on saying it
+for twice as long as the delay lasted. In 880163 the liar also kept a member's share full, which costs a save 2 s for its promotion.
+
+## Fix
+
+None. The fix of [G4e](G4e.md) did not mend 880163 or 3200154. A client that forgot sooner, or brought in a witness sooner, would do so in a real overload too, where it hears least. Those copies are what kept [G4](G4.md) from clearing,
+so this was not tried.
+
+## Cost
+
+None.
+
+## Tests
+
+`a_leader_that_ignores_a_client_costs_it_little_once_an_overload_is_over` in `sim/tests/views.rs` is expected to fail.
