@@ -46,6 +46,7 @@ impl Operator<Remote> {
         for proven_order in
             self.proven_orders(authority, [Command::SetCap(SetCap { project, bytes, shares, expires })])?
         {
+            self.foretell(id, &proven_order).await?;
             let decided = self.user().decide(id, Op::SetCap(Box::new(proven_order))).await?;
             decided.saved()?;
             self.user().await_decision(id, &decided).await?;

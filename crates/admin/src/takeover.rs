@@ -3,7 +3,7 @@
 use keel_client::Recency;
 use keel_proof::catalog::{Project, project_key};
 use keel_proof::limits::{CLOCK_TOLERANCE, ORDER_LIFETIME};
-use keel_proof::{Command, KeyRange, Op, Outcome, PublicKey, Refusal, SetOwner};
+use keel_proof::{Command, KeyRange, Op, Outcome, ProjectId, ProvenOrder, PublicKey, Refusal, SetOwner};
 
 use crate::{Authority, Error, Operator, Remote, Transport};
 
@@ -25,8 +25,14 @@ impl Operator<Remote> {
         // still on its way.
         for _ in 0..ATTEMPTS {
             let expires = keel_net::now() + ORDER_LIFETIME;
-            let command = Command::SetOwner(SetOwner { project: project.clone(), owner, expires });
+            let command = Command::SetOwner(SetOwner {
+                project: project.clone(),
+                owner,
+                expires,
+                submitter: user.key(),
+            });
             for proven_order in self.proven_orders(authority, [command])? {
+                self.foretell(project.id, &proven_order).await?;
                 let decided = user.decide(project.id, Op::SetOwner(Box::new(proven_order))).await?;
                 if decided.value != Outcome::Refused(Refusal::Outdated) {
                     decided.saved()?;
@@ -37,5 +43,15 @@ impl Operator<Remote> {
             self.transport.pause(CLOCK_TOLERANCE).await;
         }
         Err(Error::Outdated)
+    }
+
+    /// Shows an order to the project's rings, so that they follow it even if the administrators change meanwhile (rule W4).
+    pub(crate) async fn foretell(&self, project: ProjectId, proven_order: &ProvenOrder) -> Result<(), Error> {
+        let op = Op::Foretell(Box::new(proven_order.clone()));
+        // A ring that is down must not waste the signatures. It follows the order unless the administrators change first.
+        if let Ok(outcome) = self.user().submit_across(&KeyRange::of(project), op).await {
+            outcome.saved()?;
+        }
+        Ok(())
     }
 }

@@ -236,6 +236,7 @@ impl Execution {
                 self.require_first_ring(request)?;
                 self.set_cap(request, proven_order, self.time_for(proven_order))?
             }
+            Op::Foretell(proven_order) => self.foretell(request, proven_order)?,
             Op::Vouch { after, change } => self.vouch(request, *after, change)?,
             Op::GiveRoom(give) => self.give_room(request, give)?,
             Op::TakeRoom(take) => self.take_room(request, take)?,

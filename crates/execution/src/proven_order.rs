@@ -2,13 +2,17 @@
 //! administrators' policy.
 
 use keel_proof::state::Note;
-use keel_proof::{Command, ProjectId, ProvenOrder, Refusal, RingId, Time};
+use keel_proof::{Command, Hash, ProjectId, ProvenOrder, Refusal, Request, RingId, SetCap, SetOwner, Time};
 
 use crate::execution::{Execution, Step, require};
 
+/// How many foretold orders a ring remembers. Each is needed for about a second.
+const FORETOLD: usize = 256;
+
 impl Execution {
     /// Verifies an order for a project. Its later rings take each appointment at other moments than the first, and must
-    /// still apply what that has applied. So they accept later administrators, and those who have only just retired (rule W4).
+    /// still apply what that has applied. So they accept later administrators. Of those who have only just retired, they
+    /// accept what they were shown before, since a stolen first ring could certify any date (rule W4).
     pub(crate) fn verify_project_order<'a>(
         &self,
         project: ProjectId,
@@ -18,10 +22,35 @@ impl Execution {
         if current.range.continued_project() != Some(project) {
             return self.verify_proven_order(order);
         }
-        let earliest =
-            self.lately_retired()?.first().map_or(current.appointment, |(appointment, _)| *appointment);
+        let is_foretold = self.foretold()?.contains(&order.order.digest());
+        let retired = self.lately_retired()?.into_iter().next().filter(|_| is_foretold);
+        let earliest = retired.map_or(current.appointment, |(appointment, _)| appointment);
         let command = self.rules.verifier.proven_order(current.cluster, earliest, order);
         Ok(command.map_err(|_| Refusal::Denied)?.into_inner())
+    }
+
+    /// Notes that an order for a project was signed before this ring retired its signers.
+    pub(crate) fn foretell(&mut self, request: &Request, proven_order: &ProvenOrder) -> Step {
+        let (Command::SetOwner(SetOwner { project, expires, .. })
+        | Command::SetCap(SetCap { project, expires, .. })) =
+            self.verify_project_order(request.key.project, proven_order)?
+        else {
+            return Err(Refusal::Invalid.into());
+        };
+        require(project.id == request.key.project, Refusal::Invalid)?;
+        // Otherwise anyone could crowd a new order out with old ones.
+        require(self.time <= *expires, Refusal::Outdated)?;
+        let (mut foretold, order) = (self.foretold()?, proven_order.order.digest());
+        if !foretold.contains(&order) {
+            foretold.insert(0, order);
+            foretold.truncate(FORETOLD);
+            self.state.set_note(Note::Foretold, &foretold)?;
+        }
+        Ok(())
+    }
+
+    fn foretold(&self) -> Step<Vec<Hash>> {
+        Ok(self.state.note(Note::Foretold)?.unwrap_or_default())
     }
 
     /// Verifies a proven order, and returns its command.

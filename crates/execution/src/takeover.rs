@@ -19,7 +19,7 @@ impl Execution {
         time: Time,
         applied: Time,
     ) -> Step {
-        let Command::SetOwner(SetOwner { project, owner, expires }) =
+        let Command::SetOwner(SetOwner { project, owner, expires, submitter }) =
             self.verify_project_order(request.key.project, proven_order)?
         else {
             return Err(Refusal::Invalid.into());
@@ -38,6 +38,7 @@ impl Execution {
             takeovers.iter().all(|earlier| !proven_order.order.predates(earlier.time, time)),
             Refusal::Outdated,
         )?;
+        require(request.author == *submitter, Refusal::Denied)?;
         self.change_rights(project.id, &[(*owner, Some(Right::Own))])?;
         self.note_decided(project.id, &Subject::Right(*owner))?;
         Ok(self.state.add_takeover(project.id, Takeover { order, owner: *owner, time: applied })?)

@@ -66,6 +66,35 @@ fn no_disk_keeps_a_key_of_the_catalogs_last_epoch() {
     works(&mut sim);
 }
 
+/// The cluster after a member of the ring has come back with a new key, and the ring's committee before that.
+fn after_a_new_key() -> (Sim, Committee) {
+    let mut sim = cluster();
+    let founders = sim.committee(RING).clone();
+    lose_a_disk(&mut sim, ServerId(1));
+    sim.run_for(ERASING * 2);
+    assert_eq!(sim.committee(RING).epoch, founders.epoch.next());
+    (sim, founders)
+}
+
+// Known issue K54.
+#[test]
+#[should_panic(expected = "the disks hold a quorum of the ended epoch's keys")]
+fn no_quorum_of_disks_keeps_the_keys_of_a_rings_last_epoch() {
+    let (sim, founders) = after_a_new_key();
+    assert!(founders.members.iter().all(|it| it.voting == key("voting", it.server.0).public()));
+    let kept = founders.servers().filter(|server| sim.has_on_disk(*server, &key("voting", server.0)));
+    assert!(kept.count() < founders.quorum(), "the disks hold a quorum of the ended epoch's keys");
+}
+
+// Known issue K54.
+#[test]
+#[should_panic(expected = "the catalog has not heard of the new key")]
+fn the_catalog_hears_of_a_members_new_key_without_a_command() {
+    let (mut sim, founders) = after_a_new_key();
+    let announced = proven_directory(&mut sim).announcements.get(&RING).map(|it| it.committee.epoch);
+    assert_eq!(announced, Some(founders.epoch.next()), "the catalog has not heard of the new key");
+}
+
 #[test]
 fn a_member_that_is_down_has_a_new_key_in_each_epoch_and_votes_when_it_is_back() {
     let mut sim = Sim::new(1, Shape::tolerating(2), Detail::Faults);

@@ -281,6 +281,7 @@ fn needs_administrators(op: &Op) -> bool {
         | Op::Appoint(_)
         | Op::SetOwner(_)
         | Op::SetCap(_)
+        | Op::Foretell(_)
         | Op::FollowCatalog(_)
         | Op::Join { .. }
         | Op::Split(_)

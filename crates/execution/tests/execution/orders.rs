@@ -82,7 +82,12 @@ impl Cluster {
     }
 
     fn set_owner(&self, owner: u32) -> Command {
-        Command::SetOwner(SetOwner { project: project(), owner: public(owner), expires: self.expires() })
+        Command::SetOwner(SetOwner {
+            project: project(),
+            owner: public(owner),
+            expires: self.expires(),
+            submitter: public(GUEST),
+        })
     }
 
     fn set_cap(&self, bytes: u64) -> Command {
@@ -412,10 +417,17 @@ fn a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_admini
         if is_first_ring_ahead {
             rotate(&mut cluster);
         }
-        cluster.apply(cluster.set_owner(GUEST));
         let shares = [&cluster.ring, &second].map(|ring| (ring.rules.committee.range.clone(), 500)).into();
         let expires = cluster.expires();
-        cluster.apply(Command::SetCap(SetCap { project: project(), bytes: Some(1000), shares, expires }));
+        let cap = Command::SetCap(SetCap { project: project(), bytes: Some(1000), shares, expires });
+        for command in [cluster.set_owner(GUEST), cap] {
+            let order = cluster.sign(command);
+            // A ring that has not retired the signers needs no warning.
+            if !is_first_ring_ahead {
+                assert_eq!(second.run(GUEST, file("m"), Op::Foretell(cluster.proven(&[], &order))), DONE);
+            }
+            assert_eq!(cluster.submit(&order), DONE);
+        }
         if !is_first_ring_ahead {
             rotate(&mut cluster);
             let follow = Op::FollowCatalog(cluster.catalog.epoch_changes.clone());
@@ -428,11 +440,16 @@ fn a_projects_later_ring_follows_an_order_whether_it_has_earlier_or_later_admini
     }
 }
 
-/// The thief strikes this long after the later ring has taken the new administrators.
-fn take_over_with_retired_keys(delay: Duration) {
+/// The thief strikes this long after the later ring has taken the new administrators. He signs only then, unless he has
+/// foretold an order while in office.
+fn take_over_with_retired_keys(delay: Duration, is_foretold: bool) {
     let mut cluster = Cluster::new();
     assert_eq!(cluster.ring.split(Some("m")), DONE);
     let mut second = cluster.ring.child_ring();
+    let kept = is_foretold.then(|| cluster.sign(cluster.set_owner(GUEST))).map(|it| cluster.proven(&[], &it));
+    if let Some(order) = kept.clone() {
+        assert_eq!(second.run(GUEST, file("m"), Op::Foretell(order)), DONE);
+    }
     let successors = Administrators { keys: [23, 24, 25].map(public).into(), threshold: 2 };
     let rotation = cluster.sign(cluster.replacing(Record::Administrators(successors)));
     assert_eq!(cluster.submit(&rotation.signed_by(&key(23)).signed_by(&key(24))), DONE);
@@ -441,10 +458,12 @@ fn take_over_with_retired_keys(delay: Duration) {
     let ops = [Op::FollowCatalog(cluster.catalog.epoch_changes.clone()), appoint];
     assert_eq!(ops.map(|op| second.run(GUEST, file("m"), op)), [DONE; 2]);
 
-    // The thief keeps the appointment from the first ring, and signs only now.
+    // The thief keeps the appointment from the first ring.
     cluster.wait(delay);
     second.wait(delay - SECOND);
-    let takeover = cluster.ring.takeover_of(project(), &ADMINISTRATORS);
+    let takeover = kept.map_or_else(|| cluster.ring.takeover_of(project(), &ADMINISTRATORS), Op::SetOwner);
+    let Op::SetOwner(order) = takeover.clone() else { unreachable!() };
+    second.run(GUEST, file("m"), Op::Foretell(order));
     assert_eq!(cluster.ring.run(GUEST, file(""), takeover), DONE);
     second.follow_log_of(&cluster.ring);
     assert_eq!(second.guests_right(), None, "retired keys have taken the project over");
@@ -452,26 +471,41 @@ fn take_over_with_retired_keys(delay: Duration) {
 
 #[test]
 fn a_stolen_first_ring_and_long_retired_keys_take_over_no_later_ring() {
-    take_over_with_retired_keys(602 * SECOND);
+    take_over_with_retired_keys(602 * SECOND, false);
+    take_over_with_retired_keys(602 * SECOND, true);
 }
 
-/// The later ring cannot tell this from a true order that the first ring applied just before the change.
-// Known issue I3a.
 #[test]
-#[should_panic(expected = "retired keys have taken the project over")]
 fn a_stolen_first_ring_and_retired_keys_take_over_no_later_ring() {
-    take_over_with_retired_keys(SECOND);
+    take_over_with_retired_keys(SECOND, false);
 }
 
-// Known issue Q9.
 #[test]
-#[should_panic(expected = "the order of the failed run has applied")]
-fn an_order_to_set_an_owner_does_not_outlast_the_run_that_failed_to_deliver_it() {
+fn both_halves_of_a_split_remember_an_order_that_was_foretold() {
     let mut cluster = Cluster::new();
     let order = cluster.sign(cluster.set_owner(GUEST));
+    assert_eq!(cluster.ring.run(GUEST, file(""), Op::Foretell(cluster.proven(&[], &order))), DONE);
+    assert_eq!(cluster.ring.split(Some("m")), DONE);
+    let mut second = cluster.ring.child_ring();
+    assert_eq!(cluster.submit(&order), DONE);
+    cluster.apply(cluster.replacing(administrators(23)));
+    cluster.appoint();
+    let ops = [Op::FollowCatalog(cluster.catalog.epoch_changes.clone()), Op::Appoint(cluster.rotations())];
+    assert_eq!(ops.map(|op| second.run(GUEST, file("m"), op)), [DONE; 2]);
+    second.follow_log_of(&cluster.ring);
+    assert_eq!(second.guests_right(), Some(Right::Own));
+}
+
+/// The run was another user's. The guest has only seen its order.
+#[test]
+fn an_order_to_set_an_owner_does_not_outlast_the_run_that_failed_to_deliver_it() {
+    let mut cluster = Cluster::new();
+    let Command::SetOwner(command) = cluster.set_owner(GUEST) else { unreachable!() };
+    let order = cluster.sign(Command::SetOwner(SetOwner { submitter: public(40), ..command }));
     cluster.wait(3600 * SECOND);
     cluster.submit(&order);
     assert_eq!(cluster.ring.guests_right(), None, "the order of the failed run has applied");
+    assert_eq!(cluster.ring.run(40, file(""), Op::SetOwner(cluster.proven(&[], &order))), DONE);
 }
 
 #[test]

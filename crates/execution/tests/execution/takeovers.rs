@@ -10,8 +10,16 @@ use crate::ring::*;
 impl Ring {
     /// An order, good for a minute, that makes the guest an owner.
     pub fn takeover_of(&self, project: Project, signers: &[u32]) -> Op {
-        let command =
-            SetOwner { project, owner: public(GUEST), expires: self.time + Duration::from_secs(60) };
+        self.takeover_through(GUEST, project, signers)
+    }
+
+    fn takeover_through(&self, submitter: u32, project: Project, signers: &[u32]) -> Op {
+        let command = SetOwner {
+            project,
+            owner: public(GUEST),
+            expires: self.time + Duration::from_secs(60),
+            submitter: public(submitter),
+        };
         let order = Order::new(self.rules.committee.cluster, Command::SetOwner(command));
         let order = signers.iter().fold(order, |order, signer| order.signed_by(&key(*signer)));
         let founding_summary = self.rules.directory.founding.founding_summary();
@@ -75,7 +83,7 @@ fn a_revoked_key_is_given_no_right_by_an_owner_or_by_the_administrators() {
         [catalog.publish(&[(1, user(GUEST, true))]), ring.import(catalog.fact(&user(GUEST, true)))],
         [DONE; 2]
     );
-    assert_eq!(ring.run(OWNER, file(""), ring.takeover_of(project(), &ADMINISTRATORS)), INVALID);
+    assert_eq!(ring.run(OWNER, file(""), ring.takeover_through(OWNER, project(), &ADMINISTRATORS)), INVALID);
     let share = |right| Op::Share { grants: vec![(public(GUEST), right)] };
     assert_eq!(
         [Some(Right::Read), None].map(|right| ring.run(OWNER, file(""), share(right))),

@@ -66,6 +66,9 @@ pub struct SetOwner {
     pub project: Project,
     pub owner: PublicKey,
     pub expires: Time,
+    /// The only user whose request may carry the order. A request expires within minutes, so the order ends with the run
+    /// that was to deliver it.
+    pub submitter: PublicKey,
 }
 
 /// The administrators limit how much a project may hold. See [`crate::Cap`].

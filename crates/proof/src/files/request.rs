@@ -108,7 +108,7 @@ pub enum Op {
     Remove(Box<FreezeProof>),
     /// A writer has the catalog cancel the attempt for which a ring has frozen the project.
     CancelRemoval(Box<FreezeProof>),
-    /// Carries the administrators' order to give the project an owner, to its first ring. Anyone may submit it.
+    /// Carries the administrators' order to give the project an owner, to its first ring. The order names who may submit it.
     SetOwner(Box<ProvenOrder>),
     /// Moves all of these files, or none.
     Move(Vec<Move>),
@@ -144,6 +144,8 @@ pub enum Op {
     TakeRoom(Box<TakeRoom>),
     /// A writer has this ring keep room for one of her requests.
     HoldRoom(HoldRoom),
+    /// Shows a ring an order for a project's owner or cap, before the project's first ring applies it. Anyone may submit it.
+    Foretell(Box<ProvenOrder>),
 }
 
 /// What must be true of a file for a save or a delete to apply. Otherwise the outcome is a conflict.

@@ -130,6 +130,8 @@ pub enum Note {
     Holds(ProjectId),
     /// Present from when the ring gets a share of a limit that leaves it no room, until a writer asks for a hold.
     Overdrawn(ProjectId, Limit),
+    /// The digests of the latest orders that the ring was shown while their signers were in office.
+    Foretold,
 }
 
 impl Note {

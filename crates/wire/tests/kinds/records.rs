@@ -78,6 +78,7 @@ fn requests(pins: &mut Pins) {
             transfers: (answer().certificate, answer().proof),
         })),
         Op::HoldRoom(room::HoldRoom { request: RequestKey { expires: TIME, id: RequestId(HASH) }, bytes: 1 }),
+        Op::Foretell(proven_order()),
     ]);
     pins.variants([
         News::Revoked(USER),
@@ -247,7 +248,7 @@ fn administration(pins: &mut Pins) {
         Command::Fence { ring: RING, epoch: EPOCH },
         Command::Recover { last: Box::new(header()), next: Box::new(committee()), position: Some(POSITION) },
         Command::Split(Split { ring: RING, range: range(), at: Some(key()), expires: TIME }),
-        Command::SetOwner(SetOwner { project: project.clone(), owner: USER, expires: TIME }),
+        Command::SetOwner(SetOwner { project: project.clone(), owner: USER, expires: TIME, submitter: USER }),
         Command::SetCap(SetCap { project, bytes: Some(2), shares: vec![(range(), 1)], expires: TIME }),
         Command::Reserve(Box::new(keel_proof::Reservation {
             attempt: 1,

@@ -152,7 +152,7 @@ pub async fn set_owner(admin_ctx: &AdminCtx, args: &SetOwner) -> Result<()> {
     admin_ctx.confirm("Its members will see that the administrators ordered this. Go ahead?")?;
     let ordered = admin_ctx.operator.set_owner(&admin_ctx.keyring, project, owner).await;
     ordered.context(
-        "the order may have applied, and if not, it can still apply for a day; run this command again",
+        "the order may have applied, and if not, it can still apply for a few minutes; run this command again",
     )?;
     say!("{user} is an owner of keel://{name}, in each of its rings.");
     admin_ctx.user_ctx.remember()

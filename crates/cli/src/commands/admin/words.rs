@@ -38,8 +38,11 @@ fn command(directory: &Directory, command: &Command) -> String {
                 .map_or("its middle".into(), |at| format!("{:?} of project {}", at.path, at.project));
             format!("split {}, which holds {}, at {place}", ring(directory, *id), keys(range))
         }
-        Command::SetOwner(SetOwner { project, owner, .. }) => {
-            format!("make key {owner} an owner of {}", project_named(project))
+        Command::SetOwner(SetOwner { project, owner, submitter, .. }) => {
+            format!(
+                "make key {owner} an owner of {}, when key {submitter} submits this",
+                project_named(project)
+            )
         }
         Command::SetCap(SetCap { project, bytes, shares, .. }) => format!(
             "set the quota of {} to {}, of which its rings get {}",
