@@ -15,7 +15,7 @@ An order to publish had no expiry, and did not name its administrators. `sign` d
 Every order names its administrators and its date. An order to publish, or to fence, expires after a day. It replaces only a version that was written before its date, and `sign` refuses a date that is more than a minute ahead.
 A block executes an order only under the ring's own appointment, which the catalog has published. A new ring and a recovery must name the order's own administrators.
 
-A `set-owner` order whose run failed now ends with the project's next takeover, such as the same command run again. Until then it is valid for its day, and the error says so.
+A `set-owner` order whose run failed now ends with the project's next takeover, such as the same command run again. Nobody else can submit it meanwhile ([Q9](Q9.md)).
 
 The keys in a change that was signed and then abandoned are dealt with below, under [Attacked](#attacked) and [Clients and certificates](#clients-and-certificates).
 

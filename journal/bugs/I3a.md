@@ -1,6 +1,6 @@
 # I3a: a split project's rings disagreed for good about an owner or a cap
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -30,13 +30,14 @@ A later ring obeyed retired keys for ever, against P49 and P56. It now does so f
 That costs a note in each ring's state. And a later ring passes a true order over if it can read no copy of the first ring's log in those 10 minutes, or is recovered under new administrators before it has applied the order.
 The order's command has then failed, `keel status` reports the ring, and the same order from the new administrators mends it.
 
-## Still open
+## Closed
 
-Within those minutes the takeover works. The ring sees the same as when a true order was applied just before the change: the thief can sign any date, and certify any time. To refuse both would bring back the first bug whenever the two
-fall close together. To take the appointment only after the first ring has would let the thief keep the retired keys in office.
+Within those minutes the takeover still worked. From the first ring's log alone, a later ring cannot tell it from a true order that was applied just before the change: the thief can sign any date, and certify any time.
 
-That is a proof. In one history the retired administrators sign the order while in office, the first ring applies it, the change of administrators follows, and the later ring takes the change before it reads the order. In the other, the thief signs the same order
-afterwards, and certifies the same block with the same time. The later ring receives the same bytes at the same moments, so it applies both or neither. Neither means that a true order which the first ring has applied never reaches the others. The 10 minutes only choose where one error ends and the other begins.
-The proof holds for the messages that rings have now. If such orders were published in the catalog first, a later ring could see that one came before the change. That was not tried.
+So the ring now has evidence of its own. The command first shows its order to every ring of the project, with the new request `Foretell`. A ring notes the digest unless it has retired the signers, and takes from retired administrators only what it has noted.
+Publishing the order in the catalog would do too, but needs a new record and a way to import it.
 
-The test `a_stolen_first_ring_and_retired_keys_take_over_no_later_ring` in `execution/tests/execution/orders.rs` is marked as expected to fail.
+That costs one more update in each ring for each order, and a note of at most 8 KiB. If a ring does not answer, the command goes on, and that ring and those after it are not shown the order. Should the administrators then change before such a ring has applied the order, it passes the order over,
+as described above. An order that was signed and foretold in office can still be applied in the 10 minutes.
+
+The tests are `a_stolen_first_ring_and_retired_keys_take_over_no_later_ring` and `both_halves_of_a_split_remember_an_order_that_was_foretold`. The planted bug is `later-ring-obeys-retired-keys-unwarned`. No test with real servers changes the administrators between the two steps.

@@ -16,4 +16,7 @@ None was tried. Ordering nothing for an overloaded ring was rejected: spreading 
 
 ## Tests
 
-None. The simulator has no scenario that joins full links and the balancer.
+`an_overload_that_comes_in_surges_takes_at_most_twice_the_decisions_of_a_steady_one` in `execution/tests/execution/balance_model.rs`, which is expected to fail. At seven times a ring's limit, the balancer made 26 decisions in half an hour if the rate was steady,
+and 90 if it swung by up to 90% from period to period. At 2.4 times the limit it made 15 either way. So swings may explain the 129, but that is not shown.
+
+No test shows the lost saves. The simulator has no scenario that joins full links and the balancer.

@@ -1,6 +1,6 @@
 # Q9: whoever saw a `set-owner` order whose run failed can use it for a day
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -12,15 +12,14 @@ An order is valid for a day, so that its signatures can be gathered, and the rin
 
 ## Fix
 
-None. Only a message to the ring could end the order sooner, and the run failed because no message got through. Such a message exists: any later `set-owner` of that project ends the order, even one that names its present owner ([I3](I3.md)). To let an owner's change end it would let an owner defeat every order. The order can only do what the administrators signed.
+The day is needed only to gather signatures. So the order now names the user who runs the command, and a ring applies it only in a request that she has signed. A request lasts two minutes. `keel admin sign` shows her key.
 
-No rule in the ring can do better. A run that gives up and sends nothing more looks to the ring just like a run that is still waiting for a slow link, or for a signature. So the ring must refuse both orders or neither, and can choose only how long orders last.
-But the day is needed only to gather signatures. If an order also needed a fresh signature from whoever delivers it, a stranger could use it for minutes and not for a day. That changes a format, and was not tried.
+An order to set a cap still names no submitter. It gives nobody a right, and any later one ends it.
 
 ## Cost
 
-None.
+The order has 32 bytes more. A failed run's last request can still apply for its two minutes, and the error says so. Whoever has the key of the profile that ran the command can still use the order for its day.
 
 ## Tests
 
-`an_order_to_set_an_owner_does_not_outlast_the_run_that_failed_to_deliver_it` in `execution/tests/execution/orders.rs`, which is expected to fail.
+`an_order_to_set_an_owner_does_not_outlast_the_run_that_failed_to_deliver_it` in `execution/tests/execution/orders.rs`. The planted bug is `anyone-submits-a-takeover`.

@@ -48,7 +48,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K36 | Balancing makes an overload worse. One run made 129 decisions. | Open: [K36](K36.md). |
 | K37 | A lying joiner holds up a repair for days. A primary that answers surveys and does not vote is never replaced. | Narrowed: [K37](K37.md). The lying joiner is open, with a test. |
 | K38 | `rebalance`, `drain` and `replace` fail if balancing moves the ring first. | No bug. The error is true, and the command succeeds when it is run again. |
-| K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open. Expected failure: `only_an_order_gives_a_server_a_seat` in `sim/tests/seats`. It shows only that the catalog lists such a seat. |
+| K39 | A ring that is taken over can use up any primary's disk, get honest servers throttled, and refuse its own recovery. | Open: [K39](K39.md). |
 | K40 | A strained ring is slow to replace its leader. | Fixed: [K40](K40.md). |
 | K41 | A network that is 2.8 s slower than its configuration changes leaders for ever. | Narrowed: [K41](K41.md). |
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Narrowed: [K42](K42.md). Expected failure: `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` in `net/src/accept/handshakes.rs`. |
@@ -61,7 +61,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K51 | In a private project, more than f liars can show one file under another's name. | Fixed: [K51](K51.md). |
 | K52 | `unshare NAME` in a private project believes the catalog about whose key that is. | Fixed: [K52](K52.md). |
 | K53 | The gateway uses s3s 0.14. Two of its flaws are patched in front of it, and other later fixes are missing. | Fixed: [K53](K53.md). One later fix was reachable, and is patched too, as is [K53a](K53a.md). |
-| K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open. |
+| K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open: [K54](K54.md). |
 | K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed, and the reads break no promise. The boundary has an expected failure. |
 | K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
@@ -96,7 +96,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | Q6 | By reading, a kill between discarding a chunk and punching its hole leaks that space. | Fixed: [Q6](Q6.md). |
 | Q7 | `--site` refuses a site that was added later. | Fixed: [Q7](Q7.md). |
 | Q8 | An S3 key that is too long got 503 after 10 s, in place of 400. | Fixed: [Q8](Q8.md). |
-| Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Narrowed: [Q9](Q9.md). The project's next takeover ends it. |
+| Q9 | Whoever saw a `set-owner` order whose run failed can use it for a day. | Fixed: [Q9](Q9.md). |
 | Q10 | A private project can be shared with a group, by giving the group's key in hex. | Fixed: [Q10](Q10.md). |
 | Q11 | A primary that nobody could reach, but that still sent heartbeats, was not replaced. | Fixed: [Q11](Q11.md). |
 | Q12 | By reading, 16 idle connections block `/health`. | Fixed: [Q12](Q12.md). |

@@ -328,6 +328,21 @@ fn load_that_jitters_about_a_steady_mean_moves_few_seats() {
     assert!(model.decided.len() - decided <= 10, "{} after {decided}", model.decided.len() - decided);
 }
 
+/// An overloaded ring's saves come in surges. Each decision pauses a ring, or copies one over links that are full.
+// Known issue K36.
+#[test]
+#[should_panic(expected = "the surges have multiplied the decisions")]
+fn an_overload_that_comes_in_surges_takes_at_most_twice_the_decisions_of_a_steady_one() {
+    let [steady, surging] = [0, 90].map(|jitter_percent| {
+        let mut model = Model { jitter_percent, ..Model::new(4, 0) };
+        model.run(5);
+        model.rates.insert(model.ring_at(3), 14_000);
+        model.run(30);
+        model.decided.len()
+    });
+    assert!(surging <= 2 * steady, "the surges have multiplied the decisions: {surging} against {steady}");
+}
+
 #[test]
 fn one_hot_ring_spreads_over_every_group_in_minutes() {
     let mut model = Model::new(4, 0);

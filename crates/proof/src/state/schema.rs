@@ -242,6 +242,7 @@ mod tests {
             Reread,
             Holds(ProjectId(9)),
             Overdrawn(ProjectId(9), Limit::Cap),
+            Foretold,
         ] {
             let pinned = match note {
                 Catalog => vec![0],
@@ -263,6 +264,7 @@ mod tests {
                 Reread => vec![16],
                 Holds(_) => [&[17, 9][..], &[0; 15]].concat(),
                 Overdrawn(..) => [&[18, 9][..], &[0; 15], &[1]].concat(),
+                Foretold => vec![19],
             };
             assert_eq!(crate::encode(&note), pinned);
         }
