@@ -20,7 +20,7 @@ It was not kept, because the thief only has to answer first. With the test's two
 [protocol.md](../../docs/protocol.md) proves, under rule E1, that no rule can, if the thief also has those servers' identity keys. Against one who has only their voting keys, see below. And every member that is behind a handover would lose its fetches in ranges, and hold all the blocks up to the handover before any was final.
 
 Also tried: a member takes a certificate from the answers to its SYNC only once f+1 members have shown that header. Neither test below then made the fork final. But a member could no longer catch up from a single honest server, which is all that it may have.
-Two tests of the simulator failed: `a_leaver_gives_the_new_members_the_blocks_or_the_state_that_nobody_else_has` and `a_survivor_that_has_restarted_gives_its_state_to_one_that_is_behind`. So did five of one member, such as
+Eight of the simulator's 53 tests of absences, fetches and recoveries failed, among them `a_leaver_gives_the_new_members_the_blocks_or_the_state_that_nobody_else_has` and `a_survivor_that_has_restarted_gives_its_state_to_one_that_is_behind`. So did five of one member, such as
 `a_starved_member_gets_its_certificates_from_any_other`. That would strand saved data with no thief at all, so it was not kept. By reading it is not enough either, since a range, a copied state, relayed votes and a VIEW-CHANGE bring certificates too.
 
 To take certificates only over members' own links does not help. The thief in both tests is one member, which the ring must tolerate.

@@ -16,7 +16,7 @@ None. Two were tried.
 
 - **Opening fewer replicas.** A server opened a child ring on another's word only if it had a replica of the founded ring. `a_half_moves_to_other_servers_and_splits_again_there` in `sim/tests/splits.rs` then failed, with no thief at all.
   By reading it stops no thief either, whose heartbeat opens the founded ring. A server that has lost its disk has no order to go by, so a real fix puts the order into each handover, and so into every epoch chain and certificate. That was not tried.
-- **Counting offences by ring.** A replica ignored a peer that sent it over 50 invalid messages a second, which is below the rate at which a server is throttled. The tests of one member passed. It was not kept: it covers only the consensus part,
+- **Counting offences by ring.** A replica ignored a peer that sent it over 50 invalid messages a second, which is below the rate at which a server is throttled. The tests of one member passed, as did the simulator's attacks. It was not kept: it covers only the consensus part,
   it silences a member that would now only be slowed, and no test shows an honest server being throttled, so nothing showed that it helps.
 
 ## Tests
