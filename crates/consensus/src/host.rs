@@ -37,7 +37,7 @@ const LINGER: Duration = Duration::from_millis(700);
 
 /// How long after a start one ring that has not had enough answers keeps us from voting in the others (rule R2). That ring
 /// may have lost its quorum, and must not stop them for long.
-const LOG_CHECK: Duration = Duration::from_secs(10);
+pub const LOG_CHECK: Duration = Duration::from_secs(10);
 
 const NOT_HERE: Reply = Reply::Declined(Declined::NotHere(Vec::new()));
 

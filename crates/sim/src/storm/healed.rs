@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use keel_client::core::Recency;
-use keel_consensus::LONG_GRACE;
-use keel_proof::{Condition, Key, Outcome};
+use keel_consensus::{LOG_CHECK, LONG_GRACE};
+use keel_proof::{Condition, Key, Outcome, RingId};
 
 use crate::Sim;
 use crate::check::{Verdict, Violation, require};
@@ -36,43 +36,88 @@ pub fn recover(sim: &mut Sim) -> Result<Duration, Violation> {
     check_liveness(sim, resume_saves)
 }
 
-/// Runs a check of liveness. Known issue B13a: if members restart together and one that lies or is lost does not answer,
-/// rule R1 has them wait for [`LONG_GRACE`]. If an honest member of such a ring was waiting during a check that failed,
-/// and either sat out the whole wait or was still in it when the check failed, the storm fails with
-/// [`LATE_FOR_A_SILENT_MEMBER`]. But it first makes the check again and runs to its end, so that this failure hides no other.
-fn check_liveness<T>(
-    sim: &mut Sim,
-    check: impl Fn(&mut Sim) -> Result<T, Violation>,
-) -> Result<T, Violation> {
-    let began = sim.now();
-    check(sim).or_else(|violation| {
-        let is_silent = |server| sim.is_liar(server) || !sim.is_running(server);
-        let has_silent = |ring| sim.rings().contains(&ring) && sim.members(ring).into_iter().any(is_silent);
-        let mut waits = sim.long_waits.clone();
-        waits.retain(|&(ring, server), &mut (reported, gave_up)| {
-            !is_silent(server) && has_silent(ring) && gave_up.unwrap_or(reported + LONG_GRACE) > began
-        });
-        let has_ended =
-            |sim: &Sim, seat| sim.long_waits.get(seat).is_none_or(|(_, gave_up)| gave_up.is_some());
-        let end = waits.values().map(|(reported, _)| *reported + LONG_GRACE).max().unwrap_or_default();
-        sim.run_until(end.saturating_sub(sim.now()), |sim| waits.keys().all(|seat| has_ended(sim, seat)));
-        if !waits.keys().any(|seat| has_ended(sim, seat)) {
-            return Err(violation);
-        }
-        sim.late
-            .get_or_insert(Violation { promise: LATE_FOR_A_SILENT_MEMBER, evidence: violation.to_string() });
-        check(sim)
-    })
+/// A check of liveness that has failed.
+struct Late {
+    violation: Violation,
+    /// For each thing that was late, the rings that it needs.
+    needs: Vec<Vec<RingId>>,
 }
 
-fn resume_saves(sim: &mut Sim) -> Result<Duration, Violation> {
+impl Late {
+    fn is_all_due_to(&self, is_held_up: impl Fn(RingId) -> bool) -> bool {
+        self.needs.iter().all(|rings| rings.iter().copied().any(&is_held_up))
+    }
+}
+
+/// Runs a check of liveness. Known issue B13a: if members restart together and one that lies or is lost does not answer,
+/// rule R1 has them wait for up to [`LONG_GRACE`], and their other rings for up to [`LOG_CHECK`]. If all that was late needs
+/// a ring which was held up in that way, the storm fails with [`LATE_FOR_A_SILENT_MEMBER`]. But it first checks each ring
+/// again as soon as that ring is free, and runs to its end, so that this failure hides no other.
+fn check_liveness<T>(sim: &mut Sim, check: impl Fn(&mut Sim) -> Result<T, Late>) -> Result<T, Violation> {
+    let began = sim.now();
+    let mut late = match check(sim) {
+        Ok(value) => return Ok(value),
+        Err(late) => late,
+    };
+    let known = Violation { promise: LATE_FOR_A_SILENT_MEMBER, evidence: late.violation.to_string() };
+    let is_silent = |server| sim.is_liar(server) || !sim.is_running(server);
+    let has_silent = |ring| sim.rings().contains(&ring) && sim.members(ring).into_iter().any(is_silent);
+    let mut waits = sim.long_waits.clone();
+    waits.retain(|&(ring, server), &mut (reported, gave_up)| {
+        !is_silent(server) && has_silent(ring) && gave_up.unwrap_or(reported + LONG_GRACE) > began
+    });
+    let has_waited = |ring| waits.keys().any(|seat| seat.0 == ring);
+    let has_ended = |sim: &Sim, seat| sim.long_waits.get(seat).is_none_or(|(_, gave_up)| gave_up.is_some());
+    let last_report = waits.values().map(|(reported, _)| *reported).max().unwrap_or_default();
+
+    if !late.is_all_due_to(has_waited) {
+        let was_held = |ring| {
+            let mut lately = waits.iter().filter(|(_, (reported, _))| *reported + LOG_CHECK > began);
+            lately.any(|((_, server), _)| sim.members(ring).contains(server))
+        };
+        if !late.is_all_due_to(|ring| has_waited(ring) || was_held(ring)) {
+            return Err(late.violation);
+        }
+        sim.run_for((last_report + LOG_CHECK).saturating_sub(sim.now()));
+        late = match check(sim) {
+            Ok(value) => {
+                sim.late.get_or_insert(known);
+                return Ok(value);
+            }
+            Err(late) => late,
+        };
+    }
+    let left = (last_report + LONG_GRACE).saturating_sub(sim.now());
+    sim.run_until(left, |sim| waits.keys().all(|seat| has_ended(sim, seat)));
+    if !late.is_all_due_to(|ring| waits.keys().any(|seat| seat.0 == ring && has_ended(sim, seat))) {
+        return Err(late.violation);
+    }
+    sim.late.get_or_insert(known);
+    check(sim).map_err(|late| late.violation)
+}
+
+fn resume_saves(sim: &mut Sim) -> Result<Duration, Late> {
     let healed = sim.now();
     let probes = probe(sim, 0);
     let saved = sim.run_until(RECOVERY_LIMIT, |sim| all_saved(sim, &probes));
     require(saved, "saves resume", || {
         format!("not within {RECOVERY_LIMIT:?} of the healing at {healed:.4?}")
+    })
+    .map_err(|violation| {
+        let unsaved = probes.iter().filter(|probe| !all_saved(sim, &[**probe]));
+        Late { violation, needs: unsaved.map(|probe| rings_needed(sim, *probe)).collect() }
     })?;
     Ok(sim.now() - healed)
+}
+
+/// The rings that a probe or a listing needs. The user who lists is new, and so must first read the catalog.
+fn rings_needed(sim: &Sim, call: CallId) -> Vec<RingId> {
+    let is_needed = |ring: &RingId| match &sim.history.call(call).ask {
+        Ask::Save(key, ..) => sim.range(*ring).contains(key),
+        Ask::List(project, _) => *ring == RingId::CATALOG || sim.range(*ring).meets(*project),
+        _ => false,
+    };
+    sim.rings().into_iter().filter(is_needed).collect()
 }
 
 /// Checks that users, one after another, can save at a steady rate, and that every honest member votes again.
@@ -91,11 +136,21 @@ pub fn sustain_saves(sim: &mut Sim) -> Verdict {
     check_liveness(sim, |sim| vote_again(sim, first_look.take().unwrap_or(sim.now())))
 }
 
-fn vote_again(sim: &mut Sim, began: Duration) -> Verdict {
+fn vote_again(sim: &mut Sim, began: Duration) -> Result<(), Late> {
     for server in sim.shape.primaries() {
         let left = (began + REJOIN_LIMIT).saturating_sub(sim.now());
         let votes = sim.is_liar(server) || sim.run_until(left, |sim| sim.has_voted_since(server, began));
-        require(votes, "honest members vote again", || format!("s{server} has not since {began:.4?}"))?;
+        require(votes, "honest members vote again", || format!("s{server} has not since {began:.4?}"))
+            .map_err(|violation| {
+                let is_late = |ring: &RingId| {
+                    let mut honest = sim.members(*ring).into_iter().filter(|member| !sim.is_liar(*member));
+                    honest.any(|member| !sim.has_voted_in_since(member, *ring, began))
+                };
+                Late {
+                    violation,
+                    needs: sim.rings().into_iter().filter(is_late).map(|ring| vec![ring]).collect(),
+                }
+            })?;
     }
     Ok(())
 }
@@ -128,7 +183,7 @@ pub fn read_back(sim: &mut Sim) -> Verdict {
         }
     }
     reads.extend(files.into_iter().map(|key| Ask::History(key, recency)));
-    read_all(sim, reads)
+    read_all(sim, reads).map_err(|late| late.violation)
 }
 
 /// Checks that new members soon hold what was saved before a handover, so that it no longer depends on the members
@@ -141,11 +196,14 @@ pub fn finish_backfill(sim: &mut Sim) -> Verdict {
     sim.check_current_members_hold_saves()
 }
 
-fn read_all(sim: &mut Sim, reads: Vec<Ask>) -> Verdict {
-    let calls: Vec<_> = reads.into_iter().map(|read| sim.ask(sim.auditor(), read)).collect();
-    calls.into_iter().try_for_each(|id| {
-        let call = sim.wait(id);
-        require(call.told().is_some(), "what is saved can be read", || format!("#{}: {call:?}", id.0))
+fn read_all(sim: &mut Sim, reads: Vec<Ask>) -> Result<(), Late> {
+    let mut calls: Vec<_> = reads.into_iter().map(|read| sim.ask(sim.auditor(), read)).collect();
+    calls.retain(|id| sim.wait(*id).told().is_none());
+    let Some(&first) = calls.first() else { return Ok(()) };
+    let evidence = format!("#{}: {:?}", first.0, sim.history.call(first));
+    Err(Late {
+        violation: Violation { promise: "what is saved can be read", evidence },
+        needs: calls.into_iter().map(|call| rings_needed(sim, call)).collect(),
     })
 }
 
@@ -168,4 +226,42 @@ fn probe(sim: &mut Sim, user: usize) -> Vec<CallId> {
 
 fn all_saved(sim: &Sim, calls: &[CallId]) -> bool {
     calls.iter().all(|id| matches!(sim.history.call(*id).outcome(), Some(Outcome::Saved(_))))
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::ServerId;
+    use keel_proof::limits::REQUEST_LIFETIME;
+    use keel_wire::Message;
+    use keel_wire::consensus::ToConsensus;
+
+    use super::*;
+    use crate::{Detail, Node, START_TIME, Shape};
+
+    /// After a power cut, a liar is silent in ring 1 alone. Ring 2 loses the requests of the first `outage`. Returns the
+    /// promise under which a storm would fail.
+    fn verdict(outage: Duration) -> &'static str {
+        let mut sim = Sim::new(0, Shape { projects: 2, ..Shape::tolerating(1) }, Detail::Nothing);
+        sim.run_for(Duration::from_secs(2));
+        recover(&mut sim).unwrap();
+        let liar = ServerId(3);
+        sim.attack(&[liar], keel_adversary::Attack::FalseSizes);
+        let last_lost = START_TIME + sim.now() + outage + REQUEST_LIFETIME / 2;
+        sim.lose(move |from, _, message| match message {
+            Message::Consensus(ToConsensus::Member { ring: RingId(1), .. }) => from == Node::Server(liar),
+            Message::Consensus(ToConsensus::Submit { reply_to, update, .. }) => {
+                reply_to.ring == RingId(2) && update.entry.signed.request.expires < last_lost
+            }
+            _ => false,
+        });
+        sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
+        sim.shape.servers().into_iter().for_each(|server| sim.start(server));
+        recover(&mut sim).err().or(sim.late).unwrap().promise
+    }
+
+    #[test]
+    fn a_wait_in_one_ring_excuses_another_only_for_as_long_as_it_holds_that_up() {
+        assert_eq!(verdict(Duration::ZERO), LATE_FOR_A_SILENT_MEMBER);
+        assert_eq!(verdict(Duration::from_secs(45)), "saves resume");
+    }
 }
