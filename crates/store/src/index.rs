@@ -219,6 +219,29 @@ fn to_io(error: fjall::Error) -> io::Error {
 mod tests {
     use super::*;
 
+    /// Writes 16 MiB to an index that is given 1 MiB, and was made with `at_first`. Returns how much stays in memory.
+    fn buffered_after_writing(at_first: u64) -> u64 {
+        let folder = tempfile::tempdir().unwrap();
+        let open =
+            |memory_bytes| Index::open(folder.path().join("index"), Device::default(), memory_bytes).unwrap();
+        drop(open(at_first));
+        let index = open(1 << 20);
+        for key in 0..256u32 {
+            let mut batch = index.batch();
+            batch.insert(Table::Chunks, &key, &vec![0u8; 64 << 10]);
+            batch.commit().unwrap();
+            index.sync().unwrap();
+        }
+        index.database.write_buffer_size()
+    }
+
+    // Known issue K73a.
+    #[test]
+    #[should_panic(expected = "the index keeps its first size")]
+    fn an_index_keeps_within_a_memory_that_has_been_lowered() {
+        assert!(buffered_after_writing(256 << 20) < 16 << 20, "the index keeps its first size");
+    }
+
     /// These bytes are stored. If they must change, raise the data folder's format too.
     #[test]
     fn the_byte_of_every_table() {
