@@ -32,7 +32,8 @@ The first report also suspected members that skip to a dead leader's view for a 
 ## Cost
 
 In an overload, a leader that has outlasted two restarts gains only about a second from each further one. In [G4b](G4b.md)'s simulated overload, the first and stricter form replaced 12 to 17 leaders,
-against 11 to 14, at the same goodput.
+against 11 to 14, at the same goodput. The final form was compared with no fix in 16 simulated overloads, seed by seed. In the four longest, it replaced 46 leaders against 45, at 51.3 saves a second against 51.6.
+In the other twelve, goodput and changes of leader were the same.
 
 ## Tests
 

@@ -16,7 +16,7 @@ Those were made once each unless a count is given, with the development build, o
 | K69 | the lab's part of `pause-f2`, three times | The longest saves took 13.4, 12.6 and 5.0 s. Three leaders were replaced each time, after stalls of 3.4 to 6.8 s. |
 | K76 | the test, three times | It passed. |
 | K75 | `many-files.toml` with 300,000 files, at a tenth of its load | No leader was replaced, in a preload of 75 s or after it. The longest stall was 112 ms. Ten million files were not tried. |
-| K73 | `churn 4000 32 40 30` | The four members went from 140 to 148 MiB in minute 5 to 192 to 202 MiB in minute 30, in steps, and had not levelled off. No save failed. The cause was not traced. One member's index wrote its table in memory to the disk only once, in minute 18, so that may be a part. |
+| K73 | `churn 4000 32 40 30` | The four members went from 140 to 148 MiB in minute 5 to 192 to 202 MiB in minute 30, in steps, and had not levelled off. No save failed. [K73](K73.md) has the cause. |
 | K68 | nothing at those sizes | Both audits were stopped before their end, as [scaling.md](../../docs/scaling.md) says. The audits of the runs above found every version. |
 
 ## Cause

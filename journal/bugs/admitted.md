@@ -74,7 +74,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Not traced, since the records are gone. Waits as long showed again on a starved machine: see [K67](K67.md). |
 | K71 | Many reads failed in runs that passed. | Same as [K67](K67.md): shown again, where rings had stalled for longer than a read may lag. |
 | K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
-| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Not traced, and with no test. It showed again: under a smaller load, each member gained about 50 MiB in 25 minutes. See [K67](K67.md). No server has run for an hour. |
+| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: the index was filling its bounded memory, and no leak was found. See [K73](K73.md). No server has run for an hour. |
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
 | K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | It did not show with 300,000 files. Ten million were not tried again: see [K67](K67.md). |
 | K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | It did not show in three runs at a load average of 160 to 185. The test is unchanged. |
