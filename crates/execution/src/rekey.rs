@@ -93,6 +93,13 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_server_that_asks_as_often_as_it_may_earns_nothing_back() {
+        let backoff = Backoff { last: Time(0), doublings: DOUBLINGS, keys: 1 };
+        let next = Backoff::after(Some(backoff), Time(0) + FIRST_WAIT * (1 << DOUBLINGS));
+        assert_eq!(next.unwrap().doublings, DOUBLINGS);
+    }
+
     /// These bytes are in the Merkle map. If they change, two versions of Keel compute different roots.
     #[test]
     fn the_bytes_of_a_backoff() {
