@@ -340,6 +340,29 @@ class History:
             if line["outcome"] == "denied":
                 self.breach("P50", "a full project cannot delete or erase", line)
 
+    def ages(self):
+        """A version is kept for its time after it was replaced, and at most an eighth more. Clocks may differ by 3 s.
+
+        The upper bound is judged only until the first time beyond f, since B7b is known."""
+        saves, faults = [l for l in self.by["age_put"] if l["outcome"] == "ok"], self.by["beyond_f"]
+        for line in self.by["age_get"]:
+            keep, skipped = self.by["projects"][0]["keep_for"], lambda t: t + sum(s["seconds"] for s in self.by["skip"] if s["t0"] < t)
+            mine = next(l for l in saves if l["version"] == line["asked"])
+            earliest = next((l["t0"] for l in self.by["age_put"] if l["t0"] > mine["t0"] and l["outcome"] == "ok" or l["outcome"] != "ok" and l["t1"] > mine["t0"] - 120), INF)
+            latest = next((l["t1"] for l in saves if l["version"] > line["asked"]), INF)
+            self.counts["P6/P7 by age"] += 1
+            if line["outcome"] == "gone" and skipped(line["t1"]) - skipped(earliest) < keep - 3:
+                self.breach("P6", "gone before its time", mine, line)
+            elif line["outcome"] == "ok" and line["t0"] - latest > keep * 9 / 8 + 3 and not any(l["t0"] < line["t1"] for l in faults):
+                self.breach("P7", f"served {line['t0'] - latest:.1f} s after it was replaced", mine, line)
+
+    def presigned(self):
+        for line in [l for l in self.by["put"] if "presigned" in l]:
+            self.counts["P77"] += 1
+            skipped = any(line["t0"] - 4 < s["t0"] < line["t1"] for s in self.by["skip"])
+            if line["outcome"] == ("denied" if line["presigned"] == "sound" else "ok") and not skipped:
+                self.breach("P77", f"a presigned URL ({line['presigned']}) got {line['status']}", line)
+
     def long_listings(self):
         if any(not l["atomic"] for l in self.by["swing"]):
             return  # The policy has split the folder.
@@ -511,7 +534,7 @@ class History:
             self.breach("P35/P84", f"{name} is a member, and lacks the bytes of {len(lines)} versions", *lines[:2])
 
     def judge(self):
-        for rule in (self.one_history, self.index, self.nothing_forged, self.updates_once, self.survives, self.order_of_reads, self.moves, self.syncs, self.folders, self.quotas, self.long_listings, self.web_site, self.rights_and_codes, self.progress, self.operators, self.disks):
+        for rule in (self.one_history, self.index, self.nothing_forged, self.updates_once, self.survives, self.order_of_reads, self.moves, self.syncs, self.folders, self.quotas, self.ages, self.presigned, self.long_listings, self.web_site, self.rights_and_codes, self.progress, self.operators, self.disks):
             rule()
         for line in self.by["recorder_error"]:
             self.breach("recorder", line["error"])

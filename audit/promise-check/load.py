@@ -18,6 +18,7 @@ SYNCED = [f"{letter}.txt" for letter in "aemz"]
 SIZES = [40] * 8 + [900] * 8 + [4096] * 4 + [20_000, 65_536, 65_537, 65_537, 300_000]
 LARGE = [1_100_000, 2_500_000, 6_000_000]
 QUOTA, WIDE = 2_000_000, 1300  # Of the project `capped`, and how many files lie between the two names in `wide`.
+KEEP_FOR = 16  # Seconds, in the project `aging`.
 
 
 def make(project, size):
@@ -252,7 +253,7 @@ class Gateway:
     def __init__(self, user, port, stale=None):
         self.user, self.stale, self.address, self.attempts = user, stale, f"{user.world.desks[user.site].ip}:{port}", threading.local()
         self.start()
-        config = Config(retries={"mode": "standard", "total_max_attempts": 6}, s3={"addressing_style": "path"}, read_timeout=100, connect_timeout=5, proxies={})
+        config = Config(signature_version="s3v4", retries={"mode": "standard", "total_max_attempts": 6}, s3={"addressing_style": "path"}, read_timeout=100, connect_timeout=5, proxies={})
         env = self.environment
         self.s3 = boto3.Session().client("s3", endpoint_url=f"http://{self.address}", aws_access_key_id=env["AWS_ACCESS_KEY_ID"], aws_secret_access_key=env["AWS_SECRET_ACCESS_KEY"], region_name="keel", config=config)
         self.s3.meta.events.register_first("needs-retry.s3", self.after_attempt)
@@ -400,7 +401,7 @@ class Site:
 
 
 class Load:
-    def __init__(self, world, projects, seed, pause=0.25, large=0.04, bulk=0, slow=1, deletes=False, quota=False, wide=False):
+    def __init__(self, world, projects, seed, pause=0.25, large=0.04, bulk=0, slow=1, deletes=False, quota=False, wide=False, more=False):
         """`projects` has f and the home for each name. `secret` is private, and `brief` keeps three old versions."""
         self.world, self.projects, self.seed, self.pause, self.large, self.running, self.threads = world, projects, seed, pause, large, True, []
         sites = world.sites
@@ -438,9 +439,16 @@ class Load:
                 (folder / name).touch()
             self.owner.insist("cp", "-r", folder, "keel://wide/f")
             self.users[0].join(self.owner, "wide")
+        self.more, self.aged = more, []
+        if more:
+            self.member = User(world, "member", sites[2]).enrol()
+            world.keel(world.admin, "admin", "group", "lab", "--manager", "owner", "--yes", must=True)
+            self.owner.insist("share", self.first, "@lab", "--right", "write")
+            self.owner.insist("project", "create", "aging", "--faults", projects[self.first][0], "--home", projects[self.first][1])
+            self.owner.insist("project", "set", "aging", "--keep-for", f"{KEEP_FOR}s")
         self.gateways = [Gateway(self.users[0], 9000), Gateway(self.users[0], 9001), Gateway(self.users[1], 9002, 3600)]
         self.gateways[0].alternate_with(self.gateways[1])
-        world.note("projects", projects=projects, keeps={"brief": 3}, quota=QUOTA, wide=WIDE)
+        world.note("projects", projects=projects, keeps={"brief": 3}, quota=QUOTA, wide=WIDE, keep_for=KEEP_FOR)
 
     def start(self):
         jobs = [(self.commands, user) for user in self.users for _ in (0, 1)] + [(self.calls, gateway) for gateway in self.gateways]
@@ -448,6 +456,7 @@ class Load:
         jobs += [(self.trickles, user) for user in self.users[: self.slow]]
         jobs += [(self.copies, self.users[2]), (self.copies, self.users[3])] * bool(self.bulk)
         jobs += [(self.pages, self.site)] + [(self.fills, self.owner)] * self.quota + [(self.swings, self.owner), (self.long_lists, self.users[0])] * self.wide
+        jobs += [(self.groups, self.member), (self.ages, self.owner), (self.links, self.gateways[1])] if self.more else []
         for n, (job, who) in enumerate(jobs):
             self.threads.append(threading.Thread(target=self.repeat, args=(job, who, random.Random(f"{self.seed} {n}")), daemon=True))
             self.threads[-1].start()
@@ -623,6 +632,50 @@ class Load:
                     break
                 time.sleep(1)
             time.sleep(self.pause * 4)
+
+    def groups(self, member, rng):
+        """A user's only right is that of a group, which she joins and leaves. Some first tries are cut short."""
+        for what in ("add", "remove"):
+            kill_after = rng.uniform(0.1, 1) if rng.random() < 0.3 else None
+            while self.running:
+                line, _ = self.owner.run("right", (self.first, ""), ["group", what, "lab", member.key], kill_after=kill_after, what=f"group {what}")
+                self.owner.done({**line, "outcome": "ok" if line["exit"] == 0 else "unknown"})
+                if line["exit"] == 0:
+                    for path in rng.sample(REGISTERS, 3):
+                        member.put((self.first, path), make(self.first, 100), has_right=what == "add")
+                    member.get((self.first, rng.choice(REGISTERS)), has_right=what == "add")
+                    break
+                kill_after = time.sleep(1)
+
+    def ages(self, user, rng):
+        """One writer replaces a file, and reads its versions from around the age at which they expire."""
+        file, data = ("aging", "a"), make("aging", rng.choice([100, 100_000]))
+        line, out = user.run("age_put", file, ["cp", "-", url(file)], content=data)
+        user.done({**line, "outcome": "ok" if line["exit"] == 0 else "unknown", "version": (version := objects(out)[-1]["version"] if line["exit"] == 0 else None)})
+        self.aged += [(version, data)] * bool(version)
+        for version, data in rng.sample(self.aged[-25:], min(3, len(self.aged))):
+            line, out = user.run("age_get", file, ["cat", "--version", version, url(file)], asked=version)
+            line["outcome"] = "ok" if line["exit"] == 0 else "gone" if line["exit"] == 3 and "expired" in line["err"] else "failed"
+            user.done({**line, **({"wrong": "other bytes than were saved"} if line["exit"] == 0 and out != data else {})})
+
+    def links(self, gateway, rng):
+        """Saves by presigned URLs. Those that have lapsed, last too long or were changed must be refused, and save nothing."""
+        user, flaw = gateway.user, rng.choice([None, None, "lapsed", "too long", "another key", "another method", "extended"])
+        file, data = (self.first, f"{rng.choice('bkw')}/u{os.urandom(4).hex()}"), make(self.first, 900)
+        where = dict(Bucket=file[0], Key=file[1] + "x" * (flaw == "another key"))
+        link = gateway.s3.generate_presigned_url("get_object" if flaw == "another method" else "put_object", where, {"lapsed": 1, "extended": 1, "too long": 7 * 86400 + 1}.get(flaw, 7 * 86400))
+        link = link.replace(where["Key"], file[1]).replace("Expires=1&", "Expires=999&" if flaw == "extended" else "Expires=1&")
+        time.sleep(3 * (flaw == "lapsed"))
+        line = {"op": "put", "via": "s3", "phase": "run", "user": user.name, "key": user.key, "site": user.site, "project": file[0], "path": file[1], "stale": None, "attempts": 1, "presigned": flaw or "sound", **about(data), "t0": now()}
+        connection = http.client.HTTPConnection(gateway.address, timeout=200)
+        try:
+            connection.request("PUT", link.partition(gateway.address)[2], data)
+            answer = connection.getresponse()
+            line.update(status=answer.status, err=answer.read().decode(errors="replace")[-400:], version=int(answer.headers.get("x-amz-version-id", 0)))
+        except (OSError, http.client.HTTPException) as error:
+            line.update(status=None, err=repr(error))
+        connection.close()
+        user.done({**line, "t1": now(), "outcome": {200: "ok", 400: "denied", 403: "denied"}.get(line["status"], "unknown")})
 
     def outcomes(self, _, rng):
         for user in self.users:

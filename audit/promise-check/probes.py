@@ -1,17 +1,19 @@
 #!/usr/bin/env python3
 """Short scripted checks of the promises that need one exact situation. It needs root. `probes.py NAME OUT`"""
 
-import contextlib, json, os, signal, sys, threading, time
+import contextlib, json, os, shutil, signal, struct, sys, threading, time
 from pathlib import Path
 
 if not os.environ.get("CHECK_INSIDE"):
     unshare = "unshare --mount --net --pid --fork --kill-child --mount-proc".split()
     os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], {**os.environ, "CHECK_INSIDE": "1"})
 
+import flood
 import load as L
 from world import Host, Server, World, each, now, sh
 
 SIX = ["bergen", "boston", "hamburg", "lisbon", "miami", "seattle"]
+DOCTORED = "--doctored" in sys.argv  # `orders`, `managers`, `lost_keys` and `formats` then spoil their own situation, and must fail.
 failures = []
 
 
@@ -314,8 +316,9 @@ def copies():
     saves = lambda seconds: any(keel(ann, "--timeout", 5, "cp", "-", "keel://p/a", content=b"more")[0] == 0 for _ in range(seconds // 5))
     expect("the probe", saves(20), "it saves")
     down, *others = members(ring_of(ann, "keel://p/a"))
-    down.stop()
+    down.cut_power()
     each(Server.stop, others), each(Server.start, others)
+    expect("the probe", not down.tallies() and all(len(s.tallies()) == 1 for s in others), "a power cut deletes a tally, and a kill does not")
     expect("P34", saves(20), "it saves after three members were killed")
     each(Server.copy_disk, others)
     expect("the probe", saves(20), "it saves after the copies")
@@ -323,6 +326,27 @@ def copies():
     expect("P13", not saves(80) and all("waited_with_copied_folder" in s.log.read_text() for s in others), "the copies wait")
     each(Server.stop, others), [(s.data / "born").unlink() for s in others], each(Server.start, others)
     expect("P34", saves(90), "it saves once the files `born` are removed")
+
+
+def old_disks(reboot, snapshot):
+    """P3, P9: three members come back with old disks, while the only one that knows better is off."""
+    cluster(SIX[:4], [], wan=0)
+    ann, bob = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob"))
+    ann.insist("project", "create", "p"), bob.join(ann, "p")
+    keel(ann, "cp", "-", "keel://p/a", content=b"one")
+    knows, *others = w.primaries
+    each(Server.copy_disk, others)
+    expect("the probe", keel(ann, "cp", "-", "keel://p/a", content=b"two")[0] == 0, "a second version is saved")
+    knows.stop()
+    each(Server.stop, others), each(lambda s: s.restore_disk(reboot, snapshot), others), each(Server.start, others)
+    until, code = now() + 90, 5
+    while code and now() < until:
+        code, said, _ = keel(bob, "--timeout", 5, "cp", "-", "keel://p/a", content=b"other")
+    expect("P3/P9", code or L.objects(said)[-1]["version"] > 2, "the number 2 is not used again")
+
+
+copies_killed, copies_rebooted = lambda: old_disks(False, False), lambda: old_disks(True, False)
+snapshots_killed, snapshots_rebooted = lambda: old_disks(False, True), lambda: old_disks(True, True)
 
 
 def late_share():
@@ -517,6 +541,150 @@ def hostile_servers():
     eve.insist("project", "create", "trial")
     eve.insist("share", "trial", ann.key, "--right", "write")
     expect("P52", save(ann, "fourth") != 0 and keel(ann, "--timeout", 8, "cp", "-", "keel://trial/large", content=L.make("secret", 3 << 20))[0] != 0 and not leaked(), "Ann does not save in the clear")
+
+
+def deliver(user, file):
+    """Sends the first order of an administrator's file to every member of the catalog, as anyone could who had seen it."""
+    body = bytes.fromhex("".join(file.read_text().split()[3:]))
+    signatures = min(body.find(key) for key in map(bytes.fromhex, w.signers) if key in body)
+    order = body[4 : signatures + 96 * body[signatures - 4]]
+    key = flood.ed25519.Ed25519PrivateKey.from_private_bytes(bytes.fromhex((user.profile / "user.key").read_text().strip()))
+    addresses = [(s.ip, 7400) for s in members("0") if s.process]
+    cluster = flood.cluster_of(addresses[0])
+    request = cluster + flood.public(key) + struct.pack("<Q", int((now() + 60) * 1e6)) + os.urandom(8) + bytes(20) + b"\4" + order
+    submit = flood.frame(b"\0\0" + struct.pack("<QQQ", 1, 0, 0) + request + key.sign(flood.digest(b"keel/request/1", request)) + bytes(9))
+    connections = [flood.Connection(address, cluster, key=key) for address in addresses]
+    for connection in connections:
+        connection.send(submit)
+    print("delivered:", [connections[0].receive()[:60] for _ in range(2)][1], flush=True)
+    time.sleep(4)
+
+
+def orders():
+    """P49: orders with too few signatures, replayed orders, and retired keys after a `rotate` that was cut short."""
+    cluster(SIX + ["boston"], SIX[:2])
+    ann, bob = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob"))
+    ann.insist("project", "create", "p"), keel(ann, "cp", "-", "keel://p/a", content=b"one")
+    files = [w.scratch / f"key{n}" for n in range(4)]
+    w.signers = [w.admin_key, *[w.keel(w.admin, "admin", "keygen", file)[1].split()[-1][-64:] for file in files]]
+    manages = lambda user, group: keel(user, "group", "add", group, user.key)[0] == 0
+
+    def planned(*words, keys=(), limit=5):
+        """The file that the command leaves, whether it ends or still waits for signatures."""
+        sh(f"rm -rf {w.admin}/orders")
+        keel(None, "admin", *words, *[word for key in keys for word in ("--key", key)], limit=limit)
+        return Path(shutil.copy(next((w.admin / "orders").glob("*.keel")), w.scratch / os.urandom(4).hex()))
+
+    expect("the probe", keel(None, "admin", "rotate", "--threshold", 2, *w.signers[:3], "--key", files[0])[0] == 0, "three administrators, of whom two must sign")
+    sign = lambda file: keel(None, "admin", "sign", file, "--key", files[0])
+    first = planned("group", "lab", "--manager", "ann")
+    DOCTORED and sign(first)
+    deliver(ann, first)
+    expect("P49", not manages(ann, "lab"), "an order with one signature of two changes nothing")
+    sign(first), deliver(ann, first)
+    expect("the probe", manages(ann, "lab"), "with two it is obeyed, whoever delivers it")
+    keel(None, "admin", "group", "lab", "--dismiss", "ann", "--key", files[0])
+    if DOCTORED:
+        sign(first := planned("group", "lab", "--manager", "ann"))
+    each(Server.cut_power, w.servers), each(Server.start, w.servers)
+    time.sleep(5)
+    deliver(ann, first)
+    expect("P49", not manages(ann, "lab"), "its replay, after a dismissal and a power cut, changes nothing")
+
+    sign(unsent := planned("group", "other", "--manager", "bob"))
+    sh(f"cp -a {w.admin} {w.scratch}/thief")
+    ring = members(ring_of(ann, "keel://p/a"))
+    ring[0].cut_power()
+    rotate = ["admin", "rotate", "--threshold", 2, *w.signers[3:], *[word for file in files for word in ("--key", file)]]
+    for limit in [0.3 * 1.25**n for n in range(20)] * (not DOCTORED):  # Killed ever later, until the catalog has it. It is not run again.
+        keel(None, *rotate, limit=limit)
+        time.sleep(2)
+        if w.keel(w.admin, "admin", "invite", "x", "--out", w.scratch / os.urandom(4).hex(), "--yes", limit=10)[0] != 0:
+            break
+    ring[0].start()
+    until = now() + 60
+    while "retired administrators" in (said := keel(None, "status")[1]) and now() < until:
+        time.sleep(1)
+    expect("P49", "retired administrators" not in said, "the members complete the change by themselves")
+    deliver(ann, unsent)
+    expect("P49", not manages(bob, "other"), "an order that the retired keys signed earlier changes nothing")
+    for words in (["split", "--at", "p/m"], ["set-owner", "p", "bob"], ["set-quota", "p", 1]):  # From a profile that has not heard.
+        sh(f"rm -rf {w.scratch}/copy; cp -a {w.scratch}/thief {w.scratch}/copy")
+        w.keel(w.scratch / "copy", "admin", *words, "--key", files[0], "--yes", limit=10)
+    expect("P49", not any("-" in ring["ring"] for ring in status()[1]["rings"]), "retired keys split no ring")
+    expect("P49", keel(bob, "cat", "keel://p/a")[0] == 6, "name no owner")
+    expect("P49", keel(ann, "cp", "-", "keel://p/b", content=b"more")[0] == 0, "and set no quota")
+    expect("P83", keel(None, "admin", "split", "--at", "p/g", "--key", files[2], "--key", files[3], limit=40)[0] == 0, "the new keys are obeyed")
+
+
+def managers():
+    """P48: a manager keeps within the allowance, also in a race, revokes nobody, and has no say once dismissed."""
+    cluster(SIX[:4], [])
+    ann, bob = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob"))
+    keel(None, "admin", "group", "lab", "--manager", "ann", "--invitations", 9 if DOCTORED else 3)
+    invite = lambda n: keel(ann, "group", "invite", "lab", f"new{n}", "--out", ann.home / str(n))[0]
+    codes = each(invite, range(5)) + [invite(n) for n in range(5, 9)]
+    made = [n for n, code in enumerate(codes) if code == 0]
+    expect("P48", len(made) == 3, f"an allowance of three gives three invitations: {codes}")
+    login = lambda name, n: w.keel(w.scratch / name, "login", ann.home / str(n), site="bergen")[0]
+    codes = each(lambda n: login(f"racer{n}", made[n if DOCTORED else 0]), range(4))
+    expect("P48", codes.count(0) == 1, f"of four who race for one invitation, one gets in: {codes}")
+    w.keel(w.admin if DOCTORED else ann.profile, "admin", "revoke", "bob", "--yes", site="bergen", limit=8)
+    expect("P48", keel(bob, "project", "create", "b")[0] == 0, "a manager revokes nobody")
+    DOCTORED or keel(None, "admin", "group", "lab", "--dismiss", "ann")
+    expect("P48", login("late", made[-1]) != 0 and keel(ann, "group", "add", "lab", ann.key)[0] != 0, "a dismissal voids her invitations and her say")
+
+
+def lost_keys():
+    """P55, P54: a recovery key brings back a private project, after changes of its key, a split and a power cut."""
+    cluster(SIX, SIX[:2])
+    ann, bob, cy = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob", "cy"))
+    ann.insist("project", "create", "secret", "--private", "--recovery-key", key := w.scratch / "recovery")
+    sent = {}
+    for version in (1, 2, 3):
+        bob.join(ann, "secret")
+        for path, size in (("a", 100), ("z", 2_500_000)):
+            ann.put(("secret", path), sent.setdefault((path, version), L.make("secret", size)))
+        version == 1 and keel(None, "admin", "split", "--at", "secret/m")
+        version < 3 and ann.insist("unshare", "secret", bob.key)
+    keel(None, "admin", "revoke", "ann"), shutil.rmtree(ann.profile)
+    each(Server.cut_power, w.servers), each(Server.start, w.servers)
+    time.sleep(5)
+    members(ring_of(bob, "keel://secret/a"))[0].stop()
+    for limit in [0.3, 0.6, 0.9, 60] * (not DOCTORED):
+        keel(cy, "project", "recover", key, limit=limit)
+    read = lambda user, path, version: w.keel(user.profile, "cat", "--version", version, f"keel://secret/{path}", site="bergen")[:2]
+    expect("P55", all(read(cy, *which) == (0, data) for which, data in sent.items()), "whoever has the recovery key reads every version")
+    expect("P55", keel(cy, "unshare", "secret", bob.key)[0] == 0 and cy.put(("secret", "z"), L.make("secret", 100))["exit"] == 0, "and is an owner")
+    expect("P54", read(bob, "z", 3 if DOCTORED else 4) == (6, b""), "the member whom she removed reads nothing")
+
+
+def formats():
+    """P92: folders and files of other formats, and layouts that cannot keep the promises, are refused and left alone."""
+    cluster(SIX[:4], [], wan=0)
+    ann = L.User(w, "ann", "bergen").enrol()
+    ann.insist("project", "create", "p"), keel(ann, "cp", "-", "keel://p/a", content=b"one"), keel(ann, "certificate", "export", "keel://p/a", ann.home / "cert")
+    (server := w.primaries[0]).stop()
+    ours = int((mark := next(server.data.glob("format-*"))).name[7:])
+    for other in (ours - 1, ours + 1):
+        DOCTORED or mark.rename(server.data / f"format-{other}")
+        sh(f"rm -rf {server.folder}/was; cp -a {server.data} {server.folder}/was")
+        done = sh(f"timeout 5 keel serve {server.folder}", check=False, capture_output=True, encoding="utf-8")
+        is_same = not sh(f"diff -rq {server.data} {server.folder}/was", check=False).returncode
+        expect("P92", done.returncode == 1 and f" {other}" in done.stderr and f" {ours}" in done.stderr and is_same, f"a folder of format {other} is refused and left alone: {done.stderr[-300:]}")
+        DOCTORED or (server.data / f"format-{other}").rename(mark)
+    server.start()
+    for file, words in ((ann.home / "cert", ["certificate", "check", ann.home / "cert"]), (w.scratch / "made/founding.keel", ["login", w.scratch / "made/founding.keel", "--site", "bergen"])):
+        head, _, rest = file.read_text().partition("\n")
+        kind, _, number = head.rpartition(" ")
+        DOCTORED or file.write_text(f"{kind} {int(number) - 1}\n{rest}")
+        code, _, err = keel(ann, *words)
+        expect("P92", code != 0 and f" {int(number) - 1}" in err and f" {number}" in err, f"an older {file.name} is refused, with both numbers")
+    spec = (w.scratch / "cluster.toml").read_text()
+    layouts = {"three sites": spec.replace('site = "lisbon"', 'site = "bergen"'), "one address twice": spec.replace(w.servers[1].ip, server.ip), "one key twice": spec.replace(w.servers[1].key, server.key), "too high a threshold": spec.replace("threshold = 1", "threshold = 2")}
+    for n, (name, text) in enumerate(layouts.items()):
+        (w.scratch / "bad.toml").write_text(spec if DOCTORED else text)
+        expect("P92", keel(None, "admin", "init", w.scratch / "bad.toml", "--out", w.scratch / f"bad{n}")[0] != 0, f"a layout with {name} is refused")
 
 
 if __name__ == "__main__":

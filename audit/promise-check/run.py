@@ -29,8 +29,9 @@ class Run:
         w.note("run", **{k: str(v) if isinstance(v, Path) else v for k, v in vars(args).items()})
         homes = rng.sample(sites, 3)
         projects = {"alpha": (self.f, homes[0]), "secret": (self.f, homes[1]), "brief": (self.f, rng.choice(homes))}
-        self.load = L.Load(w, projects, args.seed, args.pause, args.large, args.bulk, args.slow, args.deletes, args.quota, args.wide)
+        self.load = L.Load(w, projects, args.seed, args.pause, args.large, args.bulk, args.slow, args.deletes, args.quota, args.wide, args.more)
         self.stolen, self.intruder, self.rotations, self.added_again = None, None, [], False
+        self.restores = itertools.cycle(random.Random(args.seed).sample(list(itertools.product((False, True), repeat=2)), 4))
         self.gone, self.status, self.n, self.splits, self.rotated = set(), {}, 0, 0, False
         self.rings_at_start = self.look()[1]["rings"]
         w.liars = self.victims(1, rng)  # The one primary that ever lies, or gets an old or a damaged disk.
@@ -49,7 +50,7 @@ class Run:
         w.note("fault_begins", kind=kind, servers=[s.name for s in servers])
         if kind in ("kill", "power", "wipe", "old", "corrupt"):
             each(Server.stop, servers)
-            each({"kill": Server.stop, "power": Server.cut_power, "wipe": Server.wipe, "old": Server.restore_disk, "corrupt": self.corrupt}[kind], servers)
+            each({"kill": Server.stop, "power": Server.cut_power, "wipe": Server.wipe, "old": lambda s: s.restore_disk(*next(self.restores)), "corrupt": self.corrupt}[kind], servers)
         elif kind == "term":
             each(lambda s: s.stop(signal.SIGTERM), servers)
         elif kind == "pause":
@@ -778,6 +779,7 @@ def main():
     parser.add_argument("--deletes", action="store_true", help="users also run `sync --delete`, and kill some syncs")
     parser.add_argument("--quota", action="store_true", help="a user keeps a project at its quota, while it splits")
     parser.add_argument("--wide", action="store_true", help="a user lists a large folder, in which another moves a file")
+    parser.add_argument("--more", action="store_true", help="users also join and leave a group, let versions expire by age, and save by presigned URLs")
     parser.add_argument("--slow", type=int, default=1, help="how many users trickle large files through pipes")
     parser.add_argument("--splits", type=int, default=8)
     parser.add_argument("--only", help="the special faults of `harsh`, what `disaster` strikes during, or the kinds of `floods`")

@@ -71,6 +71,13 @@ DOCTORS = [
     ("an order is never carried out", "P83", lambda l: l["op"] == "order", lambda l, all: all.append({"op": "repeated", "words": l["words"], "ok": False, "t0": l["t1"] + 1, "t1": l["t1"] + 1})),
     ("no answer after a burst", "P31", lambda l: ok(l, "put") and l.get("last"), lambda l, all: (l.update(outcome="unknown", exit=5), all.extend({"op": op, "t0": l["t0"] - back, "t1": l["t0"] - back} for op, back in (("beyond_f", 0.2), ("owed_again", 0.1))))),
     ("a server ends by itself", "P40", lambda l: l["op"] == "calm", lambda l, all: all.append({**l, "op": "died", "server": "full-p1", "code": 1, "excused": False, "log": ""})),
+    ("a former member of a group saves", "P43", lambda l: ok(l, "put") and l["user"] == "member", lambda l, _: l.update(has_right=False)),
+    ("a group's member is refused", "P43", lambda l: l["op"] == "put" and l["user"] == "member" and l["exit"] == 6, lambda l, _: l.update(has_right=True)),
+    ("a version expires early", "P6", lambda l: ok(l, "age_get") and any(p["version"] == l["asked"] and l["t1"] - p["t0"] < 12 for p in true.by["age_put"]), lambda l, _: l.update(outcome="gone")),
+    ("a version outlasts its age", "P7", lambda l: l["op"] == "age_get" and l["outcome"] == "gone" and any(p["version"] == l["asked"] + 1 and l["t0"] - p["t1"] > 22 for p in true.by["age_put"]), lambda l, _: l.update(outcome="ok")),
+    ("a flawed URL is accepted", "P77", lambda l: ok(l, "put") and "presigned" in l, lambda l, _: l.update(presigned="lapsed")),
+    ("a sound URL is refused", "P77", lambda l: "presigned" in l and l["outcome"] == "denied", lambda l, _: l.update(presigned="sound")),
+    ("a refused URL saves", "P74", lambda l: ok(l, "put") and "presigned" in l, lambda l, _: l.update(presigned="lapsed", outcome="denied")),
     ("an honest server is convicted", "P81", lambda l: l["op"] == "status" and l["exit"] == 0, lambda l, _: l["status"]["rings"][0].update(proven_liars=["honest-p1"])),
 ]
 missed = tried = 0

@@ -177,8 +177,11 @@ class Server(Host):
             self.stop()
             self.fail_disk()
             self.remount()
-            for owner in self.data.glob("server-*"):  # A primary's file in memory goes too.
-                Path("/dev/shm", owner.name.replace("server", "keel")).unlink(missing_ok=True)
+            for tally in self.tallies():  # A primary's file in memory goes too.
+                tally.unlink()
+
+    def tallies(self):
+        return [path for path in Path("/dev/shm").glob("keel-*") if path.name[5:37] in self.key]
 
     def wipe(self):
         with self.lock:
@@ -195,10 +198,16 @@ class Server(Host):
             self.send(signal.SIGCONT)
             sh(f"sync -f {self.folder}")
 
-    def restore_disk(self):
+    def restore_disk(self, reboot=False, snapshot=False):
+        """A snapshot of the device brings back the very file `born`, which a copy cannot. A reboot loses the tally."""
         with self.lock:
+            self.cut_power() if reboot else self.stop()
+            snapshot and sh(f"ln -f {self.data}/born {self.folder}/born", check=False)
             self.wipe()
-            sh(f"cp -a --sparse=always {self.folder}/old {self.data} && sync -f {self.folder}")
+            sh(f"cp -a --sparse=always {self.folder}/old {self.data}")
+            snapshot and sh(f"mv -f {self.folder}/born {self.data}/born", check=False)
+            sh(f"sync -f {self.folder}")
+            self.world.note("restored", server=self.name, reboot=reboot, snapshot=snapshot, tallies=len(self.tallies()))
 
     def health(self):
         try:
@@ -224,6 +233,7 @@ class World:
         sh(f"cc -O2 -shared -fPIC -o {scratch}/clock.so {Path(__file__).parent}/clock.c -ldl")
         sh("ip link set lo up && echo 1 > /proc/sys/net/ipv4/ip_forward")  # Of this namespace alone.
         sh("nft -f -", input=FIREWALL)
+        sh("mount -t tmpfs none /dev/shm")  # The primaries' tallies end with the run.
         name = lambda sites, i, kind: f"{sites[i]}-{kind}{sites[: i + 1].count(sites[i])}"
         both = primaries + spares
         made = [Server(self, name(both, i, "p"), site, True) for i, site in enumerate(both)]
