@@ -11,13 +11,15 @@ while read -r -u 3 scenario options; do
     [ -z "$first" ] && first=$run && { python3 "$here/selftest.py" "$run" || failed=1; }
     seed=$((seed + 1))
 done 3<<'RUNS'
-gentle --seconds 60 --deletes --quota --wide
+gentle --seconds 60 --deletes --quota --wide --more
 gentle --big --two-liars
 rolling --seconds 60
 harsh --desks
+harsh --only old --more
 harsh --wan 0 --bulk 300 --ages
 rewipe --seconds 60 --slow 4
 absence --ages
+rotates --more
 balanced --splits 14
 disaster --only split
 disaster --rough --steady --big
@@ -33,7 +35,8 @@ bursts
 outage --quota
 robbed --seconds 60
 RUNS
-for probe in cut_off_site catalog_down dropped_save desk_power verdicts months resumes copies late_share stays_full slow_link flooded tools hostile_servers; do
+for probe in cut_off_site catalog_down dropped_save desk_power verdicts months resumes copies late_share stays_full slow_link flooded tools hostile_servers \
+    orders managers lost_keys formats copies_killed copies_rebooted snapshots_killed snapshots_rebooted; do
     timeout -s KILL 600 python3 "$here/probes.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }
 done
 echo "The records and logs are in $out"

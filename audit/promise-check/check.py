@@ -342,7 +342,6 @@ class History:
 
     def ages(self):
         """A version is kept for its time after it was replaced, and at most an eighth more. Clocks may differ by 3 s.
-
         The upper bound is judged only until the first time beyond f, since B7b is known."""
         saves, faults = [l for l in self.by["age_put"] if l["outcome"] == "ok"], self.by["beyond_f"]
         for line in self.by["age_get"]:

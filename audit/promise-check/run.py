@@ -534,6 +534,14 @@ class Run:
         self.finish_orders()
         self.calm("rebalanced")
 
+    def rotates(self):
+        """A change of administrators is cut short, beside a fault and a split, and is never run again."""
+        w, rng = self.world, self.rng
+        keys = [w.admin_key, w.keel(w.scratch / os.urandom(4).hex(), "admin", "keygen")[1].split()[-1][-64:]]
+        split, limit = self.split_words(rng), rng.uniform(0.3, 3)
+        self.together(lambda: self.order("rotate", "--threshold", 1, *keys, interrupt=limit), lambda: self.order(*split, interrupt=5, second=True), lambda: self.fault(rng.choice(["kill", "power", "pause", "cut"]), self.victims(self.f, rng), rng.uniform(1, 6)))
+        self.calm("rotates")
+
     def rewipe(self):
         """Every primary loses its disk in turn. The next goes as soon as `keel status` and /health say that all is well."""
         w, until = self.world, now() + 15
@@ -761,7 +769,7 @@ class Stuck(Exception):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=["gentle", "harsh", "rolling", "disaster", "balanced", "absence", "rewipe", "mixed", "clocks", "slow_clock", "syncfail", "full", "floods", "bursts", "outage", "robbed"])
+    parser.add_argument("scenario", choices=["gentle", "harsh", "rolling", "disaster", "balanced", "absence", "rotates", "rewipe", "mixed", "clocks", "slow_clock", "syncfail", "full", "floods", "bursts", "outage", "robbed"])
     parser.add_argument("seed", type=int)
     parser.add_argument("out", type=Path)
     parser.add_argument("--big", action="store_true", help="eight sites and f = 2, not six and f = 1")
