@@ -260,3 +260,19 @@ impl fmt::Display for FailureReport {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Known issue Q13.
+    #[test]
+    #[should_panic(expected = "an outage was called a failed verification")]
+    fn a_read_that_honest_servers_answer_for_an_ended_epoch_is_an_outage_beside_a_liar_too() {
+        let servers = [ServerError::Retired, ServerError::Lied(Invalid::NotFresh)].into_iter().zip(0..).map(
+            |(server_error, id)| ServerReport { server: ServerId(id), name: id.to_string(), server_error },
+        );
+        let error = FailureReport { signatures: None, servers: servers.collect() }.into_failed_read();
+        assert_eq!(error.class(), Class::Unavailable, "an outage was called a failed verification");
+    }
+}
