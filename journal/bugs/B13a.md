@@ -33,6 +33,7 @@ At first a wait in any ring excused all. That hid a planted bug which held the o
 So a member that went on waiting for 40 s after all had answered passed for this bug in storms with a liar, though other seeds of the batch caught it.
 
 Storms 3200138 and 3200758, and 3100281 and 3100687 of the handovers, had waits that ended early. Printing whom each waiting member had not heard showed that it was only liars.
+So it was in storms 5000019 and 5001108. Their waits ended 7 and 10 s into a read that has 10 s, just before the check failed, so they fail under the plain name "what is saved can be read".
 
 ## Tests
 
