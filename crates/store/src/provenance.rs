@@ -15,6 +15,7 @@ use keel_machine::Provenance;
 use keel_proof::{Hash, PublicKey, encode};
 use rustix::fs::{Mode, OFlags};
 
+use crate::device::Device;
 use crate::log::Progress;
 
 const TMPFS_MAGIC: i128 = 0x0102_1994;
@@ -38,6 +39,7 @@ pub fn examine(
     // An old log that was put back in place is a copy too. This notes that on the disk, before the tally starts again.
     if is_newborn || is_short {
         File::create(&draft).and_then(|_| fs::rename(&draft, &path))?;
+        Device::default().sync_folder(folder)?;
     }
     let born = path.metadata()?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
 
