@@ -41,3 +41,8 @@ That costs one more update in each ring for each order, and a note of at most 8 
 as described above. An order that was signed and foretold in office can still be applied in the 10 minutes.
 
 The tests are `a_stolen_first_ring_and_retired_keys_take_over_no_later_ring` and `both_halves_of_a_split_remember_an_order_that_was_foretold`. The planted bug is `later-ring-obeys-retired-keys-unwarned`. No test with real servers changes the administrators between the two steps.
+
+## Attacked
+
+It held. A ring that was not shown an order, and has retired its signers, passes it over and says in its watermark that it differs. The command and `keel status` both fail on that. The same command from the new administrators mends it:
+`a_later_ring_that_was_not_foretold_an_order_says_that_it_differs_until_the_order_is_given_again`.

@@ -496,6 +496,36 @@ fn both_halves_of_a_split_remember_an_order_that_was_foretold() {
     assert_eq!(second.guests_right(), Some(Right::Own));
 }
 
+/// The later ring was down for the first run, and takes the new administrators before it reads the first ring's log.
+#[test]
+fn a_later_ring_that_was_not_foretold_an_order_says_that_it_differs_until_the_order_is_given_again() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ring.split(Some("m")), DONE);
+    let mut second = cluster.ring.child_ring();
+    let shares = Vec::from([&cluster.ring, &second].map(|ring| (ring.rules.committee.range.clone(), 500)));
+    let set_cap = |cluster: &mut Cluster| {
+        let (shares, expires) = (shares.clone(), cluster.expires());
+        cluster.apply(Command::SetCap(SetCap { project: project(), bytes: Some(1000), shares, expires }));
+    };
+    cluster.apply(cluster.set_owner(GUEST));
+    set_cap(&mut cluster);
+    cluster.apply(cluster.replacing(administrators(23)));
+    cluster.appoint();
+    let ops = [Op::FollowCatalog(cluster.catalog.epoch_changes.clone()), Op::Appoint(cluster.rotations())];
+    assert_eq!(ops.map(|op| second.run(GUEST, file("m"), op)), [DONE; 2]);
+    let mut follow = |cluster: &Cluster| {
+        second.follow_log_of(&cluster.ring);
+        (second.guests_right(), second.cap_at("m").bytes, second.watermark().differs)
+    };
+    assert_eq!(follow(&cluster), (None, None, true));
+
+    let again = cluster.sign(cluster.set_owner(GUEST));
+    assert_eq!(cluster.submit(&again), DONE);
+    assert_eq!(follow(&cluster), (Some(Right::Own), None, true));
+    set_cap(&mut cluster);
+    assert_eq!(follow(&cluster), (Some(Right::Own), Some(1000), false));
+}
+
 /// The run was another user's. The guest has only seen its order.
 #[test]
 fn an_order_to_set_an_owner_does_not_outlast_the_run_that_failed_to_deliver_it() {
