@@ -23,6 +23,8 @@ const SPACING: Duration = Duration::from_millis(250);
 /// A verified recovery order that waits for the old members' answers. It is not logged, since its sender repeats it.
 pub(super) struct PendingOrder {
     proven_order: ProvenOrder,
+    /// Whether it came with a move that was planned on its members, so that no certificate outdates it.
+    is_settled: bool,
     nonce: Hash,
     unheard: BTreeSet<ServerId>,
     tries: u32,
@@ -50,18 +52,19 @@ impl Replica {
         let mut extended = self.epoch_chain.clone();
         let verdict = extended.extend(&ctx.context.verifier, epoch_changes);
         let (new, next) = (extended.since(self.pbft.committee().epoch), extended.committee());
-        // A move that was planned on that committee shows that the administrators go on from it.
+        // A move that was planned on these members shows that the administrators go on from this header. We still ask,
+        // since another successor may have the same members with other keys.
         let is_settled = matches!(command, Command::ChangeMembers(change) if change.is_for(next));
         match new.split_last() {
-            Some((EpochChange::Recovery(order), earlier)) if next.recovered_from.is_some() && !is_settled => {
+            Some((EpochChange::Recovery(order), earlier)) if next.recovered_from.is_some() => {
                 self.follow_accepted(ctx, earlier)?;
-                if self.has_outdated(ctx, order) {
+                if !is_settled && self.has_outdated(ctx, order) {
                     return Err(Invalid::Malformed(
                         "the ring has saved since this order was signed; run `keel admin recover` again",
                     ));
                 }
                 if !self.has_reserved_safely(order) {
-                    self.hold_order(ctx, order);
+                    self.hold_order(ctx, order, is_settled);
                     return verdict.map(|()| false);
                 }
             }
@@ -78,12 +81,13 @@ impl Replica {
         firm.is_some_and(|firm| !firm.may_lose_saves && firm.recovery() == *proven_order.command())
     }
 
-    fn hold_order(&mut self, ctx: &mut Ctx, proven_order: &ProvenOrder) {
+    fn hold_order(&mut self, ctx: &mut Ctx, proven_order: &ProvenOrder, is_settled: bool) {
         // An older order must not take the place of a newer one, or its replays could keep that one out.
         let is_newer = |held: &PendingOrder| held.proven_order.order.planned < proven_order.order.planned;
         if self.pending_order.as_ref().is_none_or(is_newer) {
             self.pending_order = Some(PendingOrder {
                 proven_order: proven_order.clone(),
+                is_settled,
                 nonce: Hash::of("keel/pending-order/1", &(ctx.context.entropy, ctx.now.time)),
                 unheard: self.others().collect(),
                 tries: 0,
@@ -110,7 +114,7 @@ impl Replica {
     /// An answer that shows another successor takes us to that epoch, which ends the wait.
     pub(super) fn tick_pending_order(&mut self, ctx: &mut Ctx) {
         let Some(mut held) = self.pending_order.take() else { return };
-        if self.has_outdated(ctx, &held.proven_order) {
+        if !held.is_settled && self.has_outdated(ctx, &held.proven_order) {
             return;
         }
         let is_due = held.next_try <= ctx.instant();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use keel_admin::{Authority, Error as JobError, Objection, Recovered};
+use keel_admin::{Authority, Error as JobError, Move, Objection, Recovered};
 use keel_client::core::Recency;
 use keel_proof::catalog::Record;
 use keel_proof::{Administrators, Committee, Directory, Epoch, EpochChange, ServerId, SiteId, VersionNumber};
@@ -566,6 +566,80 @@ fn an_outdated_order_drops_nothing_if_it_comes_among_the_epoch_changes_of_an_ins
         sim.inject_from_user(0, server, Message::Consensus(order));
     }
     keeps_the_saves_up_to(&mut sim, latest);
+}
+
+/// A first recovery has its order signed, and is interrupted. Its survivor is rolled back to before the reservation, and a
+/// spare gets a new disk. So a second recovery seats the same servers with other keys. Someone then hands a joiner the order of
+/// its move, with the first recovery's.
+#[test]
+fn a_move_does_not_take_its_joiner_to_an_abandoned_successor_with_the_same_members() {
+    let (mut sim, archive, lost) = (cluster(1, [1, 2, 3, 3]), Archive::default(), servers(1..4));
+    let number = save(&mut sim, 0, 100);
+    sim.run_for(secs(3));
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    let backup = sim.back_up(ServerId(0));
+    let sent = lose_recovery_orders(&mut sim);
+    begin_recovering_all(&mut sim, &archive, &lost);
+    assert!(sim.run_until(JOB, |_| sent.borrow().len() == 2));
+    sim.operate(async |_| {});
+    sim.run_for(secs(1));
+    sim.reconnect();
+    let spare = sim.shape.spare(0);
+    sim.roll_back(&backup);
+    sim.wipe(spare);
+    [ServerId(0), spare].into_iter().for_each(|server| sim.start(server));
+    sim.run_for(secs(70));
+    recover(&mut sim, &lost).unwrap();
+    assert_eq!(save(&mut sim, 0, 100), number.next());
+
+    let abandoned = epoch_change_in(&sim, &archive);
+    let Command::Recover { next, .. } = abandoned.command().clone() else { unreachable!() };
+    let (planned, _) = plan_move_at_the_last_site(&mut sim);
+    assert!(*next != *sim.committee(RING), "the two recoveries are alike");
+    assert!(planned.member_change.is_for(&next), "the two recoveries have other members");
+    hand_to_joiner(&mut sim, &planned, vec![EpochChange::Recovery(abandoned.into())]);
+    sim.run_for(secs(5));
+    let job = sim.operate(async move |operator| {
+        operator.carry_out(&vec![key("administrator", 0)], &[planned], |_| {}).await
+    });
+    let moved = sim.finish(&job, JOB);
+    assert_eq!(save(&mut sim, 0, 100), number.next().next());
+    assert!(matches!(moved, Some(Ok(()))), "the joiner is stranded: {moved:?}");
+}
+
+/// The balancer hands a move out only once in each period. The joiner must remember the recovery from one to the next.
+#[test]
+fn a_joiner_of_a_recovered_ring_joins_when_its_move_is_handed_out_again_much_later() {
+    let (mut sim, lost) = (cluster(1, [1, 2, 3, 3]), servers(1..4));
+    save(&mut sim, 0, 100);
+    lost.iter().for_each(|server| sim.cut_power(*server));
+    recover(&mut sim, &lost).unwrap();
+    let (planned, epoch_changes) = plan_move_at_the_last_site(&mut sim);
+    let joiner = hand_to_joiner(&mut sim, &planned, epoch_changes.clone());
+    sim.run_for(secs(600));
+    hand_to_joiner(&mut sim, &planned, epoch_changes);
+    assert!(sim.run_until(JOB, |sim| sim.members(RING).contains(&joiner)));
+}
+
+/// Returns the ring's epoch changes too.
+fn plan_move_at_the_last_site(sim: &mut Sim) -> (Move, Vec<EpochChange>) {
+    let leaver = sim.committee(RING).members.iter().find(|it| it.site == SiteId(3)).unwrap().server;
+    let job = sim.operate(async move |operator| {
+        let survey = operator.survey().await;
+        let mut moves = operator.plan_replacement(&survey, &[leaver]).unwrap();
+        moves.retain(|planned| planned.member_change.ring == RING);
+        (moves.remove(0), survey.rings[&RING].epoch_chain.since(Epoch(0)).to_vec())
+    });
+    sim.finish(&job, JOB).unwrap()
+}
+
+/// Returns the joiner.
+fn hand_to_joiner(sim: &mut Sim, planned: &Move, epoch_changes: Vec<EpochChange>) -> ServerId {
+    let joiner = planned.member_change.joiners().next().unwrap().server;
+    let proven_order = *crate::proven_order(sim, Command::ChangeMembers(planned.member_change.clone()));
+    let instruction = Instruction { ring: RING, proven_order, epoch_changes, prepared: None };
+    sim.inject_from_user(0, joiner, Message::Consensus(ToConsensus::AdminOrder(Tag(0), instruction.into())));
+    joiner
 }
 
 // Known issue H2.
