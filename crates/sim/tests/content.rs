@@ -756,6 +756,34 @@ fn a_receipt_reads_back_what_an_unfinished_upload_left() {
     assert!(holders(&sim, &bytes).contains(&HOME));
 }
 
+/// The request's age covers the upload, so a receipt for a large file would take these chunks on trust.
+#[test]
+fn a_receipt_for_a_small_file_reads_back_even_its_own_upload() {
+    let mut shape = Shape::tolerating(1);
+    shape.periods.rest = secs(3600);
+    let (mut sim, bytes) = (cluster(shape), noise(0, MANY_CHUNKS));
+    sim.run_for(secs(10));
+    claim(&mut sim, &bytes);
+    sim.run_for(secs(5));
+    let (project, (content, chunks)) = (sim.projects[0], split(bytes.clone()));
+    while chunks.iter().any(|chunk| sim.holds(HOME, project, chunk.hash)) {
+        sim.rot_chunks(HOME);
+    }
+    let (tag, is_signed) = (Tag(1 << 40), Rc::<RefCell<bool>>::default());
+    let seen = Rc::clone(&is_signed);
+    sim.lose(move |_, _, message| {
+        *seen.borrow_mut() |= matches!(message, Message::Reply(to, Reply::Receipt(_)) if *to == tag);
+        false
+    });
+    let delegation =
+        Delegation::new(&key("user", USER as u32), sim.directory.cluster, &key("link", USER as u32).public());
+    let uploader = Uploader { tag, delegation, ring: RingId(1), epoch: Epoch(0), project };
+    let step = Step::GetReceipt { content, source: None, age_ms: sim.now().as_millis() as u64 };
+    sim.inject_from_user(USER, HOME, Message::Chunks(ToChunks::Upload(uploader, step)));
+    assert!(sim.run_until(secs(20), |_| *is_signed.borrow()));
+    assert!(holders(&sim, &bytes).contains(&HOME), "the receipt is for rotten chunks");
+}
+
 fn save_without_an_upload(sim: &mut Sim, bytes: &Blob) -> CallId {
     let op =
         Op::Save { condition: Condition::Always, content: split(bytes.clone()).0, metadata: Metadata::new() };

@@ -491,6 +491,7 @@ fn nothing_that_is_signed_before_a_successor_is_reserved_can_drop_later_saves() 
     let (mut sim, archive) = (cluster(1, 1..4), Archive::default());
     let latest = save_after_an_interrupted_recovery(&mut sim, &archive, false);
     survive_the_orders_of(&mut sim, &archive, latest);
+    assert!(archive.recoveries().is_empty(), "a recovery was signed although no member had reserved it");
 }
 
 /// The order is signed, and its command is interrupted. Then the three that were given up for lost come back.
