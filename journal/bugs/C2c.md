@@ -7,6 +7,9 @@
 While trying to break the fix of [C2a](C2a.md), which caused it. In the test, a member with 50 kB free misses one small file. The others then delete 20 MB, and the member keeps them for good.
 Without that fix it copies the state and collects them. This breaks promise P42.
 
+Storm 5030334 of the full disks, at ed69f080, fails "honest members vote again" in this wait. The storm itself left the disk full: s1 was backed up at 2.23 s, while its disk held only 170,091 bytes, and rolled back
+after the space had been returned. A simulated backup includes the disk's size, so the healing missed it. s1 voted in the catalog, but logged "Stopped copying a state, since the disk is almost full" in its three other rings, at 6.4, 17.5 and 21.5 s.
+
 ## Cause
 
 A member that is behind learns of a delete only by copying the state, and with under a thirty-second of its reserve free, at most 64 MiB, it waits for room first.

@@ -216,6 +216,42 @@ fn a_leader_that_crowds_out_the_users_with_its_own_junk_is_replaced() {
     }
 }
 
+// Known issue B9a.
+#[test]
+#[should_panic(expected = "the save waited")]
+fn a_member_that_missed_a_censored_save_is_told_of_it_though_older_junk_is_overdue() {
+    let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Nothing);
+    sim.run_for(secs(3));
+    sim.attack(&[LIAR], Attack::CrowdOut);
+    let request = Request {
+        cluster: sim.directory.cluster,
+        author: key("identity", LIAR.0).public(),
+        expires: START_TIME + sim.now() + secs(30),
+        nonce: 0,
+        key: sim.file(""),
+        op: Op::Share { grants: vec![(PublicKey([1; 32]), None); 75] },
+    };
+    let entry = Entry { signed: request.sign(&key("identity", LIAR.0)), receipts: Vec::new() };
+    let message =
+        ToMember::Forward { update: Update { entry, content: Default::default() }, guaranteed: false };
+    let junk = Message::Consensus(ToConsensus::Member { ring: RING, epoch: Epoch(0), message });
+    for member in [0, 3] {
+        sim.forge(LIAR, Node::Server(ServerId(member)), junk.clone());
+    }
+    sim.run_for(secs(1));
+    // The appeased member misses the save's first relay, as a joiner does that has yet to enter the epoch.
+    sim.lose(|from, to, _| to == Node::Server(APPEASED) && from != Node::Server(LIAR));
+    let began = sim.now();
+    let call = sim.ask(0, Ask::Save(sim.file("file"), vec![1].into(), Condition::Always));
+    sim.run_for(secs(1) / 5);
+    sim.reconnect();
+    // Nor do the client's retries reach it.
+    sim.cut(&[Node::User(0)], &[Node::Server(APPEASED)]);
+    sim.wait(call);
+    let took = sim.now() - began;
+    assert!(took < secs(5), "the save waited {took:?}");
+}
+
 /// Junk is no work, so it must not be able to keep an honest leader busy either.
 #[test]
 fn junk_gets_no_honest_leader_deposed() {

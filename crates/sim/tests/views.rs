@@ -7,6 +7,7 @@ use keel_proof::{Condition, Key, Phase, RingId, ServerId};
 use keel_sim::{Ask, CallId, Capacity, Detail, NetworkFaults, Node, Processors, Shape, Sim};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
+use keel_wire::reply::Reply;
 
 const RING: RingId = RingId(1);
 
@@ -476,6 +477,30 @@ fn a_leader_that_ignores_a_client_costs_it_little_once_an_overload_is_over() {
     sim.cut(&[Node::User(0)], &[Node::Server(sim.leader(RING))]);
     let took = timed_save(&mut sim);
     assert!(took < Duration::from_secs(1), "the save waited {took:?}");
+}
+
+// Known issue G4g.
+#[test]
+#[should_panic(expected = "the save waited")]
+fn a_save_that_an_overloaded_leader_kept_is_soon_asked_for_again_if_its_answer_is_lost() {
+    let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
+    sim.run_for(Duration::from_secs(2));
+    slow_network(&mut sim, 150);
+    for _ in 0..10 {
+        (1..4).for_each(|user| _ = begin_a_save(&mut sim, user));
+        sim.run_for(Duration::from_millis(200));
+    }
+    slow_network(&mut sim, 0);
+    let began = sim.now();
+    sim.lose(|_, to, message| {
+        to == Node::User(0) && matches!(message, Message::Reply(_, Reply::Answer { .. }))
+    });
+    let call = begin_a_save(&mut sim, 0);
+    sim.run_for(Duration::from_secs(1));
+    sim.reconnect();
+    assert!(sim.wait(call).outcome().is_some());
+    let took = sim.now() - began;
+    assert!(took < Duration::from_secs(3), "the save waited {took:?}");
 }
 
 /// The members count as overloaded throughout, though they have nothing else to do.

@@ -1,0 +1,25 @@
+# G4g: a save that an overloaded member kept waits up to 8 s more if its answer is lost
+
+**State:** open
+
+## How it showed
+
+Storm 5020483 of the handovers, at ed69f080, failed "saves keep a rate". At 65.20 s a client sent a save to s6, which it took for the leader, and to the witness s0. Both replied `Overloaded`, which says that they kept it, and forwarded it.
+s6 lost its seat at 65.38 s, and never answered. The ring went on certifying under an honest leader, and nobody complained. The client sent nothing more in the 5.2 s that were left. Unlike [G4f](G4f.md), this needs no liar.
+
+## Cause
+
+Rule L10, in `retry_in_an_overload`. If the leader has kept the save and f witnesses have it, the first retry sends nothing, and the second comes 4 to 8 s later. A witness does not answer unasked.
+This is what [G4e](G4e.md) left: no later save of that client overtook this one.
+
+## Fix
+
+None, and none was tried. A member that leaves could tell its waiting clients so. Asking sooner would add to a real overload.
+
+## Cost
+
+Time only. The second retry gets the outcome.
+
+## Tests
+
+`a_save_that_an_overloaded_leader_kept_is_soon_asked_for_again_if_its_answer_is_lost` in `sim/tests/views.rs` is expected to fail. It drops the answer, with no move, and the save takes 5.4 s.
