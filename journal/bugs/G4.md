@@ -57,7 +57,10 @@ Six more runs came with the fix of [K40](K40.md), and **two of them failed**. Th
 | the same | 134 to 140 | **Failed.** After the burst 14 to 29% got no answer, to the end, though the median wait was about a second. |
 
 Both failures began with a median wait of 0.5 s before the burst, and all passes with 0.3 s. So those runs had less room, but a load that was carried before the burst was not carried after it. That is not traced, and stays open under [G4b](G4b.md).
-No run without K40's fix was made beside these, so we have not shown that the fix is blameless.
+No run without K40's fix was made beside these, so we have not shown that the fix is blameless. In sixteen simulated overloads it made no difference.
+
+On ed69f080, which has the fix of [G4e](G4e.md), the script passed three times of three, and every save was answered. The machine's load was 108 to 216. [G5](G5.md)'s script passed three times of three between those runs:
+every save was answered, and up to 2% of the reads failed in the ten seconds of the pause.
 
 ## Cost
 

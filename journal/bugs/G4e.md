@@ -23,7 +23,7 @@ tried before it is offered to the leader, in the first case in other rings too, 
 
 ## Cost
 
-In a real overload, a late save may cost one more answer, and one more offer in each pause. The simulator's trials pass unchanged. The overloads with real processes were not run again.
+In a real overload, a late save may cost one more answer, and one more offer in each pause. The simulator's trials pass unchanged. The scripts of [G4](G4.md) and G5 passed three times each with real processes. G4b's long overload was not run again.
 A lost save that nothing overtakes still waits for its retry, for up to 8 s. [G4f](G4f.md) is open.
 
 ## Tests

@@ -1,6 +1,6 @@
 # Q13: in an outage beside one liar, a read said that every answer had failed verification
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -11,16 +11,16 @@ A fault of servers should give 5, so that breaks promise P69. No wrong bytes wer
 ## Cause
 
 The user had apparently seen the split's handover, which the survivors had not gone on from. `FailureReport::into_failed_read` calls a read unverified if some server lied and none gave an honest reason.
-It does not count `ServerError::Retired` as such a reason, nor `UnknownAdministrators`.
+It did not count `ServerError::Retired` as such a reason, nor `UnknownAdministrators`.
 
 ## Fix
 
-None yet. Counting those two should do.
+Both now count. The run was not repeated with the fix, since its seed does not bring the same moment back.
 
 ## Cost
 
-None.
+Liars who replay an ended epoch's answer beside a false one get exit code 5 in place of 7, as they already could by declining.
 
 ## Tests
 
-`a_read_that_honest_servers_answer_for_an_ended_epoch_is_an_outage_beside_a_liar_too` in `client/src/error.rs` is expected to fail.
+`a_read_that_honest_servers_answer_for_an_ended_epoch_is_an_outage_beside_a_liar_too` in `client/src/error.rs` failed before the fix, and catches the planted bug `outage-is-a-failed-verification`.

@@ -230,7 +230,14 @@ impl FailureReport {
         let server_errors = || self.servers.iter().map(|entry| &entry.server_error);
         let lied = server_errors().any(|server_error| matches!(server_error, ServerError::Lied(_)));
         let explained = server_errors().any(|server_error| {
-            matches!(server_error, ServerError::Declined(_) | ServerError::Stale(_) | ServerError::Ahead)
+            matches!(
+                server_error,
+                ServerError::Declined(_)
+                    | ServerError::Stale(_)
+                    | ServerError::Ahead
+                    | ServerError::Retired
+                    | ServerError::UnknownAdministrators
+            )
         });
         if lied && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }
     }
@@ -265,14 +272,18 @@ impl fmt::Display for FailureReport {
 mod tests {
     use super::*;
 
-    // Known issue Q13.
     #[test]
-    #[should_panic(expected = "an outage was called a failed verification")]
     fn a_read_that_honest_servers_answer_for_an_ended_epoch_is_an_outage_beside_a_liar_too() {
-        let servers = [ServerError::Retired, ServerError::Lied(Invalid::NotFresh)].into_iter().zip(0..).map(
-            |(server_error, id)| ServerReport { server: ServerId(id), name: id.to_string(), server_error },
-        );
-        let error = FailureReport { signatures: None, servers: servers.collect() }.into_failed_read();
-        assert_eq!(error.class(), Class::Unavailable, "an outage was called a failed verification");
+        for honest in [ServerError::Retired, ServerError::UnknownAdministrators] {
+            let servers = [honest, ServerError::Lied(Invalid::NotFresh)].into_iter().zip(0..).map(
+                |(server_error, id)| ServerReport {
+                    server: ServerId(id),
+                    name: id.to_string(),
+                    server_error,
+                },
+            );
+            let error = FailureReport { signatures: None, servers: servers.collect() }.into_failed_read();
+            assert_eq!(error.class(), Class::Unavailable, "an outage was called a failed verification");
+        }
     }
 }
