@@ -181,6 +181,12 @@ fn retired_administrators_cannot_recover_a_ring() {
     // Retired administrators also fail if they show their own appointment again after their predecessors are back.
     let both = [there.clone(), back.clone()];
     rotate(&mut sim, &both);
+    // So does a change with an old number that is signed anew, which the catalog could never have published.
+    let again = order_after(&sim, &both, there.command.clone());
+    let again = again.signed_by(&key("administrator", 0)).signed_by(&key("administrator", 1));
+    let (series, founders) = ([there.clone(), back.clone(), again], &sim.directory.founding.administrators);
+    let verifier = keel_proof::Verifier::default();
+    assert!(verifier.rotations(sim.directory.cluster, founders, None, &series).is_err());
     assert!(!takes_over(&mut sim, 1, &both[..1]) && !takes_over(&mut sim, 1, &[there.clone(), back, there]));
     assert!(takes_over(&mut sim, 0, &both), "the recovery is a good one");
 }
