@@ -8,70 +8,80 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 - [B7b](B7b.md): after a long outage, old versions stay past their limit
 - [B8a](B8a.md): the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
-- [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
-- [B13b](B13b.md): a ring waits a minute if f+1 members restart together while a liar answers no SYNC
-- [C2a](C2a.md): a ring's state is written whatever the free space
+- [B9a](B9a.md): a leader's overdue junk keeps a censored save from being relayed again
+- [C2b](C2b.md): a server that keeps up stores its state whatever the free space
+- [C2c](C2c.md): a member that is behind and has almost no space frees none, whatever is deleted
 - [D7a](D7a.md): content that travels with a read or an update can still be repeated on a slow link
-- [E2a](E2a.md): another profile's link is followed once it has lost both marks
-- [E10a](E10a.md): a listing can show half of a move whose old version is not kept
-- [F9b](F9b.md): a creation whose gateway stopped can apply twice
-- [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
+- [G4f](G4f.md): after an overload, a lying leader can delay each client's next save by seconds
+- [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
 - [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
-- [H9a](H9a.md): a removal from a group that the catalog lost holds only in the rings that had applied it
-- [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
-- [H19a](H19a.md): an order whose reservation was voided can still be followed
+- [H13g](H13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
-- [H20e](H20e.md): a split during the division of a quota lets a project exceed it
-- [K20](K20.md): an upload can lose chunks before it is saved
-- [K20a](K20a.md): an upload fails if its ring's members lose their disks in turn
+- [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
 - [K26](K26.md): a member that copies slowly collects nothing
 - [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
-- [K33a](K33a.md): strangers can cut off the start of an S3 upload of unknown length
+- [K32](K32.md): lying servers take a small secondary past its limit on memory
 - [K35](K35.md): balancing stops after about 25 epochs of the catalog, unless its policy is set again
-- [K37](K37.md): balancing does not replace a member that answers and never votes, and a lying joiner holds up a repair
+- [K36](K36.md): balancing makes a sudden overload worse
+- [K39](K39.md): a ring that is taken over can harm the servers of other rings
+- [K43](K43.md): honest leaders are replaced behind a narrow link
 - [K44](K44.md): a follower is slow to find a ring that has moved wholly
-- [K45](K45.md): a server that is always just in time slows a copy or a transfer
 - [K49](K49.md): any listed server can fetch every project that is not private
-- [K57](K57.md): damage to huge files is found late
-- [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
+- [K54](K54.md): outside the catalog a member keeps its voting key, and the catalog does not hear of a new one
 - [K60](K60.md): a recovery that must drop a save uses its number again
-- [K78a](K78a.md): in the full storm, a large save got no answer while its ring split
-- [M2a](M2a.md): `sync` misses a writer that it cannot see
-- [M5a](M5a.md): a division between two quick splits loses room
+- [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
+- [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
+- [K73a](K73a.md): an index keeps its first size when `memory_bytes` is lowered
+- [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
 - [Q2](Q2.md): after a second recovery, a primary accused an honest secondary
-- [Q9](Q9.md): whoever saw a `set-owner` order whose run failed can use it for a day
 
 ## Narrowed
 
 - [B7](B7.md): clocks that jumped ahead together for seconds stopped every ring until that time came
 - [B7a](B7a.md): a header that was certified under wrong clocks passes for recent
 - [B13](B13.md): members with old disks took each other's word, and used a version number again
+- [B13a](B13a.md): a ring whose members start together waits a minute for a silent one
+- [C2a](C2a.md): a copy of a ring's state was written whatever the free space
 - [E2](E2.md): a download went through a link that a co-writer had planted
+- [E2a](E2a.md): another profile's link is followed once it has lost both marks
 - [E10](E10.md): a listing of many pages showed half of a move
-- [G1a](G1a.md): beside a stranger's flood, an enrolled user can wait among the strangers
+- [E10a](E10a.md): a listing can show half of a move whose old version is not kept
 - [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
+- [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
 - [G4c](G4c.md): a ring that is slow and idle turns saves away
 - [G5](G5.md): after a pause of 2 s, separate clients kept the primaries' links full for good
 - [H2](H2.md): a recovery used an old order, and dropped every save since
-- [H7](H7.md): wrong addresses stopped a healthy cluster for good
 - [H9](H9.md): a revoked user went on saving in a ring that `revoke` had missed
+- [H9a](H9a.md): a removal from a group that the catalog lost holds only in the rings that had applied it
+- [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
+- [H19a](H19a.md): an order whose reservation was voided can still be followed
 - [H20a](H20a.md): an owner can put off her removal from a split project's later rings
+- [H20g](H20g.md): a division by figures that are out of date lets a project exceed its limit
 - [H21](H21.md): a retried `DeleteBucket` removed a project that had been made since
 - [I3](I3.md): a retired administrator came back with an order that he had kept
-- [I3a](I3a.md): a split project's rings disagreed for good about an owner or a cap
 - [I3c](I3c.md): a proof from while the clocks were ahead refuses later administrators
+- [I3e](I3e.md): a profile could not follow a recovery of the catalog that had lost a handover
 - [K17](K17.md): false conflicts and a lost `chmod` in `sync`, and certificates of joined files
+- [K20](K20.md): an upload can lose chunks before it is saved
 - [K25](K25.md): a leader passed for hard-working with refused saves, and could then hold any request back for ever
+- [K27](K27.md): one writer's flood filled a member's pool, and got honest leaders replaced
+- [K30](K30.md): no quota counts names or metadata
 - [K33](K33.md): a stranger could take all connections of `keel web`
+- [K37](K37.md): balancing does not replace a member that answers and never votes, and a lying joiner holds up a repair
 - [K41](K41.md): a network that is far slower than configured changes leaders for ever
 - [K42](K42.md): a flood of handshakes kept out a restarted server's links
+- [K45](K45.md): a server that is always just in time slows a copy or a transfer
 - [K55](K55.md): signing out of `keel web` left its token working
+- [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
+- [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
+- [K72](K72.md): a leader that is slow on purpose can cost more than its bar
+- [K73](K73.md): members' memory grows for half an hour
 - [M1](M1.md): `sync` took a restored backup for an edit
 - [M2](M2.md): `sync` lost what a program wrote to a file that it had open
-- [M5b](M5b.md): saves that race for the last of a split project's quota end with exit code 5
+- [M2a](M2a.md): `sync` misses a writer that it cannot see
 - [M7](M7.md): saves that a quota refused filled the disks
 
 ## Fixed
@@ -94,6 +104,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [B11](B11.md): one primary could make every primary too large to survey
 - [B12](B12.md): a lying leader made each member hold 500 MB for every ring that it led
 - [B12a](B12a.md): a liar that led many rings could have the blocks of honest rings dropped
+- [B13b](B13b.md): a ring waits a minute if f+1 members restart together while a liar answers no SYNC
 - [B14](B14.md): after a recovery, members prepared a block on a handover that the recovery had passed over
 - [B15](B15.md): a recovery from over 512 heights past the last certificate killed the ring
 - [B16](B16.md): a leader that stamped its headers two seconds early kept every joiner out
@@ -144,13 +155,16 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [F8](F8.md): a bulk delete said that a live bucket was gone
 - [F9](F9.md): a retry with a damaged body was told that its call had failed, and another attempt applied
 - [F9a](F9a.md): a call that was told that there is no bucket applied in a later one
+- [F9b](F9b.md): a creation whose gateway stopped can apply twice
 - [F10](F10.md): a change of metadata brought old bytes back over a confirmed save
 - [F10a](F10a.md): a change of a large object's metadata brought old bytes back over a confirmed save
 - [G1](G1.md): a stranger who sent 20 kB a second stopped the replacement of dead servers
+- [G1a](G1a.md): beside a stranger's flood, an enrolled user can wait among the strangers
 - [G3](G3.md): once a primary's epoch chains passed 8 MiB, `status`, `recover` and `replace` stopped working for good
 - [G4](G4.md): a burst of 5 s left primaries that were short of cores collapsed for good
 - [G4a](G4a.md): after a moment's overload, a client's own window failed its saves
 - [G4d](G4d.md): `replace` told the operator to recover rings that were only slow to change their leader
+- [G4e](G4e.md): after a moment's overload, a missed answer held up a client's saves for many seconds
 - [G6](G6.md): a reader of four projects stopped everybody's saves of over 8 KiB
 - [G7](G7.md): one user took every place for clients
 - [H1](H1.md): a cluster of four or five sites could not be recovered
@@ -161,25 +175,35 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H4a](H4a.md): a recovery passed over a ring that saved only with a named liar's votes
 - [H5](H5.md): `remove` took out a server that had seats
 - [H6](H6.md): of two commands at once, the later undid the earlier
+- [H7](H7.md): wrong addresses stopped a healthy cluster for good
 - [H8](H8.md): a removed server's key was listed again
+- [H9b](H9b.md): a ring that `rotate` had missed obeyed the retired administrators for good
 - [H10](H10.md): a stranger could replay orders to move seats
 - [H11](H11.md): a server started on another server's data, and was never admitted
 - [H12](H12.md): `status` and `/health` said that all was well of a member that prepared nothing
 - [H13](H13.md): `admin sign` hid an order's voting keys
 - [H13a](H13a.md): `admin sign` accepts a recovery from an earlier header than the survivors hold
 - [H13b](H13b.md): `admin sign` accepts a recovery that passes over the epoch which a handover began
+- [H13d](H13d.md): `admin sign` accepts a recovery that f+1 to 2f members confirm, with nobody named as lost
+- [H13e](H13e.md): the keys of an abandoned `rotate` get a working ring into a recovery's plan
+- [H13f](H13f.md): `recover` said that it was done, and had passed over a stopped ring
 - [H14](H14.md): after `rotate`, a server that was copying a ring was never admitted
 - [H15](H15.md): a server started on the data of another cluster, and destroyed it
 - [H16](H16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history
 - [H17](H17.md): the alert for a stopped ring could not fire after a power cut, and `recover --ring` and `add` reported false successes
 - [H18](H18.md): the catalog never grew, and was recovered from below what its followers had
 - [H19](H19.md): a second administrator's recovery stranded its new members
+- [H19b](H19b.md): `recover` threw away the signatures that its last order was given while it was not running
+- [H19c](H19c.md): a move could take its joiner to an abandoned successor
 - [H20](H20.md): a killed `unshare` or `project set` left a split project's later rings behind
 - [H20b](H20b.md): a `share` that ended as unknown applied after a later `unshare`
 - [H20c](H20c.md): a ring that split while a quota was being divided had no room at all
+- [H20e](H20e.md): a split during the division of a quota lets a project exceed it
 - [H20f](H20f.md): one of an owner's commands never got a turn, and failed
+- [H20h](H20h.md): a split project that is over its limit can fill again what one ring frees
 - [I1](I1.md): a user who was removed and revoked came back with a spare invitation
 - [I2](I2.md): whoever invited a user could give her a key that he held too
+- [I3a](I3a.md): a split project's rings disagreed for good about an owner or a cap
 - [I3b](I3b.md): a server that had followed unpublished administrators could never start again
 - [I3d](I3d.md): `set-owner` failed because an earlier, killed run had just applied
 - [I4](I4.md): a ring that was founded after `admin rotate` obeyed the retired keys
@@ -188,11 +212,23 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K11](K11.md): a leader that ordered only junk, or only the test request, passed for saving
 - [K13](K13.md): old versions expired for good if most of a ring's clocks jumped ahead
 - [K18](K18.md): `keel status` could take a handover for a lost quorum
+- [K20a](K20a.md): an upload failed if its ring's members lost their disks in turn
 - [K21](K21.md): no owner could put back more than eight lost entries of a keyring
 - [K28](K28.md): one reader made a server refuse everyone's fresh reads of a ring
+- [K31](K31.md): a primary's memory had no bound while its checkpoints were late
+- [K31a](K31a.md): a member whose checkpoint was late dropped blocks that it had voted for
+- [K33a](K33a.md): strangers can cut off the start of an S3 upload of unknown length
+- [K40](K40.md): strained members that kept stalling never replaced a dead leader
+- [K45a](K45a.md): one liar could end a copy over a slow link
 - [K51](K51.md): in a private project, more than f liars could show one file under another's name
 - [K52](K52.md): `unshare NAME` in a private project believed the catalog
+- [K53](K53.md): a flaw of the gateway's S3 library let a signed request apply again
+- [K53a](K53a.md): a no-break space let a signed request apply again
+- [K57](K57.md): damage to huge files was found late
+- [K57a](K57a.md): a test of the store failed now and then, as the compactor raced it
+- [K60c](K60c.md): a request that had applied was reported as failed when it was sent again after a recovery
 - [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed
+- [K78a](K78a.md): in the full storm, a large save got no answer while its ring split
 - [L1](L1.md): a member signed for a chunk that had rotted on its disk
 - [L2](L2.md): after a failed sync, a restarted server signed for bytes that never reached its disk
 - [L2a](L2a.md): a read error in the vote log passed for a torn write
@@ -200,6 +236,8 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [M3](M3.md): a killed `project rm` left the old versions readable
 - [M4](M4.md): a writer's malformed private file got honest servers accused
 - [M5](M5.md): after splits, saves were refused as over a quota that was mostly free
+- [M5a](M5a.md): a division between two quick splits loses room
+- [M5b](M5b.md): saves that race for the last of a split project's quota end with exit code 5
 - [M6](M6.md): members read `Suspended`, which nobody had set
 - [M7a](M7a.md): an upload that paused lost its chunks, in a project within its bound
 - [M7b](M7b.md): the bound on uploads could end what stood for a receipt's lease
@@ -212,6 +250,8 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [Q6](Q6.md): a kill before a hole was punched leaked its space
 - [Q7](Q7.md): `--site` refused a site that was added later
 - [Q8](Q8.md): an S3 key that was too long got 503 after 10 s
+- [Q9](Q9.md): whoever saw a `set-owner` order whose run failed can use it for a day
 - [Q10](Q10.md): a private project could be shared with a group, by its key in hex
 - [Q11](Q11.md): a primary that nobody could reach was not replaced, if it still sent heartbeats
 - [Q12](Q12.md): idle connections blocked `/health`
+- [Q13](Q13.md): in an outage beside one liar, a read said that every answer had failed verification
