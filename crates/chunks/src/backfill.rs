@@ -118,3 +118,105 @@ impl Backfill {
 fn group_of(ring: RingId, ctx: &Ctx) -> Group {
     (ring, ctx.receipt_end(ring).since(Time(0)).as_secs() / SHARING_PERIOD.as_secs())
 }
+
+#[cfg(test)]
+mod tests {
+    use keel_machine::{Context, Disk, Kept, Write};
+    use keel_proof::content::{Chunk, ChunkId};
+    use keel_proof::map::{MemoryNodes, NodeSource};
+    use keel_proof::{Administrators, Founding, RingPlan, Role, Server, Site};
+    use keel_proof::{Blob, Directory, Hash, Member, SecretKey, ServerId, SiteId, encode};
+
+    use super::*;
+
+    struct Holding(BTreeMap<Hash, Blob>);
+
+    impl Disk for Holding {
+        fn nodes(&self, _: RingId) -> Arc<dyn NodeSource> {
+            Arc::new(MemoryNodes::default())
+        }
+
+        fn chunk(&self, id: &ChunkId) -> Option<Blob> {
+            self.0.get(&id.hash).cloned()
+        }
+
+        fn kept(&self, id: &ChunkId) -> Option<Kept> {
+            self.chunk(id).map(|bytes| Kept { size: bytes.len() as u64, lease: None })
+        }
+
+        fn kept_after(&self, _: Option<ChunkId>, _: usize) -> Vec<(ChunkId, Kept)> {
+            Vec::new()
+        }
+
+        fn nearly_full(&self) -> bool {
+            false
+        }
+    }
+
+    fn server_with(chunks: Vec<Chunk>) -> Ctx {
+        let key = |id: u32| SecretKey::from_seed(Hash::of("key", &id).0);
+        let member = |id| Member {
+            server: ServerId(id),
+            site: SiteId(id as u16),
+            identity: key(id).public(),
+            voting: key(id + 4).public(),
+        };
+        let members = Vec::from_iter((0..4).map(member));
+        let site = |it: &Member| Site {
+            id: it.site,
+            name: format!("site{}", it.site.0),
+            round_trips_ms: members.iter().map(|other| (other.site, 30)).collect(),
+        };
+        let server = |it: &Member| Server {
+            id: it.server,
+            name: format!("server{}", it.server.0),
+            site: it.site,
+            role: Role::Primary,
+            address: String::new(),
+            identity: it.identity,
+        };
+        let founding = Founding {
+            name: "backfill".into(),
+            time: Time(0),
+            administrators: Administrators { keys: [key(8).public()].into(), threshold: 1 },
+            sites: members.iter().map(site).collect(),
+            servers: members.iter().map(server).collect(),
+            rings: vec![RingPlan { ring: RingId::CATALOG, appointment: None, members }],
+        };
+        let context = Context {
+            me: ServerId(0),
+            identity: key(0),
+            directory: Arc::new(Directory::new(founding).unwrap()),
+            verifier: Default::default(),
+            disk: Arc::new(Holding(chunks.into_iter().map(|chunk| (chunk.hash, chunk.bytes)).collect())),
+            tcp_feedback: Default::default(),
+            entropy: Hash::default(),
+            sign_time: Duration::ZERO,
+            sync_time: Duration::ZERO,
+        };
+        Ctx::new(context, Duration::from_secs(3600))
+    }
+
+    /// The file has two indexes of data. Every walk opens the last index of a level, so only the first is shared.
+    #[test]
+    fn a_subtree_that_many_saves_share_is_walked_once() {
+        let mut chunks = Vec::from_iter((0..128).map(|byte| Chunk::new(vec![byte; 32].into())));
+        let index_of = |data: &[Chunk]| {
+            Chunk::new(encode(&Vec::from_iter(data.iter().map(|chunk| (chunk.hash, 32u64)))).into())
+        };
+        let indexes = Vec::from_iter(chunks.chunks(96).map(|data| (index_of(data), data.len() as u64 * 32)));
+        let root =
+            Chunk::new(encode(&Vec::from_iter(indexes.iter().map(|(it, size)| (it.hash, *size)))).into());
+        let (content, first) = (Content { size: 128 * 32, root: root.hash, depth: 2 }, chunks[0].hash);
+        chunks.extend(indexes.into_iter().map(|(index, _)| index).chain([root]));
+
+        let (mut ctx, mut backfill, mut out) = (server_with(chunks), Backfill::default(), Vec::new());
+        backfill.queued.extend([(RingId::CATALOG, ProjectId(1), content); 2 * AT_ONCE]);
+        while let Some(now) = backfill.deadline() {
+            assert!(backfill.poll(now, &mut ctx, &mut out).is_empty());
+        }
+        let is_visit =
+            |action: &&Action| matches!(action, Action::Write(Write::Lease(id, _)) if id.hash == first);
+        assert_eq!(out.iter().filter(is_visit).count(), 1);
+    }
+}

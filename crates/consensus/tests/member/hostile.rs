@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use keel_machine::{Action, Event, Input, Peer, Snapshot};
+use keel_machine::{Action, Event, Input, Peer, RareEvent, Snapshot};
 use keel_proof::catalog::{Record, User};
 use keel_proof::map::MemoryNodes;
 use keel_proof::state::State;
 use keel_proof::{Block, Command, Epoch, EpochChange, Height, Op, Order, ServerId, VersionNumber, View};
 use keel_proof::{Certificate, EpochChain, Header, Phase, Verifier};
-use keel_wire::consensus::{FullBlock, Progress, SyncInfo, ToMember, Update};
+use keel_wire::Message;
+use keel_wire::consensus::{FullBlock, Progress, SyncInfo, ToConsensus, ToMember, Update};
 
 use crate::peers::{RING, SECONDARY, SPARE, futile, key, rekey};
 use crate::stage::{MOMENT, Stage};
@@ -45,6 +46,34 @@ fn a_leader_cannot_begin_the_next_epoch_in_a_view_of_its_choosing() {
     stage.hear(0, ToMember::Propose { view: View(0), full_block: FullBlock { block, contents: Vec::new() } });
     stage.run_for(MOMENT);
     assert!(!stage.prepared(0, &header));
+}
+
+/// Rule H4. Only the lowest block can be found wrong. If the others were kept, each would cost a fetch of its own.
+#[test]
+fn one_wrong_block_has_all_that_its_sender_sent_fetched_again_at_once() {
+    let mut stage = Stage::new(3);
+    stage.blocks_are_withheld = true;
+    let [chain @ .., tip] = stage.chain::<6>(0);
+    stage.propose(0, &tip);
+    for lies in [true, false] {
+        let fetch = stage.actions.iter().rev().find_map(|action| match action {
+            Action::Send(
+                Peer::Server(peer),
+                Message::Consensus(ToConsensus::Member { message: ToMember::Fetch { header, .. }, .. }),
+            ) => Some((peer.0, *header)),
+            _ => None,
+        });
+        let (peer, header) = fetch.expect("the member fetches");
+        let asked = chain.iter().rev().skip_while(|it| it.hash() != header);
+        let mut full_blocks = Vec::from_iter(asked.map(|it| stage.peers.full_block(&it.hash()).unwrap()));
+        if lies {
+            full_blocks.iter_mut().for_each(|it| Arc::make_mut(&mut it.block).batch.entries.clear());
+        }
+        stage.hear(peer, ToMember::Fetched { header, full_blocks });
+        stage.run_for(MOMENT);
+        assert!(stage.noticed(RareEvent::FetchedInvalidBlock));
+        assert_eq!(stage.prepared(0, &tip), !lies);
+    }
 }
 
 /// Any number of such servers may lie, and each would take a turn away from the member that really is ahead.

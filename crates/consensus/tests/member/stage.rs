@@ -349,8 +349,11 @@ impl Stage {
     }
 
     pub fn submit_as(&mut self, entry: Entry, intent: Intent) {
+        self.submit_update(Update { entry, content: Blob::default() }, intent);
+    }
+
+    pub fn submit_update(&mut self, update: Update, intent: Intent) {
         let reply_to = ReplyTo { tag: Tag(0), ring: RING, epoch: Epoch(0) };
-        let update = Update { entry, content: Blob::default() };
         self.ask(ToConsensus::Submit { reply_to, update, intent });
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keel_machine::{Action, Notice};
 use keel_proof::Phase::Commit;
 use keel_proof::catalog::Record;
-use keel_proof::content::Content;
+use keel_proof::content::{Content, split};
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{
     Blob, Certificate, Claim, Command, Condition, Entry, Epoch, Hash, Header, Height, Metadata,
@@ -509,6 +509,24 @@ fn a_busy_leader_is_forwarded_only_the_guaranteed_share() {
     assert!(!stage.said().any(|said| matches!(said, ToMember::Forward { guaranteed: false, .. })));
 }
 
+/// Rule L2. Each save fits in the least share, and two do not. One user may have two small requests guaranteed.
+#[test]
+fn a_request_is_guaranteed_only_if_all_of_it_fits_in_the_share() {
+    for (bytes, guaranteed) in [(1, 2), (INLINE_BYTES as usize, 1)] {
+        let (mut stage, _) = settled();
+        let bytes = Blob::from(vec![1; bytes]);
+        for _ in 0..2 {
+            let (content, _) = split(bytes.clone());
+            let save = Op::Save { condition: Condition::Always, content, metadata: Metadata::new() };
+            let mut request = stage.peers.entry(1, stage.now.time, save).signed.request;
+            request.key = Key::new(request.key.project, "inline");
+            let entry = Entry { signed: request.sign(&key("identity", 1)), receipts: Vec::new() };
+            stage.submit_update(Update { entry, content: bytes.clone() }, Intent::Order);
+        }
+        assert_eq!(guaranteed_forwards(&stage), guaranteed);
+    }
+}
+
 /// Otherwise a leader could say that it is busy, and ignore every request that no member forwards.
 #[test]
 fn a_leader_may_say_that_it_is_busy_only_while_it_works_hard() {
@@ -759,6 +777,25 @@ fn a_busy_leader_tells_the_client_whose_request_it_keeps() {
         action,
         Action::Send(_, Message::Reply(_, Reply::Declined(Declined::LeaderIsBusy)))
     )));
+}
+
+/// No time passes, so the leader cannot know yet that it is busy.
+#[test]
+fn a_leader_with_a_long_queue_asks_for_no_more_requests() {
+    for (queued, asks) in [(10, true), (300, false)] {
+        let mut stage = Stage::leading_users();
+        for _ in 0..queued {
+            let entry = request(&mut stage);
+            stage.submit(entry);
+        }
+        let lacking = request(&mut stage).signed.request.request_key();
+        stage.hear(1, ToMember::Have(vec![lacking]));
+        assert_eq!(
+            stage.said().any(|said| *said == ToMember::Wanted(vec![lacking])),
+            asks,
+            "{queued} queued"
+        );
+    }
 }
 
 #[test]
