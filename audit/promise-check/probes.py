@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Short scripted checks of the promises that need one exact situation. It needs root. `probes.py NAME OUT`"""
 
-import contextlib, json, os, shutil, signal, struct, sys, threading, time
+import contextlib, json, os, re, shutil, signal, struct, sys, threading, time
 from pathlib import Path
 
 if not os.environ.get("CHECK_INSIDE"):
@@ -19,7 +19,8 @@ failures = []
 
 def cluster(primaries=SIX, secondaries=SIX, spares=(), wan=1):
     global w
-    w = World(out, out / "scratch", list(primaries), list(secondaries), list(spares), wan)
+    more = [site for site in [*SIX, "singapore", "tokyo"] if site not in primaries and "--big" in sys.argv]
+    w = World(out, out / "scratch", [*primaries, *more], list(secondaries), list(spares), wan)
     return w
 
 
@@ -599,7 +600,7 @@ def orders():
     for limit in [0.3 * 1.25**n for n in range(20)] * (not DOCTORED):  # Killed ever later, until the catalog has it. It is not run again.
         keel(None, *rotate, limit=limit)
         time.sleep(2)
-        if w.keel(w.admin, "admin", "invite", "x", "--out", w.scratch / os.urandom(4).hex(), "--yes", limit=10)[0] != 0:
+        if w.keel(w.admin, "admin", "invite", "x", "--out", w.scratch / os.urandom(4).hex(), "--key", files[0], "--yes", limit=10)[0] != 0:
             break
     ring[0].start()
     until = now() + 60
@@ -681,7 +682,7 @@ def formats():
         code, _, err = keel(ann, *words)
         expect("P92", code != 0 and f" {int(number) - 1}" in err and f" {number}" in err, f"an older {file.name} is refused, with both numbers")
     spec = (w.scratch / "cluster.toml").read_text()
-    layouts = {"three sites": spec.replace('site = "lisbon"', 'site = "bergen"'), "one address twice": spec.replace(w.servers[1].ip, server.ip), "one key twice": spec.replace(w.servers[1].key, server.key), "too high a threshold": spec.replace("threshold = 1", "threshold = 2")}
+    layouts = {"three sites": re.sub(f'site = "({"|".join(w.sites[3:])})"', 'site = "bergen"', spec), "one address twice": spec.replace(w.servers[1].ip, server.ip), "one key twice": spec.replace(w.servers[1].key, server.key), "too high a threshold": spec.replace("threshold = 1", "threshold = 2")}
     for n, (name, text) in enumerate(layouts.items()):
         (w.scratch / "bad.toml").write_text(spec if DOCTORED else text)
         expect("P92", keel(None, "admin", "init", w.scratch / "bad.toml", "--out", w.scratch / f"bad{n}")[0] != 0, f"a layout with {name} is refused")
