@@ -107,9 +107,9 @@ class User:
             line["outcome"] = {3: "absent", 6: "denied"}[line["exit"]]
         else:
             line.update(outcome="unknown", request=next((e["request"] for e in objects(line["err"]) if e.get("request")), None))
-            if line["request"]:
-                self.unsettled.append(line)
         self.done(line)
+        if line.get("request"):  # Only now has it its number.
+            self.unsettled.append(line)
         return line
 
     def put(self, file, data, if_version=None, if_absent=False, timeout=None, kill_after=None, **more):

@@ -15,7 +15,7 @@ It did not count `ServerError::Retired` as such a reason, nor `UnknownAdministra
 
 ## Fix
 
-Both now count. The run was not repeated with the fix, since its seed does not bring the same moment back.
+Both now count. The run passed with the fix, but that says little, since its seed does not bring the same moment back.
 
 ## Cost
 
