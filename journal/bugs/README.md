@@ -37,6 +37,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
 - [Q2](Q2.md): after a second recovery, a primary accused an honest secondary
+- [Q13a](Q13a.md): beside one liar, a read that no other server answers exits with 7
 - [Q14](Q14.md): a change of a group that meets a change of administrators ends as a conflict
 
 ## Narrowed
