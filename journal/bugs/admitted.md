@@ -33,7 +33,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
 | K22 | After a short pause, the clients' retries never end. | Fixed: [G5](G5.md). |
 | K23 | Primaries that are short of cores collapse, and stay so. | Fixed: [G4](G4.md). |
-| K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Not traced. It may be G4. |
+| K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Not traced. It may be G4. At 8b2922b7, 1,000 processes on one machine ran a twentieth of `quiet.toml`'s load for 30 s, with 160 files and no faults. All 411 saves were answered, and the audit passed to its end. The servers took 29 of the 32 cores and a save about 1 s, so the lab did not count the load as carried. |
 | K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
 | K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open: [K26](K26.md), with an expected failure. |
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Narrowed: [K27](K27.md). A flood still slows others, and the change of leaders was not reproduced. |
