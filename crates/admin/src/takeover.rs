@@ -48,8 +48,16 @@ impl Operator<Remote> {
     /// Shows an order to the project's rings, so that they follow it even if the administrators change meanwhile (rule W4).
     pub(crate) async fn foretell(&self, project: ProjectId, proven_order: &ProvenOrder) -> Result<(), Error> {
         let op = Op::Foretell(Box::new(proven_order.clone()));
+        let (user, rings) = (self.user(), KeyRange::of(project));
+        let mut told = user.submit_across(&rings, op.clone()).await;
+        if told.as_ref().is_ok_and(|outcome| outcome.value == Outcome::Refused(Refusal::Outdated)) {
+            // The first ring may have yet to hear of the administrators who signed. It must do so before it obeys them.
+            user.appoint(&KeyRange::of(ProjectId::CATALOG)).await?;
+            user.appoint(&KeyRange { start: rings.start.clone(), end: rings.start.clone() }).await?;
+            told = user.submit_across(&rings, op).await;
+        }
         // A ring that is down must not waste the signatures. It follows the order unless the administrators change first.
-        if let Ok(outcome) = self.user().submit_across(&KeyRange::of(project), op).await {
+        if let Ok(outcome) = told {
             outcome.saved()?;
         }
         Ok(())

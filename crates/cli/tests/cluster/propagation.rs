@@ -11,7 +11,7 @@ use keel_proof::catalog::{self, Project, Record};
 use keel_proof::group::{Group, Membership};
 use keel_proof::removal::History;
 use keel_proof::{Hash, Key, Ledger, Outcome, Right, SecretKey, Setting, Settings, Versioning};
-use keel_proof::{RingId, Verifier};
+use keel_proof::{KeyRange, Op, ProjectId, RingId, Verifier};
 use rustix::process::Signal;
 
 use crate::harness::{Cluster, PATIENCE, eventually, succeeds};
@@ -272,6 +272,68 @@ async fn every_ring_takes_new_administrators_wherever_their_command_is_killed_an
     ONLY_IN_THE_SECOND_RING.iter().for_each(|name| scene.cluster.start(name));
     until("the ring that was down has them", async || scene.have_appointed(rings).await).await;
     scene.cluster.await_all_well();
+}
+
+/// Publishes the present administrators as new ones, and tells no ring. The client is a new one, so no other hears of it.
+async fn publish_rotation(cluster: &Cluster) -> Operator<Remote> {
+    let (profile, user) = (cluster.profile(), cluster.profile().connect().unwrap());
+    user.client().refresh_layout().await.unwrap();
+    let record = Record::Administrators(user.client().directory().administrators.clone());
+    Operator::remote(user.clone()).publish(&vec![profile.key().clone()], vec![record]).await.unwrap();
+    Operator::remote(user)
+}
+
+/// Ends the catalog's epoch, and tells the project's ring so.
+async fn end_catalogs_epoch(cluster: &Cluster, project: &Project) {
+    let operator = publish_rotation(cluster).await;
+    for project in [ProjectId::CATALOG, project.id] {
+        operator.user().appoint(&KeyRange::of(project)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_a_group_reaches_a_ring_wherever_it_meets_a_change_of_administrators() {
+    let cluster = Cluster::start();
+    let (shell, manager) = (Shell::new(&cluster), cluster.profile().connect().unwrap());
+    shell.run(&format!("admin group lab --manager {} --yes", manager.key()));
+    let project = manager.client().project("demo").await.unwrap();
+    let (range, mut is_member) = (KeyRange::of(project.id), false);
+    // The ring's members may import a change before the command does, so each step gets several tries.
+    for _ in 0..4 {
+        for step in 1..STEPS {
+            is_member = !is_member;
+            let membership = Membership { group: Group::key_of("lab"), user: manager.key(), is_member };
+            manager.decide(ProjectId::CATALOG, Op::SetMember(membership)).await.unwrap().saved().unwrap();
+            let mut command = pin!(manager.import_all_news(&range));
+            if let Some(imported) = killed_after(step, &mut command).await {
+                imported.unwrap();
+                break;
+            }
+            end_catalogs_epoch(&cluster, &project).await;
+            command.await.unwrap_or_else(|error| panic!("after step {step}: {error}"));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_is_proved_again_if_the_catalogs_epoch_ends_before_it_is_imported() {
+    let cluster = Cluster::start();
+    let user = cluster.profile().connect().unwrap();
+    let project = user.client().project("demo").await.unwrap();
+    let fact = user.prove(catalog::project_key("demo"), Recency::Fresh).await.unwrap();
+    end_catalogs_epoch(&cluster, &project).await;
+    user.import(fact, &KeyRange::of(project.id)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_for_a_project_applies_though_its_ring_has_yet_to_hear_of_the_administrators() {
+    let cluster = Cluster::start();
+    let (user, signers) = (cluster.profile().connect().unwrap(), vec![cluster.profile().key().clone()]);
+    let project = user.client().project("demo").await.unwrap();
+    let ledgers = user.ledgers(project.id, Recency::Fresh).await.unwrap();
+    let heir = subject(SetOwner, 0).public();
+    publish_rotation(&cluster).await.set_owner(&signers, project.clone(), heir).await.unwrap();
+    publish_rotation(&cluster).await.set_cap(&signers, project, &ledgers, Some(1000)).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,9 +10,10 @@ use bytes::Bytes;
 use keel_proof::catalog::{self, Fact, Project, Record};
 use keel_proof::{Answer, Condition, Epoch, Invalid, Key, Listed, Outcome, ProjectId, RingId};
 use keel_proof::{EpochChange, Hash, SiteId, Version, VersionNumber};
-use keel_proof::{KeyRange, Op, ProvenLayout, Right};
+use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right};
 
 use super::names::NAME_LEASE;
+use super::propagation::{PAUSE, REREADS};
 use super::{Client, Pick, User};
 use crate::driver::lock;
 use crate::{Certified, Error, Paging, PrivacyError, Recency};
@@ -355,7 +356,22 @@ impl User {
     }
 
     /// Imports a catalog record into every ring that holds part of this range.
-    pub async fn import(&self, fact: Fact, into: &KeyRange) -> Result<(), Error> {
+    ///
+    /// A ring refuses a proof from an epoch of the catalog that has ended. The record is then read again, as it is now.
+    pub async fn import(&self, mut fact: Fact, into: &KeyRange) -> Result<(), Error> {
+        let (key, mut rereads) = (Key::new(ProjectId::CATALOG, &fact.path), 0..REREADS);
+        loop {
+            match self.import_once(fact, into).await {
+                Err(Error::Refused(Refusal::Outdated)) if rereads.next().is_some() => {
+                    tokio::time::sleep(PAUSE).await;
+                    fact = self.prove(key.clone(), Recency::Fresh).await?;
+                }
+                ended => return ended,
+            }
+        }
+    }
+
+    async fn import_once(&self, fact: Fact, into: &KeyRange) -> Result<(), Error> {
         for op in fact.into_imports() {
             self.submit_across(into, op).await?.saved()?;
         }

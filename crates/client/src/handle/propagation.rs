@@ -15,7 +15,10 @@ use super::updates::UPDATE_PATIENCE;
 use crate::{Certified, Error, Recency};
 
 /// The pause between two looks at a ring that has yet to apply a change.
-const PAUSE: Duration = Duration::from_millis(100);
+pub(super) const PAUSE: Duration = Duration::from_millis(100);
+
+/// How often something is read from the catalog again, because its epoch had ended when a ring was to import it.
+pub(super) const REREADS: usize = 16;
 
 /// A server that shows an old copy of a log can hide its newest entries for this long.
 const LATELY: Recency = Recency::Within(Duration::from_secs(5));
@@ -66,11 +69,12 @@ impl User {
 
     /// Brings all that the catalog has decided so far into every ring that holds part of this range.
     pub async fn import_all_news(&self, range: &KeyRange) -> Result<(), Error> {
-        let end = self.watermarks(&Key::new(ProjectId::CATALOG, ""), Recency::Fresh).await?.news;
+        let catalog = Key::new(ProjectId::CATALOG, "");
+        let end = self.watermarks(&catalog, Recency::Fresh).await?.news;
         if end == 0 {
             return Ok(());
         }
-        let mut key = range.start.clone();
+        let (mut key, mut rereads) = (range.start.clone(), 0..REREADS);
         while range.contains(&key) {
             let mut reached = self.watermarks(&key, Recency::Fresh).await?;
             while reached.news < end {
@@ -80,7 +84,16 @@ impl User {
                 if matches!(imported, Ok(Some(_)) | Err(Error::Refused(Refusal::Outdated))) {
                     reached = self.watermarks(&key, Recency::NEVER_BACKWARD).await?;
                 }
-                if reached.news == after {
+                if reached.news != after {
+                    continue;
+                }
+                if matches!(imported, Err(Error::Refused(Refusal::Outdated))) {
+                    // The ring knows of a later epoch of the catalog than the page's. A fresh read raises our floor
+                    // to that epoch, so that no server can show us the same page again.
+                    rereads.next().ok_or(Error::RingLacksChange(ring))?;
+                    sleep(PAUSE).await;
+                    self.watermarks(&catalog, Recency::Fresh).await?;
+                } else {
                     imported?.ok_or(Error::RingLacksChange(ring))?;
                 }
             }
