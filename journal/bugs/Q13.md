@@ -16,7 +16,7 @@ It did not count `ServerError::Retired` as such a reason, nor `UnknownAdministra
 ## Fix
 
 Both now count. The run passed with the fix, but that says little, since its seed does not bring the same moment back.
-A further run with the fix held too. Servers that are silent still do not count, which is [Q13a](Q13a.md).
+A further run with the fix held too. Servers that are silent do not count: see [Q13a](Q13a.md).
 
 ## Cost
 

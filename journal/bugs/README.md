@@ -37,7 +37,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
 - [Q2](Q2.md): after a second recovery, a primary accused an honest secondary
-- [Q13a](Q13a.md): beside one liar, a read that no other server answers exits with 7
 
 ## Narrowed
 
@@ -256,4 +255,5 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [Q11](Q11.md): a primary that nobody could reach was not replaced, if it still sent heartbeats
 - [Q12](Q12.md): idle connections blocked `/health`
 - [Q13](Q13.md): in an outage beside one liar, a read said that every answer had failed verification
+- [Q13a](Q13a.md): beside one liar, a read that no other server answers exits with 7
 - [Q14](Q14.md): a change of a group that meets a change of administrators ends as a conflict

@@ -224,11 +224,13 @@ fn complaint(why: &Invalid) -> String {
 }
 
 impl FailureReport {
-    /// The error for a read that timed out. It is `Unverified` only if some server lied and no server gave an
-    /// honest reason. Otherwise it is an outage.
-    pub(crate) fn into_failed_read(self) -> Error {
+    /// The error for a read that timed out, in a ring that tolerates this many faults. It is `Unverified` only if more
+    /// servers than that lied, and no server gave an honest reason. Otherwise it is an outage, since so few liars
+    /// cannot fail a read by themselves.
+    pub(crate) fn into_failed_read(self, faults: usize) -> Error {
         let server_errors = || self.servers.iter().map(|entry| &entry.server_error);
-        let lied = server_errors().any(|server_error| matches!(server_error, ServerError::Lied(_)));
+        let liars =
+            server_errors().filter(|server_error| matches!(server_error, ServerError::Lied(_))).count();
         let explained = server_errors().any(|server_error| {
             matches!(
                 server_error,
@@ -239,7 +241,7 @@ impl FailureReport {
                     | ServerError::UnknownAdministrators
             )
         });
-        if lied && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }
+        if liars > faults && !explained { Error::Unverified(self) } else { Error::Unavailable(self) }
     }
 }
 
@@ -282,7 +284,7 @@ mod tests {
                     server_error,
                 },
             );
-            let error = FailureReport { signatures: None, servers: servers.collect() }.into_failed_read();
+            let error = FailureReport { signatures: None, servers: servers.collect() }.into_failed_read(0);
             assert_eq!(error.class(), Class::Unavailable, "an outage was called a failed verification");
         }
     }

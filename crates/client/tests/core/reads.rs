@@ -543,13 +543,21 @@ fn a_cached_node_does_not_keep_the_rest_of_its_reply_in_memory() {
     assert!(part_of_the_buffer.0.is_unique());
 }
 
-// Known issue Q13a.
 #[test]
-#[should_panic(expected = "an outage was called a failed verification")]
 fn one_liar_among_silent_servers_is_an_outage() {
     let (ring, _, two, mut stage) = two_versions();
     let (server, read) = stage.read(&ring, PLAIN);
     stage.catches(server, honest(&two, &read, b"bad"));
     let error = stage.wait_for_the_end();
     assert_eq!(error.class(), Class::Unavailable, "an outage was called a failed verification: {error}");
+}
+
+#[test]
+fn one_liar_more_than_the_ring_tolerates_fails_verification() {
+    let (ring, _, two, mut stage) = two_versions();
+    let (mut server, read) = stage.read(&ring, PLAIN);
+    for _ in 0..2 {
+        server = stage.catches(server, honest(&two, &read, b"bad")).0;
+    }
+    assert_eq!(stage.wait_for_the_end().class(), Class::Unverified);
 }

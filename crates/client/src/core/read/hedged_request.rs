@@ -57,9 +57,9 @@ pub(crate) trait Question: Send {
     /// The result that a reply proves, or else what is wrong with the reply.
     fn judge(&self, ctx: &mut Ctx, from: ServerId, reply: Reply) -> Result<Result<Done, Error>, ServerError>;
 
-    /// The error to report once the deadline has passed.
-    fn unanswered(&self, _: &Ctx, report: FailureReport) -> Error {
-        report.into_failed_read()
+    /// The error to report once the deadline has passed, in a ring that tolerates this many faults.
+    fn unanswered(&self, _: &Ctx, report: FailureReport, faults: usize) -> Error {
+        report.into_failed_read(faults)
     }
 }
 
@@ -148,8 +148,8 @@ impl<Q: Question> Task for HedgedRequest<Q> {
         for server in self.late.iter().copied().chain(self.awaited) {
             ctx.cluster_view.route(self.ring, self.fresh).0.missed(ctx.now.instant, server);
         }
-        let tried = self.tried(ctx);
-        self.question.unanswered(ctx, self.server_errors.report(ctx.cluster_view, tried))
+        let (tried, faults) = (self.tried(ctx), ctx.cluster_view.committee(self.ring).faults());
+        self.question.unanswered(ctx, self.server_errors.report(ctx.cluster_view, tried), faults)
     }
 }
 

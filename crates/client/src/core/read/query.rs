@@ -213,13 +213,13 @@ impl Question for Read {
         }
     }
 
-    fn unanswered(&self, ctx: &Ctx, report: FailureReport) -> Error {
+    fn unanswered(&self, ctx: &Ctx, report: FailureReport, faults: usize) -> Error {
         match (ctx.cluster_view.check_kept(self.ring, self.floor), &self.query) {
             (Err(loss), _) => loss,
             (_, &Query::Outcome(request)) => {
                 Error::Unknown { request: Ticket::new(&self.key, request), report }
             }
-            _ => report.into_failed_read(),
+            _ => report.into_failed_read(faults),
         }
     }
 }
