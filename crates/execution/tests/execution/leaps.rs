@@ -49,6 +49,21 @@ fn a_version_expires_in_time_though_its_ring_was_switched_off() {
     assert_eq!(ring.numbers("a"), [2], "a version is served past its limit");
 }
 
+/// The members take only requests that agree with their clocks, so an owner's signature says nothing of the true time.
+#[test]
+fn an_owner_who_sets_the_limit_again_under_wrong_clocks_erases_nothing() {
+    let mut ring = Ring::with_project();
+    (0..2).for_each(|_| _ = ring.put("a", 1));
+    let limit = || Op::Configure(vec![Setting::KeepSeconds(Some(30 * DAY))]);
+    let (right, by_a_right_clock) = (ring.time, ring.entry(OWNER, file(""), limit()));
+    assert!(ring.set_clocks(right + YEAR));
+    assert!(ring.draft().push(by_a_right_clock).is_err());
+    assert_eq!(ring.run(OWNER, file(""), limit()), DONE);
+    ring.beat(5);
+    assert!(ring.set_clocks(right + SECOND * 5));
+    assert_eq!(ring.numbers("a"), [2, 1], "a version that is seconds old was erased");
+}
+
 #[test]
 fn a_version_that_was_replaced_under_wrong_clocks_expires_after_its_true_age() {
     let mut ring = Ring::with_project();
