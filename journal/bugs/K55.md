@@ -16,14 +16,33 @@ It replaces the token too, and with HTTPS the file `web.token`.
 
 What a gateway's reads show to servers is unchanged, and breaks no promise. The brief asks for no secrecy from servers, P51 leaves out names even in a private project, and a read's hints go only to servers.
 
-**Open:** a split's boundary. Honest servers show it to users who are no members, in the ring's range, and it is the start of one name. [guarantees.md](../../docs/guarantees.md) lists that among its limits,
-but P44 makes no exception for it. No fix was tried. Splitting only between projects would leave a busy project in one ring, and hiding the range would change every header and proof.
+### A split's boundary
+
+Honest servers show it to users who are no members, in the ring's range, and it is the start of one name. [guarantees.md](../../docs/guarantees.md) lists that among its limits, but P44 makes no exception for it.
+
+It was already the shortest prefix that divides the files near the middle. But it named any folder that lay across the middle eighth of a project, and it cut into a project whose end was close to the middle, since only a project's start was considered.
+Now a ring goes up to a quarter of its files from the middle, to either end of a project or to a prefix with fewer folders. So it cuts only a project, and names only a folder, that has over about half of the files. "About", since the ring samples its map and does not count.
+
+**Open:** such a project or folder, against P44. Two boundaries that show less were built, and tried on 2,000 files in `patients/2026/`:
+
+| boundary | first split | second split |
+|---|---|---|
+| as it is | at `patients/2026/1`, with 1,000 files in each half | at `patients/2026/14`, with 400 and 600 |
+| cut to 4 characters | at `pati`, with all files in one half | refused |
+| only between projects | at the project's start, with all files in one half | refused |
+
+Both leave a busy or large folder in one ring for good, against P90, so neither was kept. No other choice can do better: whatever lies between two names that begin with `patients/2026/` begins so too.
+What is left is to hide the range, which was not built. Each signed header holds it, a client finds a key's ring by it, and rule E3 checks it at each handover, also in an exported certificate, whose verifier is no member.
+A plain hash would not hide a short prefix. It would take a salted commitment, opened only to members, in every header, committee and proof.
 
 ## Cost
 
 To sign in again without HTTPS, the site must be started again. Another site that is running on the same profile keeps the old token until it stops.
 
+One half of a split may have only about a quarter of the files, so a ring may need more splits. The boundary is part of executing a split, so all of a ring's members must run a build with the same rule.
+
 ## Tests
 
 `signing_out_ends_the_token_too` in `cli/tests/cluster`, and for the file the test with HTTPS in `web/tests/test_devices.py`. The planted bug is `web-token-outlives-signing-out`.
+For the boundary, `a_ring_splits_between_projects_unless_one_has_most_of_its_files` and `the_boundary_that_a_ring_chooses_names_no_folder_with_well_under_half_of_the_files` in `execution/tests/execution/splits.rs`, with the planted bugs `boundary-`.
 `splits::a_split_shows_no_name_to_someone_who_is_no_member` in `cli/tests/cluster` is expected to fail.

@@ -62,7 +62,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K52 | `unshare NAME` in a private project believes the catalog about whose key that is. | Fixed: [K52](K52.md). |
 | K53 | The gateway uses s3s 0.14. Two of its flaws are patched in front of it, and other later fixes are missing. | Fixed: [K53](K53.md). One later fix was reachable, and is patched too, as is [K53a](K53a.md). |
 | K54 | Outside the catalog a member keeps its voting key from epoch to epoch, and the catalog hears of a new one only from `announce`. | Open: [K54](K54.md). |
-| K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed, and the reads break no promise. The boundary has an expected failure. |
+| K55 | Signing out of `keel web` leaves its token working. A gateway's reads show a server something of all its users' earlier reads. A split's boundary shows the start of a name. | Narrowed: [K55](K55.md). The token is fixed, and the reads break no promise. The boundary shows less, and the rest has an expected failure. |
 | K56 | The checksum of an XML body was not checked. | Fixed: [M8](M8.md). |
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |

@@ -137,6 +137,38 @@ fn the_boundary_that_a_ring_chooses_is_no_files_name() {
 }
 
 #[test]
+fn the_boundary_that_a_ring_chooses_names_no_folder_with_well_under_half_of_the_files() {
+    let folder = |name: &'static str, files| numbered(files).map(move |number| format!("{name}/{number}"));
+    let mut ring =
+        Ring::holding(folder("lab", 700).chain(folder("patients", 600)).chain(folder("staff", 700)));
+    assert_eq!(ring.split(None), DONE);
+    let at = ring.tip.successors[1].range.start.path.as_str();
+    assert!(["p", "s"].contains(&at), "{at}");
+}
+
+#[test]
+fn a_ring_splits_between_projects_unless_one_has_most_of_its_files() {
+    let other = catalog::Project::new(RingId(1), "other", SiteId(0), 1, public(OWNER), 1);
+    let (mut catalog, record) = (Ring::catalog(), catalog::Record::Project(other.clone()));
+    assert_eq!(catalog.run(OWNER, record.key(), create(&record)), saved(1));
+    let (lower, upper) = (project().id.min(other.id), project().id.max(other.id));
+    // Few files, since the ring only estimates larger numbers.
+    for (below, above, is_cut) in [(6, 4, false), (3, 7, false), (9, 1, true), (1, 9, true)] {
+        let mut ring = Ring::with_project();
+        let import = Op::Import(catalog.fact(&record).into());
+        assert_eq!(ring.run(GUEST, Key::new(other.id, ""), import), DONE);
+        for (project, files) in [(lower, below), (upper, above)] {
+            for path in numbered(files) {
+                assert_eq!(ring.run(OWNER, Key::new(project, path), save(Condition::Always, b"")), saved(1));
+            }
+        }
+        assert_eq!(ring.split(None), DONE);
+        let at = &ring.tip.successors[1].range.start;
+        assert_eq!(*at != Key::new(upper, ""), is_cut, "{below} and {above} files: {at:?}");
+    }
+}
+
+#[test]
 fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
     let mut lower = Ring::holding(numbered(3000));
     let settings = vec![Setting::Quota(Some(30_021))];

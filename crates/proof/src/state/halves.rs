@@ -22,6 +22,8 @@ const POSITIONS: u32 = 1 << 16;
 const SAMPLES: [u32; 4] = [0x2000, 0x6000, 0xa000, 0xe000];
 /// A boundary may be this fraction of the project's files away from the middle.
 const LEEWAY_ONE_IN: u32 = 16;
+/// It may be this fraction of the files away, if it then names fewer folders or falls between two projects.
+const WIDE_LEEWAY_ONE_IN: u32 = 4;
 
 /// The part of a project that lies in a range.
 struct Weighed {
@@ -164,11 +166,14 @@ impl Changes {
     pub fn middle(&self, range: &KeyRange) -> Result<Option<Key>, MissingNode> {
         let projects = self.weigh_projects(range)?;
         let total: u128 = projects.iter().map(|project| project.weight).sum();
-        let mut left = total / 2;
+        let (mut left, leeway) = (total / 2, total / u128::from(WIDE_LEEWAY_ONE_IN));
         for Weighed { project, within, weight } in projects {
             if left >= weight {
                 left -= weight;
-            } else if left <= total / 8 && Key::new(project, "") > range.start {
+            } else if weight - left < left.min(leeway) {
+                // This project's end is near, so the boundary is the start of the next one that has files.
+                left = 0;
+            } else if left <= leeway && Key::new(project, "") > range.start {
                 return Ok(Some(Key::new(project, "")));
             } else {
                 let position = within.start + (left * within.len() as u128 / weight) as u32;
@@ -188,17 +193,36 @@ impl Changes {
         position: u32,
         within: Range<u32>,
     ) -> Result<Key, MissingNode> {
-        let (first, last, leeway) = (within.start, within.end - 1, within.len() as u32 / LEEWAY_ONE_IN);
-        let nearby = [position.saturating_sub(leeway).max(first), (position + leeway).min(last)];
-        // Among few files, the two nearby samples may be the same file.
-        for [below, above] in [nearby, [first, last]] {
-            let (below, above) = (self.sample_file(project, below)?.1, self.sample_file(project, above)?.1);
-            let mut prefixes = above.char_indices().map(|(at, char)| &above[..at + char.len_utf8()]);
-            if let Some(prefix) = prefixes.find(|prefix| **prefix > *below) {
-                return Ok(Key::new(project, prefix));
-            }
-        }
-        Ok(Key::new(project, ""))
+        let (first, last) = (within.start, within.end - 1);
+        let around = |one_in: u32| {
+            let leeway = within.len() as u32 / one_in;
+            self.prefix_between(
+                project,
+                position.saturating_sub(leeway).max(first),
+                (position + leeway).min(last),
+            )
+        };
+        let prefixes = [around(LEEWAY_ONE_IN)?, around(WIDE_LEEWAY_ONE_IN)?];
+        // A tie goes to the first, which makes the halves more even.
+        let prefix = match prefixes.into_iter().flatten().min_by_key(|prefix| prefix.matches('/').count()) {
+            Some(prefix) => prefix,
+            // Among few files, two nearby samples may be the same file.
+            None => self.prefix_between(project, first, last)?.unwrap_or_default(),
+        };
+        Ok(Key::new(project, prefix))
+    }
+
+    /// The shortest prefix of the file at the position `above` that is greater than the file at `below`. `None` if they
+    /// are the same file.
+    fn prefix_between(
+        &self,
+        project: ProjectId,
+        below: u32,
+        above: u32,
+    ) -> Result<Option<String>, MissingNode> {
+        let (below, above) = (self.sample_file(project, below)?.1, self.sample_file(project, above)?.1);
+        let mut prefixes = above.char_indices().map(|(at, char)| &above[..at + char.len_utf8()]);
+        Ok(prefixes.find(|prefix| **prefix > *below).map(String::from))
     }
 
     fn weigh_projects(&self, range: &KeyRange) -> Result<Vec<Weighed>, MissingNode> {
