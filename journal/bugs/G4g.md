@@ -14,7 +14,13 @@ This is what [G4e](G4e.md) left: no later save of that client overtook this one.
 
 ## Fix
 
-None, and none was tried. A member that leaves could tell its waiting clients so. Asking sooner would add to a real overload.
+None. We tried a second retry after 1 to 2 s, which offers the save again to a leader that has kept it. The test below then passed, but the change was dropped, since it adds to a real overload:
+
+- It failed `a_save_that_overloaded_members_have_queued_is_not_offered_to_them_again`, which holds a rule of [G4](G4.md)'s fix.
+- We ran the burst of `a_burst_leaves_no_lasting_overload_on_slow_processors` with three seeds. Two did not change. In the one whose saves waited longest, the trial's count of copies rose from 1.09 to 1.12, and the recovery took 1 s in place of 0.5 s.
+  It did not collapse. We did not try it with real processes, where offers and their answers were most of G4's load.
+
+A client cannot tell a lost answer from a save that still waits, so whatever it asks sooner, it also asks in an overload. A member that leaves could tell its waiting clients so. That was not tried, and would not help with an answer that the network loses.
 
 ## Cost
 
