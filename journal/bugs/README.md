@@ -8,7 +8,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 
 - [B7b](B7b.md): after a long outage, old versions stay past their limit
 - [B8a](B8a.md): the keys of an ended epoch can lead a member that is still behind that epoch's end onto a fork
-- [B9a](B9a.md): a leader's overdue junk keeps a censored save from being relayed again
 - [C2b](C2b.md): a server that keeps up stores its state whatever the free space
 - [C2c](C2c.md): a member that is behind and has almost no space frees none, whatever is deleted
 - [D7a](D7a.md): content that travels with a read or an update can still be repeated on a slow link
@@ -100,6 +99,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [B7c](B7c.md): a `drain` that was given under wrong clocks is not completed by running it again
 - [B8](B8.md): the keys of an epoch that ended long ago could disable a ring's present members
 - [B9](B9.md): one lying leader blocked nine saves in ten for ever, while `status` said that the ring was saving
+- [B9a](B9a.md): a leader's overdue junk keeps a censored save from being relayed again
 - [B10](B10.md): an announced handover hid the recovered ring from the operator
 - [B11](B11.md): one primary could make every primary too large to survey
 - [B12](B12.md): a lying leader made each member hold 500 MB for every ring that it led

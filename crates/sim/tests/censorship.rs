@@ -216,9 +216,7 @@ fn a_leader_that_crowds_out_the_users_with_its_own_junk_is_replaced() {
     }
 }
 
-// Known issue B9a.
 #[test]
-#[should_panic(expected = "the save waited")]
 fn a_member_that_missed_a_censored_save_is_told_of_it_though_older_junk_is_overdue() {
     let mut sim = Sim::new(1, Shape::tolerating(1), Detail::Nothing);
     sim.run_for(secs(3));

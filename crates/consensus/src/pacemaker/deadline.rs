@@ -22,6 +22,7 @@ use keel_proof::{RequestKey, Time};
 use super::grace::Grace;
 use super::next_leader::SUSPECTED_FOR;
 use super::peers::SILENCE;
+use super::relay_turns::RelayTurns;
 use super::strain::Strain;
 use super::{Ctx, Effect, IDLE_BLOCK_INTERVAL, Pacemaker};
 use crate::heartbeat;
@@ -111,6 +112,7 @@ pub(super) struct Clocks {
     /// Limits the relays of requests that the leader neglected.
     samples: RateLimit<0>,
     overdue_relays: RateLimit<0>,
+    relay_turns: RelayTurns,
     reminders: RateLimit<0>,
     /// Whether the leader failed to propose in time the last request that we, or a member that relayed it,
     /// witnessed.
@@ -141,6 +143,7 @@ impl Clocks {
             best_effort: VecDeque::new(),
             samples: RateLimit::default(),
             overdue_relays: RateLimit::default(),
+            relay_turns: RelayTurns::default(),
             reminders: RateLimit::default(),
             neglected_last: false,
             censored: None,
@@ -428,7 +431,7 @@ impl Pacemaker {
     }
 
     /// The deadline of the oldest request of this class that the leader still owes. If that request is overdue,
-    /// this also relays it to all members.
+    /// this also relays one of the class's overdue requests to all members.
     fn oldest_deadline(&mut self, ctx: &mut Ctx, requests: &Requests, class: Class) -> Option<Instant> {
         let cost = self.save_time(ctx);
         loop {
@@ -446,7 +449,9 @@ impl Pacemaker {
                     if class == Class::Guaranteed && ctx.now.since(deadline) >= CENSORED_AFTER {
                         self.clocks.censored = Some((request, ctx.now));
                     }
-                    if take_relay(&mut self.clocks.overdue_relays, ctx.now, self.strain) {
+                    if take_relay(&mut self.clocks.overdue_relays, ctx.now, self.strain)
+                        && let Some(request) = self.next_to_relay(ctx, requests.pool, class)
+                    {
                         ctx.effects.push(Effect::Relay(request));
                     }
                     return Some(deadline);
@@ -455,6 +460,17 @@ impl Pacemaker {
             }
             self.clocks.timed(class).pop_front();
         }
+    }
+
+    /// The overdue request of this class whose turn it is to be relayed.
+    fn next_to_relay(&mut self, ctx: &Ctx, pool: &Pool, class: Class) -> Option<RequestKey> {
+        let timed = match class {
+            Class::Guaranteed => &self.clocks.guaranteed,
+            Class::BestEffort => &self.clocks.best_effort,
+        };
+        let cost = self.save_time(ctx);
+        let overdue = timed.partition_point(|(forwarded, _)| self.deadline(ctx, *forwarded, cost) < ctx.now);
+        self.clocks.relay_turns.take(ctx.now, pool, timed.range(..overdue))
     }
 
     /// What a save costs on the configured network: from our sending a request to our having its certificate, if

@@ -15,6 +15,7 @@ mod delay;
 mod grace;
 mod next_leader;
 mod peers;
+mod relay_turns;
 mod strain;
 mod throughput;
 mod view_sync;

@@ -143,7 +143,8 @@ impl Account {
         self != Self::Strangers || weight <= STRANGERS_GUARANTEED
     }
 
-    fn group(self) -> Self {
+    /// The account that stands for all users of this one's sponsor.
+    pub fn group(self) -> Self {
         match self {
             Self::User(user) => Self::User(KnownUser::alone(user.sponsor)),
             Self::Administrators | Self::Strangers => self,

@@ -140,6 +140,37 @@ fn a_request_is_relayed_when_it_is_forwarded_and_again_when_it_is_overdue() {
     assert!(relays(&stage) > 1);
 }
 
+/// The leader leaves its oldest junk overdue. It renews the rest faster than the member may relay, as soon as that is overdue.
+#[test]
+fn overdue_requests_take_turns_to_be_relayed_however_the_leader_renews_its_junk() {
+    let (mut stage, mut tip) = settled();
+    for author in [0, 0] {
+        let junk = stage.peers.entry(author, stage.now.time, futile());
+        stage.submit(junk);
+    }
+    let censored = request(&mut stage);
+    stage.submit(censored.clone());
+    for _ in 0..5 {
+        let (began, before) = (stage.now.instant, stage.actions.len());
+        for _ in 0..4 {
+            let junk = [2, 2, 3, 3].map(|author| stage.peers.entry(author, stage.now.time, futile()));
+            junk.iter().for_each(|junk| stage.submit(junk.clone()));
+            lead(&mut stage, &mut tip, Duration::from_millis(500));
+            tip = stage.peers.build_of(&tip, 0, stage.now.time, junk.into());
+            certify(&mut stage, &tip);
+        }
+        let relayed = Vec::from_iter(stage.actions[before..].iter().filter_map(|action| match action {
+            Action::Broadcast(
+                _,
+                Message::Consensus(ToConsensus::Member { message: ToMember::Forward { update, .. }, .. }),
+            ) => Some(&update.entry),
+            _ => None,
+        }));
+        assert!(relayed.iter().filter(|entry| ***entry == censored).count() >= 2, "it lost its turn");
+        assert!(relayed.len() as u128 <= 2 + stage.now.instant.since(began).as_millis() / 100);
+    }
+}
+
 /// The member then asks to lead itself.
 #[test]
 fn it_stops_no_clock_that_all_the_others_trail() {
