@@ -47,4 +47,5 @@ For copies: `members_with_copied_folders_wait_however_long_the_intact_member_is_
 - The first reproduction, as it was written, now stops in its setup: it restarts three members and expects a save before the minute is over. The tests above have its case.
 - **Broken, and mended.** An old log that was put back in place, with no reboot, was treated like a power cut, though the count in memory showed its loss. The server now makes `born` anew, so the folder is a copy from then on:
   `an_old_log_that_is_put_back_in_place_makes_the_folder_a_copy` in the store's tests, with the planted bug `r1-a-known-loss-is-forgotten`. A log whose last synced group is damaged counts as a copy too.
-- **Mended, by reading.** The new `born` was not synced, so a power cut straight after could bring the old one back. The folder is now synced before the count starts again. No test can cut the power there.
+- **Mended, by reading.** The new `born` was not synced, so a power cut straight after could bring the old one back. The folder is now synced before the count starts again. No test cuts the power there, but
+  `the_mark_of_a_copy_is_synced_before_the_tally_starts_again` sees a slow device's sync between the two, with the planted bug `r1-a-copys-mark-is-not-synced`.

@@ -127,7 +127,7 @@ impl Store {
         let (log, contents) = log.transpose().map_err(at)?.unzip();
         let Contents { records, chunks } = contents.unwrap_or_default();
         let examine = |log: &Log<Folder>| {
-            provenance::examine(folder, config.memory.as_deref(), identity, log.progress())
+            provenance::examine(folder, config.memory.as_deref(), identity, log.progress(), shared.device)
         };
         let (provenance, tally) = log.as_ref().map(examine).transpose().map_err(at)?.unwrap_or_default();
         let [consensus_readers, other_readers, bulk_readers] =

@@ -27,6 +27,7 @@ pub fn examine(
     memory: Option<&Path>,
     identity: PublicKey,
     recovered: Progress,
+    device: Device,
 ) -> io::Result<(Provenance, Option<Tally>)> {
     let ours = folder.join("lock").metadata()?;
     let file = memory.and_then(|memory| open_tally(&memory.join(format!("keel-{identity}")), &ours));
@@ -39,7 +40,7 @@ pub fn examine(
     // An old log that was put back in place is a copy too. This notes that on the disk, before the tally starts again.
     if is_newborn || is_short {
         File::create(&draft).and_then(|_| fs::rename(&draft, &path))?;
-        Device::default().sync_folder(folder)?;
+        device.sync_folder(folder)?;
     }
     let born = path.metadata()?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
 

@@ -12,6 +12,7 @@ mod reclaim;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use fixture::{IDENTITY, RING, Server, chunk, key, saved};
 use keel_machine::{Part, Provenance, Ticket, Write};
@@ -125,6 +126,20 @@ fn an_old_log_that_is_put_back_in_place_makes_the_folder_a_copy() {
     restore();
     fs::remove_file(server.path("born")).unwrap();
     assert!(start_and_vote(&server).is_newborn);
+}
+
+/// Otherwise a power cut could bring back the old mark, when the tally that showed the loss is gone.
+#[test]
+fn the_mark_of_a_copy_is_synced_before_the_tally_starts_again() {
+    let (mut server, memory, restore) = primary_with_a_snapshot();
+    start_and_vote(&server);
+    restore();
+    // A slow sync shows in the files' times, and a slow machine only adds to that.
+    server.config.sync_delay = Duration::from_millis(400);
+    let _running = server.start();
+    let [marked, counted] = [server.path("born"), files_in(memory.path()).remove(0)]
+        .map(|file| file.metadata().unwrap().modified().unwrap());
+    assert!(marked + server.config.sync_delay / 2 < counted, "nothing was synced in between");
 }
 
 /// Some systems let any user link to another's file, and a server uses no tally that has a second name.
