@@ -26,5 +26,6 @@ One more section of the state, which is empty otherwise, and one more lookup in 
 
 ## Tests
 
-In `execution/tests/execution/groups.rs`: `a_ring_shows_a_removal_that_the_catalog_lost_until_a_manager_decides_again`, with the planted bug `w11-lost-removal-is-silent`. The line that `status` prints has no test.
+In `execution/tests/execution/groups.rs`: `a_ring_shows_a_removal_that_the_catalog_lost_until_a_manager_decides_again`, with the planted bug `w11-lost-removal-is-silent`.
+A test in `admin/src/propagation.rs` covers when `status` prints its line, and the command in it, with the planted bug `w11-status-hides-a-lost-removal`. No test runs `status` on real servers in this state.
 `a_ring_that_is_level_with_a_recovered_catalog_has_each_member_whom_the_catalog_lists` is still expected to fail.

@@ -59,6 +59,12 @@ pub(crate) async fn check(user: &User, watched: &Watched) -> Vec<(RingId, Lack)>
     rings.iter().zip(lacks).flat_map(|(committee, lacks)| repeat(committee.ring).zip(lacks)).collect()
 }
 
+/// The removal that the catalog has lost, if any. A ring that is behind the end of the catalog's log may only have heard
+/// of a removal before it has come to it in the log.
+fn lost_removal(reached: Watermarks, news: Option<u64>) -> Option<Membership> {
+    reached.lost_removal.filter(|_| Some(reached.news) >= news)
+}
+
 struct Checker<'a> {
     user: &'a User,
     watched: &'a Watched,
@@ -87,9 +93,7 @@ impl Checker<'_> {
             (Lack::Unknown, news.and(changes).is_none()),
         ];
         let mut lacks = Vec::from_iter(lacks.into_iter().filter_map(|(lack, holds)| holds.then_some(lack)));
-        if let Some(Membership { group, user, .. }) = reached.lost_removal
-            && Some(reached.news) >= news
-        {
+        if let Some(Membership { group, user, .. }) = lost_removal(reached, news) {
             lacks.push(Lack::LostRemoval { group: self.name_of(group).await, user });
         }
         lacks
@@ -127,5 +131,23 @@ impl Checker<'_> {
             self.user.with_patience(GRACE).await_watermarks(key, GRACE, is_wanted).await
         };
         read.ok().map(|watermarks| watermarks.value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::propagation::Watermark;
+
+    use super::*;
+
+    #[test]
+    fn a_ring_that_is_level_with_the_catalog_reports_a_lost_removal_with_the_command_that_settles_it() {
+        let listed = Membership { group: PublicKey([1; 32]), user: PublicKey([2; 32]), is_member: true };
+        let reached = Watermarks { news: 7, project: Watermark::default(), lost_removal: Some(listed) };
+        assert_eq!([7, 8].map(|end| lost_removal(reached, Some(end))), [Some(listed), None]);
+
+        let words = Lack::LostRemoval { group: "lab".into(), user: listed.user }.in_words();
+        let key = words.split('`').find_map(|command| command.strip_prefix("keel group remove lab "));
+        assert_eq!(key.and_then(|key| key.parse().ok()), Some(listed.user), "{words}");
     }
 }
