@@ -6,6 +6,7 @@ use keel_admin::Stoppage;
 use keel_adversary::Attack;
 use keel_client::core::Recency;
 use keel_machine::RareEvent;
+use keel_machine::admission::Account;
 use keel_proof::catalog::{Fact, Record, User};
 use keel_proof::{Answer, Command, Condition, Op, Order, Outcome, Refusal, RingId, VersionNumber};
 use keel_proof::{Entry, Epoch, PublicKey, Request, SecretKey, ServerId, SiteId};
@@ -25,7 +26,10 @@ fn secs(seconds: u64) -> Duration {
 /// Revokes a user, under a leader that may censor the revocation. Returns the revocation's outcome, the outcome of
 /// a later save by that user, and the number of reports of a deposed leader.
 fn revoke(censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
-    let mut sim = Sim::new(1, Shape::tolerating(2), Detail::Nothing);
+    revoke_in(&mut Sim::new(1, Shape::tolerating(2), Detail::Nothing), censored)
+}
+
+fn revoke_in(sim: &mut Sim, censored: bool) -> (Option<Outcome>, Option<Outcome>, u64) {
     let (operator, revoked_user, leader) = (sim.auditor(), 1, sim.leader(RING));
     // As in real life, the administrator has no right in the project.
     let unshare = Op::Share { grants: vec![(key("user", operator as u32).public(), None)] };
@@ -73,6 +77,27 @@ fn a_leader_that_sits_on_a_revocation_is_deposed() {
         "after 20 s of tries: revocation {revocation:?}, leaders deposed {deposed}, \
          a save by the revoked user {by_the_revoked:?}"
     );
+}
+
+// Known issue G7a.
+#[test]
+#[should_panic(expected = "she keeps her account")]
+fn a_revoked_user_is_a_stranger_to_every_server() {
+    let (mut sim, user) = (Sim::new(1, Shape::tolerating(1), Detail::Nothing), 1);
+    let read = |sim: &mut Sim| _ = sim.call(user, Ask::read(sim.file("file"), Recency::Fresh));
+    let is_known = |sim: &Sim| {
+        let mut servers = sim.nodes().into_iter();
+        servers.any(
+            |it| matches!(it, Node::Server(it) if matches!(sim.account(it, user), Some(Account::User(_)))),
+        )
+    };
+    read(&mut sim);
+    assert!(is_known(&sim));
+    assert_eq!(revoke_in(&mut sim, false).1, Some(Outcome::Refused(Refusal::Denied)));
+    sim.run_for(secs(10));
+    sim.redial(user);
+    read(&mut sim);
+    assert!(!is_known(&sim), "she keeps her account");
 }
 
 /// The leader runs the honest code. It ignores every request but those that the appeased member guarantees, and keeps

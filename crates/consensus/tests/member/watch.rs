@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keel_machine::{Action, Notice};
 use keel_proof::Phase::Commit;
-use keel_proof::catalog::Record;
+use keel_proof::catalog::{Record, User};
 use keel_proof::content::{Content, split};
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{
@@ -140,7 +140,7 @@ fn a_request_is_relayed_when_it_is_forwarded_and_again_when_it_is_overdue() {
     assert!(relays(&stage) > 1);
 }
 
-/// The leader leaves its oldest junk overdue. It renews the rest faster than the member may relay, as soon as that is overdue.
+/// The leader leaves its oldest junk overdue. It renews the rest faster than the member may relay it.
 #[test]
 fn overdue_requests_take_turns_to_be_relayed_however_the_leader_renews_its_junk() {
     let (mut stage, mut tip) = settled();
@@ -150,13 +150,15 @@ fn overdue_requests_take_turns_to_be_relayed_however_the_leader_renews_its_junk(
     }
     let censored = request(&mut stage);
     stage.submit(censored.clone());
+    let mut renewed = Vec::new();
     for _ in 0..5 {
         let (began, before) = (stage.now.instant, stage.actions.len());
-        for _ in 0..4 {
-            let junk = [2, 2, 3, 3].map(|author| stage.peers.entry(author, stage.now.time, futile()));
-            junk.iter().for_each(|junk| stage.submit(junk.clone()));
-            lead(&mut stage, &mut tip, Duration::from_millis(500));
-            tip = stage.peers.build_of(&tip, 0, stage.now.time, junk.into());
+        for author in [2, 3, 99].repeat(10) {
+            renewed.push(stage.peers.entry(author, stage.now.time, futile()));
+            stage.submit(renewed[renewed.len() - 1].clone());
+            stage.run_for(MOMENT / 3);
+            let served = renewed.drain(..renewed.len().saturating_sub(5)).collect();
+            tip = stage.peers.build_of(&tip, 0, stage.now.time, served);
             certify(&mut stage, &tip);
         }
         let relayed = Vec::from_iter(stage.actions[before..].iter().filter_map(|action| match action {
@@ -228,6 +230,25 @@ fn an_order_earns_its_bearer_a_share_only_until_it_is_carried_out() {
         assert_eq!(guaranteed_forwards(&stage), guaranteed);
         lead(&mut stage, &mut tip, Duration::from_secs(1));
         assert_eq!(stage.complaint(), Some(View(1)));
+    }
+}
+
+#[test]
+fn a_revoked_user_has_no_account_of_her_own_in_the_pool() {
+    for (revoked, guaranteed) in [(false, 4), (true, 2)] {
+        let (mut stage, tip) = settled();
+        let user = Record::User(User { key: key("identity", 50).public(), name: "una".into(), revoked });
+        let publish = Command::Publish(vec![(VersionNumber(0), user)]);
+        let order =
+            Order::new(stage.peers.rules.directory.cluster, publish).signed_by(&key("administrator", 0));
+        let tip = stage.block_of(&tip, 0, vec![Op::Order(Box::new(order))]);
+        certify(&mut stage, &tip);
+        stage.run_for(MOMENT / 3);
+        for author in [99, 99, 50, 50] {
+            let entry = stage.peers.entry(author, stage.now.time, futile());
+            stage.submit(entry);
+        }
+        assert_eq!(guaranteed_forwards(&stage), guaranteed);
     }
 }
 

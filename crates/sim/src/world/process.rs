@@ -8,7 +8,7 @@ use std::time::Duration;
 use keel_adversary::Adversary;
 use keel_chunks::ChunkServer;
 use keel_consensus::Consensus;
-use keel_machine::admission::{Admission, Refusal};
+use keel_machine::admission::{Account, Admission, Refusal};
 use keel_machine::{Action, Context, Input, Instant, Machine, Notice, Now, Part, Peer};
 use keel_proof::{Role, Work};
 use keel_reads::ReadServer;
@@ -135,6 +135,10 @@ impl Process {
 
     pub fn ring_thread_time(&self) -> Duration {
         self.thread_of(Part::Consensus).map_or(Duration::ZERO, |at| self.threads[at].timed.time_spent)
+    }
+
+    pub fn account(&self, now: Now, peer: Peer) -> Account {
+        self.admission.account(now.instant, peer)
     }
 
     fn thread_of(&self, part: Part) -> Option<usize> {
