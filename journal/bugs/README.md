@@ -16,6 +16,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
 - [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
+- [G7a](G7a.md): a revoked user's connections keep her share of a server
 - [H13g](H13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
 - [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
@@ -58,6 +59,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H13c](H13c.md): `admin sign` refuses an honest recovery after a higher lock has turned up
 - [H19a](H19a.md): an order whose reservation was voided can still be followed
 - [H20a](H20a.md): an owner can put off her removal from a split project's later rings
+- [H20j](H20j.md): rounding keeps a split project from the last bytes of its limit
 - [H20g](H20g.md): a division by figures that are out of date lets a project exceed its limit
 - [H21](H21.md): a retried `DeleteBucket` removed a project that had been made since
 - [I3](I3.md): a retired administrator came back with an order that he had kept

@@ -158,6 +158,15 @@ fn a_split_project_can_use_all_of_its_quota_in_any_ring_and_no_more() {
     shell.fails("cp small keel://reef/b", 6, "quota");
 }
 
+#[test]
+fn a_save_fits_exactly_under_limits_that_do_not_divide_evenly_among_the_rings() {
+    Shell::new(&Cluster::start()).script(
+        "keel project create reef; for at in f m; do keel admin split --at reef/$at --yes; done
+         keel project set reef --quota 1001B; keel admin set-quota reef 1001B --yes
+         head -c 1001 /dev/urandom > all; keel cp all keel://reef/z",
+    );
+}
+
 #[tokio::test]
 async fn room_that_a_writer_left_between_two_rings_is_not_lost() {
     use keel_proof::room::GiveRoom;

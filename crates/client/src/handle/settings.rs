@@ -198,12 +198,20 @@ fn shares_of(project: ProjectId, quota: u64, parts: &[Certified<Ledger>]) -> Quo
 }
 
 /// Divides a quota among rings that hold these numbers of bytes. Each ring gets what it holds, and an equal share
-/// of the rest. If the rings already hold more than the quota, it is divided in proportion.
+/// of the rest. If the rings already hold more than the quota, it is divided in proportion. The bytes that
+/// rounding leaves go to the first rings, so that the shares add up to the quota.
 pub fn divide_quota(quota: u64, held: &[u64]) -> impl Iterator<Item = u64> {
     let total: u128 = held.iter().copied().map(u128::from).sum();
-    held.iter().map(move |bytes| match u128::from(quota).checked_sub(total) {
+    let rounded_down = held.iter().map(move |bytes| match u128::from(quota).checked_sub(total) {
         Some(room) => bytes + room as u64 / held.len() as u64,
         None => (u128::from(*bytes) * u128::from(quota) / total) as u64,
+    });
+    let mut left = quota - rounded_down.clone().sum::<u64>();
+    rounded_down.zip(held).map(move |(share, bytes)| {
+        // No ring may have room while the project has none.
+        let extra = left.min((total < quota.into() || share < *bytes).into());
+        left -= extra;
+        share + extra
     })
 }
 
@@ -223,10 +231,11 @@ pub fn needs_dividing_again(limit: Limit, before: &[Certified<Ledger>], after: &
 #[cfg(test)]
 mod tests {
     #[test]
-    fn the_parts_of_a_quota_add_up_to_it_at_most() {
+    fn the_parts_of_a_quota_add_up_to_it() {
         let divide = |quota, held| Vec::from_iter(super::divide_quota(quota, held));
         assert_eq!(divide(100, &[120]), [100]);
-        assert_eq!(divide(100, &[0, 9, 50]), [13, 22, 63]);
+        assert_eq!(divide(100, &[0, 9, 50]), [14, 23, 63]);
+        assert_eq!(divide(100, &[0, 50, 51]), [0, 50, 50]);
         assert_eq!(divide(100, &[0, u64::MAX, u64::MAX]), [0, 50, 50]);
     }
 }

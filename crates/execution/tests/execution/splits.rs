@@ -187,6 +187,19 @@ fn the_halves_of_a_project_have_no_more_than_its_quota_between_them() {
     }
 }
 
+// Known issue H20j.
+#[test]
+#[should_panic(expected = "the split has lost room")]
+fn the_halves_of_a_project_have_all_of_its_quota_between_them() {
+    let mut lower = Ring::holding(numbered(50));
+    assert_eq!(lower.run(OWNER, file(""), Op::Configure(vec![Setting::Quota(Some(601))])), DONE);
+    assert_eq!(lower.split(Some("0045")), DONE);
+    let mut upper = lower.child_ring();
+    [&mut lower, &mut upper].into_iter().for_each(|half| half.idle(2));
+    let shares = [&lower, &upper].map(|half| half.counted().allowance().unwrap());
+    assert!(shares[0] + shares[1] >= 601, "the split has lost room: {shares:?}");
+}
+
 #[test]
 fn rings_that_split_after_a_quota_was_divided_share_their_part_of_it() {
     let divide = |shares: &[(&str, u64)]| {
