@@ -144,10 +144,8 @@ fn a_request_is_relayed_when_it_is_forwarded_and_again_when_it_is_overdue() {
 #[test]
 fn overdue_requests_take_turns_to_be_relayed_however_the_leader_renews_its_junk() {
     let (mut stage, mut tip) = settled();
-    for author in [0, 0] {
-        let junk = stage.peers.entry(author, stage.now.time, futile());
-        stage.submit(junk);
-    }
+    let junk = stage.peers.entry(0, stage.now.time, futile());
+    stage.submit(junk);
     let censored = request(&mut stage);
     stage.submit(censored.clone());
     let mut renewed = Vec::new();
@@ -157,7 +155,8 @@ fn overdue_requests_take_turns_to_be_relayed_however_the_leader_renews_its_junk(
             renewed.push(stage.peers.entry(author, stage.now.time, futile()));
             stage.submit(renewed[renewed.len() - 1].clone());
             stage.run_for(MOMENT / 3);
-            let served = renewed.drain(..renewed.len().saturating_sub(5)).collect();
+            // So few wait that they fit in the member's share, since it relays what it guarantees first.
+            let served = renewed.drain(..renewed.len().saturating_sub(2)).collect();
             tip = stage.peers.build_of(&tip, 0, stage.now.time, served);
             certify(&mut stage, &tip);
         }
