@@ -20,6 +20,7 @@ mod observation;
 mod once;
 mod order;
 mod recency;
+mod sync_answers;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -32,6 +33,7 @@ use keel_proof::ServerId;
 
 pub use durability::{is_durable, receipt_is_backed_by_disk, saved_chunks};
 pub use keys::LoggedKeys;
+pub use sync_answers::SyncAnswers;
 pub use vote_monitor::VoteMonitor;
 
 use crate::Node;

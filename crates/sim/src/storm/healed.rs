@@ -27,6 +27,9 @@ const ROUNDS: u32 = 6;
 /// as the members tolerate.
 const ROUND: Duration = Duration::from_millis(600);
 
+/// How long a member may go on waiting once it has enough answers. It allows for rule R1's short wait, and a slow processor.
+const ANSWER_SLACK: Duration = Duration::from_secs(2);
+
 /// The promise that known issue B13a breaks.
 pub const LATE_FOR_A_SILENT_MEMBER: &str = "a silent member holds up no restart";
 
@@ -52,7 +55,8 @@ impl Late {
 /// Runs a check of liveness. Known issue B13a: if members restart together and one that lies or is lost does not answer,
 /// rule R1 has them wait for up to [`LONG_GRACE`], and their other rings for up to [`LOG_CHECK`]. If all that was late needs
 /// a ring which was held up in that way, the storm fails with [`LATE_FOR_A_SILENT_MEMBER`]. But it first checks each ring
-/// again as soon as that ring is free, and runs to its end, so that this failure hides no other.
+/// again as soon as that ring is free, and runs to its end, so that this failure hides no other. Nothing is put down
+/// to B13a if a member went on waiting although enough answers had reached it.
 fn check_liveness<T>(sim: &mut Sim, check: impl Fn(&mut Sim) -> Result<T, Late>) -> Result<T, Violation> {
     let began = sim.now();
     let mut late = match check(sim) {
@@ -69,6 +73,12 @@ fn check_liveness<T>(sim: &mut Sim, check: impl Fn(&mut Sim) -> Result<T, Late>)
     let has_waited = |ring| waits.keys().any(|seat| seat.0 == ring);
     let has_ended = |sim: &Sim, seat| sim.long_waits.get(seat).is_none_or(|(_, gave_up)| gave_up.is_some());
     let last_report = waits.values().map(|(reported, _)| *reported).max().unwrap_or_default();
+    let waited_needlessly = |sim: &Sim| {
+        let needless = |seat: &(RingId, _)| {
+            sim.sync_answers.needless_wait(*seat, &sim.members(seat.0), began..sim.now())
+        };
+        waits.keys().filter_map(needless).any(|time| time > ANSWER_SLACK)
+    };
 
     if !late.is_all_due_to(has_waited) {
         let was_held = |ring| {
@@ -80,6 +90,7 @@ fn check_liveness<T>(sim: &mut Sim, check: impl Fn(&mut Sim) -> Result<T, Late>)
         }
         sim.run_for((last_report + LOG_CHECK).saturating_sub(sim.now()));
         late = match check(sim) {
+            Ok(_) if waited_needlessly(sim) => return Err(late.violation),
             Ok(value) => {
                 sim.late.get_or_insert(known);
                 return Ok(value);
@@ -89,7 +100,9 @@ fn check_liveness<T>(sim: &mut Sim, check: impl Fn(&mut Sim) -> Result<T, Late>)
     }
     let left = (last_report + LONG_GRACE).saturating_sub(sim.now());
     sim.run_until(left, |sim| waits.keys().all(|seat| has_ended(sim, seat)));
-    if !late.is_all_due_to(|ring| waits.keys().any(|seat| seat.0 == ring && has_ended(sim, seat))) {
+    if waited_needlessly(sim)
+        || !late.is_all_due_to(|ring| waits.keys().any(|seat| seat.0 == ring && has_ended(sim, seat)))
+    {
         return Err(late.violation);
     }
     sim.late.get_or_insert(known);
@@ -230,6 +243,9 @@ fn all_saved(sim: &Sim, calls: &[CallId]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+    use std::rc::Rc;
+
     use keel_proof::ServerId;
     use keel_proof::limits::REQUEST_LIFETIME;
     use keel_wire::Message;
@@ -263,5 +279,32 @@ mod tests {
     fn a_wait_in_one_ring_excuses_another_only_for_as_long_as_it_holds_that_up() {
         assert_eq!(verdict(Duration::ZERO), LATE_FOR_A_SILENT_MEMBER);
         assert_eq!(verdict(Duration::from_secs(45)), "saves resume");
+    }
+
+    /// The liar's answers are lost, but the checker is told that they have arrived. So the members seem to ignore them.
+    #[test]
+    fn a_wait_excuses_nothing_once_every_member_has_answered() {
+        let mut sim = Sim::new(0, Shape::tolerating(1), Detail::Nothing);
+        sim.run_for(Duration::from_secs(2));
+        recover(&mut sim).unwrap();
+        let (liar, lost) = (ServerId(3), Rc::new(RefCell::new(Vec::new())));
+        sim.attack(&[liar], keel_adversary::Attack::FalseSizes);
+        let kept = Rc::clone(&lost);
+        sim.lose(move |from, to, message| match (to, message) {
+            (Node::Server(to), Message::Consensus(ToConsensus::Member { .. }))
+                if from == Node::Server(liar) =>
+            {
+                kept.borrow_mut().push((to, message.clone()));
+                true
+            }
+            _ => false,
+        });
+        sim.shape.servers().into_iter().for_each(|server| sim.cut_power(server));
+        sim.shape.servers().into_iter().for_each(|server| sim.start(server));
+        sim.run_for(Duration::from_secs(2));
+        for (to, message) in lost.take() {
+            sim.sync_answers.delivered(sim.now(), liar, to, &message);
+        }
+        assert_eq!(recover(&mut sim).err().or(sim.late).unwrap().promise, "saves resume");
     }
 }

@@ -29,6 +29,8 @@ impl Sim {
             return;
         }
         self.trace_fault(format_args!("s{server} starts"));
+        self.long_waits.retain(|(_, waiter), _| *waiter != server);
+        self.sync_answers.started(server);
         for index in self.all_hosts_of(server) {
             let (host, mut effects) = (&mut self.hosts[index], Vec::new());
             let context = Context {
