@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use keel_machine::Peer;
 use keel_proof::{Hash, RingId, ServerId};
 use keel_wire::Message;
 use keel_wire::consensus::{ToConsensus, ToMember};
@@ -20,6 +21,8 @@ pub struct SyncAnswers {
 #[derive(Default)]
 struct Sync {
     nonce: Hash,
+    /// The members that it was sent to. A server that is behind, or has left, may know other members than the ring has.
+    asked: BTreeSet<ServerId>,
     /// When each member first answered, and when it first did so in touch.
     answered: BTreeMap<ServerId, Duration>,
     in_touch: BTreeMap<ServerId, Duration>,
@@ -37,14 +40,16 @@ impl SyncAnswers {
         self.accusations.insert((accuser, accused));
     }
 
-    pub fn sent(&mut self, from: ServerId, message: &Message) {
+    pub fn sent(&mut self, from: ServerId, to: Peer, message: &Message) {
         if let Some((ring, &ToMember::GetSyncInfo { nonce })) = to_member(message)
+            && let Peer::Server(to) = to
             && nonce != Hash::default()
         {
             let sync = self.syncs.entry(from).or_default().entry(ring).or_default();
             if sync.nonce != nonce {
                 *sync = Sync { nonce, ..Sync::default() };
             }
+            sync.asked.insert(to);
         }
     }
 
@@ -73,6 +78,9 @@ impl SyncAnswers {
         during: Range<Duration>,
     ) -> Option<Duration> {
         let sync = self.syncs.get(&server)?.get(&ring)?;
+        if !members.contains(&server) || !sync.asked.iter().all(|asked| members.contains(asked)) {
+            return None;
+        }
         let counts = |it: &&ServerId| **it != server && !self.accusations.contains(&(server, **it));
         let nth = |answers: &BTreeMap<ServerId, Duration>, n: usize| {
             let mut times = Vec::from_iter(members.iter().filter(counts).filter_map(|it| answers.get(it)));

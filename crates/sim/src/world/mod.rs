@@ -305,7 +305,7 @@ impl Sim {
         } else if self.hosts[index].speaks_to(self.node(to)) {
             self.violations
                 .extend(self.vote_monitor.sent(self.event_queue.now, server, &message, &self.suspects).err());
-            self.sync_answers.sent(server, &message);
+            self.sync_answers.sent(server, to, &message);
             self.send(Peer::Server(server), self.hosts[index].side(), to, message);
         }
     }
