@@ -337,6 +337,20 @@ async fn an_order_for_a_project_applies_though_its_ring_has_yet_to_hear_of_the_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_order_for_a_split_project_applies_though_its_rings_have_yet_to_hear_of_the_administrators() {
+    let cluster = Cluster::start();
+    Shell::new(&cluster).script("for at in f m; do keel admin split --at demo/$at --yes; done");
+    let (user, signers) = (cluster.profile().connect().unwrap(), vec![cluster.profile().key().clone()]);
+    let project = user.client().project("demo").await.unwrap();
+    let ledgers = user.ledgers(project.id, Recency::Fresh).await.unwrap();
+    let heir = subject(SetOwner, 0).public();
+    publish_rotation(&cluster).await.set_owner(&signers, project.clone(), heir).await.unwrap();
+    publish_rotation(&cluster).await.set_cap(&signers, project.clone(), &ledgers, Some(1000)).await.unwrap();
+    let members = user.members(project.id, Recency::Fresh).await.unwrap();
+    assert!(members.len() == 3 && members.iter().all(|listed| *listed == members[0]), "{members:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_missed_a_change_of_administrators_follows_their_recovery_of_a_ring_that_missed_it_too()
 {
     let mut scene = Scene::new().await;
