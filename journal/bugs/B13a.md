@@ -29,8 +29,9 @@ and the tests take it for an expected failure. To be counted as this bug, an hon
 which it reports as `gave_up_on_silent_member`, or must still have been waiting when the check failed. A liar that is nearly silent can end the wait at any time (`heard_from_enough_members`), and until then the
 member's other rings wait too, for up to 10 s ([K59](K59.md)). Everything that was late must need a ring that was held up in one of those ways. Each such ring is checked again once it is free, with the same limit, and the storm runs on, so that any other failure comes first.
 
-At first a wait in any ring excused all. That hid a planted bug which held the other rings for 40 s, and the storms now catch it. They also catch a member that waits for ever. The checker still takes a member's word for when its wait ends.
-So a member that went on waiting for 40 s after all had answered passed for this bug in storms with a liar, though other seeds of the batch caught it.
+At first a wait in any ring excused all. That hid a planted bug which held the other rings for 40 s, and the storms now catch it. They also catch a member that waits for ever. Then the checker still took a member's word for when its wait ended,
+so one that went on waiting after all had answered passed for this bug in storms with a liar. Now the simulator notes the answers that it delivers (`sim/src/check/sync_answers.rs`), and excuses nothing if a member waits for 2 s more
+once it has enough. It does not count the answers of a server that the member has accused. A wait from before a member's last start no longer counts either.
 
 Storms 3200138 and 3200758, and 3100281 and 3100687 of the handovers, had waits that ended early. Printing whom each waiting member had not heard showed that it was only liars.
 So it was in storms 5000019 and 5001108. Their waits ended 7 and 10 s into a read that has 10 s, just before the check failed, so they fail under the plain name "what is saved can be read".
@@ -38,4 +39,4 @@ So it was in storms 5000019 and 5001108. Their waits ended 7 and 10 s into a rea
 ## Tests
 
 In `sim/tests/restarts.rs`: the expected failure `a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive`, and `members_wait_as_long_for_the_intact_one_however_new_their_old_disks_are`,
-which catches the planted bug `r1-short-wait-after-a-short-outage`. The checker's own test is `a_wait_in_one_ring_excuses_another_only_for_as_long_as_it_holds_that_up`.
+which catches the planted bug `r1-short-wait-after-a-short-outage`. The checker's own tests are `a_wait_in_one_ring_excuses_another_only_for_as_long_as_it_holds_that_up` and `a_wait_excuses_nothing_once_every_member_has_answered`.

@@ -32,6 +32,7 @@ One more small read at each server that is asked for pages, and one more lookup 
 ## Tests
 
 `updates::a_server_is_told_who_reads_before_it_is_asked_for_a_page` and `..._of_the_catalog` in `client/tests/core`, and `serving::an_enrolled_user_is_known_by_her_introduction_though_she_has_no_right` in `reads/tests/reads`.
+`an_enrolled_user_without_the_right_is_refused_beside_a_strangers_flood` in `cli/tests/cluster/hostile_clients` runs the flood against real servers.
 The planted bugs are `introduction-left-out-of-listings`, `introduction-left-out-of-the-catalogs-pages` and `introduction-needs-a-right`. The probe `flooded` in `audit/promise-check` prints the times of listings.
 
 ## Limits

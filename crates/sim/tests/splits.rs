@@ -379,6 +379,7 @@ fn a_ring_whose_epoch_chain_fills_half_of_a_frame_is_not_split() {
     let job = sim.operate(async move |operator| {
         let mut survey = operator.survey().await;
         assert!(operator.plan_split(&survey, ring, None).is_ok());
+        assert!(survey.long_histories().is_empty());
         let mut bytes = 0;
         while bytes <= FRAME_BYTES / 2 {
             let surveyed = survey.rings.get_mut(&ring).unwrap();
@@ -386,6 +387,7 @@ fn a_ring_whose_epoch_chain_fills_half_of_a_frame_is_not_split() {
             bytes += encode(&handover).len();
             surveyed.epoch_chain.extend(&Verifier::default(), &[handover]).unwrap();
         }
+        assert_eq!(survey.long_histories(), survey.rings[&ring].committee().servers().collect());
         operator.plan_split(&survey, ring, None).map(drop)
     });
     let refusal = sim.finish(&job, JOB).unwrap().unwrap_err();

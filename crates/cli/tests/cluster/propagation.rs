@@ -214,6 +214,12 @@ async fn a_ring_that_was_down_gets_every_change_and_until_then_nobody_says_that_
     );
     let members = scene.owner.members(scene.project.id, Recency::NEVER_BACKWARD).await.unwrap();
     assert_ne!(members[0], members[1]);
+    let access = scene.owner.access(scene.project.id, Recency::NEVER_BACKWARD).await.unwrap();
+    let shown_for = |key| access.iter().find(|it| it.who.key == key).map(|it| (it.right, it.in_step));
+    for (key, right) in members[1].iter().filter(|(key, _)| !members[0].contains_key(key)) {
+        assert_eq!(shown_for(*key), Some((Some(*right), false)), "a right that only the later ring has");
+    }
+    assert_eq!(shown_for(scene.owner.key()), Some((Some(Right::Own), true)));
     let listed =
         succeeds(&mut scene.cluster.keel("una", &["project", "members", "reef", "--max-stale", "1h"]));
     let shown = succeeds(&mut scene.cluster.keel("una", &["project", "show", "reef", "--max-stale", "1h"]));
