@@ -1,24 +1,32 @@
 # Q2: after a second recovery, a primary accused an honest secondary
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
-It was seen twice before the recovery's rules were restated, and nothing of those runs was kept. It could not be made to show again, so no test is expected to fail. That does not prove that it is gone.
+It was seen twice, and nothing of those runs was kept. Scripted pairs of recoveries did not show it again.
+
+We then simulated 400 random pairs, with servers that were cut off or restarted and jobs that were interrupted, on the code of the first sightings (308ffa30). In one, a follower of the catalog accused its honest parent just after a recovery:
+"pushed blocks do not lead to their certificate". The same 400 seeds showed nothing on the later code, but the cause was still there. A test that aims at it had a primary accuse its site's secondary.
 
 ## Cause
 
-Not known. The likeliest is [H19](H19.md): a second recovery could give an epoch a second successor, and a certificate of one does not verify under the other. That is now left only in the case of [H19a](H19a.md).
-By reading, an offer or a push from an epoch that has ended, or one that skips epochs, is passed over without blame.
+A server keeps its last 15 s of blocks for its followers, and forgot them only if its next state did not continue from its *height*. A recovery can drop a follower's last headers, and the follower then copies the state.
+If that state was at exactly its old height, it kept the dropped blocks, and pushed them under the new certificate to any follower that was behind. That follower took it for a liar, and left it. Nothing false was accepted.
+
+A primary with no seat in the catalog follows it through a secondary, which is how a primary came to be the accuser. One recovery is enough.
+
+That this was the cause of the first two sightings is likely, and cannot be proved. Two successors of one epoch, which [H19](H19.md) allowed and [H19a](H19a.md) still can, would by reading bring about an accusation too.
 
 ## Fix
 
-None.
+`Chain::advance`, in `reads/src/chain.rs`, keeps the older blocks only if the new ones build on the *header* that it holds, or the header is unchanged.
 
 ## Cost
 
-None.
+One more hash of a header each time that a server's state advances.
 
 ## Tests
 
-`nobody_accuses_an_honest_secondary_after_two_recoveries` in `sim/tests/seats/successors.rs` makes the second recovery at five moments, with a secondary that keeps up and one that does not. Run once with 20 more seeds, which makes 200 pairs of recoveries, it showed no accusation either. Every storm fails on a false accusation too.
+`a_secondary_pushes_no_block_that_a_recovery_has_dropped` in `reads/tests/reads/following.rs`, with the planted bug `recovery-leaves-dropped-blocks-after-a-copy`.
+`nobody_accuses_an_honest_secondary_after_two_recoveries` in `sim/tests/seats/successors.rs` passes without the fix too. Every storm fails on a false accusation.

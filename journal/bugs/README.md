@@ -36,7 +36,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K73a](K73a.md): an index keeps its first size when `memory_bytes` is lowered
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
-- [Q2](Q2.md): after a second recovery, a primary accused an honest secondary
 
 ## Narrowed
 
@@ -246,6 +245,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [M7c](M7c.md): a lying leaver kept out all of a project's large saves
 - [M8](M8.md): a bulk delete that did not match its checksum was carried out
 - [Q1](Q1.md): a power cut just after a recovery's order undid it
+- [Q2](Q2.md): after a second recovery, a primary accused an honest secondary
 - [Q3](Q3.md): a replayed fence with a lower header held up a recovery
 - [Q4](Q4.md): a client can miss that a recovery dropped its save
 - [Q5](Q5.md): one passing read error dropped a good chunk

@@ -89,7 +89,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete. | Open, in the tests. It does now refuse a message that is larger than a frame, and with crowds of clients it shows the collapses of saves in [G4](G4.md) and [G5](G5.md). |
 | K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Open, in the tests. The fixes in this folder added tests of some, but the list has not been gone through. |
 | Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Fixed: see [Q1](Q1.md). |
-| Q2 | Twice after a second recovery, a primary accused an honest secondary. | Not traced, and not known to be fixed. It could not be made to show again: see [Q2](Q2.md). |
+| Q2 | Twice after a second recovery, a primary accused an honest secondary. | Fixed, for the one cause that was found: see [Q2](Q2.md). The first sightings were not kept. |
 | Q3 | By reading, a replayed fence with a lower header may hold up a recovery. | Fixed: see [Q3](Q3.md). |
 | Q4 | By reading, the check for a save that a recovery has dropped compares only heights. | Fixed: see [Q4](Q4.md). |
 | Q5 | One passing read error makes a server forget an intact chunk. | Fixed: [Q5](Q5.md). |

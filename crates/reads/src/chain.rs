@@ -72,13 +72,15 @@ impl Chain {
         Tip { epoch_changes, certificate: certificate.clone() }
     }
 
-    /// Moves to a new snapshot, whose header is the last of `blocks`. If the blocks do not start right after our
-    /// header, the older blocks are dropped.
+    /// Moves to a new snapshot, whose header is the last of `blocks`. If the blocks do not build on our header,
+    /// the older blocks are dropped. Heights cannot tell that, since a recovery may put another header at ours.
     pub fn advance(&mut self, now: Instant, snapshot: Snapshot, blocks: Vec<Arc<Block>>) {
         let bytes = blocks.iter().map(|block| borsh::object_length(block).unwrap_or(0)).sum();
-        let begins =
-            blocks.first().map_or(snapshot.certificate.header.height.next(), |first| first.header.height);
-        if begins != self.header().height.next() || bytes > SEGMENT_BYTES {
+        let builds_on_ours = match blocks.first() {
+            Some(first) => first.header.parent == self.header().hash(),
+            None => snapshot.certificate.header == *self.header(),
+        };
+        if !builds_on_ours || bytes > SEGMENT_BYTES {
             self.forget_blocks();
         }
         if !blocks.is_empty() && bytes <= SEGMENT_BYTES {

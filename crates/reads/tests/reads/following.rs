@@ -309,6 +309,35 @@ fn followers_go_through_a_recovery_even_one_that_loses_their_header() {
     assert!(world.blamed().is_empty());
 }
 
+/// A primary with no seat in the catalog follows it through a secondary. A recovery drops the secondary's last three
+/// blocks, and the secondary copies a state that is lower than its own, as high, or higher.
+#[test]
+fn a_secondary_pushes_no_block_that_a_recovery_has_dropped() {
+    fn certify(world: &mut World, blocks: usize) {
+        for _ in 0..blocks {
+            let event = world.catalog.certify(world.now().time, Vec::new());
+            world.tell_all(world.catalog.members(), &event);
+        }
+    }
+    for blocks_since in 1..=5 {
+        let mut world = World::new(1);
+        let members = world.catalog.members();
+        let primary = world.directory.primaries().map(|it| it.id).find(|it| !members.contains(it)).unwrap();
+        world.run(ms(100));
+        let kept = world.catalog.last.clone();
+        world.meddler = Box::new(move |_, to, _| (to != primary).then_some(ms(0)));
+        certify(&mut world, 3);
+        world.run(ms(100));
+        world.catalog.recover(kept);
+        certify(&mut world, blocks_since);
+        world.run(ms(600));
+        world.silence(&[]);
+        world.run(ms(3000));
+        let blame = world.notices.iter().find(|(_, notice)| matches!(notice, Notice::Misbehaved { .. }));
+        assert!(blame.is_none(), "with {blocks_since} blocks since the recovery: {blame:?}");
+    }
+}
+
 #[test]
 fn everyone_learns_a_new_layout() {
     let mut world = World::new(6);
