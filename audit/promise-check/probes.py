@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Short scripted checks of the promises that need one exact situation. It needs root. `probes.py NAME OUT`"""
 
-import contextlib, json, os, re, shutil, signal, struct, sys, threading, time
+import contextlib, itertools, json, os, random, re, shutil, signal, struct, sys, threading, time
 from pathlib import Path
 
 if not os.environ.get("CHECK_INSIDE"):
@@ -13,7 +13,7 @@ import load as L
 from world import Host, Server, World, each, now, sh
 
 SIX = ["bergen", "boston", "hamburg", "lisbon", "miami", "seattle"]
-DOCTORED = "--doctored" in sys.argv  # `orders`, `managers`, `lost_keys` and `formats` then spoil their own situation, and must fail.
+DOCTORED = "--doctored" in sys.argv  # The probes from `orders` on then spoil their own situation, and must fail.
 failures = []
 
 
@@ -686,6 +686,154 @@ def formats():
     for n, (name, text) in enumerate(layouts.items()):
         (w.scratch / "bad.toml").write_text(spec if DOCTORED else text)
         expect("P92", keel(None, "admin", "init", w.scratch / "bad.toml", "--out", w.scratch / f"bad{n}")[0] != 0, f"a layout with {name} is refused")
+
+
+def shaken(servers, job):
+    """Does the job while one of the servers after another loses power."""
+    def shake():
+        for server in itertools.cycle(servers):
+            server.cut_power(), time.sleep(1), server.start()
+            until = now() + 30
+            while server.health()[0] != 200 and now() < until:
+                time.sleep(0.2)
+            if done.wait(1):
+                return
+
+    done = threading.Event()
+    (thread := threading.Thread(target=shake)).start()
+    try:
+        job()
+    finally:
+        done.set(), thread.join()
+
+
+def policy():
+    """P90, P91: with no policy, or a paused one, nothing moves. Then a dead primary is replaced, and not by one in `--except`."""
+    cluster(SIX + SIX[:2] * 2, SIX[:1])
+    ann = L.User(w, "ann", "bergen").enrol()
+    ann.insist("project", "create", "p", "--home", "bergen")
+    ann.put(("p", "a"), data := L.make("p", 2_500_000))
+    seats = lambda: {(ring["ring"], name) for ring in status()[1]["rings"] for name in ring["members"]}
+    dead = next(s for s in members(ring_of(ann, "keel://p/a")) if s.site in SIX[:2])
+    excepted = next(s for s in w.primaries if s.site == dead.site and s is not dead)
+    brisk = ["--replace-after", "10s", "--rest", "10s", "--period", "2s", "--larger-than", "1TB"]
+    expect("the probe", keel(None, "admin", "balance", "set", *brisk, "--except", *[s.name for s in w.primaries if (s is excepted) != DOCTORED])[0] == 0, "a policy is signed")
+    DOCTORED or keel(None, "admin", "balance", "pause")
+    before = seats()
+    dead.cut_power()
+    time.sleep(15)
+    (other := next(s for s in members("0") if s.site != dead.site)).stop(), other.start()
+    time.sleep(25)
+    expect("P90", seats() == before, "a paused policy moves nothing, also after a member of the catalog has restarted")
+    keel(None, "admin", "balance", "resume")
+    until = now() + 150
+    while any(name == dead.name for _, name in seats()) and now() < until:
+        time.sleep(3)
+    after = seats()
+    expect("P90", not any(name == dead.name for _, name in after), "once it is resumed, the dead primary is replaced in every ring")
+    expect("P91", not any(name == excepted.name for _, name in after - before), f"{excepted.name} is excepted, and gains no seat: {sorted(after - before)}")
+    sites = lambda some: {(ring, w.hosts[name].site) for ring, name in some if name != dead.name}
+    expect("P91", sites(before) <= sites(after) and len(after) == len(before), "no ring is smaller, and no live server's seat has left its site")
+    members(ring_of(ann, "keel://p/a"))[0].stop()
+    expect("P4", w.keel(ann.profile, "cat", "keel://p/a", site="bergen")[:2] == (0, data), "the file is there")
+
+
+def erasures():
+    """P76, P7: deleting one version by S3 erases that one alone, while members lose power and the ring splits."""
+    cluster(secondaries=SIX[:2])
+    ann, bob = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob"))
+    ann.insist("project", "create", "p"), bob.join(ann, "p")
+    s3, rng, kept, erased = L.Gateway(ann, 9000).s3, random.Random(), {key: {} for key in "az"}, []
+    s3.put_bucket_versioning(Bucket="p", VersioningConfiguration={"Status": "Enabled"})
+    read = lambda key, *words: w.keel(bob.profile, "cat", *words, f"keel://p/{key}", site="bergen")[:2]
+
+    def work(key):
+        versions = kept[key]
+        for step in range(40):
+            if len(versions) < 3 or rng.random() < 0.4:
+                data = L.make("p", rng.choice([100, 5000, 200_000]))
+                versions[int(s3.put_object(Bucket="p", Key=key, Body=data)["VersionId"])] = data
+                continue
+            victim = rng.choice([max(versions), *versions])
+            DOCTORED or s3.delete_object(Bucket="p", Key=key, VersionId=str(victim))
+            del versions[victim]
+            erased.append((key, victim))
+            got, listed = s3.get_object(Bucket="p", Key=key), s3.list_object_versions(Bucket="p", Prefix=key)["Versions"]
+            is_true = (int(got["VersionId"]), got["Body"].read()) == max(versions.items()) and [int(it["VersionId"]) for it in listed] == sorted(versions, reverse=True)
+            expect("P76", is_true and read(key) == (0, versions[max(versions)]), f"after {key} {victim} is deleted, the others are listed, and the newest is current")
+
+    split = lambda: (time.sleep(8), keel(None, "admin", "split", "--at", "p/m"))
+    keel(ann, "cp", "-", "keel://p/first", content=b"x")
+    shaken(members(ring_of(ann, "keel://p/first")), lambda: each(lambda job: job(), [split, lambda: work("a"), lambda: work("z")]))
+    each(Server.cut_power, w.servers), each(Server.start, w.servers)
+    time.sleep(5)
+    expect("P76", all(read(key, "--version", n) == (0, data) for key in kept for n, data in kept[key].items()), "after a power cut, each version that was not deleted is there under its id")
+    expect("P7", all(read(key, "--version", n) == (3, b"") for key, n in erased), f"and none of the {len(erased)} that were")
+
+
+def whole_folders():
+    """P57, P59, P63, P66: folders are copied, moved and deleted, and a download is killed, while members lose power."""
+    cluster(secondaries=SIX[:2])
+    ann, bob = (L.User(w, name, "bergen").enrol() for name in ("ann", "bob"))
+    ann.insist("project", "create", "p"), bob.join(ann, "p")
+    (source := ann.home / "in").mkdir()
+    sh(f"cd {source} && mkdir -m 750 empty sub && ln -s ../0 sub/link && for n in $(seq 0 199); do echo $n > $n; chmod $((n % 2 ? 640 : 755)) $n; touch -d @$((1500000000 + n)) $n; done")
+    describe = lambda folder: sh(f"cd {folder} && (find . -mindepth 1 ! -type f -printf '%p %y %m %l\\n'; find . -type f -printf '%p %m %Ts\\n' -exec cat {{}} +) | sort", capture_output=True).stdout
+    listing = lambda user, *words: [it["path"] for it in L.objects(w.keel(user.profile, *words, "ls", "-r", "keel://p/f/", site="bergen")[1])]
+
+    def copies():
+        for n, words in enumerate((["cp", "-r"], ["sync"])):
+            codes = keel(ann, *words, source, f"keel://p/c{n}")[0], keel(bob, *words, f"keel://p/c{n}", back := bob.home / f"back{n}")[0]
+            DOCTORED and (back / "7").chmod(0o600)
+            expect("P63", codes == (0, 0) and describe(back) == describe(source), f"{words[0]} keeps bytes, permissions, times, links and empty folders")
+
+    def moves():
+        ann.insist("cp", "-r", source, "keel://p/f/0")
+        count, seen, until = len(listing(bob)), [], now() + 20
+
+        def move():
+            while now() < until:
+                (at,) = {path.split("/")[1] for path in listing(ann)}
+                DOCTORED and keel(ann, "cp", "-", f"keel://p/f/{at}/more", content=b"x")
+                keel(ann, "mv", "-r", f"keel://p/f/{at}", f"keel://p/f/{int(at) + 1}")
+
+        def look(*words):
+            while now() < until:
+                seen.append(listing(bob, *words))
+
+        each(lambda job: job(), [move, look, lambda: look("--max-stale", "1h")])
+        folders = [{path.split("/")[1] for path in paths} for paths in seen]
+        expect("P57", all(len(paths) == count for paths in seen) and all(len(it) == 1 for it in folders), f"each of {len(seen)} listings has the folder whole, under one of {len(set().union(*folders))} names")
+
+    def races():
+        for n in range(12):
+            ann.insist("cp", "-r", source, folder := f"keel://p/r{n}")
+            words = ["mv", "-r", folder, f"{folder}-moved"] if n % 2 else ["rm", "-r", folder]
+            save = lambda: (time.sleep(0.04 * n), keel(bob, "cp", "--if-version", 1, "-", f"{folder}/99", content=b"newer"))[1]
+            (code, *_), (saved, *_) = each(lambda job: job(), [lambda: keel(ann, *words), save])
+            DOCTORED and keel(ann, "rm", f"{folder}/99")
+            stays = "newer" in [keel(bob, "cat", f"{name}/99")[1] for name in (folder, f"{folder}-moved")]
+            was_listed = words[0] == "rm" and code == 0  # The save came before the listing. Only the timing could tell otherwise.
+            expect("P59", saved in (0, 4) and code in (0, 4) and (saved == 4 or stays or was_listed), f"{words[0]} -r ({code}) races with a save ({saved})")
+
+    def download():
+        ann.put(("p", "large"), data := L.make("p", 40_000_000))
+        (folder := bob.home / "down").mkdir()
+        w.desks["bergen"].narrow(40)
+        received = lambda: json.loads(sh(f"ip -j -s link show {w.desks['bergen'].link}", capture_output=True).stdout)[0]["stats64"]["tx"]["bytes"]
+        for _ in range(6):
+            code = keel(bob, "cp", "keel://p/large", folder / "large", limit=4)[0]
+            expect("P66", (folder / "large").read_bytes() == data if code == 0 else not (folder / "large").exists(), "a download that is killed leaves no wrong file")
+            parts = list(folder.glob(".keel-*.part"))
+            if code == 0 or parts and parts[0].stat().st_blocks * 512 > 20e6:
+                break
+        DOCTORED and [part.unlink() for part in parts]
+        before = received()
+        expect("P66", keel(bob, "cp", "keel://p/large", folder / "large")[0] == 0 and (folder / "large").read_bytes() == data, "the next gets the file")
+        expect("P66", received() - before < len(data), f"and resumes: it took {received() - before} bytes")
+
+    keel(ann, "cp", "-", "keel://p/first", content=b"x")
+    shaken(members(ring_of(ann, "keel://p/first")), lambda: [job() for job in (copies, moves, races, download)])
 
 
 if __name__ == "__main__":
