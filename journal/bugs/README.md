@@ -17,7 +17,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
 - [G7a](G7a.md): a revoked user's connections keep her share of a server
-- [H13g](H13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
 - [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
 - [K26](K26.md): a member that copies slowly collects nothing
@@ -188,6 +187,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [H13d](H13d.md): `admin sign` accepts a recovery that f+1 to 2f members confirm, with nobody named as lost
 - [H13e](H13e.md): the keys of an abandoned `rotate` get a working ring into a recovery's plan
 - [H13f](H13f.md): `recover` said that it was done, and had passed over a stopped ring
+- [H13g](H13g.md): a move that was ordered before a recovery seated a named liar, and stopped a ring
 - [H14](H14.md): after `rotate`, a server that was copying a ring was never admitted
 - [H15](H15.md): a server started on the data of another cluster, and destroyed it
 - [H16](H16.md): ten seconds of clocks 40 days ahead stopped every ring, and erased the history

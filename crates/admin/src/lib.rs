@@ -28,6 +28,7 @@ mod split;
 mod survey;
 mod takeover;
 mod transport;
+mod withdraw;
 
 pub use error::Error;
 pub use evidence_file::EvidenceFile;
@@ -42,3 +43,4 @@ pub use remote::Remote;
 pub use split::{Halves, Limits};
 pub use survey::{RingSurvey, Seat, Survey};
 pub use transport::{Heard, Question, Transport};
+pub use withdraw::Withdrawal;

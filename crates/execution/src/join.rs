@@ -38,8 +38,13 @@ impl Execution {
         let current = &*self.rules.committee;
         self.verify_proven_order(proven_order)?;
         let member_change = proven_order.member_change().ok_or(Refusal::Invalid)?;
-        let joiner = member_change.joiners().find(|joiner| joiner.identity == request.author);
-        let joiner = joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?);
+        let joiner = if member_change.keeps_members() && proven_order.decision.is_none() {
+            // Rule F8. Nobody joins, so a member asks for the seat that it has.
+            *current.members.iter().find(|member| member.identity == request.author).ok_or(Refusal::Denied)?
+        } else {
+            let joiner = member_change.joiners().find(|joiner| joiner.identity == request.author);
+            joiner.ok_or(Refusal::Denied)?.voting_with(self.possessed_key(request, offer)?)
+        };
         // A server that has been removed may have been stolen, with an order for it still open.
         require(!self.state.is_revoked(&joiner.identity)?, Refusal::Denied)?;
         let time = self.time_for(proven_order);

@@ -163,6 +163,16 @@ fn nobody_signs_a_recovery_with_a_false_voting_key_or_header() {
     assert!(succeeded, "{said}");
 }
 
+#[test]
+fn recover_withdraws_the_moves_of_a_ring_that_could_seat_a_named_server() {
+    let mut cluster = Installation::running();
+    cluster.add(&["a-2"]);
+    cluster.stop("d-1", Signal::KILL);
+    let said = succeeds(&mut cluster.order(&["recover", "--lost", "d-1,a-2"]));
+    assert!(said.contains("(the catalog): withdraw any unfinished move"), "{said}");
+    succeeds(&mut cluster.order(&["invite", "una"]));
+}
+
 /// The servers may refuse a recovery order for its date (rule F6).
 #[test]
 fn a_recovery_that_is_run_again_has_its_order_signed_anew_only_if_it_was_used() {

@@ -1,7 +1,7 @@
 //! Carrying out the administrators' proven orders.
 //!
 //! - *Change members.* A server that is to join follows the ring without voting, copies its data, and only then
-//!   asks for the handover: see `membership`.
+//!   asks for the handover: see `membership`. If nobody is to join, a member asks at once (rule F8).
 //! - *Fence* (rule F1). A member stops voting in this epoch for good, and says so once that is synced. Everything
 //!   that was ever saved is then at or below the highest held lock of the fenced members.
 //! - *Reserve* (rule F4). A member is fenced, and notes which successor the administrators mean to give this epoch.
@@ -77,6 +77,12 @@ impl Replica {
             {
                 if member_change.applies_to(self.pbft.committee(), ctx.now.time) {
                     self.begin_joining(ctx, proven_order);
+                }
+            }
+            Command::ChangeMembers(member_change) if member_change.keeps_members() => {
+                if self.is_member() && member_change.applies_to(self.pbft.committee(), ctx.now.time) {
+                    let (epoch, voting) = (self.pbft.committee().epoch, ctx.offer(self.ring()));
+                    self.ask_for_epoch(ctx, Op::Join { proven_order: Box::new(proven_order), epoch, voting });
                 }
             }
             Command::Split(split) if split.ring == self.ring() => {

@@ -242,6 +242,23 @@ fn no_order_applies_again_at_any_later_state() {
     }
 }
 
+#[test]
+fn a_move_that_keeps_the_members_voids_the_others_and_only_a_member_submits_it_once() {
+    let mut cluster = Cluster::new();
+    let (open, before) =
+        (cluster.sign(cluster.move_to(SPARE)), Committee::clone(&cluster.ring.rules.committee));
+    let withdrawal = cluster.sign(cluster.move_to(3));
+    let (proven_order, voting) = (cluster.proven(&[], &withdrawal), offer(50 + SPARE, IDENTITY + SPARE));
+    let join = Op::Join { proven_order, epoch: before.epoch, voting };
+    assert_eq!(cluster.ring.run(IDENTITY + SPARE, file(""), join), Outcome::Refused(Refusal::Denied));
+
+    assert_eq!(cluster.submit(&withdrawal), DONE);
+    assert_eq!(cluster.ring.rules.committee.members, before.members);
+    cluster.assert_void(&open);
+    cluster.assert_void(&withdrawal);
+    cluster.apply(cluster.move_to(SPARE));
+}
+
 /// Signs each kind of order and holds it back while `meanwhile` runs.
 fn held_back(meanwhile: impl Fn(&mut Cluster)) {
     for kind in 0..commands(&Cluster::new()).len() {

@@ -169,6 +169,11 @@ impl MemberChange {
             && committee.servers().eq(self.from.iter().copied())
     }
 
+    /// Whether this move changes only the seating, and so withdraws the ring's other moves (rule F8).
+    pub fn keeps_members(&self) -> bool {
+        self.to.iter().map(|next_member| next_member.server).eq(self.from.iter().copied())
+    }
+
     pub fn joiners(&self) -> impl Iterator<Item = &NextMember> {
         self.to.iter().filter(|next_member| !self.from.contains(&next_member.server))
     }

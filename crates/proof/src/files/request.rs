@@ -64,7 +64,8 @@ pub enum Op {
         epoch: Epoch,
         voting: OfferedKey,
     },
-    /// A server that has copied the ring's data asks, under its identity key, for the seat it was given.
+    /// A server that has copied the ring's data asks, under its identity key, for the seat it was given. If the
+    /// order keeps the members, any of them asks, and `voting` is ignored (rule F8).
     Join {
         proven_order: Box<ProvenOrder>,
         epoch: Epoch,

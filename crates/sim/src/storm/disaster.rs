@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keel_admin::Error as JobError;
+use keel_admin::{Error as JobError, Operator, Recovered, Withdrawal};
 use keel_adversary::Attack;
 use keel_proof::{RingId, ServerId};
 
 use super::injector::FaultInjector;
 use super::load::Load;
 use crate::check::{Verdict, require};
-use crate::{Job, SeededRng, Sim, key};
+use crate::{Job, SeededRng, Sim, SimTransport, key};
 
 /// How long a recovery may take. It is longer than any of the command's own timeouts.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
@@ -104,18 +104,32 @@ impl Disaster {
     fn begin_recovery(&self, sim: &mut Sim) -> Job<Result<(), JobError>> {
         let lost = self.named.clone();
         sim.trace_fault(format_args!("the operator recovers from the loss of {lost:?}"));
-        sim.operate(async move |operator| {
-            let plans = operator.plan_recovery(&operator.survey().await, &lost).await;
-            let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
-            let results = operator.recover(&vec![key("administrator", 0)], &plans, |_| {}).await?;
-            results.into_iter().try_for_each(|result| result.map(drop))
-        })
+        sim.operate(async move |operator| recover(&operator, &lost).await.map(drop))
     }
 
     /// The dead turn up after all, with their disks.
     pub fn end(self, sim: &mut Sim) {
         self.dead.into_iter().for_each(|server| sim.start(server));
     }
+}
+
+/// Does what `keel admin recover --lost` does.
+pub async fn recover(
+    operator: &Operator<SimTransport>,
+    lost: &[ServerId],
+) -> Result<Vec<Recovered>, JobError> {
+    let keys = vec![key("administrator", 0)];
+    let recover_rings = async || {
+        let plans = operator.plan_recovery(&operator.survey().await, lost).await;
+        let plans: Vec<_> = plans.into_values().collect::<Result<_, _>>()?;
+        operator.recover(&keys, &plans, |_| {}).await?.into_iter().collect::<Result<Vec<_>, _>>()
+    };
+    let mut recovered = recover_rings().await?;
+    let planned = operator.plan_withdrawal(&operator.survey().await, lost);
+    if operator.withdraw(&keys, &planned, lost).await? == Withdrawal::TooLate {
+        recovered.extend(recover_rings().await?);
+    }
+    Ok(recovered)
 }
 
 /// Returns the servers at this member's site, but for one other primary. That one stands for a new machine at the

@@ -20,6 +20,7 @@ use keel_proof::{Op, Setting, SiteId};
 use crate::check::{Verdict, Violation};
 use crate::{Ask, Capacity, Detail, Processors, SeededRng, Shape, Sim, SiteLink};
 use disaster::Disaster;
+pub use disaster::recover;
 pub use healed::{LATE_FOR_A_SILENT_MEMBER, finish_backfill};
 use injector::FaultInjector;
 pub use injector::Faults;

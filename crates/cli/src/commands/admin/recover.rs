@@ -1,7 +1,7 @@
 //! `keel admin recover`
 
-use anyhow::Result;
-use keel_admin::{Recovered, Recovery};
+use anyhow::{Result, ensure};
+use keel_admin::{Recovered, Recovery, Withdrawal};
 use keel_proof::{Directory, Epoch, RingId, ServerId};
 
 use super::admin_ctx::AdminCtx;
@@ -18,6 +18,12 @@ pub struct Args {
     /// Only these rings.
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
     ring: Vec<RingId>,
+}
+
+impl Args {
+    fn covers(&self, ring: RingId) -> bool {
+        self.ring.is_empty() || self.ring.contains(&ring)
+    }
 }
 
 pub async fn run(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
@@ -61,16 +67,43 @@ fn check_followable(admin_ctx: &AdminCtx, plan: &Recovery) -> Result<()> {
 }
 
 async fn recover(admin_ctx: &AdminCtx, args: &Args) -> Result<()> {
-    let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let lost = admin_ctx.servers(&args.lost)?;
+    recover_rings(admin_ctx, args, &lost).await?;
+    if withdraw_moves(admin_ctx, args, &lost).await? == Withdrawal::TooLate {
+        say!("A server that you named has taken a seat meanwhile, so its ring needs a recovery too.\n");
+        recover_rings(admin_ctx, args, &lost).await?;
+    }
+    Ok(())
+}
+
+/// Rule F8.
+async fn withdraw_moves(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> Result<Withdrawal> {
+    let operator = &admin_ctx.operator;
+    let mut planned = operator.plan_withdrawal(&operator.survey().await, lost);
+    planned.retain(|change| args.covers(change.ring));
+    if planned.is_empty() {
+        return Ok(Withdrawal::Done);
+    }
+    say!("Some rings need no recovery, but would stop if an unfinished move seated a server that you named.");
+    for change in &planned {
+        say!("  {}", words::change(admin_ctx.directory(), change));
+    }
+    // The usual error says that nothing was changed, but other rings may have been recovered by now.
+    let agreed = admin_ctx.confirm("Withdraw their moves? The rings go on saving.").is_ok();
+    ensure!(agreed, "no move was withdrawn; run this command again, and answer y or add --yes");
+    Ok(operator.withdraw(&admin_ctx.keyring, &planned, lost).await?)
+}
+
+async fn recover_rings(admin_ctx: &AdminCtx, args: &Args, lost: &[ServerId]) -> Result<()> {
+    let (operator, directory) = (&admin_ctx.operator, admin_ctx.directory());
     let survey = operator.survey().await;
     if let Some(ring) = args.ring.iter().find(|ring| !survey.rings.contains_key(ring)) {
         return usage(format!(
             "no server that answers knows of a ring {ring}; `keel status` lists the rings"
         ));
     }
-    let mut planned = operator.plan_recovery(&survey, &lost).await;
-    planned.retain(|ring, _| args.ring.is_empty() || args.ring.contains(ring));
+    let mut planned = operator.plan_recovery(&survey, lost).await;
+    planned.retain(|ring, _| args.covers(*ring));
     if planned.is_empty() {
         say!("Every ring asked about is saving, so there is nothing to recover.");
         return seats::announce(admin_ctx).await;

@@ -193,6 +193,9 @@ pub fn change(directory: &Directory, member_change: &MemberChange) -> String {
         directory.server_names(member_change.joiners().map(|joiner| joiner.server)),
     );
     match directory.server_names(member_change.leavers()) {
+        _ if member_change.keeps_members() => {
+            format!("{ring}: withdraw any unfinished move, and keep the members")
+        }
         leavers if leavers.is_empty() => format!("{ring}: add {joiners}"),
         leavers => format!("{ring}: {leavers} -> {joiners}"),
     }
