@@ -37,6 +37,7 @@ impl Replica {
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), BlockId::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
         self.carry_leader_over(ctx);
+        self.forget_stale_numbers(old);
 
         if committee.range != ended.range {
             self.announce_child_rings(old);
