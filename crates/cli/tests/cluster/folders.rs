@@ -133,6 +133,17 @@ fn what_cannot_be_stored_is_named_and_fails_alone() {
     shell.script("keel cp n/bad? keel://demo/renamed; chmod 700 n/bad-folder");
 }
 
+/// A pipe holds no bytes, so it does not hold back the other deletes. Its name has not been deleted, though.
+#[test]
+fn a_sync_keeps_a_file_whose_place_a_pipe_has_taken() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    shell.script("mkdir n; echo a | tee n/kept n/deleted > n/other; keel sync n keel://demo/n");
+    shell.script("rm n/kept n/deleted; mkfifo n/kept; ! keel sync --delete n keel://demo/n");
+    assert_eq!(shell.run("cat keel://demo/n/kept"), "a\n");
+    shell.script("! keel cat keel://demo/n/deleted");
+}
+
 #[test]
 fn no_link_lets_a_download_write_or_delete_outside_its_folder() {
     let cluster = Cluster::start();
