@@ -7,6 +7,9 @@
 Storm 5020483 of the handovers, at ed69f080, failed "saves keep a rate". At 65.20 s a client sent a save to s6, which it took for the leader, and to the witness s0. Both replied `Overloaded`, which says that they kept it, and forwarded it.
 s6 lost its seat at 65.38 s, and never answered. The ring went on certifying under an honest leader, and nobody complained. The client sent nothing more in the 5.2 s that were left. Unlike [G4f](G4f.md), this needs no liar.
 
+Storm 7000397 of the disasters, at c4d301e1, is alike, and fails "saves resume" while both rings certify. A client paused as in an overload. Its leader and its nearest member were dead, and its next witness had left the ring.
+The second retry reached a member after 11 s, and no answer had come by 15 s.
+
 ## Cause
 
 Rule L10, in `retry_in_an_overload`. If the leader has kept the save and f witnesses have it, the first retry sends nothing, and the second comes 4 to 8 s later. A witness does not answer unasked.

@@ -12,14 +12,28 @@ A version's number is one more than the last in the state, and the state that su
 
 ## Fix
 
-None is possible while numbers are consecutive. Take two runs in which a file is at version 1 and three members are then destroyed. In one, they had saved version 2, and only its user knows. In the other, they had saved nothing.
-Every surviving server and the operator see the same in both. So another user's next save, with `--if-version 1`, gets the same number in both. In the second run the checks of P23 and P26 in `audit/PROMISES.md` demand 2,
-and in the first P9 forbids 2. Refusing the save breaks the promise that a recovered ring saves again.
+None keeps all of [the promises](../../audit/PROMISES.md) as they are checked. Take two runs in which a file is at version 1, and three of its ring's four members are then destroyed. In run A they had saved version 2, and only its user knows.
+In run B they had saved nothing. The operator recovers the ring, and another user saves with `--if-version 1`. The operator, that user and every surviving server have the same inputs in both runs, so they do the same in both:
 
-What is left is to give up consecutive numbers: after a recovery that may lose saves, every file's next number would be above a bound that grows with the epoch. The survivors know neither which files were saved nor how often, so that
-is every file of the ring, and every new one, for good, though most such recoveries lose nothing. That was weighed against the code, and not built. A gap is how a reader knows that a version is gone: `restore --at` could then
-no longer say that a file was absent, or what it was just before the gap, and a number that was never used would be proved "gone". The bound would also have to be in the committee, and so in every certificate, since a second recovery
-can drop the block that noted it.
+| the save | breaks |
+|---|---|
+| gets the number 2 | P9 in run A: two contents under one number. This is what Keel does. |
+| gets a higher number | the checks of P26 ("a success has the number N+1") and P23 ("no gaps in a log") in run B |
+| is refused, or is a conflict | P27 in run B: neither its condition nor its right has failed |
+| gets no outcome | P31 in both: the recovered ring has 2f+1 honest members |
+
+The only other way is not to recover such a ring. P86 allows that, since it covers only f members and a site, and those leave f+1 survivors. The operator has that choice now: `recover` says "SAVES MAY BE LOST", and asks.
+To take the choice away would end the ring's saves and fresh reads for good, in run B too, and would not bring the save back.
+
+**The second row was tried,** since it is the weakest: the checks forbid gaps, but the words of P23 and P26 do not. In an experiment, a recovery with no more than f survivors marked its committee, and each file's next number was then above
+a bound that grows with the epoch. The survivors know neither which files were saved nor how often, so that is every file of the ring, and every new one, for good.
+
+- The expected failures of K60 and [K60a](K60a.md) no longer failed.
+- In run B, the save got the number 143,360, and version 2, which never existed, was proved "gone". The simulator's check "no version expires early" failed, which is P6.
+- 17 other tests of `sim/tests/seats` failed, each on a number. Six of them expect a dropped save's number to be used again. The other eleven demand the next number after a recovery that was only at risk.
+
+A gap is how a reader knows that a version is gone, so `restore --at` could also no longer say what a file was just before one. Mending that and P6 takes each version naming the one before it, and the bound in the committee, since a second
+recovery can drop the block that noted it. That changes every certificate and every stored version, and the checks of P23 and P26 would still fail. So it was not kept. It is the way to go if those two checks are ever given up.
 
 A client that saw the dropped save reports the loss (see also [Q4](Q4.md)), and no longer acts on the reused number ([K60a](K60a.md)).
 

@@ -13,11 +13,24 @@ The giver's state knows nothing of the dropped gift, and the taker is never aske
 
 ## Fix
 
-None is possible while a ring saves without the others (P37). Take two runs in which the giver is recovered, and the taker is out of reach. In one the gift was made, taken and filled, and in the other it was never made. The giver sees
-the same in both. It must accept a save that fits its share in the second, and so exceeds the quota in the first.
+None keeps all of [the promises](../../audit/PROMISES.md), for two reasons. In both, the quota is 100 bytes, and run B is one in which nothing was dropped.
 
-Where the taker can be reached, the giver could book the gift again on the taker's certificate. But only a writer who is short of room carries such certificates, and the giver's writers are not short until they have used that room.
-It would have to refuse saves after every recovery until it had heard from each other ring. That is worse than the excess, and was not built. Setting the limit again divides it anew.
+**The excess can exist before any further save.** The giver holds a file of 60 bytes. In run A its owner replaces and erases that version, the giver gives all its room, and the taker saves 100 bytes. The recovery drops the giver's part of that.
+An experiment on the two rings' states gave 60 and 100 bytes, with no request after the recovery. Only dropping a latest version would bring that within P50, and P6 forbids it.
+
+**Nor can the giver stop adding to it.** Let the taker be out of reach. In run A the gift was made, taken and filled, and in run B it was never made. A writer saves a file that fits the giver's old share. The writer and the giver's members
+have the same inputs in both runs, so they do the same in both:
+
+| the save | breaks |
+|---|---|
+| applies | P50 in run A. This is what Keel does. |
+| is refused | P27 in run B: the project is within its quota |
+| waits for the taker | P37 in run B: a ring without a quorum stops another. [H20i](H20i.md) is that very bug. |
+
+Not recovering the ring is the operator's choice, as in [K60](K60.md).
+
+**The second argument does not cover a taker that can be reached.** There a writer could first show the giver the taker's certificate, and the giver could book the gift again. That would narrow the bug, and was not built. It needs each project of the ring
+to note each recovery, a new request, and a writer who goes on if the taker is silent. Setting the limit again has the same effect.
 
 ## Cost
 
