@@ -32,7 +32,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
-- [K73a](K73a.md): an index keeps its first size when `memory_bytes` is lowered
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
 
@@ -228,6 +227,8 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K57](K57.md): damage to huge files was found late
 - [K57a](K57a.md): a test of the store failed now and then, as the compactor raced it
 - [K60c](K60c.md): a request that had applied was reported as failed when it was sent again after a recovery
+- [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
+- [K73b](K73b.md): an index could stop flushing for good, and grow in memory
 - [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed
 - [K78a](K78a.md): in the full storm, a large save got no answer while its ring split
 - [L1](L1.md): a member signed for a chunk that had rotted on its disk

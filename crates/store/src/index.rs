@@ -13,7 +13,7 @@ use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use keel_proof::encode;
 
 use crate::device::{self, Device};
@@ -50,6 +50,8 @@ pub struct Index {
     device: Device,
     database: Database,
     entries: Keyspace,
+    /// How much the table in memory may hold before it is flushed.
+    memtable_bytes: u64,
 }
 
 /// An atomic set of changes. A batch survives a crash only if all the batches committed before it do.
@@ -81,10 +83,12 @@ impl Index {
             .max_cached_files(Some(128))
             .worker_threads(1)
             .open()?;
+        // We keep the bound on the table in memory ourselves: see `flush_if_full`.
+        let (memtable_bytes, library_bound) = (memory_bytes / 4, u64::MAX);
         // Filters and block indexes of the lower levels are paged, or memory would grow with the files.
         let options = || {
             KeyspaceCreateOptions::default()
-                .max_memtable_size(memory_bytes / 4)
+                .max_memtable_size(library_bound)
                 .index_block_pinning_policy(PinningPolicy::new([true, false]))
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
                 .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
@@ -94,7 +98,7 @@ impl Index {
             entries.iter().try_for_each(|entry| entry.into_inner().map(drop))?;
             fs::remove_file(folder.join(SUSPECT))?;
         }
-        Ok(Self { folder, device, database, entries })
+        Ok(Self { folder, device, database, entries, memtable_bytes })
     }
 
     pub fn get<V: BorshDeserialize>(&self, table: Table, key: &impl BorshSerialize) -> Option<V> {
@@ -155,6 +159,18 @@ impl Index {
         self.written(self.database.persist(PersistMode::SyncData)).map(|()| self.device.delay())
     }
 
+    /// Hands a full table in memory to the library's worker, unless that has yet to flush the last one.
+    ///
+    /// The library's own bound will not do. It is fixed when the index is made. And each write past it queues a
+    /// request, until the worker blocks for good on its own full queue.
+    fn flush_if_full(&self) -> fjall::Result<()> {
+        let is_full = self.entries.tree.active_memtable().size() > self.memtable_bytes;
+        if is_full && self.entries.sealed_memtable_count() == 0 {
+            self.entries.rotate_memtable()?;
+        }
+        Ok(())
+    }
+
     fn written(&self, result: fjall::Result<()>) -> io::Result<()> {
         result.map_err(|error| match error {
             // A compaction failed and did not say why. If it met damage, it would fail again after every start, so
@@ -177,7 +193,7 @@ impl Batch<'_> {
 
     /// The changes can be read at once, and are durable after [`Index::sync`].
     pub fn commit(self) -> io::Result<()> {
-        self.index.written(self.changes.commit())
+        self.index.written(self.changes.commit().and_then(|()| self.index.flush_if_full()))
     }
 }
 
@@ -217,6 +233,9 @@ fn to_io(error: fjall::Error) -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use std::thread;
+    use std::time::{Duration, Instant};
+
     use super::*;
 
     /// Writes 16 MiB to an index that is given 1 MiB, and was made with `at_first`. Returns how much stays in memory.
@@ -231,15 +250,47 @@ mod tests {
             batch.insert(Table::Chunks, &key, &vec![0u8; 64 << 10]);
             batch.commit().unwrap();
             index.sync().unwrap();
+            wait_until_flushed(&index);
         }
         index.database.write_buffer_size()
     }
 
-    // Known issue K73a.
+    fn wait_until_flushed(index: &Index) {
+        let began = Instant::now();
+        while index.entries.sealed_memtable_count() > 0 {
+            assert!(began.elapsed() < Duration::from_secs(120), "the index no longer flushes");
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     #[test]
-    #[should_panic(expected = "the index keeps its first size")]
     fn an_index_keeps_within_a_memory_that_has_been_lowered() {
-        assert!(buffered_after_writing(256 << 20) < 16 << 20, "the index keeps its first size");
+        assert!(buffered_after_writing(256 << 20) < 1 << 20, "the index keeps its first size");
+    }
+
+    /// The lock holds up the library's one worker, as a long compaction would. The deadlock is a race, hence the rounds.
+    #[test]
+    fn an_index_goes_on_flushing_after_many_writes_beside_a_busy_worker() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = Index::open(folder.path().join("index"), Device::default(), 16 << 10).unwrap();
+        let write = |keys: std::ops::Range<u32>| {
+            for key in keys {
+                let mut batch = index.batch();
+                batch.insert(Table::Chunks, &key, &key);
+                batch.commit().unwrap();
+            }
+        };
+        for _ in 0..15 {
+            let busy = index.entries.tree.get_flush_lock();
+            write(0..2000);
+            let flushed = || index.entries.tree.get_highest_persisted_seqno();
+            let before = flushed();
+            drop(busy);
+            // The writes must still be coming when the worker gets back to its queue.
+            (0..100).take_while(|_| flushed() == before).for_each(|_| write(0..1000));
+            write(0..5000);
+            wait_until_flushed(&index);
+        }
     }
 
     /// These bytes are stored. If they must change, raise the data folder's format too.
