@@ -16,18 +16,20 @@ With no record, equal bytes were enough to copy attributes. The record is writte
 A first sync now reports a conflict if a file's permissions differ and the destination changed last. `sync` compares a joined file by its indexes, so that is no conflict while its version is kept.
 
 The certified version has its parts' sizes in a label, so `certificate check --local` now cuts the local file at those too. A false label can only make the check fail, since the root still covers every byte.
+For a private file it reads the label from the opened version, and cuts and encrypts each part on its own, as the gateway did.
 
-**Open:** that check cannot match a joined file that is private, or whose parts were copied from ranges, or have over 16 runs of sizes. Those need the indexes in the certificate.
+**Open:** that check cannot match a joined file whose parts were copied from ranges, have over 16 runs of sizes, or were encrypted under different keys. Those need the indexes in the certificate.
 
 The conflict after a kill stays, and P64 allows it: "A killed sync at worst causes a conflict." Recording each copy before it is made would be worse. Let a download be recorded, and killed before its rename.
 The user edits the old local file, and the next upload takes that for an edit of the new version, which it replaces.
 
 ## Cost
 
-A first sync between copies that were made under different umasks may need `--force`.
+A first sync between copies that were made under different umasks may need `--force`. A check of a joined private file that does not match reads it twice as often.
 
 ## Tests
 
 `sync::a_first_sync_does_not_undo_a_newer_change_of_permissions` in `cli/tests/cluster`. Planted: `first-sync-undoes-a-chmod`.
 `s3::the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes`. Planted: `certificate-ignores-where-parts-end`.
-`sync::a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later` and `s3::the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes` are expected to fail.
+`s3::the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes`. Planted: `private-certificate-ignores-where-parts-end`.
+`sync::a_sync_that_was_killed_before_it_recorded_a_copy_meets_no_conflict_later` is expected to fail.

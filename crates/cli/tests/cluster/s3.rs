@@ -470,9 +470,7 @@ fn the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes() {
     check_the_certificate_of_a_joined_file("open", "");
 }
 
-// Known issue K17.
 #[test]
-#[should_panic(expected = "exit status: 7")]
 fn the_certificate_of_a_private_file_that_was_joined_from_parts_matches_its_bytes() {
     check_the_certificate_of_a_joined_file("secret", "--private");
 }

@@ -81,8 +81,22 @@ impl Encoder {
         (Roots { readers, stored: Content { size: chunk.bytes.len() as u64, ..readers } }, Outgoing(chunk))
     }
 
-    /// The data chunks that a [`Builder`] cuts these bytes into. It blocks.
-    pub fn data_chunks(&self, mut source: impl Read) -> io::Result<Vec<Content>> {
+    /// The data chunks of all these bytes, if they begin with parts of these sizes that were cut one by one. It blocks.
+    pub fn data_chunks_of_parts(&self, mut source: impl Read, parts: &[u64]) -> io::Result<Vec<Content>> {
+        let mut chunks = Vec::new();
+        for size in parts.iter().filter(|size| **size > 0).chain([&u64::MAX]) {
+            let of_part = self.data_chunks(source.by_ref().take(*size))?;
+            // The bytes have ended. Only an empty file has an empty chunk.
+            if of_part[0].size == 0 && !chunks.is_empty() {
+                break;
+            }
+            chunks.extend(of_part);
+        }
+        Ok(chunks)
+    }
+
+    /// The data chunks that a [`Builder`] cuts these bytes into. There is at least one.
+    fn data_chunks(&self, mut source: impl Read) -> io::Result<Vec<Content>> {
         let chunker = self.0.as_deref().map(Chunker::new);
         let most = if chunker.is_some() { MOST_PLAIN_BYTES } else { CHUNK_BYTES as usize };
         let (mut chunks, mut uncut) = (Vec::new(), Vec::new());

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use keel_proof::content::{Builder, CHUNK_BYTES, Content};
-use keel_proof::{ClusterId, Directory, Document, Hash, ProvenSave, SaveProof, Verifier};
+use keel_proof::{ClusterId, Directory, Document, Hash, Metadata, ProvenSave, SaveProof, Verifier};
 use serde_json::json;
 
 use super::address::Address;
@@ -95,26 +95,27 @@ fn is_of_file(
 ) -> Result<bool> {
     let unreadable = || format!("cannot read {}", path.display());
     if !project.id.is_private() {
-        let matches = |parts: &[u64]| {
-            anyhow::Ok(Some(content_of(path, parts).with_context(unreadable)?) == version.content)
-        };
-        // A copy of a joined file keeps its labels, and may have been cut anew.
-        let parts = keel_s3::part_sizes(&version.metadata);
-        return Ok(parts.map_or(Ok(false), |parts| matches(&parts))? || matches(&[])?);
+        let matches = |parts: &[u64]| Ok(Some(content_of(path, parts)?) == version.content);
+        return matches_in_parts_or_whole(&version.metadata, matches).with_context(unreadable);
     }
     let open = || {
         let user = options.profile()?.connect()?;
-        anyhow::Ok((
-            user.open_version(&keel_proof::Key::new(project.id, saved_at), version.clone())?.content,
-            user,
-        ))
+        anyhow::Ok((user.open_version(&keel_proof::Key::new(project.id, saved_at), version.clone())?, user))
     };
-    let (content, user) =
+    let (opened, user) =
         open().context("a private file can be compared only in a profile that has read it")?;
-    let Some((content, stored)) = content.zip(version.content) else { return Ok(false) };
-    File::open(path)
-        .and_then(|file| user.is_content_of(project.id, content, stored, file))
-        .with_context(unreadable)
+    let Some((content, stored)) = opened.content.zip(version.content) else { return Ok(false) };
+    let matches = |parts: &[u64]| user.is_content_of(project.id, content, stored, parts, File::open(path)?);
+    matches_in_parts_or_whole(&opened.metadata, matches).with_context(unreadable)
+}
+
+/// Tries the sizes of parts that the metadata gives, and then none. A copy of a joined file keeps its labels, and may
+/// have been cut anew.
+fn matches_in_parts_or_whole(
+    metadata: &Metadata,
+    matches: impl Fn(&[u64]) -> std::io::Result<bool>,
+) -> std::io::Result<bool> {
+    Ok(keel_s3::part_sizes(metadata).map_or(Ok(false), |parts| matches(&parts))? || matches(&[])?)
 }
 
 /// The content of all of a file, if it begins with parts of these sizes.

@@ -186,20 +186,22 @@ impl User {
     /// Whether saving these bytes in this project would have given this content, and had the servers keep `stored`.
     /// It blocks, and sends nothing.
     ///
-    /// It returns false for content that was joined from parts, or saved across a change of key, since that has
-    /// other chunks. [`Self::matches_file`] handles those cases.
+    /// `parts` are the sizes of the parts that it was joined from, if any. It returns false for content that was joined
+    /// from other parts, or saved across a change of key, since that has other chunks. [`Self::matches_file`] handles
+    /// those cases.
     pub fn is_content_of(
         &self,
         project: ProjectId,
         content: Content,
         stored: Content,
+        parts: &[u64],
         mut source: impl Read + Seek,
     ) -> io::Result<bool> {
         let (encoders, is_it) =
             (self.past_encoders(project), |roots: Roots| roots.readers == content && roots.stored == stored);
         for encoder in &encoders {
             source.rewind()?;
-            let chunks = encoder.data_chunks(&mut source)?;
+            let chunks = encoder.data_chunks_of_parts(&mut source, parts)?;
             // A copy or a restore after a change of key has the old chunks under new indexes.
             if encoders.iter().any(|of_indexes| is_it(of_indexes.roots_over(&chunks))) {
                 return Ok(true);
