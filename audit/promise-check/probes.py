@@ -13,7 +13,7 @@ import load as L
 from world import Host, Server, World, each, now, sh
 
 SIX = ["bergen", "boston", "hamburg", "lisbon", "miami", "seattle"]
-DOCTORED = "--doctored" in sys.argv  # The probes from `orders` on then spoil their own situation, and must fail.
+DOCTORED = "--doctored" in sys.argv  # The probes that look at this then spoil their own situation, and must fail.
 failures = []
 
 
@@ -686,6 +686,22 @@ def formats():
     for n, (name, text) in enumerate(layouts.items()):
         (w.scratch / "bad.toml").write_text(spec if DOCTORED else text)
         expect("P92", keel(None, "admin", "init", w.scratch / "bad.toml", "--out", w.scratch / f"bad{n}")[0] != 0, f"a layout with {name} is refused")
+
+
+def lone_liar():
+    """P15, P69: while one member lies and every other server is silent, a read is unavailable, and no failed verification."""
+    cluster(SIX[:4], [])
+    ann = L.User(w, "ann", "bergen").enrol()
+    ann.insist("project", "create", "p"), keel(ann, "cp", "-", "keel://p/a", content=b"one")
+    liar, *others = w.primaries
+    w.liars, liar.attacks = [liar], [("lie", now(), now() + 1000)]
+    liar.stop(), liar.start()
+    time.sleep(5)
+    each(lambda s: s.send(signal.SIGSTOP), others)
+    reads = [[*stale, *words] for stale in ([], ["--max-stale", "1h"]) for words in (["cat", "keel://p/a"], ["stat", "keel://p/a"], ["ls", "keel://p"], ["log", "keel://p/a"])]
+    results = each(lambda words: keel(ann, "--timeout", 4, *words), reads * 3)
+    expect("P69", all(code in (0, 5) for code, _, _ in results), f"reads exit with {[code for code, _, _ in results]}")
+    expect("P15", all(said in ("", "one") for words, (_, said, _) in zip(reads * 3, results) if "cat" in words), "and give no false byte")
 
 
 def shaken(servers, job):
