@@ -452,6 +452,18 @@ fn relays_that_are_slow_but_never_silent_are_gone_round() {
     assert_eq!(sim.check(), Ok(()));
 }
 
+/// The member passes each chunk on just soon enough not to count as slow, so no detour is ever tried.
+// Known issue K45.
+#[test]
+#[should_panic(expected = "the upload is still slow")]
+fn an_entry_member_that_is_always_just_in_time_is_gone_round() {
+    let mut sim = cluster(Shape::tolerating(2));
+    let healthy = save(&mut sim, &noise(0, MANY_CHUNKS));
+    sim.attack(&[HOME], Attack::SlowRelay { delay: Duration::from_millis(900) });
+    let times = [1, 2, 3, 4].map(|seed| save(&mut sim, &noise(seed, MANY_CHUNKS)));
+    assert!(times[3] < 3 * healthy, "the upload is still slow: {healthy:?}, then {times:?}");
+}
+
 /// Puts a well-formed file on every member: `width` indexes, which each mention the same `width` chunks.
 fn upload_a_repetitive_file(sim: &mut Sim, width: u64) -> Content {
     let mut chunks = Vec::from_iter((0..width as usize).map(|seed| Chunk::new(noise(seed, 32))));

@@ -1,9 +1,11 @@
 //! Rows of `cargo xtask sim trials` and `sim caches` that once missed their bar. See
-//! `journal/a-leader-must-earn-its-place.md` and `journal/reading-past-bad-caches.md`.
+//! `journal/a-leader-must-earn-its-place.md` and `journal/reading-past-bad-caches.md`. Then faults under a load that
+//! leaves little to spare: see `journal/bugs/K67.md`.
 
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use keel_adversary::Attack;
@@ -12,10 +14,11 @@ use keel_machine::RareEvent;
 use keel_proof::content::Content;
 use keel_proof::limits::INLINE_BYTES;
 use keel_proof::{Blob, Condition, Epoch, Hash, Height, Metadata, Op, Query, RingId, ServerId, Time};
+use keel_proof::{Key, SiteId};
 use keel_sim::trial::{
     CacheTrial, Congestion, Disruption, Harm, Load, Trial, Victims, congestion_rows, rows,
 };
-use keel_sim::{Ask, Call, Capacity, Detail, Node, Processors, START_TIME, Shape, Sim, Told, key};
+use keel_sim::{Ask, Call, CallId, Capacity, Detail, Node, Processors, START_TIME, Shape, Sim, Told, key};
 use keel_wire::consensus::{Intent, ReplyTo, ToConsensus};
 use keel_wire::reads::{Held, Read, Span, ToReads};
 use keel_wire::reply::Reply;
@@ -464,4 +467,236 @@ fn a_flood_of_reads_gets_the_room_on_a_members_link_and_delays_no_other_user() {
         assert!(save < usual_save + Duration::from_millis(60), "{save:?} against {usual_save:?}");
         assert!(wait(read) < Duration::from_millis(60), "{read:?}");
     }
+}
+
+/// Separate clients that save and read at a steady rate, whatever becomes of their calls. Each site has a secondary.
+struct SteadyLoad {
+    sim: Sim,
+    saves_per_s: u64,
+    reads_per_s: u64,
+}
+
+/// How long each call of some period waited for its answer, shortest first. One that got none counts as `NEVER`.
+struct Waits {
+    saves: Vec<Duration>,
+    reads: Vec<Duration>,
+}
+
+const NEVER: Duration = Duration::MAX;
+const SECOND: Duration = Duration::from_secs(1);
+
+impl SteadyLoad {
+    /// In each project.
+    const FILES: usize = 100;
+
+    fn new(shape: Shape, saves_per_s: u64, reads_per_s: u64) -> Self {
+        let secondaries = (0..shape.all_sites() as u16).map(SiteId).collect();
+        let mut sim = Sim::new(0, Shape { secondaries, ..shape }, Detail::Nothing);
+        sim.run_for(3 * SECOND);
+        Self { sim, saves_per_s, reads_per_s }
+    }
+
+    /// Four rings on processors that are this many times slower than usual.
+    fn on_slow_processors(faults: usize, slowdown: u32, saves_per_s: u64, reads_per_s: u64) -> Self {
+        let (processors, shape) =
+            (Some(Processors { slowdown }), Shape::tidewater_tolerating(faults, "tokyo"));
+        Self::new(Shape { processors, projects: 4, users_a_site: 50, ..shape }, saves_per_s, reads_per_s)
+    }
+
+    /// Offers the load for this long, and returns the calls that it began.
+    fn run(&mut self, seconds: u64) -> Range<usize> {
+        let first = self.sim.history.calls.len();
+        for tick in 0..100 * seconds {
+            let due = |per_s| tick * per_s / 100..(tick + 1) * per_s / 100;
+            for _ in due(self.saves_per_s) {
+                let bytes = self.sim.rng.bytes(4096).into();
+                self.ask("saved", |file| Ask::Save(file, bytes, Condition::Always));
+            }
+            for _ in due(self.reads_per_s) {
+                let recency =
+                    if self.sim.rng.percent(10) { Recency::Fresh } else { Recency::Within(10 * SECOND) };
+                self.ask("read", |file| Ask::read(file, recency));
+            }
+            self.sim.run_for(Duration::from_millis(10));
+        }
+        first..self.sim.history.calls.len()
+    }
+
+    /// Has a random user ask about a random file in this folder.
+    fn ask(&mut self, folder: &str, ask: impl FnOnce(Key) -> Ask) {
+        let sim = &mut self.sim;
+        let (user, project) = (sim.rng.below(sim.auditor()), sim.projects[sim.rng.below(sim.projects.len())]);
+        let file = Key::new(project, format!("{folder}/{}", sim.rng.below(Self::FILES)));
+        sim.ask(user, ask(file));
+    }
+
+    /// Lets these calls end, with no further load.
+    fn waits(&mut self, calls: Range<usize>) -> Waits {
+        let mut waits = Waits { saves: Vec::new(), reads: Vec::new() };
+        for call in calls {
+            let call = self.sim.wait(CallId(call));
+            let wait = call.told().and(call.ended.as_ref()).map_or(NEVER, |(end, _)| end.at - call.began.at);
+            if matches!(call.ask, Ask::Save(..)) { &mut waits.saves } else { &mut waits.reads }.push(wait);
+        }
+        assert_eq!(self.sim.check_servers(), Ok(()));
+        waits.saves.sort();
+        waits.reads.sort();
+        waits
+    }
+
+    /// Checks that these calls were all answered promptly, so that a later failure is not the load's alone.
+    #[track_caller]
+    fn assert_is_carried(&mut self, calls: Range<usize>) {
+        let Waits { saves, reads } = self.waits(calls);
+        assert!(saves.iter().chain(&reads).all(|wait| *wait < 2 * SECOND), "the load is not carried");
+    }
+}
+
+fn unanswered(waits: &[Duration]) -> usize {
+    waits.iter().filter(|wait| **wait == NEVER).count()
+}
+
+fn median(waits: &[Duration]) -> Duration {
+    waits[waits.len() / 2]
+}
+
+/// The doubled load goes on until the saves that are counted have all but ended.
+// Known issue K24.
+#[test]
+#[should_panic(expected = "the cluster has collapsed")]
+fn a_crowd_that_doubles_its_load_gets_as_many_saves_answered_as_before() {
+    let mut load = SteadyLoad::on_slow_processors(1, 250, 30, 30);
+    let before = load.run(6);
+    load.run(2);
+    (load.saves_per_s, load.reads_per_s) = (60, 60);
+    load.run(15);
+    let doubled = load.run(10);
+    load.run(20);
+    load.assert_is_carried(before);
+    let saves = load.waits(doubled).saves;
+    let answered_per_s = (saves.len() - unanswered(&saves)) / 10;
+    assert!(answered_per_s >= 30, "the cluster has collapsed to {answered_per_s} saves a second");
+}
+
+/// Five times, two sites of four lose their primaries' power for 3 s in 4. Returns the waits of the calls from then
+/// on, and of those that began once every primary ran again.
+fn power_cuts(slowdown: u32) -> [Waits; 2] {
+    let mut load = SteadyLoad::on_slow_processors(1, slowdown, 30, 30);
+    let before = load.run(6);
+    let first = load.run(2).end;
+    for nth in 1..=5 {
+        let primaries = [nth, nth + 1].map(|site| ServerId(site % 4));
+        primaries.iter().for_each(|primary| load.sim.cut_power(*primary));
+        load.run(3);
+        primaries.iter().for_each(|primary| load.sim.start(*primary));
+        load.run(1);
+    }
+    let after = load.run(12);
+    load.assert_is_carried(before);
+    [first..after.end, after].map(|calls| load.waits(calls))
+}
+
+static STARVED_POWER_CUTS: LazyLock<[Waits; 2]> = LazyLock::new(|| power_cuts(250));
+
+#[test]
+fn calls_are_answered_once_power_cuts_on_fast_processors_are_over() {
+    let [all, after] = power_cuts(1);
+    assert_eq!((unanswered(&after.saves), unanswered(&after.reads)), (0, 0));
+    assert!(all.saves.iter().all(|wait| *wait < 16 * SECOND));
+}
+
+// Known issue K67.
+#[test]
+#[should_panic(expected = "saves got no answer")]
+fn saves_are_answered_once_power_cuts_on_starved_processors_are_over() {
+    let count = unanswered(&STARVED_POWER_CUTS[1].saves);
+    assert!(count == 0, "{count} saves got no answer");
+}
+
+// Known issue K70.
+#[test]
+#[should_panic(expected = "a save waited")]
+fn power_cuts_on_starved_processors_delay_no_answer_by_16_s() {
+    let longest = STARVED_POWER_CUTS[0].saves.iter().rfind(|wait| **wait != NEVER).unwrap();
+    assert!(*longest < 16 * SECOND, "a save waited for {longest:?}");
+}
+
+// Known issue K71.
+#[test]
+#[should_panic(expected = "reads failed")]
+fn reads_are_answered_once_power_cuts_on_starved_processors_are_over() {
+    let count = unanswered(&STARVED_POWER_CUTS[1].reads);
+    assert!(count == 0, "{count} reads failed");
+}
+
+/// These are the faults of the audit's `pause-f2`.
+// Known issue K69.
+#[test]
+#[should_panic(expected = "saves waited for longer than the pause")]
+fn no_save_waits_out_a_pause_of_two_leaders_on_starved_processors() {
+    let mut load = SteadyLoad::on_slow_processors(2, 170, 30, 20);
+    let before = load.run(4);
+    let first = load.run(2).end;
+    let leaders = [RING, RingId(2)].map(|ring| load.sim.leader(ring));
+    leaders.iter().for_each(|leader| load.sim.pause(*leader));
+    load.run(9);
+    leaders.iter().for_each(|leader| load.sim.resume(*leader));
+    let end = load.run(12).end;
+    load.assert_is_carried(before);
+    let count = load.waits(first..end).saves.iter().filter(|wait| **wait > 9 * SECOND).count();
+    assert!(count == 0, "{count} saves waited for longer than the pause");
+}
+
+/// The map outgrows the page cache, and every member's disk is equally slow, so no other leader could do better.
+// Known issue K75.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn a_preload_onto_slow_and_cold_disks_replaces_no_leader() {
+    let shape =
+        Shape { cold_disks: Some(Duration::from_millis(200)), ..Shape::tidewater_tolerating(1, "tokyo") };
+    let mut sim = Sim::new(0, shape, Detail::Nothing);
+    sim.run_for(3 * SECOND);
+    assert_eq!(sim.rare.get(&RareEvent::DeposedLeader), None);
+    for nth in 0..500 {
+        let bytes = sim.rng.bytes(64).into();
+        sim.ask(nth % 4, Ask::Save(sim.file(&format!("{nth}")), bytes, Condition::Always));
+        sim.run_for(Duration::from_millis(20));
+    }
+    assert!(!sim.rare.contains_key(&RareEvent::DeposedLeader), "an honest leader was replaced");
+}
+
+/// The secondaries' caches hold few of the files, so most reads are pulled over the primaries' links.
+// Known issue G5b.
+#[test]
+#[should_panic(expected = "reads are still slow")]
+fn reads_behind_narrow_links_recover_from_a_pause_as_soon_as_saves_do() {
+    let links = Some(Capacity { primary_mbit_s: Some(25), ..Capacity::default() });
+    let (processors, shape) = (Some(Processors { slowdown: 1 }), Shape::tidewater_tolerating(1, "tokyo"));
+    let mut load =
+        SteadyLoad::new(Shape { links, processors, projects: 2, users_a_site: 150, ..shape }, 30, 0);
+    for project in load.sim.projects.clone() {
+        for nth in 0..SteadyLoad::FILES {
+            let bytes = load.sim.rng.bytes(20_000).into();
+            load.sim.ask(1, Ask::Save(Key::new(project, format!("read/{nth}")), bytes, Condition::Always));
+            load.sim.run_for(Duration::from_millis(25));
+        }
+    }
+    load.run(3);
+    for step in 1..=5 {
+        load.reads_per_s = 70 * step;
+        load.run(1);
+    }
+    let before = load.run(3);
+    load.run(2);
+    let servers = load.sim.shape.servers();
+    servers.iter().for_each(|server| load.sim.pause(*server));
+    load.run(2);
+    servers.iter().for_each(|server| load.sim.resume(*server));
+    load.run(10);
+    let after = load.run(3);
+    load.run(1);
+    let (before, after) = (load.waits(before), load.waits(after));
+    assert!(median(&after.saves) < 2 * median(&before.saves), "the saves have not recovered");
+    let (before, after) = (median(&before.reads), median(&after.reads));
+    assert!(after < 3 * before, "reads are still slow: {after:?} against {before:?}");
 }
