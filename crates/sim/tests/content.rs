@@ -464,6 +464,21 @@ fn an_entry_member_that_is_always_just_in_time_is_gone_round() {
     assert!(times[3] < 3 * healthy, "the upload is still slow: {healthy:?}, then {times:?}");
 }
 
+/// Each command is a new client, which has yet to find out that the member at its site is silent.
+// Known issue K45.
+#[test]
+#[should_panic(expected = "the first upload took")]
+fn a_silent_entry_member_costs_a_new_client_under_three_seconds() {
+    let time_with = |silent: &[ServerId]| {
+        let mut sim = cluster(Shape::tolerating(2));
+        sim.attack(silent, Attack::Silent);
+        sim.run_for(secs(5));
+        save(&mut sim, &noise(0, MANY_CHUNKS))
+    };
+    let (healthy, took) = (time_with(&[]), time_with(&[HOME]));
+    assert!(took < healthy + secs(3), "the first upload took {took:?}, against {healthy:?}");
+}
+
 /// Puts a well-formed file on every member: `width` indexes, which each mention the same `width` chunks.
 fn upload_a_repetitive_file(sim: &mut Sim, width: u64) -> Content {
     let mut chunks = Vec::from_iter((0..width as usize).map(|seed| Chunk::new(noise(seed, 32))));

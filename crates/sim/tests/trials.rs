@@ -634,7 +634,9 @@ fn reads_are_answered_once_power_cuts_on_starved_processors_are_over() {
 #[test]
 #[should_panic(expected = "saves waited for longer than the pause")]
 fn no_save_waits_out_a_pause_of_two_leaders_on_starved_processors() {
-    let mut load = SteadyLoad::on_slow_processors(2, 170, 30, 20);
+    let mut load = SteadyLoad::on_slow_processors(2, 170, 15, 20);
+    load.run(3);
+    load.saves_per_s = 30;
     let before = load.run(4);
     let first = load.run(2).end;
     let leaders = [RING, RingId(2)].map(|ring| load.sim.leader(ring));

@@ -129,3 +129,36 @@ fn entries_that_swallow_a_file_are_passed_one_copy_at_a_time_and_in_time() {
     }
     assert_eq!(entries[..3], [0, 10, 20]);
 }
+
+/// The first server that is asked takes 1.9 s over each chunk, which is 4.4 Mbit/s. Any other would answer at once.
+// Known issue K45.
+#[test]
+#[should_panic(expected = "the download took")]
+fn a_download_leaves_a_server_that_is_always_just_in_time() {
+    const CHUNKS: u32 = 20;
+    const LATE: Duration = Duration::from_millis(1900);
+    let ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let piece = Piece { hash: Hash::of_bytes(&bytes()), size: SIZE as u64, offset: 0, range: 0..SIZE as u64 };
+    let (began, mut slow) = (stage.now.instant, None);
+    for _ in 0..CHUNKS {
+        stage.start(Operation::Fetch { key: ring.key("a"), need: Need::Data(piece.clone()) });
+        let mut answers = BTreeMap::new();
+        let result = loop {
+            for (to, _) in stage.sent() {
+                let delay = if *slow.get_or_insert(to) == to { LATE } else { Duration::ZERO };
+                answers.insert(stage.now.instant + delay, to);
+            }
+            if let Some(first) = answers.first_entry().filter(|first| *first.key() <= stage.now.instant) {
+                stage.reply(first.remove(), Reply::Slice(Slice(bytes())));
+            }
+            match stage.result() {
+                Some(result) => break result,
+                None => stage.pass_time(TICK),
+            }
+        };
+        assert!(result.is_ok());
+    }
+    let took = stage.now.instant.since(began);
+    assert!(took < CHUNKS * LATE / 2, "the download took {took:?}");
+}

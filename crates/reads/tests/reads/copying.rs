@@ -114,6 +114,25 @@ fn a_copy_leaves_a_source_that_is_always_just_in_time() {
     assert!(took < ms(4 * 1900), "the copy took {took:?}");
 }
 
+// Known issue K45.
+#[test]
+#[should_panic(expected = "the copy stays with its slow source")]
+fn a_secondarys_copy_leaves_a_parent_that_is_always_just_in_time() {
+    let has_copied_in_time = |delay| {
+        let mut world = with_files();
+        let (secondary, mut slow) = (world.ranked(HOME)[0], None);
+        world.wipe(secondary);
+        world.meddler = Box::new(move |from, to, message| {
+            let is_nodes = to == secondary && matches!(between_mirrors(message), Some(ToMirror::Nodes { .. }));
+            Some(ms(if is_nodes && *slow.get_or_insert(from) == from { delay } else { 0 }))
+        });
+        world.run_busy(ms(5 * 1900));
+        world.served(secondary).is_some()
+    };
+    assert!(has_copied_in_time(0));
+    assert!(has_copied_in_time(1900), "the copy stays with its slow source");
+}
+
 #[test]
 fn a_copy_goes_on_if_every_source_is_sluggish_or_only_a_sluggish_one_offers() {
     for others_offer in [true, false] {
