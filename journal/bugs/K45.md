@@ -23,4 +23,12 @@ Each change of source walks the nodes that are on disk again. A source can still
 ## Tests
 
 `a_copy_leaves_a_source_that_is_always_just_in_time` and `a_copy_goes_on_if_every_source_is_sluggish_or_only_a_sluggish_one_offers` in `reads/tests/reads/copying.rs`. Planted: `copy-stays-with-a-sluggish-source`.
-The client's transfers have no such test.
+
+What is left has four expected failures:
+
+| test | in | what it shows |
+|---|---|---|
+| `an_entry_member_that_is_always_just_in_time_is_gone_round` | `sim/tests/content.rs` | Every upload of 3 MB takes 5.8 s or more, against 1.1 s. |
+| `a_silent_entry_member_costs_a_new_client_under_three_seconds` | the same | A client's first upload takes 6.0 s, against 1.1 s. |
+| `a_download_leaves_a_server_that_is_always_just_in_time` | `client/tests/core/slow_links.rs` | All 20 chunks come from a server that takes 1.9 s over each. |
+| `a_secondarys_copy_leaves_a_parent_that_is_always_just_in_time` | `reads/tests/reads/copying.rs` | A ring of 1,000 files is not served after 9.5 s. |

@@ -2,7 +2,7 @@
 
 **State:** open
 
-This also covers K66 and K69 to K71, and says what was run for K68, K73, K75 and K76. Nothing of the first sightings was kept, so each cause is that of the new runs.
+This also covers K66 and K69 to K71, and says what was run for K68, K73, [K75](K75.md) and K76. Nothing of the first sightings was kept, so each cause is that of the new runs.
 Those were made once each unless a count is given, with the development build, on 24 cores that others were using, at a load average of 80 to 185. They had the fix of K78a, and not yet that of [K40](K40.md).
 
 ## How it showed
@@ -15,9 +15,19 @@ Those were made once each unless a count is given, with the development build, o
 | K71 | `quiet.toml` with `bad-parents.toml`, 28 s | No operation failed, with the echo up to 419 ms late. |
 | K69 | the lab's part of `pause-f2`, three times | The longest saves took 13.4, 12.6 and 5.0 s. Three leaders were replaced each time, after stalls of 3.4 to 6.8 s. |
 | K76 | the test, three times | It passed. |
+| K76 | the test and its whole cluster on one core, beside 0, 6 and 20 busy loops, at a later commit | It passed, passed, and ended when boto3 gave up on its timeouts of 0.6 s. Nothing promises an answer in that time. |
 | K75 | `many-files.toml` with 300,000 files, at a tenth of its load | No leader was replaced, in a preload of 75 s or after it. The longest stall was 112 ms. Ten million files were not tried. |
 | K73 | `churn 4000 32 40 30` | The four members went from 140 to 148 MiB in minute 5 to 192 to 202 MiB in minute 30, in steps, and had not levelled off. No save failed. [K73](K73.md) has the cause. |
 | K68 | nothing at those sizes | Both audits were stopped before their end, as [scaling.md](../../docs/scaling.md) says. The audits of the runs above found every version. |
+
+The simulator shows the same kinds of failure with no liar, under a load that slow processors carry until a fault comes. Each row is of six seeds or more. With the faults left out, none of these tests' failures showed, in two seeds.
+
+| id | faults | result |
+|---|---|---|
+| K67 | Five times, two primaries of four lose power for 3 s in 4. Processors are 250 times slower. | 9 to 35 of the 360 saves that began 1 to 13 s after the last restart got no answer. |
+| K71 | the same | 4 to 86 of as many reads failed. |
+| K70 | the same | The slowest save that was answered took 28 to 30 s. |
+| K69 | With f = 2, two leaders pause for 9 s. Processors are 170 times slower. | 11 to 59 saves waited for longer than the pause, or got no answer. |
 
 ## Cause
 
@@ -41,4 +51,11 @@ Time.
 
 ## Tests
 
-None of its own. G4b has an expected failure, and so has [K74](K74.md), which is the same collapse with no load at all.
+These are in `sim/tests/trials.rs`, and are expected to fail. They show each symptom under faults of its kind, and cannot show that the first sightings had the same cause.
+
+- K67: `saves_are_answered_once_power_cuts_on_starved_processors_are_over`.
+- K69: `no_save_waits_out_a_pause_of_two_leaders_on_starved_processors`. It does not show a leader that is never replaced.
+- K70: `power_cuts_on_starved_processors_delay_no_answer_by_16_s`.
+- K71: `reads_are_answered_once_power_cuts_on_starved_processors_are_over`.
+
+`calls_are_answered_once_power_cuts_on_fast_processors_are_over` has the same power cuts, and passes. [K74](K74.md) is the same collapse with no load at all. K66, K68 and K76 have no test.

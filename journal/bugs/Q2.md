@@ -7,7 +7,7 @@
 It was seen twice, and nothing of those runs was kept. Scripted pairs of recoveries did not show it again.
 
 We then simulated 400 random pairs, with servers that were cut off or restarted and jobs that were interrupted, on the code of the first sightings (308ffa30). In one, a follower of the catalog accused its honest parent just after a recovery:
-"pushed blocks do not lead to their certificate". The same 400 seeds showed nothing on the later code, but the cause was still there. A test that aims at it had a primary accuse its site's secondary.
+"pushed blocks do not lead to their certificate". The same 400 seeds showed no accusation on the later code, but the cause was still there. A test that aims at it had a primary accuse its site's secondary.
 
 ## Cause
 

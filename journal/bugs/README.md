@@ -19,6 +19,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G7a](G7a.md): a revoked user's connections keep her share of a server
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
 - [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
+- [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
 - [K26](K26.md): a member that copies slowly collects nothing
 - [K29](K29.md): relayed uploads, cold reads and pulls are not shared out among users
 - [K32](K32.md): lying servers take a small secondary past its limit on memory
@@ -33,6 +34,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
+- [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced
 - [M7d](M7d.md): one writer can keep a project at its bound on unsaved uploads
 
 ## Narrowed
@@ -77,6 +79,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
 - [K73](K73.md): members' memory grows for half an hour
+- [K89](K89.md): the audit left out many commands and faults
 - [M1](M1.md): `sync` took a restored backup for an edit
 - [M2](M2.md): `sync` lost what a program wrote to a file that it had open
 - [M2a](M2a.md): `sync` misses a writer that it cannot see

@@ -33,7 +33,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K21 | If a recovery drops more than eight entries of a private project's keyring, no owner can put them back. | Fixed: [K21](K21.md). |
 | K22 | After a short pause, the clients' retries never end. | Fixed: [G5](G5.md). |
 | K23 | Primaries that are short of cores collapse, and stay so. | Fixed: [G4](G4.md). |
-| K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Not traced. It may be G4. At 8b2922b7, 1,000 processes on one machine ran a twentieth of `quiet.toml`'s load for 30 s, with 160 files and no faults. All 411 saves were answered, and the audit passed to its end. The servers took 29 of the 32 cores and a save about 1 s, so the lab did not count the load as carried. |
+| K24 | 1,000 processes on 32 machines answered a tenth of their load, and 12,000 clients on 8 primaries got 55% of their answers. | Open: [K24](K24.md), with an expected failure for the crowd of clients. None has 1,000 processes. |
 | K25 | A lying leader passed for hard-working, and held requests back. | Narrowed: [K25](K25.md). The rest is the same as K25. |
 | K26 | A member that copies more slowly than its ring saves copies again and again, frees no space meanwhile, and never votes. | Open: [K26](K26.md), with an expected failure. |
 | K27 | One writer's flood can fill three quarters of a member's pool, and gets honest leaders replaced. | Narrowed: [K27](K27.md). A flood still slows others, and the change of leaders was not reproduced. |
@@ -54,7 +54,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K42 | A stranger who reconnects thousands of times a second keeps out a restarted server's links. | Narrowed: [K42](K42.md). Expected failure: `a_flood_from_a_listed_servers_own_address_does_not_keep_it_out` in `net/src/accept/handshakes.rs`. |
 | K43 | Honest leaders are replaced behind a narrow link or a proxy, or without BBR. | Open: [K43](K43.md). |
 | K44 | A follower takes ten minutes to find a ring that has moved wholly, if the catalog was not told. | Open: [K44](K44.md). |
-| K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Narrowed: [K45](K45.md). The client's transfers are open. |
+| K45 | One slow source holds up a copy of a ring. One member can hold an upload to 55 MB/s, or cost each command 5 s. | Narrowed: [K45](K45.md). Uploads, downloads and a secondary's copy are open, each with an expected failure. |
 | K48 | Key files and their backups have no passphrase, and keys are not erased from memory. | No bug. A passphrase would be a new feature: nothing promises one, and the runbook says that a backup is not encrypted. |
 | K49 | Any listed server can fetch every project that is not private. | Open: [K49](K49.md). Expected failure: `a_primary_cannot_fetch_the_content_of_a_ring_in_which_it_has_no_seat` in `reads/tests/reads`. It does not try a secondary. |
 | K50 | A reader whose right was taken away can go on reading from a secondary that lags. | No bug. She sees only what she could read before. |
@@ -67,17 +67,17 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K57 | Huge files are challenged too seldom, and the scrub skips a map node that is in memory. | Fixed: [K57](K57.md). |
 | K59 | A member with an old disk may vote in one ring before another of its rings shows that it has lost votes. | Narrowed: see [K59](K59.md). |
 | K60 | A recovery that must drop a save, since all its honest signers are gone, uses its version number again. | Open, and no fix keeps numbers consecutive: see [K60](K60.md). What such a number can destroy is narrowed: see [K60a](K60a.md). |
-| K66 | A storm left one update unanswered. | Not traced, since its record is gone. Starved runs leave updates unanswered for the reasons in [K67](K67.md), and [K78a](K78a.md) was another. |
-| K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Open: shown again, and traced in [K67](K67.md) to G4b and to faults that overlap on a starved machine. |
-| K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | Not run again at those sizes. Both audits had been stopped before their end, and no version is known to be lost. A later run of ten million files was read back in full. |
-| K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Same as G4b, as far as it showed again: saves took up to 13.4 s on a starved machine, but the leaders were replaced. See [K67](K67.md). |
-| K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Not traced, since the records are gone. Waits as long showed again on a starved machine: see [K67](K67.md). |
-| K71 | Many reads failed in runs that passed. | Same as [K67](K67.md): shown again, where rings had stalled for longer than a read may lag. |
+| K66 | A storm left one update unanswered. | Not traced, since its record is gone, and it has no test of its own. The tests of [K67](K67.md) show the same symptom, and [K78a](K78a.md) was another cause of it. |
+| K67 | Storms on starved machines left from 1 to 1,673 updates unanswered. | Open: [K67](K67.md), with an expected failure. |
+| K68 | Two large runs ended with 162 and 85,165 saved versions not read back. | No failure was seen, so there is none to test. Both audits were stopped before their end, and the versions that they lack are as many as they had yet to read. A later run of ten million files was read back in full. The run on 200 machines was not repeated. |
+| K69 | While members were paused, a save took 16.5 s, and no leader was replaced. | Open: [K67](K67.md), with an expected failure for the long wait under those faults. That no leader is replaced has not shown again. |
+| K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Open: [K67](K67.md), with an expected failure for saves that wait as long under faults. The first records are gone, so their cause may have been another. No test has the S3 calls. |
+| K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. |
 | K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
 | K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: the index was filling its bounded memory, and no leak was found. See [K73](K73.md). No server has run for an hour. |
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
-| K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | It did not show with 300,000 files. Ten million were not tried again: see [K67](K67.md). |
-| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | It did not show in three runs at a load average of 160 to 185. The test is unchanged. |
+| K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. |
+| K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Shown again by hand, on a twenty-first of one core: see [K67](K67.md). It is the test's own timeout of 0.6 s that ends it, and no count was wrong. The test is unchanged, and there is no expected failure. |
 | K77 | In a browser without `blocking="render"`, the web site may ignore files that are chosen before its script has run. | No bug for a person. The inputs are hidden, and only the script opens them, so nothing can be chosen before it has run. Only a test's driver could fill them. This is by reading. |
 | K78 | The audit demands no answer from any ring of four between the loss of a site and the end of `recover`. | Fixed: [K78](K78.md). |
 | K80 | `rebalance` was taken out of the audit's full storm after it failed there. | Fixed: [K78](K78.md). |
@@ -86,8 +86,8 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K85 | Two attacks by slow leaders are no longer tried, or are in no storm. | Fixed. The storms draw the rash leader, the lab has `rash_leader`, and the old attack is back as `a_leader_cannot_keep_its_backoff_by_ignoring_fetches`. For the rash leader's bar, see [K72](K72.md). |
 | K86 | The simulator's scripted scenarios get only the looser checks of progress and of what is kept. | Narrowed. The audits of the scenarios of moves, recoveries and splits now demand that the present members hold all content. Under a lying leader, a member must have caught up, and not only advanced. A limit by age still seldom binds in a storm. |
 | K87 | One test passes without its fix. Three fixes, and the refusal of a child ring's forked checkpoint, have no test. | Fixed. These have a test and a planted bug each: `stray-has-no-free-turn`, `stray-is-taken-in-under-a-dead-leader`, `queue-is-freed-only-after-a-whole-run` and `child-ring-inherits-from-a-fork`. The client's part of the fix for slow disks got no new test. The test that passed without its fix is of code that is gone, since the ring now decides a version's id. |
-| K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete. | Open, in the tests. It does now refuse a message that is larger than a frame, and with crowds of clients it shows the collapses of saves in [G4](G4.md) and [G5](G5.md). |
-| K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Open, in the tests. The fixes in this folder added tests of some, but the list has not been gone through. |
+| K88 | The simulator has no bounded mailbox, framing, TLS or packs, and its threads never compete. | Open, as a gap in the tests, which no test can show. The simulator does now refuse a message that is larger than a frame, and shows the collapses of [G4](G4.md), [G5](G5.md), [K24](K24.md) and [K67](K67.md). All that the row lists is still left to tests with real processes and files. |
+| K89 | The audit left out revocations, changes of administrators, wrong clocks, several commands, and more. | Narrowed, as a gap in the tests: see [K89](K89.md). |
 | Q1 | A power cut just after a recovery's order lost it, since members report the new epoch before they sync it. | Fixed: see [Q1](Q1.md). |
 | Q2 | Twice after a second recovery, a primary accused an honest secondary. | Fixed, for the one cause that was found: see [Q2](Q2.md). The first sightings were not kept. |
 | Q3 | By reading, a replayed fence with a lower header may hold up a recovery. | Fixed: see [Q3](Q3.md). |

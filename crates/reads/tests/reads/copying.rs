@@ -123,7 +123,8 @@ fn a_secondarys_copy_leaves_a_parent_that_is_always_just_in_time() {
         let (secondary, mut slow) = (world.ranked(HOME)[0], None);
         world.wipe(secondary);
         world.meddler = Box::new(move |from, to, message| {
-            let is_nodes = to == secondary && matches!(between_mirrors(message), Some(ToMirror::Nodes { .. }));
+            let is_nodes =
+                to == secondary && matches!(between_mirrors(message), Some(ToMirror::Nodes { .. }));
             Some(ms(if is_nodes && *slow.get_or_insert(from) == from { delay } else { 0 }))
         });
         world.run_busy(ms(5 * 1900));
