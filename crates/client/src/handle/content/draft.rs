@@ -154,6 +154,20 @@ mod tests {
         }
     }
 
+    /// The file is the user's own and private, so only its second name tells it from a draft.
+    #[test]
+    fn a_hard_link_to_another_file_is_not_taken_for_a_draft() {
+        let (folder, name) = (tempfile::tempdir().unwrap(), OsStr::new("file"));
+        let other = folder.path().join("other");
+        fs::write(&other, "safe").unwrap();
+        fs::set_permissions(&other, Permissions::from_mode(0o600)).unwrap();
+        fs::hard_link(&other, folder.path().join(Draft::hidden_name(name))).unwrap();
+        if let Ok(draft) = Draft::open(File::open(folder.path()).unwrap().into(), name, 0o600) {
+            draft.file().write_all(b"download").unwrap();
+        }
+        assert_eq!(fs::read_to_string(other).unwrap(), "safe");
+    }
+
     #[test]
     #[cfg(target_os = "linux")]
     fn a_read_only_draft_that_others_could_read_is_not_resumed() {
