@@ -20,7 +20,16 @@ Each overwrite adds entries to the table, even if the number of files stays the 
 In the second, which made a million saves, it did so every few minutes, and the heap fell each time. In the third both bounds are an eighth as large, and the heap stayed between 53 and 68 MiB.
 
 Resident memory was two to four times the live heap. In the last two runs it rose in steps of 30 to 70 MiB, with minutes of no growth between, while the heap did not. We take that for memory that the allocator keeps after a peak,
-mostly in huge pages, but have not shown it, nor where it ends. No server has run for an hour.
+mostly in huge pages, but have not shown it, nor where it ends.
+
+The first load was later run for 62 minutes, at 1b8e42a7, and **it levels off.** A second cluster ran beside it with the allocator's huge pages switched off. Neither failed a save. These are the four members' resident MiB:
+
+| minute | 5 | 33 | 37 | 53 | 57 | 61 |
+|---|---|---|---|---|---|---|
+| as shipped | 131 to 139 | 186 to 196 | 188 to 196 | 197 to 210 | 191 to 204 | 194 to 205 |
+| without huge pages | 81 to 89 | 130 to 140 | 115 to 136 | 143 to 155 | 121 to 135 | 126 to 146 |
+
+Without huge pages, each member's memory fell twice by about 20 MiB, as it would when the index writes its table out. Huge pages add 50 to 70 MiB. The heavier load was not run for an hour, and no server has run for a day.
 
 Nine saves of the second run got no answer. The errors that we read name overloaded members, as in [K67](K67.md).
 
@@ -34,4 +43,4 @@ None.
 
 ## Tests
 
-None. It takes real processes and many minutes.
+None. It takes real processes and many minutes, and no growth without a bound has been seen.

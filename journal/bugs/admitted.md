@@ -74,7 +74,7 @@ no design avoids, and matters that were closed. Q1 to Q12 were noticed while oth
 | K70 | Single saves and S3 calls took from 16 to 39 s under faults. | Open: [K67](K67.md), with an expected failure for saves that wait as long under faults. The first records are gone, so their cause may have been another. No test has the S3 calls. |
 | K71 | Many reads failed in runs that passed. | Open: [K67](K67.md), with an expected failure. |
 | K72 | The lab saw 47 changes of view in 22 s under two lying followers, and slow leaders cost more than their bar in some seeds. | Narrowed: [K72](K72.md), with an expected failure. The changes of view did not show again. |
-| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: the index was filling its bounded memory, and no leak was found. See [K73](K73.md). No server has run for an hour. |
+| K73 | Two members gained 40 to 50 MiB in twelve minutes. No server on record has run for an hour. | Narrowed: the index was filling its bounded memory, and no leak was found. In a run of 62 minutes, that load's memory levelled off: see [K73](K73.md). There is no test. |
 | K74 | On a slow virtual machine, an idle cluster kept changing leaders and answered nothing. | Open: [K74](K74.md), with an expected failure. |
 | K75 | With ten million files, saves stalled for 1.6 s, and 20 leaders were replaced during the preload. | Open: [K75](K75.md), with an expected failure for the changes of leader. Ten million files were not tried again. |
 | K76 | `test_a_counter_is_exact_while_leaders_die` times out on a starved machine. | Shown again by hand, on a twenty-first of one core: see [K67](K67.md). It is the test's own timeout of 0.6 s that ends it, and no count was wrong. The test is unchanged, and there is no expected failure. |
