@@ -36,7 +36,7 @@ outage --quota
 robbed --seconds 60
 RUNS
 for probe in cut_off_site catalog_down dropped_save desk_power verdicts months resumes copies late_share stays_full slow_link flooded tools hostile_servers \
-    orders managers lost_keys formats lone_liar policy erasures whole_folders copies_killed copies_rebooted snapshots_killed snapshots_rebooted; do
+    orders managers lost_keys formats lone_liar late_seat policy erasures whole_folders copies_killed copies_rebooted snapshots_killed snapshots_rebooted; do
     timeout -s KILL 600 python3 "$here/probes.py" $probe "$out/$probe" > "$out/$probe.txt" 2>&1 && echo "$probe: held" || { echo "$probe: BROKEN, see $out/$probe.txt"; failed=1; }
 done
 echo "The records and logs are in $out"

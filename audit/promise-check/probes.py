@@ -704,6 +704,26 @@ def lone_liar():
     expect("P15", all(said in ("", "one") for words, (_, said, _) in zip(reads * 3, results) if "cat" in words), "and give no false byte")
 
 
+def late_seat():
+    """P86: a server that holds an order to join, and is then named as lost, runs on. It takes no seat beside the lost member."""
+    cluster(SIX + ["bergen"], SIX[:2])
+    ann = L.User(w, "ann", "boston").enrol()
+    ann.insist("project", "create", "p", "--home", "bergen", "--faults", 1), keel(ann, "cp", "-", "keel://p/a", content=b"one")
+    before = members(ring := ring_of(ann, "keel://p/a"))
+    leaver, dead = next(s for s in before if s.site == "bergen"), next(s for s in before if s.site != "bergen")
+    joiner = next(s for s in w.primaries if s.site == "bergen" and s is not leaver)
+    w.cut("joiner", both_ways([joiner]))  # The operator still reaches it.
+    keel(None, "admin", "drain", leaver.name, limit=8)
+    dead.cut_power()
+    code, said, _ = keel(None, "admin", "recover", "--lost", f"{dead.name},{joiner.name}")
+    expect("P86", code == 0, f"recover ends well, and withdraws moves in {said.count('withdraw any unfinished move')} rings")
+    w.cut("joiner", [])
+    time.sleep(30)
+    expect("P86", not {dead, joiner} <= set(members(ring)), "the ring does not have both named servers")
+    joiner.stop()
+    expect("P86", keel(ann, "cp", "--if-version", 1, "-", "keel://p/a", content=b"two")[0] == 0, "and saves without them")
+
+
 def shaken(servers, job):
     """Does the job while one of the servers after another loses power."""
     def shake():
