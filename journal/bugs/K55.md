@@ -21,7 +21,7 @@ What a gateway's reads show to servers is unchanged, and breaks no promise. The 
 Honest servers show it to users who are no members, in the ring's range, and it is the start of one name. [guarantees.md](../../docs/guarantees.md) lists that among its limits, but P44 makes no exception for it.
 
 It was already the shortest prefix that divides the files near the middle. But it named any folder that lay across the middle eighth of a project, and it cut into a project whose end was close to the middle, since only a project's start was considered.
-Now a ring goes up to a quarter of its files from the middle, to either end of a project or to a prefix with fewer folders. So it cuts only a project, and names only a folder, that has over about half of the files. "About", since the ring samples its map and does not count.
+Now a ring goes up to a quarter of its files from the middle, to either end of a project or to a prefix with fewer folders. So it cuts only a project, and names only a folder, that has over about half of the files. "About", since the ring samples its map and does not count. After an earlier split the samples can be far off, as the table under Cost shows, so a much smaller project or folder can pass for half.
 
 **Open:** such a project or folder, against P44. Two boundaries that show less were built, and tried on 2,000 files in `patients/2026/`:
 
@@ -39,7 +39,20 @@ A plain hash would not hide a short prefix. It would take a salted commitment, o
 
 To sign in again without HTTPS, the site must be started again. Another site that is running on the same profile keeps the old token until it stops.
 
-One half of a split may have only about a quarter of the files, so a ring may need more splits. The boundary is part of executing a split, so all of a ring's members must run a build with the same rule.
+The halves are less even, so a ring may need more splits. The rule aims at no less than a quarter, but that is no bound. We split 160 random layouts of up to 12 projects, four deep, under both rules.
+Each row is about 2,090 splits of 20 files or more, and the shares are the smaller half's:
+
+| the ring | rule | median | under 25% | under 10% | least |
+|---|---|---|---|---|---|
+| has shed nothing | old | 46% | none | none | 29% |
+| has shed nothing | new | 45% | 1.0% of splits | none | 18% |
+| has shed its earlier splits' other halves | old | 44% | 8.1% of splits | 2.1% of splits | 0.9% |
+| has shed its earlier splits' other halves | new | 42% | 8.6% of splits | 1.9% of splits | 0.9% |
+
+No split was refused, and no half was empty. So the worst splits are as old as the sampling. It takes all nodes of the map to be equally full, but shedding leaves thin ones at the edge, and nodes are never merged.
+With the same files in a map that was built anew, no half was that small. The share of boundaries that named a folder fell from 60% to 40%.
+
+The boundary is part of executing a split, so all of a ring's members must run a build with the same rule.
 
 ## Tests
 
