@@ -148,6 +148,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [E16](E16.md): `sync` missed writes through `mmap`, and then destroyed them
 - [E17](E17.md): a stranger took a removed project's name, and former members' syncs obeyed
 - [F1](F1.md): S3 operations that the gateway did not know ran as a put or a delete
+- [F1a](F1a.md): after a refusal, the gateway ended the connection without saying so
 - [F2](F2.md): the web site made a group an owner
 - [F3](F3.md): the balancer's memory outgrew a value of the Merkle map, and crashed the catalog's members
 - [F4](F4.md): a project with a name that S3 does not allow could not be copied from

@@ -108,6 +108,17 @@ impl Gateway {
     }
 }
 
+/// The body never comes, so the gateway ends the connection. A tool that is not told may send its next request there.
+#[test]
+fn a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let head = gateway.sign("PUT /demo?tagging=", &[], "late");
+    let mut answer = String::new();
+    gateway.begin(&format!("{head}content-length:4\r\n\r\n")).read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 501") && answer.contains("connection: close\r\n"), "{answer}");
+}
+
 #[test]
 fn an_operation_takes_only_the_parameters_and_headers_that_it_implements() {
     let cluster = Cluster::start();

@@ -1,6 +1,8 @@
 //! Adjusts responses where tools rely on a behaviour of S3 that s3s and hyper lack.
 
-use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, EXPECT, IF_MATCH, IF_NONE_MATCH};
+use http::header::{
+    CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, EXPECT, IF_MATCH, IF_NONE_MATCH, TRANSFER_ENCODING,
+};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use s3s::HttpResponse;
 
@@ -12,6 +14,7 @@ use crate::api::BareETag;
 pub(super) struct Quirks {
     expects_continue: bool,
     is_empty: bool,
+    has_body: bool,
     only_if_none_match: bool,
 }
 
@@ -21,6 +24,8 @@ impl Quirks {
         Self {
             expects_continue: request.contains_key(EXPECT),
             is_empty: request.get(CONTENT_LENGTH).is_some_and(|length| length == "0"),
+            has_body: request.contains_key(TRANSFER_ENCODING)
+                || request.get(CONTENT_LENGTH).is_some_and(|length| length != "0"),
             only_if_none_match: request.contains_key(IF_NONE_MATCH)
                 && !request.contains_key(IF_MATCH)
                 && !is_about_a_source,
@@ -31,7 +36,10 @@ impl Quirks {
         let status = response.status();
         // hyper sends no "100 Continue" for a body that is empty or unread. The aws command then misreads
         // the next response on that connection, and hangs.
-        if self.expects_continue && (self.is_empty || !status.is_success()) {
+        let lacks_continue = self.expects_continue && (self.is_empty || !status.is_success());
+        // If a refused body has yet to arrive, hyper ends the connection without saying so. A tool would lose the
+        // next request that it sent there.
+        if lacks_continue || (self.has_body && !status.is_success()) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         // s3s sets this status for a GET of a range, but not for a HEAD.
