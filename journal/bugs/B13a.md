@@ -35,6 +35,8 @@ once it has enough. It does not count the answers of a server that the member ha
 
 Storms 3200138 and 3200758, and 3100281 and 3100687 of the handovers, had waits that ended early. Printing whom each waiting member had not heard showed that it was only liars.
 So it was in storms 5000019 and 5001108. Their waits ended 7 and 10 s into a read that has 10 s, just before the check failed, so they fail under the plain name "what is saved can be read".
+So does storm 6005086, at 6e88ab5e, whose waits ended 5.5 s into the read. By then the read's own wait had doubled to 5 s, and it spent that on a silent liar. The next read took 0.4 s.
+Storm 6002653 fails as "saves resume": its ring waited the whole minute just after a split, and the checker does not put the new ring's delay down to its parent's wait. Both rings saved within a second of its end.
 
 ## Tests
 

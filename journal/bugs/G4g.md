@@ -10,6 +10,9 @@ s6 lost its seat at 65.38 s, and never answered. The ring went on certifying und
 Storm 7000397 of the disasters, at c4d301e1, is alike, and fails "saves resume" while both rings certify. A client paused as in an overload. Its leader and its nearest member were dead, and its next witness had left the ring.
 The second retry reached a member after 11 s, and no answer had come by 15 s.
 
+At 6e88ab5e, storm 6201191 of the handovers repeats the first case. In storms 6002312 and 6002393, and 260 and 6204350 of the handovers, it was the save itself that was lost, to the network or with a leader's power, just before the faults ended.
+It held the client's only place in its window, so the next save was not even sent until the second retry. Given more time, all five storms ran to a clean end.
+
 ## Cause
 
 Rule L10, in `retry_in_an_overload`. If the leader has kept the save and f witnesses have it, the first retry sends nothing, and the second comes 4 to 8 s later. A witness does not answer unasked.
