@@ -13,7 +13,7 @@ A tool that sends its next request before the end reaches it loses that request.
 
 ## Fix
 
-Every refusal of a request that has a body says `Connection: close` (`s3/src/front/quirks.rs`).
+Every refusal of a request that has a body says `Connection: close` (`s3/src/front/quirks.rs`). So does a success, if its operation takes no body and was sent one.
 
 ## Cost
 
@@ -22,3 +22,13 @@ A tool connects again after such a refusal, as after a conditional write that fa
 ## Tests
 
 `a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends` in `cli/tests/cluster/s3.rs`. The planted bug is `refusal-ends-a-connection-unannounced`.
+For a success, they are `a_success_that_leaves_a_body_unread_says_that_the_connection_ends` and `success-ends-a-connection-unannounced`.
+
+## Attacked
+
+The first fix covered only refusals. A GET, a HEAD, a listing, a DELETE, a copy and the start of an upload in parts also ended the connection silently, if they were sent a body that came late. That is mended.
+No tool is known to send such a body. A retried PUT was not affected, since its body is read before its first answer is looked up.
+
+boto3, with no retries and with `Expect` removed, showed the bug itself: over HTTP, 12 of 190 PUTs that were refused early met a closed connection before the fix, and none after it.
+The new header was not seen to lose a refusal. With `Expect`, and for a failed condition without it, every refusal arrived, from 100 bytes to 16 MiB, over HTTP and HTTPS.
+Over HTTPS without `Expect`, an early refusal can be lost, with the fix and without it. That is [F1b](F1b.md).

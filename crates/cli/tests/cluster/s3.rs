@@ -120,6 +120,44 @@ fn a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends() {
 }
 
 #[test]
+fn a_success_that_leaves_a_body_unread_says_that_the_connection_ends() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    // An upload's body is read, so its connection stays.
+    let upload = gateway.sign("PUT /demo/a", &[], "new") + "content-length:3\r\n\r\nnew";
+    let lines = BufReader::new(gateway.begin(&upload)).lines().map(Result::unwrap);
+    let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+    assert!(head.starts_with("HTTP/1.1 200") && !head.contains("connection: close"), "{head}");
+    for (line, headers) in [
+        ("GET /demo/a", &[][..]),
+        ("PUT /demo/b", &["x-amz-copy-source:/demo/a"]),
+        ("POST /demo/c?uploads=", &[]),
+        ("DELETE /demo/a", &[]),
+    ] {
+        let (head, mut answer) = (gateway.sign(line, headers, "late"), String::new());
+        gateway.begin(&format!("{head}content-length:4\r\n\r\n")).read_to_string(&mut answer).unwrap();
+        assert!(
+            answer.starts_with("HTTP/1.1 20") && answer.contains("connection: close\r\n"),
+            "{line}: {answer}"
+        );
+    }
+}
+
+// Known issue F1b.
+#[test]
+#[should_panic(expected = "the tool was cut off while it sent")]
+fn a_tool_can_finish_sending_a_body_that_was_refused() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let (head, megabytes) = (gateway.sign_payload("PUT /demo?tagging=", &[], "UNSIGNED-PAYLOAD".into()), 64);
+    let mut stream = gateway.begin(&format!("{head}content-length:{}\r\n\r\n", megabytes << 20));
+    // The body follows the refusal, and is more than the sockets' buffers hold.
+    stream.peek(&mut [0]).unwrap();
+    let megabyte = vec![0; 1 << 20];
+    (0..megabytes).try_for_each(|_| stream.write_all(&megabyte)).expect("the tool was cut off while it sent");
+}
+
+#[test]
 fn an_operation_takes_only_the_parameters_and_headers_that_it_implements() {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);

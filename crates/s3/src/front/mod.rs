@@ -146,7 +146,7 @@ async fn answer(
     early: EarlyCheck,
     request: Request<Incoming>,
 ) -> Result<HttpResponse, Infallible> {
-    let (quirks, resource) = (Quirks::of(request.headers()), request.uri().path().to_owned());
+    let (quirks, resource) = (Quirks::of(&request), request.uri().path().to_owned());
     let response = match admit(request.map(Body::from), &early).await {
         Ok(request) => call(service, request).await,
         Err(refusal) => refusal.to_http_response().ok(),

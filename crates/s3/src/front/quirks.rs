@@ -3,8 +3,9 @@
 use http::header::{
     CONNECTION, CONTENT_LENGTH, CONTENT_RANGE, EXPECT, IF_MATCH, IF_NONE_MATCH, TRANSFER_ENCODING,
 };
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::{HeaderValue, Method, Request, StatusCode};
 use s3s::HttpResponse;
+use s3s::header::X_AMZ_COPY_SOURCE;
 
 use super::errors::add_element;
 use super::keys::REGION;
@@ -15,17 +16,27 @@ pub(super) struct Quirks {
     expects_continue: bool,
     is_empty: bool,
     has_body: bool,
+    /// Whether the operation reads a body if it succeeds.
+    takes_body: bool,
     only_if_none_match: bool,
 }
 
 impl Quirks {
-    pub fn of(request: &HeaderMap) -> Self {
+    pub fn of<B>(request: &Request<B>) -> Self {
+        let mut query = form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
+        let takes_body = match *request.method() {
+            Method::PUT => !request.headers().contains_key(X_AMZ_COPY_SOURCE),
+            Method::POST => query.all(|(name, _)| name != "uploads"),
+            _ => false,
+        };
+        let request = request.headers();
         let is_about_a_source = request.keys().any(|name| name.as_str().starts_with("x-amz-copy-source-if-"));
         Self {
             expects_continue: request.contains_key(EXPECT),
             is_empty: request.get(CONTENT_LENGTH).is_some_and(|length| length == "0"),
             has_body: request.contains_key(TRANSFER_ENCODING)
                 || request.get(CONTENT_LENGTH).is_some_and(|length| length != "0"),
+            takes_body,
             only_if_none_match: request.contains_key(IF_NONE_MATCH)
                 && !request.contains_key(IF_MATCH)
                 && !is_about_a_source,
@@ -37,9 +48,10 @@ impl Quirks {
         // hyper sends no "100 Continue" for a body that is empty or unread. The aws command then misreads
         // the next response on that connection, and hangs.
         let lacks_continue = self.expects_continue && (self.is_empty || !status.is_success());
-        // If a refused body has yet to arrive, hyper ends the connection without saying so. A tool would lose the
+        // If an unread body has yet to arrive, hyper ends the connection without saying so. A tool would lose the
         // next request that it sent there.
-        if lacks_continue || (self.has_body && !status.is_success()) {
+        let leaves_body = self.has_body && !(self.takes_body && status.is_success());
+        if lacks_continue || leaves_body {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         // s3s sets this status for a GET of a range, but not for a HEAD.
