@@ -9,6 +9,8 @@ Without that fix it copies the state and collects them. This breaks promise P42.
 
 Storm 5030334 of the full disks, at ed69f080, fails "honest members vote again" in this wait. The storm itself left the disk full: s1 was backed up at 2.23 s, while its disk held only 170,091 bytes, and rolled back
 after the space had been returned. A simulated backup includes the disk's size, so the healing missed it. s1 voted in the catalog, but logged "Stopped copying a state, since the disk is almost full" in its three other rings, at 6.4, 17.5 and 21.5 s.
+At 6e88ab5e, storms 6305257, 6305273 and 6306051 left a disk full in the same way. All three end clean if the healing gives every disk its size back, which the storms still do not do.
+In the first, the member fetched the same blocks again in every round trip for 17 s, since it had no room to execute them.
 
 ## Cause
 

@@ -5,7 +5,7 @@
 ## How it showed
 
 Storms 880163, 3200154 and 4000626 failed "saves keep a rate". In each a liar led, and the network or the disks had lately been slow. Saves took 2 to 4 s each. None was lost.
-So it was at 6e88ab5e in storm 6004559, in 6200364 of the handovers and in 6304122 of the full disks. Given more time, those three ran to a clean end.
+So it was at 6e88ab5e in storms 6004559 and 6006020, in 6200364 of the handovers and in 6304122 of the full disks. Given more time, those four ran to a clean end.
 
 ## Cause
 
