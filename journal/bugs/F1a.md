@@ -23,6 +23,7 @@ A tool connects again after such a refusal, as after a conditional write that fa
 
 `a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends` in `cli/tests/cluster/s3.rs`. The planted bug is `refusal-ends-a-connection-unannounced`.
 For a success, they are `a_success_that_leaves_a_body_unread_says_that_the_connection_ends` and `success-ends-a-connection-unannounced`.
+`a_connection_serves_requests_until_one_leaves_a_body_unread` and `every-refusal-and-read-ends-a-connection` show that other requests keep their connection.
 
 ## Attacked
 

@@ -143,6 +143,30 @@ fn a_success_that_leaves_a_body_unread_says_that_the_connection_ends() {
     }
 }
 
+/// A connection that ended after every answer would cost each request a handshake.
+#[test]
+fn a_connection_serves_requests_until_one_leaves_a_body_unread() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let kept = [
+        ("PUT /demo/a", "new"),
+        ("GET /demo/a", ""),
+        ("POST /demo?delete=", "<Delete><Object><Key>a</Key></Object></Delete>"),
+        ("GET /demo/a", ""),
+    ];
+    let requests = String::from_iter(kept.map(|(line, body)| {
+        format!("{}content-length:{}\r\n\r\n{body}", gateway.sign(line, &[], body), body.len())
+    }));
+    let trailer = ["x-amz-decoded-content-length:4", "x-amz-trailer:x-amz-checksum-crc32"];
+    let last = gateway.sign_payload("GET /demo", &trailer, "STREAMING-UNSIGNED-PAYLOAD-TRAILER".into());
+    let mut answers = String::new();
+    let mut stream = gateway.begin(&format!("{requests}{last}transfer-encoding:chunked\r\n\r\n"));
+    stream.read_to_string(&mut answers).unwrap();
+    let each = answers.split("HTTP/1.1 ").skip(1);
+    let seen = Vec::from_iter(each.map(|answer| (&answer[..3], answer.contains("connection: close\r\n"))));
+    assert_eq!(seen, [("200", false), ("200", false), ("200", false), ("404", false), ("200", true)]);
+}
+
 // Known issue F1b.
 #[test]
 #[should_panic(expected = "the tool was cut off while it sent")]
