@@ -32,4 +32,7 @@ No tool is known to send such a body. A retried PUT was not affected, since its 
 
 boto3, with no retries and with `Expect` removed, showed the bug itself: over HTTP, 12 of 190 PUTs that were refused early met a closed connection before the fix, and none after it.
 The new header was not seen to lose a refusal. With `Expect`, and for a failed condition without it, every refusal arrived, from 100 bytes to 16 MiB, over HTTP and HTTPS.
-Over HTTPS without `Expect`, an early refusal can be lost, with the fix and without it. That is [F1b](F1b.md).
+Over HTTPS without `Expect`, an early refusal could be lost, with the fix and without it. That was [F1b](F1b.md).
+
+A second attack tried 299 kinds of request on raw sockets. Before the fix, 118 ended the connection silently, and none after it. No unread body was taken for a request.
+The fix did widen F1b: a long answer to a GET with a body lost its end if further requests were pipelined behind it. F1b's fix mends that.

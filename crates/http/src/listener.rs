@@ -16,7 +16,7 @@ use keel_net::{Claim, Places};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
 /// The most connections that are open at once. A further one displaces a stranger's, or else waits.
@@ -27,6 +27,9 @@ const PROTECTED_FOR: Duration = Duration::from_secs(2);
 
 /// How long a connection may go without a request, or take over its handshake.
 const IDLE: Duration = Duration::from_secs(60);
+
+/// How long a client may go on sending after its last answer.
+const LINGER: Duration = Duration::from_secs(30);
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -72,7 +75,7 @@ impl Listener {
         http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_headers(256);
         let mut places = Places::new(CONNECTIONS, PROTECTED_FOR);
         loop {
-            let Ok((stream, _)) = self.socket.accept().await else {
+            let Ok((mut stream, _)) = self.socket.accept().await else {
                 // The likely cause is a lack of file descriptors, so wait for some to be freed.
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
@@ -89,15 +92,26 @@ impl Listener {
                 service.call(request)
             });
             tokio::spawn(place.hold(async move {
-                let Some(tls) = tls else {
-                    return drop(http.serve_connection(TokioIo::new(stream), service).await);
+                let served = match tls {
+                    None => http.serve_connection(TokioIo::new(&mut stream), service).await,
+                    Some(tls) => match tokio::time::timeout(IDLE, tls.accept(&mut stream)).await {
+                        Ok(Ok(stream)) => http.serve_connection(TokioIo::new(stream), service).await,
+                        _ => return,
+                    },
                 };
-                if let Ok(Ok(stream)) = tokio::time::timeout(IDLE, tls.accept(stream)).await {
-                    _ = http.serve_connection(TokioIo::new(stream), service).await;
+                if served.is_ok() {
+                    linger(stream).await;
                 }
             }));
         }
     }
+}
+
+/// Discards what the client still sends, until it closes. hyper has already shut the sending side.
+///
+/// Bytes that reach a closed socket draw a reset, which can cost the client its last answer (RFC 9112, section 9.6).
+async fn linger(mut stream: TcpStream) {
+    _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
 }
 
 /// Keeps the connection of the request with these extensions from being displaced. Call it once the request has shown

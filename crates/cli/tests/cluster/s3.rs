@@ -167,9 +167,7 @@ fn a_connection_serves_requests_until_one_leaves_a_body_unread() {
     assert_eq!(seen, [("200", false), ("200", false), ("200", false), ("404", false), ("200", true)]);
 }
 
-// Known issue F1b.
 #[test]
-#[should_panic(expected = "the tool was cut off while it sent")]
 fn a_tool_can_finish_sending_a_body_that_was_refused() {
     let cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "");
@@ -179,6 +177,9 @@ fn a_tool_can_finish_sending_a_body_that_was_refused() {
     stream.peek(&mut [0]).unwrap();
     let megabyte = vec![0; 1 << 20];
     (0..megabytes).try_for_each(|_| stream.write_all(&megabyte)).expect("the tool was cut off while it sent");
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 501"), "{answer}");
 }
 
 #[test]
