@@ -27,3 +27,11 @@ A tool that ignores an early answer sends its whole body before it sees the refu
 ## Tests
 
 `a_tool_can_finish_sending_a_body_that_was_refused` in `cli/tests/cluster/s3.rs`. The planted bug is `listener-closes-while-a-client-sends`.
+
+## Attacked
+
+The fix missed the refusals that hyper makes by itself. boto3 sent ten PUTs of 16 MiB with 300 items of metadata, over HTTPS and without `Expect`, and each got an `SSLError` instead of the 431.
+Such a connection now lingers too (`a_tool_can_finish_sending_a_body_behind_too_many_headers`, `listener-closes-behind-too-many-headers`). One whose head is not valid HTTP is still closed at once.
+
+The rest held, for the gateway and the web site, over HTTP and HTTPS. A client that waits for the end of the stream sees it at once. Behind 2,200 strangers that lingered, a user was served in 0.02 s,
+and the gateway cut off no signed connection. Those that send nothing take no CPU, and none delays the exit. A stranger that sends at full speed is cut off after 30 s. Discarding costs 0.3 to 0.5 s of CPU for each GiB.

@@ -99,7 +99,8 @@ impl Listener {
                         _ => return,
                     },
                 };
-                if served.is_ok() {
+                // hyper answers a head that is too large by itself, and then reports an error.
+                if served.is_ok() || served.is_err_and(|error| error.is_parse_too_large()) {
                     linger(stream).await;
                 }
             }));

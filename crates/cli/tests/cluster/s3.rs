@@ -169,17 +169,26 @@ fn a_connection_serves_requests_until_one_leaves_a_body_unread() {
 
 #[test]
 fn a_tool_can_finish_sending_a_body_that_was_refused() {
+    finish_sending_after_a_refusal("", 501);
+}
+
+#[test]
+fn a_tool_can_finish_sending_a_body_behind_too_many_headers() {
+    finish_sending_after_a_refusal(&"x-other:a\r\n".repeat(300), 431);
+}
+
+fn finish_sending_after_a_refusal(headers: &str, status: u16) {
     let cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "");
     let (head, megabytes) = (gateway.sign_payload("PUT /demo?tagging=", &[], "UNSIGNED-PAYLOAD".into()), 64);
-    let mut stream = gateway.begin(&format!("{head}content-length:{}\r\n\r\n", megabytes << 20));
+    let mut stream = gateway.begin(&format!("{head}{headers}content-length:{}\r\n\r\n", megabytes << 20));
     // The body follows the refusal, and is more than the sockets' buffers hold.
     stream.peek(&mut [0]).unwrap();
     let megabyte = vec![0; 1 << 20];
     (0..megabytes).try_for_each(|_| stream.write_all(&megabyte)).expect("the tool was cut off while it sent");
     let mut answer = String::new();
     stream.read_to_string(&mut answer).unwrap();
-    assert!(answer.starts_with("HTTP/1.1 501"), "{answer}");
+    assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{answer}");
 }
 
 #[test]
