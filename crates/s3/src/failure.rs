@@ -26,6 +26,11 @@ impl Failure {
         Self(error)
     }
 
+    pub fn sha256_mismatch() -> Self {
+        let message = "the body does not match its x-amz-content-sha256";
+        Self::custom("XAmzContentSHA256Mismatch", http::StatusCode::BAD_REQUEST, message.into())
+    }
+
     /// Whether an SDK reports the error to its caller, and does not retry.
     pub fn is_final(&self) -> bool {
         self.0.status_code().is_some_and(|status| status.is_client_error())

@@ -549,6 +549,42 @@ fn a_retry_whose_xml_is_damaged_is_not_told_that_its_call_failed() {
 }
 
 #[test]
+fn xml_that_does_not_match_its_sha256_is_refused_for_that_reason() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let xml = "<Delete><Object><Key>hello.txt</Key></Object></Delete>";
+    let attempt = |number: u8, body: &str| {
+        let number = format!("amz-sdk-request:attempt={number}");
+        let head = gateway.sign("POST /demo?delete=", &["amz-sdk-invocation-id:one", &number], "other");
+        let request = format!("{head}connection:close\r\ncontent-length:{}\r\n\r\n{body}", body.len());
+        std::io::read_to_string(gateway.begin(&request)).unwrap()
+    };
+    for body in [xml, ""] {
+        let (first, retry) = (attempt(1, body), attempt(2, body));
+        assert!(first.starts_with("HTTP/1.1 400") && first.contains("XAmzContentSHA256Mismatch"), "{first}");
+        assert!(retry.starts_with("HTTP/1.1 503"), "{retry}");
+    }
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 200);
+}
+
+// Known issue F1d.
+#[test]
+#[should_panic(expected = "the XML was refused")]
+fn xml_may_be_sent_aws_chunked() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let xml = "<Delete><Object><Key>hello.txt</Key></Object></Delete>";
+    let body = format!("{:x}\r\n{xml}\r\n0\r\nx-amz-checksum-crc32:cPkpYQ==\r\n\r\n", xml.len());
+    let length = format!("x-amz-decoded-content-length:{}", xml.len());
+    let (headers, payload) =
+        ([&length, "x-amz-trailer:x-amz-checksum-crc32"], "STREAMING-UNSIGNED-PAYLOAD-TRAILER");
+    let head = gateway.sign_payload("POST /demo?delete=", &headers, payload.into());
+    let status = gateway.status_of(&format!("{head}content-length:{}\r\n\r\n{body}", body.len()));
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), if status == "200" { 404 } else { 200 });
+    assert_eq!(status, "200", "the XML was refused");
+}
+
+#[test]
 fn the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes() {
     check_the_certificate_of_a_joined_file("open", "");
 }

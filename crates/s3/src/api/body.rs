@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use http::{Extensions, HeaderMap, StatusCode};
+use http::{Extensions, HeaderMap};
 use keel_client::{Error, Staged};
 use keel_proof::Key;
 use s3s::dto::StreamingBlob;
@@ -135,8 +135,7 @@ fn body_failure(error: Error) -> Failure {
     let Error::Io { cause, .. } = error else { return error.into() };
     let why = cause.to_string();
     if why.contains("Sha256Mismatch") {
-        let message = "the body does not match its x-amz-content-sha256";
-        Failure::custom("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, message.into())
+        Failure::sha256_mismatch()
     } else if why.contains("SignatureMismatch") {
         s3_error!(SignatureDoesNotMatch, "a chunk of the body does not match its signature").into()
     } else if why.contains(ChunkLimit::TOO_LARGE) {

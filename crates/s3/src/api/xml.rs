@@ -82,6 +82,15 @@ impl XmlBody {
         Ok(())
     }
 
+    /// Whether all `length` bytes have come, and have another SHA-256 than this one.
+    pub fn contradicts(&self, length: usize, sha256: &[u8]) -> bool {
+        let xml = self.bytes.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut hasher = Hasher::new(Some(Algorithm::Sha256));
+        hasher.update(&xml);
+        xml.len() == length
+            && hasher.finish().1.is_some_and(|sum| sum.value != BASE64_STANDARD.encode(sha256))
+    }
+
     /// Whether the XML has been parsed, and has passed [`Self::check`].
     pub fn is_sound(&self) -> bool {
         self.is_sound.load(Ordering::Relaxed)

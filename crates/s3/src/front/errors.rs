@@ -41,6 +41,12 @@ pub(super) fn add_element(response: &mut HttpResponse, name: &str, text: &str) {
     }
 }
 
+/// Whether this is the 500 with no message that s3s makes of any failure to read a request's XML.
+pub(super) fn is_unexplained(response: &HttpResponse) -> bool {
+    response.status() == StatusCode::INTERNAL_SERVER_ERROR
+        && document(response).is_some_and(|xml| !xml.contains("<Message>"))
+}
+
 fn document(response: &HttpResponse) -> Option<String> {
     let xml = response.body().bytes().filter(|_| !response.status().is_success())?;
     Some(String::from_utf8_lossy(&xml).into_owned())

@@ -20,6 +20,7 @@ use hyper::service::service_fn;
 use keel_client::{Error, Profile};
 use keel_http::{Listener, Options};
 use s3s::config::{S3Config, StaticConfigProvider};
+use s3s::header::X_AMZ_CONTENT_SHA256;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpRequest, HttpResponse, S3Result, s3_error};
 use tokio::runtime::Runtime;
@@ -162,10 +163,17 @@ async fn answer(
 async fn call(service: S3Service, request: HttpRequest) -> Option<HttpResponse> {
     let (tags, xml) = (Tags::default(), request.extensions().get::<XmlBody>().cloned());
     let is_retry = Attempt::of(request.headers(), "").is_retry;
+    let length = XmlBudget::length(request.headers());
+    let sha256 = request.headers().get(X_AMZ_CONTENT_SHA256).and_then(|text| hex::decode(text).ok());
     let response = service.call(tags.watch(request)).await.ok();
     let is_refused = response.as_ref().is_some_and(|response| response.status() == StatusCode::BAD_REQUEST);
     let error = if tags.are_too_many() {
         s3_error!(MalformedXML, "name at most 10,000 parts, or 1,000 objects")
+    } else if response.as_ref().is_some_and(errors::is_unexplained)
+        && sha256.is_some_and(|sha256| xml.clone().unwrap_or_default().contradicts(length, &sha256))
+    {
+        let mismatch = Failure::sha256_mismatch();
+        if is_retry { mismatch.of_one_attempt().0 } else { mismatch.0 }
     } else if is_retry && is_refused && xml.is_some_and(|xml| !xml.is_sound()) {
         // Without its XML, a retry does not know what to cancel.
         Failure(s3_error!(MalformedXML, "its XML is damaged or malformed")).of_one_attempt().0
