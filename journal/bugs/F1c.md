@@ -23,3 +23,7 @@ Such a body is hashed twice.
 ## Tests
 
 `xml_that_does_not_match_its_sha256_is_refused_for_that_reason` in `cli/tests/cluster/s3.rs`. Planted: `s3-blames-itself-for-a-wrong-sha256`, `s3-fails-a-call-for-a-wrong-sha256`.
+
+## Attacked
+
+Someone else sent about 330 requests of many shapes. No sound one got the new 400, and none that was refused applied. That found [F1e](F1e.md).

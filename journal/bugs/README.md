@@ -12,6 +12,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [C2c](C2c.md): a member that is behind and has almost no space frees none, whatever is deleted
 - [D7a](D7a.md): content that travels with a read or an update can still be repeated on a slow link
 - [F1d](F1d.md): XML that is sent `aws-chunked` is refused
+- [F1e](F1e.md): XML that is too long is answered as the gateway's own failure
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
 - [G4f](G4f.md): after an overload, a lying leader can delay each client's next save by seconds
 - [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost

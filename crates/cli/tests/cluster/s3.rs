@@ -584,6 +584,19 @@ fn xml_may_be_sent_aws_chunked() {
     assert_eq!(status, "200", "the XML was refused");
 }
 
+// Known issue F1e.
+#[test]
+#[should_panic(expected = "the gateway blamed itself")]
+fn xml_that_is_too_long_is_refused_for_that_reason() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let xml = format!("<Delete><Object><Key>hello.txt</Key></Object></Delete>{}", " ".repeat(8 << 20));
+    let status = gateway.status("POST /demo?delete=", &[], &xml);
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 200);
+    assert_ne!(status, 500, "the gateway blamed itself");
+    assert_eq!(status, 400);
+}
+
 #[test]
 fn the_certificate_of_a_file_that_was_joined_from_parts_matches_its_bytes() {
     check_the_certificate_of_a_joined_file("open", "");
