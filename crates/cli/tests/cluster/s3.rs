@@ -8,6 +8,8 @@ use std::time::SystemTime;
 
 use hmac::{Hmac, KeyInit, Mac};
 use keel_client::HOME_VARIABLE;
+use keel_proof::Condition;
+use keel_proof::catalog::{Project, Record};
 use sha2::{Digest, Sha256};
 
 use crate::harness::{Cluster, KEEL, PATIENCE, Process, eventually, raise_file_limit};
@@ -470,6 +472,46 @@ fn a_late_attempt_does_not_create_a_deleted_bucket_again() {
     shell.run("project rm reef");
     assert_eq!(gateway.attempt("PUT /reef", 1), 200);
     assert_eq!(gateway.status("HEAD /reef", &[], ""), 404);
+}
+
+#[test]
+fn the_retry_of_a_creation_gets_its_success() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    assert_eq!([1, 2, 3].map(|number| gateway.attempt("PUT /reef", number)), [200; 3]);
+    assert_eq!(gateway.status("PUT /reef", &["amz-sdk-invocation-id:two"], ""), 409);
+    assert_eq!([1, 2, 3].map(|number| gateway.attempt("PUT /demo", number)), [409; 3]);
+}
+
+#[test]
+fn a_creation_that_may_yet_apply_is_not_told_that_it_failed() {
+    let cluster = Cluster::start();
+    let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    let gateway = Gateway::start(&guest, "");
+    // Neither a stranger to the project nor a reader can have its ring cancel a call.
+    assert_eq!([1, 2].map(|number| gateway.attempt("PUT /demo", number)), [409, 503]);
+    owner.run(&format!("share demo {} --right read", guest.profile.key().public()));
+    assert_eq!([1, 2].map(|number| gateway.attempt("PUT /demo", number)), [409, 503]);
+    assert_eq!([1, 2].map(|number| gateway.attempt("PUT /xn--reef", number)), [400, 400]);
+}
+
+// Known issue F9c.
+#[test]
+#[should_panic(expected = "the retry missed its call's success")]
+fn the_retry_of_a_call_that_finished_a_creation_gets_its_success() {
+    let cluster = Cluster::start();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let user = cluster.profile().connect().unwrap();
+        let demo = user.client().project("demo").await.unwrap();
+        let reef = Project::new(demo.id.born_in(), "reef", demo.home, demo.faults, user.key(), 1);
+        let record = Record::Project(reef);
+        let (key, metadata) = (record.key(), record.to_claim(None));
+        let claim = user.prepare_save(&key, Default::default(), Condition::Absent, metadata).await.unwrap();
+        user.submit(&claim).await.unwrap();
+    });
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    assert_eq!(gateway.attempt("PUT /reef", 1), 200);
+    assert_eq!(gateway.attempt("PUT /reef", 2), 200, "the retry missed its call's success");
 }
 
 #[test]

@@ -109,6 +109,12 @@ impl User {
         }
     }
 
+    /// Whether the call with this token is among the latest that claimed this name.
+    pub async fn has_claimed(&self, name: &str, token: Hash) -> Result<bool, Error> {
+        let versions = self.history(&project_key(name), None, PAGE_ITEMS, Recency::Fresh).await?.value;
+        Ok(versions.iter().any(|it| it.author == self.key() && token_of_claim(&it.metadata) == Some(token)))
+    }
+
     /// Whether the ring remembers this token. It answers even while the project is frozen.
     pub(super) async fn is_used_up(&self, key: Key, token: Hash) -> Result<bool, Error> {
         Ok(matches!(self.submit_bare(key, token, Action::Recall).await?.value, Outcome::Repeated(_)))

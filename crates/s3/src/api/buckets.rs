@@ -4,9 +4,9 @@ use futures_util::{StreamExt, stream};
 use keel_client::{Error, Pick, Recency};
 use keel_proof::catalog::{self, Project};
 use keel_proof::removal::History;
-use keel_proof::{Hash, Invalid, Key, Setting, Versioning};
+use keel_proof::{Invalid, Key, Setting, Versioning};
 use s3s::dto::*;
-use s3s::{S3Request, S3Response};
+use s3s::{S3ErrorCode, S3Request, S3Response};
 
 use super::render;
 use super::render::Reply;
@@ -98,16 +98,27 @@ pub async fn create_bucket(
     account: &Account,
     request: S3Request<CreateBucketInput>,
 ) -> Reply<CreateBucketOutput> {
-    let CreateBucketInput { bucket: name, create_bucket_configuration: configuration, .. } = request.input;
+    let attempt = Attempt::of(&request.headers, "create bucket");
+    try_to_create(account, request.input, &attempt).await.map_err(|failure| {
+        // With these, the call has been cancelled, or no attempt can succeed. After any other, a late one still may.
+        let is_settled =
+            matches!(failure.0.code(), S3ErrorCode::BucketAlreadyOwnedByYou | S3ErrorCode::InvalidBucketName);
+        if failure.is_final() && attempt.is_retry && !is_settled { failure.of_one_attempt() } else { failure }
+    })
+}
+
+async fn try_to_create(
+    account: &Account,
+    input: CreateBucketInput,
+    attempt: &Attempt,
+) -> Reply<CreateBucketOutput> {
+    let CreateBucketInput { bucket: name, create_bucket_configuration: configuration, .. } = input;
     if configuration.as_ref().is_some_and(|asked| asked.bucket.is_some() || asked.location.is_some()) {
         fail!(NotImplemented, "directory buckets are not supported");
     }
     let (user, client) = (&account.user, account.user.client());
     let claimed = client.look_up_project(&name, Recency::Fresh).await?;
-    let (attempt, created) = (
-        Attempt::of(&request.headers, "create bucket"),
-        S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) }),
-    );
+    let created = S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) });
     if let Some(token) = attempt.token
         && user.effect_in_removed(&name, "", token).await?.is_some()
     {
@@ -115,17 +126,17 @@ pub async fn create_bucket(
     }
     // No other attempt may make the bucket again once it is deleted. A claim has the token of the call that made it.
     // The project's ring remembers the calls that found the name claimed.
-    let remember = async |project: &Project, token: Option<Hash>| match token {
-        Some(token) => match user.use_up(Key::new(project.id, ""), token).await {
-            Err(Error::Refused(_)) => Ok(()),
-            used => used,
-        },
-        None => Ok(()),
-    };
     if let Some(project) = &claimed {
         match user.right(project.id, Recency::Fresh).await? {
             Some(_) => {
-                remember(project, attempt.token.filter(|_| attempt.is_retry)).await?;
+                if let Some(token) = attempt.token {
+                    if user.has_claimed(&name, token).await? {
+                        return Ok(created);
+                    }
+                    if attempt.is_retry {
+                        user.use_up(Key::new(project.id, ""), token).await?;
+                    }
+                }
                 // Tools create the bucket before they write to it, and treat any error but this one as fatal.
                 fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member")
             }
@@ -154,7 +165,12 @@ pub async fn create_bucket(
         Err(Error::Invalid(Invalid::Malformed(flaw))) => fail!(InvalidBucketName, "{flaw}"),
         project => project?,
     };
-    remember(&project, attempt.token).await?;
+    if let Some(token) = attempt.token {
+        match user.use_up(Key::new(project.id, ""), token).await {
+            Err(Error::Refused(_)) => {}
+            used => used?,
+        }
+    }
     Ok(created)
 }
 
