@@ -1,6 +1,6 @@
 # F9c: the retry of a `CreateBucket` was told that it had failed, though its call applied
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -23,7 +23,14 @@ Creating a bucket that exists takes one more read of the catalog. If a first att
 
 `the_retry_of_a_creation_gets_its_success` and `a_creation_that_may_yet_apply_is_not_told_that_it_failed` in `cli/tests/cluster/s3.rs`. Planted: `s3-forgets-that-a-call-made-its-bucket`, `s3-fails-a-creation-that-it-cannot-cancel`.
 
-## Still open
+## Attacked
 
-A call that only finishes another's creation has no token in the claim, so its retry still gets `BucketAlreadyOwnedByYou`. The ring's note of that call does not say whether it succeeded or was cancelled.
-The founding of the project would have to carry the token, which changes a format, and was not tried. `the_retry_of_a_call_that_finished_a_creation_gets_its_success` is expected to fail.
+That first fix left three holes, all older than it. A gateway that was paused after it had looked for its token made a deleted bucket again, in up to 27 of 40 tries. A call that had been cancelled got 200 once the bucket was deleted.
+And of two calls that raced, both got 200, and then one's retry got 409.
+
+Now a claim names the version of the name's record that its attempt saw before it looked for its token, so it cannot apply late. The catalog takes such a claim, unless it would replace a project.
+Only the call whose token is in a claim gets 200. A retry that cancels its call makes sure that the project still stood afterwards, which costs one more read, and has no test of its own.
+So a call that finishes another's creation now gets `BucketAlreadyOwnedByYou`, and the bucket works. A request with an invocation id and no `amz-sdk-request` counts as a retry, so it gets the 503 on its first try.
+
+The tests are `a_cancelled_creation_never_succeeds`, `an_attempt_that_was_held_up_...` and `every_attempt_of_a_call_that_finishes_...` in the same file, and `a_claim_that_names_a_version_replaces_no_project` in `execution/tests/execution/catalog.rs`.
+Planted: `s3-takes-a-cancelled-creation-for-a-success`, `claim-applies-late`, `s3-lets-two-calls-make-one-bucket`, `claim-replaces-a-project`. The test of the pause takes the gateway's steps by hand, so none in CI pauses a real one.

@@ -50,7 +50,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [E2a](E2a.md): another profile's link is followed once it has lost both marks
 - [E10](E10.md): a listing of many pages showed half of a move
 - [E10a](E10a.md): a listing can show half of a move whose old version is not kept
-- [F9c](F9c.md): the retry of a `CreateBucket` was told that it had failed, though its call applied
 - [G2](G2.md): a frame of 8 MiB decoded to 227 MB, and waited for its turn counted as 8 MiB
 - [G3a](G3a.md): one ring's epoch chain can still outgrow a frame
 - [G4c](G4c.md): a ring that is slow and idle turns saves away
@@ -164,6 +163,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [F9](F9.md): a retry with a damaged body was told that its call had failed, and another attempt applied
 - [F9a](F9a.md): a call that was told that there is no bucket applied in a later one
 - [F9b](F9b.md): a creation whose gateway stopped can apply twice
+- [F9c](F9c.md): the retry of a `CreateBucket` was told that it had failed, though its call applied
 - [F10](F10.md): a change of metadata brought old bytes back over a confirmed save
 - [F10a](F10a.md): a change of a large object's metadata brought old bytes back over a confirmed save
 - [G1](G1.md): a stranger who sent 20 kB a second stopped the replacement of dead servers

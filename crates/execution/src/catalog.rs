@@ -24,7 +24,7 @@ use keel_proof::{EpochChange, Refusal, Request, RequestId, RingId, RingPlan, Tim
 
 use crate::balance::Balancer;
 use crate::execution::{Execution, Step, require};
-use crate::files::{Write, number_of};
+use crate::files::{Write, is_live, number_of};
 
 /// How many of a ring's latest recovery cuts an announcement keeps: as many as fit in a record beside the largest
 /// committee.
@@ -68,7 +68,17 @@ impl Execution {
         let own = |record: &Record| matches!(record, Record::Project(project) if project.owner == *author);
         let Op::Save { condition, content, metadata } = op else { return Err(Refusal::Denied.into()) };
         let record = Record::from_metadata(metadata).filter(own).ok_or(Refusal::Denied)?;
-        require(*condition == Condition::Absent && record.key() == *key, Refusal::Denied)?;
+        require(record.key() == *key, Refusal::Denied)?;
+        // A claim may name the version that it follows, so that it cannot apply late. It never replaces a project.
+        let replaces_nothing = match condition {
+            Condition::Always => false,
+            Condition::Absent => true,
+            Condition::Version(follows) => {
+                let latest = self.state.latest(key)?;
+                *follows != number_of(latest.as_ref()) || !is_live(latest.as_ref())
+            }
+        };
+        require(replaces_nothing, Refusal::Denied)?;
         let claim = record.to_claim(token_of_claim(metadata));
         require(*content == Content::of_chunk(&[]) && *metadata == claim, Refusal::Invalid)?;
         self.check_record(&record)

@@ -81,6 +81,6 @@ pub(crate) fn conflict_with(latest: Option<&Version>) -> Outcome {
     Outcome::Conflict { latest: number_of(latest), live: is_live(latest) }
 }
 
-fn is_live(latest: Option<&Version>) -> bool {
+pub(crate) fn is_live(latest: Option<&Version>) -> bool {
     latest.is_some_and(|version| version.content.is_some())
 }

@@ -495,10 +495,46 @@ fn a_creation_that_may_yet_apply_is_not_told_that_it_failed() {
     assert_eq!([1, 2].map(|number| gateway.attempt("PUT /xn--reef", number)), [400, 400]);
 }
 
-// Known issue F9c.
 #[test]
-#[should_panic(expected = "the retry missed its call's success")]
-fn the_retry_of_a_call_that_finished_a_creation_gets_its_success() {
+fn a_cancelled_creation_never_succeeds() {
+    let cluster = Cluster::start();
+    let shell = Shell::new(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    shell.run("project create reef");
+    assert_eq!(gateway.attempt("PUT /reef", 2), 409);
+    shell.run("project rm reef");
+    assert_eq!(gateway.attempt("PUT /reef", 1), 409);
+    assert_eq!(gateway.status("HEAD /reef", &[], ""), 404);
+}
+
+/// Takes the gateway's steps by hand, so as to stop between them.
+#[test]
+fn an_attempt_that_was_held_up_does_not_claim_a_name_that_was_freed_since() {
+    let cluster = Cluster::start();
+    let (shell, runtime) = (Shell::new(&cluster), tokio::runtime::Runtime::new().unwrap());
+    let user = runtime.block_on(async { cluster.profile().connect().unwrap() });
+    let demo = runtime.block_on(user.client().project("demo")).unwrap();
+    let look = || {
+        runtime.block_on(user.client().look_up_project("reef", keel_client::Recency::Fresh)).unwrap();
+        user.client().while_still_free("reef")
+    };
+    let create = |condition| {
+        runtime.block_on(user.create_project_once("reef", demo.home, demo.faults, None, condition))
+    };
+    for _ in 0..2 {
+        let while_free = look();
+        shell.run("project create reef");
+        let while_taken = look();
+        shell.run("project rm reef");
+        for held_up in [while_free, while_taken] {
+            assert!(matches!(create(held_up), Err(keel_client::Error::NameTaken(_))));
+        }
+    }
+    create(look()).unwrap();
+}
+
+#[test]
+fn every_attempt_of_a_call_that_finishes_anothers_creation_gets_one_answer() {
     let cluster = Cluster::start();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let user = cluster.profile().connect().unwrap();
@@ -510,8 +546,8 @@ fn the_retry_of_a_call_that_finished_a_creation_gets_its_success() {
         user.submit(&claim).await.unwrap();
     });
     let gateway = Gateway::start(&Shell::new(&cluster), "");
-    assert_eq!(gateway.attempt("PUT /reef", 1), 200);
-    assert_eq!(gateway.attempt("PUT /reef", 2), 200, "the retry missed its call's success");
+    assert_eq!([1, 2].map(|number| gateway.attempt("PUT /reef", number)), [409; 2]);
+    assert_eq!(gateway.status("PUT /reef/a", &[], "the bucket works"), 200);
 }
 
 #[test]

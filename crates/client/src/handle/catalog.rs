@@ -114,6 +114,15 @@ impl Client {
         }
     }
 
+    /// The condition for a claim that applies only if the name was free when it was last looked up, and has stayed so.
+    pub fn while_still_free(&self, name: &str) -> Condition {
+        Condition::Version(match lock(&self.0.records).0.get(&catalog::project_key(name).path) {
+            Some((removal, None)) => *removal,
+            // A name that has been claimed is never at version 0 again.
+            _ => VersionNumber(0),
+        })
+    }
+
     /// Whether the project that has this name, or had it last, is known not to be the first of that name.
     pub(super) fn is_reused(&self, name: &str) -> bool {
         lock(&self.0.records).0.get(&catalog::project_key(name).path).is_some_and(|(number, _)| number.0 > 1)
@@ -252,19 +261,20 @@ impl User {
     /// Claims the name in the catalog, and then founds the project in its ring. If it is interrupted between the
     /// two steps, calling it again finishes the job.
     pub async fn create_project(&self, name: &str, home: SiteId, faults: u8) -> Result<Project, Error> {
-        self.create_project_once(name, home, faults, None).await
+        self.create_project_once(name, home, faults, None, Condition::Absent).await
     }
 
     /// As [`Self::create_project`], for one attempt of a call. The claim has the call's token, where
-    /// [`Self::effect_in_removed`] finds it.
+    /// [`Self::effect_in_removed`] finds it. For the condition, see [`Client::while_still_free`].
     pub async fn create_project_once(
         &self,
         name: &str,
         home: SiteId,
         faults: u8,
         token: Option<Hash>,
+        condition: Condition,
     ) -> Result<Project, Error> {
-        self.claim_and_found(self.plan_project(name, home, faults).await?, token).await
+        self.claim_and_found(self.plan_project(name, home, faults).await?, token, condition).await
     }
 
     /// As [`Self::create_project`], for a project whose files only its members can read. This user holds its key.
@@ -288,10 +298,15 @@ impl User {
 
     /// As [`Self::create_project`], for a caller who chooses the ring and the id.
     pub async fn found_project(&self, wanted: Project) -> Result<Project, Error> {
-        self.claim_and_found(wanted, None).await
+        self.claim_and_found(wanted, None, Condition::Absent).await
     }
 
-    async fn claim_and_found(&self, wanted: Project, token: Option<Hash>) -> Result<Project, Error> {
+    async fn claim_and_found(
+        &self,
+        wanted: Project,
+        token: Option<Hash>,
+        condition: Condition,
+    ) -> Result<Project, Error> {
         wanted.check().map_err(Error::Invalid)?;
         let (name, home, faults) = (wanted.name.clone(), wanted.home, wanted.faults);
         let is_private = wanted.id.is_private();
@@ -307,13 +322,17 @@ impl User {
 
         let record = Record::Project(wanted);
         let key = record.key();
-        let claim = self.prepare_save(&key, Bytes::new(), Condition::Absent, record.to_claim(token)).await?;
+        let claim = self.prepare_save(&key, Bytes::new(), condition, record.to_claim(token)).await?;
         let claim = self.submit(&claim).await?;
         if !matches!(claim.value, Outcome::Conflict { .. }) {
             claim.saved()?;
         }
         // The claim raised our floor, so any age will do.
         let found = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
+        if found.as_ref().is_some_and(|version| Record::from_metadata(&version.metadata).is_none()) {
+            // A project has had the name since the claim was planned, and is gone again.
+            return Err(Error::NameTaken(name));
+        }
         self.client.learn(Records::of(&found.value));
         let project = self.client.project(&name).await?;
         if (project.owner, project.home, project.faults, project.id.is_private())

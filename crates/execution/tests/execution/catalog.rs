@@ -97,6 +97,20 @@ fn a_name_is_taken_and_no_delete_frees_it() {
 }
 
 #[test]
+fn a_claim_that_names_a_version_replaces_no_project() {
+    let mut catalog = Ring::catalog();
+    let mut claim = |name, follows| {
+        let (record, condition) =
+            (Record::Project(owned_by(GUEST, name)), Condition::Version(VersionNumber(follows)));
+        let (content, metadata) = (content::Content::of_chunk(&[]), record.to_metadata());
+        catalog.run(GUEST, record.key(), Op::Save { condition, content, metadata })
+    };
+    assert_eq!(claim("survey", 1), DENIED);
+    assert_eq!(claim("survey", 0), Outcome::Conflict { latest: VersionNumber(1), live: true });
+    assert_eq!(claim("reef", 0), Outcome::Saved(VersionNumber(1)));
+}
+
+#[test]
 fn nothing_else_writes_the_catalog() {
     let (mut catalog, own) = (Ring::catalog(), Record::Project(owned_by(GUEST, "survey")));
     let (content, metadata) = (content::Content::of_chunk(&[]), own.to_metadata());

@@ -99,10 +99,10 @@ pub async fn create_bucket(
     request: S3Request<CreateBucketInput>,
 ) -> Reply<CreateBucketOutput> {
     let attempt = Attempt::of(&request.headers, "create bucket");
+    let is_bad_name = check_new_name(&request.input.bucket).is_err();
     try_to_create(account, request.input, &attempt).await.map_err(|failure| {
         // With these, the call has been cancelled, or no attempt can succeed. After any other, a late one still may.
-        let is_settled =
-            matches!(failure.0.code(), S3ErrorCode::BucketAlreadyOwnedByYou | S3ErrorCode::InvalidBucketName);
+        let is_settled = is_bad_name || *failure.0.code() == S3ErrorCode::BucketAlreadyOwnedByYou;
         if failure.is_final() && attempt.is_retry && !is_settled { failure.of_one_attempt() } else { failure }
     })
 }
@@ -118,28 +118,40 @@ async fn try_to_create(
     }
     let (user, client) = (&account.user, account.user.client());
     let claimed = client.look_up_project(&name, Recency::Fresh).await?;
-    let created = S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) });
+    // This attempt may be held up after it has looked for its token, while others end the call.
+    let condition = client.while_still_free(&name);
+    let created = || S3Response::new(CreateBucketOutput { location: Some(format!("/{name}")) });
+    // No other attempt may make the bucket again once it is deleted. A claim has the token of the call that made it.
+    // The project's ring remembers the calls that found the name claimed.
     if let Some(token) = attempt.token
         && user.effect_in_removed(&name, "", token).await?.is_some()
     {
-        return Ok(created);
+        if !user.has_claimed(&name, token).await? {
+            fail!(OperationAborted, "another attempt of this call was told that the bucket existed");
+        }
+        return Ok(created());
     }
-    // No other attempt may make the bucket again once it is deleted. A claim has the token of the call that made it.
-    // The project's ring remembers the calls that found the name claimed.
+    // Of all the calls that find the project, only the one that claimed its name succeeds.
+    let found = async |project: &Project| -> Reply<CreateBucketOutput> {
+        if let Some(token) = attempt.token {
+            if user.has_claimed(&name, token).await? {
+                return Ok(created());
+            }
+            if attempt.is_retry {
+                user.use_up(Key::new(project.id, ""), token).await?;
+                // If the project went before that, another attempt may have missed the cancellation.
+                if client.look_up_project(&name, Recency::Fresh).await?.is_none_or(|now| now.id != project.id)
+                {
+                    fail!(OperationAborted, "the bucket was deleted meanwhile; try again");
+                }
+            }
+        }
+        // Tools create the bucket before they write to it, and treat any error but this one as fatal.
+        fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member")
+    };
     if let Some(project) = &claimed {
         match user.right(project.id, Recency::Fresh).await? {
-            Some(_) => {
-                if let Some(token) = attempt.token {
-                    if user.has_claimed(&name, token).await? {
-                        return Ok(created);
-                    }
-                    if attempt.is_retry {
-                        user.use_up(Key::new(project.id, ""), token).await?;
-                    }
-                }
-                // Tools create the bucket before they write to it, and treat any error but this one as fatal.
-                fail!(BucketAlreadyOwnedByYou, "the project exists, and you are a member")
-            }
+            Some(_) => return found(project).await,
             None if project.owner != user.key() => fail!(BucketAlreadyExists, "the name is taken"),
             // The user owns the name and has no right yet, so an earlier creation was cut short. It is resumed
             // below.
@@ -156,7 +168,7 @@ async fn try_to_create(
     // A creation that was cut short keeps its home, which another gateway may have chosen.
     let (home, faults) =
         claimed.map_or((home, directory.usual_faults(home)), |project| (project.home, project.faults));
-    let project = match user.create_project_once(&name, home, faults, attempt.token).await {
+    let project = match user.create_project_once(&name, home, faults, attempt.token, condition).await {
         Err(Error::NameTaken(_))
             if client.known_project(&name).is_none_or(|project| project.owner == user.key()) =>
         {
@@ -165,13 +177,7 @@ async fn try_to_create(
         Err(Error::Invalid(Invalid::Malformed(flaw))) => fail!(InvalidBucketName, "{flaw}"),
         project => project?,
     };
-    if let Some(token) = attempt.token {
-        match user.use_up(Key::new(project.id, ""), token).await {
-            Err(Error::Refused(_)) => {}
-            used => used?,
-        }
-    }
-    Ok(created)
+    if attempt.token.is_some() { found(&project).await } else { Ok(created()) }
 }
 
 /// Removes the project. In a bucket that was never versioned, that also erases the old versions that Keel had
