@@ -29,8 +29,10 @@ That first fix left three holes, all older than it. A gateway that was paused af
 And of two calls that raced, both got 200, and then one's retry got 409.
 
 Now a claim names the version of the name's record that its attempt saw before it looked for its token, so it cannot apply late. The catalog takes such a claim, unless it would replace a project.
-Only the call whose token is in a claim gets 200. A retry that cancels its call makes sure that the project still stood afterwards, which costs one more read, and has no test of its own.
+Of calls with an id, only the one whose token is in a claim gets 200. A retry that cancels its call makes sure that the project still stood afterwards, which costs one more read, and has no test of its own.
 So a call that finishes another's creation now gets `BucketAlreadyOwnedByYou`, and the bucket works. A request with an invocation id and no `amz-sdk-request` counts as a retry, so it gets the 503 on its first try.
 
 The tests are `a_cancelled_creation_never_succeeds`, `an_attempt_that_was_held_up_...` and `every_attempt_of_a_call_that_finishes_...` in the same file, and `a_claim_that_names_a_version_replaces_no_project` in `execution/tests/execution/catalog.rs`.
 Planted: `s3-takes-a-cancelled-creation-for-a-success`, `claim-applies-late`, `s3-lets-two-calls-make-one-bucket`, `claim-replaces-a-project`. The test of the pause takes the gateway's steps by hand, so none in CI pauses a real one.
+
+A second attack did not break it. Of 124 paused gateways, none made a deleted bucket again, and of two calls that raced, one succeeded in each of 20 tries. It found [K60d](K60d.md).

@@ -79,6 +79,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K55](K55.md): signing out of `keel web` left its token working
 - [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
 - [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
+- [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
 - [K73](K73.md): members' memory grows for half an hour
 - [K89](K89.md): the audit left out many commands and faults

@@ -134,3 +134,54 @@ fn a_guest_may_do_just_what_the_owner_allows() {
     owner.run(&format!("unshare corals {key}"));
     guest.fails("ls keel://corals", 6, "may not read");
 }
+
+/// Gives the profile's record of this name another number, as if a recovery of the catalog had dropped that version.
+fn renumber_remembered_name(shell: &Shell, name: &str, from: u64, to: u64) {
+    let (file, path) = (shell.profile.folder().join("memory"), keel_proof::catalog::project_key(name).path);
+    let text = std::fs::read_to_string(&file).unwrap();
+    let (title, body) = text.split_once('\n').unwrap();
+    let entry = |number: u64| hex::encode([path.as_bytes(), &number.to_le_bytes()].concat());
+    let body = body.replace('\n', "");
+    assert!(body.contains(&entry(from)));
+    let bytes = hex::decode(body.replace(&entry(from), &entry(to))).unwrap();
+    let (memory, old_checksum) = bytes.split_last_chunk::<8>().unwrap();
+    let checksum = hex::encode(&keel_proof::Hash::of_bytes(memory).0[..old_checksum.len()]);
+    std::fs::write(file, format!("{title}\n{}{checksum}\n", hex::encode(memory))).unwrap();
+}
+
+#[test]
+fn a_removal_that_the_catalog_lost_hides_no_later_project() {
+    let cluster = Cluster::start();
+    let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    for (name, lost) in [("reef", 3), ("atoll", 9)] {
+        owner.script(&format!("keel project create {name}; keel project rm {name}"));
+        assert_eq!(guest.command(&format!("ls keel://{name}")).output().unwrap().status.code(), Some(3));
+        renumber_remembered_name(&guest, name, 2, lost);
+        owner.script(&format!("keel project create {name}; echo saved | keel cp - keel://{name}/a"));
+        owner.run(&format!("share {name} {}", guest.profile.key().public()));
+        for _ in 0..2 {
+            assert_eq!(guest.run(&format!("cat keel://{name}/a")), "saved\n");
+        }
+    }
+}
+
+// Known issue K60d.
+#[test]
+#[should_panic(expected = "the lost project hid the new one")]
+fn a_project_that_the_catalog_lost_hides_no_later_project() {
+    let cluster = Cluster::start();
+    let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let look_up = |shell: &Shell| {
+        runtime.block_on(async {
+            let user = shell.profile.connect().unwrap();
+            user.client().look_up_project("reef", keel_client::Recency::Fresh).await.unwrap().unwrap().id
+        })
+    };
+    owner.run("project create reef");
+    owner.run(&format!("share reef {}", guest.profile.key().public()));
+    guest.run("ls keel://reef");
+    renumber_remembered_name(&guest, "reef", 1, 3);
+    owner.script("keel project rm reef; keel project create reef");
+    assert_eq!(look_up(&guest), look_up(&owner), "the lost project hid the new one");
+}

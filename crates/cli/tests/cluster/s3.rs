@@ -546,8 +546,13 @@ fn every_attempt_of_a_call_that_finishes_anothers_creation_gets_one_answer() {
         user.submit(&claim).await.unwrap();
     });
     let gateway = Gateway::start(&Shell::new(&cluster), "");
-    assert_eq!([1, 2].map(|number| gateway.attempt("PUT /reef", number)), [409; 2]);
-    assert_eq!(gateway.status("PUT /reef/a", &[], "the bucket works"), 200);
+    for attempt in ["amz-sdk-request:attempt=1", "amz-sdk-request:attempt=2"] {
+        let head = gateway.sign("PUT /reef", &["amz-sdk-invocation-id:one", attempt], "");
+        let request = format!("{head}connection:close\r\ncontent-length:0\r\n\r\n");
+        let answer = std::io::read_to_string(gateway.begin(&request)).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 409") && answer.contains("BucketAlreadyOwnedByYou"), "{answer}");
+        assert_eq!(gateway.status("PUT /reef/a", &[], "the bucket works"), 200);
+    }
 }
 
 #[test]

@@ -57,6 +57,22 @@ impl Records {
         })
     }
 
+    /// The version that deleted this record, if that is the latest one known.
+    fn removal(&self, path: &str) -> Option<VersionNumber> {
+        self.0.get(path).filter(|(_, record)| record.is_none()).map(|(number, _)| *number)
+    }
+
+    /// Forgets a removal that was known before a fresh read, if that read shows that the catalog lacks it. A recovery
+    /// has then dropped it, and it would hide each later record with a number that is no higher.
+    fn forget_if_lost(&mut self, path: &str, removal: VersionNumber, fresh: Option<&Version>) {
+        let is_lost = fresh.is_none_or(|version| {
+            version.number < removal || (version.number == removal && version.content.is_some())
+        });
+        if is_lost && self.removal(path) == Some(removal) {
+            self.0.remove(path);
+        }
+    }
+
     fn project(&self, name: &str) -> Option<Project> {
         match self.0.get(&catalog::project_key(name).path)? {
             (_, Some(Record::Project(project))) if project.name == name && project.check().is_ok() => {
@@ -83,7 +99,12 @@ impl Client {
     /// Asks the catalog even if the name is cached, since the project may have been removed or created again.
     pub async fn look_up_project(&self, name: &str, recency: Recency) -> Result<Option<Project>, Error> {
         let key = catalog::project_key(name);
-        if let Some(version) = self.visitor().stat(&key, Pick::Latest, recency).await?.value {
+        let removal = lock(&self.0.records).removal(&key.path);
+        let found = self.visitor().stat(&key, Pick::Latest, recency).await?.value;
+        if let Some(removal) = removal.filter(|_| recency == Recency::Fresh) {
+            lock(&self.0.records).forget_if_lost(&key.path, removal, found.as_ref());
+        }
+        if let Some(version) = found {
             let record = Record::from_metadata(&version.metadata);
             self.learn(Records(BTreeMap::from([(key.path, (version.number, record))])));
         }
@@ -116,11 +137,9 @@ impl Client {
 
     /// The condition for a claim that applies only if the name was free when it was last looked up, and has stayed so.
     pub fn while_still_free(&self, name: &str) -> Condition {
-        Condition::Version(match lock(&self.0.records).0.get(&catalog::project_key(name).path) {
-            Some((removal, None)) => *removal,
-            // A name that has been claimed is never at version 0 again.
-            _ => VersionNumber(0),
-        })
+        // A name that has been claimed is never at version 0 again.
+        let removal = lock(&self.0.records).removal(&catalog::project_key(name).path);
+        Condition::Version(removal.unwrap_or(VersionNumber(0)))
     }
 
     /// Whether the project that has this name, or had it last, is known not to be the first of that name.
