@@ -14,7 +14,7 @@ s3s makes an `InternalError` of any failure to read XML, and its response does n
 ## Fix
 
 When s3s gives that error and the whole body has come, the gateway compares its own copy with the SHA-256 (`s3/src/front/mod.rs`). A mismatch gets 400. A retry gets 503, as for any body that is refused.
-XML that stops coming still gets 500, which tools retry.
+XML that stops coming got 500 until [F1e](F1e.md) was fixed.
 
 ## Cost
 

@@ -11,8 +11,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [C2b](C2b.md): a server that keeps up stores its state whatever the free space
 - [C2c](C2c.md): a member that is behind and has almost no space frees none, whatever is deleted
 - [D7a](D7a.md): content that travels with a read or an update can still be repeated on a slow link
-- [F1d](F1d.md): XML that is sent `aws-chunked` is refused
-- [F1e](F1e.md): XML that is too long is answered as the gateway's own failure
 - [G4b](G4b.md): an overload of minutes takes about a minute to clear
 - [G4f](G4f.md): after an overload, a lying leader can delay each client's next save by seconds
 - [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
@@ -155,6 +153,10 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [F1a](F1a.md): after a refusal, the gateway ended the connection without saying so
 - [F1b](F1b.md): a tool that was still sending a refused body could miss the refusal
 - [F1c](F1c.md): XML that did not match its SHA-256 was answered as the gateway's own failure
+- [F1d](F1d.md): XML that is sent `aws-chunked` is refused
+- [F1e](F1e.md): XML that is too long is answered as the gateway's own failure
+- [F1f](F1f.md): a paused process hung every command and gateway of its profile
+- [F1g](F1g.md): `--timeout` did not apply to the lookup of a name
 - [F2](F2.md): the web site made a group an owner
 - [F3](F3.md): the balancer's memory outgrew a value of the Merkle map, and crashed the catalog's members
 - [F4](F4.md): a project with a name that S3 does not allow could not be copied from

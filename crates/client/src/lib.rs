@@ -35,6 +35,7 @@ mod floor_store;
 mod handle;
 mod private;
 mod profile;
+mod profile_lock;
 mod text;
 mod ticket;
 

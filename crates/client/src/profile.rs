@@ -4,9 +4,9 @@
 //! file whole, so a crash leaves either the old file or the new.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use keel_proof::{EpochChain, EpochChange, Time, Unreadable, Verifier};
 use crate::core::Floor;
 use crate::handle::Records;
 use crate::private::trust::Trust;
+use crate::profile_lock::{self, Writer};
 use crate::{Client, Error, User};
 
 /// The environment variable that names the state directory.
@@ -30,7 +31,6 @@ const KEY: &str = "user.key";
 const SITE: &str = "site";
 const MEMORY: &str = "memory";
 const TRUST: &str = "private-projects";
-const LOCK: &str = "lock";
 
 #[derive(Clone)]
 pub struct Profile {
@@ -90,7 +90,18 @@ impl Profile {
         let folder = folder.as_ref();
         let failed = || Error::io(format!("cannot write a profile in {}", folder.display()));
         DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(failed())?;
-        let _lock = lock(folder).map_err(failed())?;
+        profile_lock::change(folder, |writer| Self::write(writer, folder, directory, key, site))?;
+        Self::open(folder)
+    }
+
+    fn write(
+        writer: &Writer,
+        folder: &Path,
+        directory: &Directory,
+        key: &SecretKey,
+        site: SiteId,
+    ) -> Result<(), Error> {
+        let failed = || Error::io(format!("cannot write a profile in {}", folder.display()));
         let has = |name| fs::exists(folder.join(name)).map_err(failed());
         let mut known = if has(FOUNDING)? {
             read_directory(folder)?
@@ -112,25 +123,24 @@ impl Profile {
                 known.adopt(Arc::clone(layout));
             }
         }
-        replace(folder, KEY, &seed_of(key)).map_err(failed())?;
-        replace(folder, SITE, format!("{site}\n").as_bytes()).map_err(failed())?;
-        replace(folder, FOUNDING, known.directory_file().to_text().as_bytes()).map_err(failed())?;
-        Self::open(folder)
+        writer.replace(KEY, &seed_of(key)).map_err(failed())?;
+        writer.replace(SITE, format!("{site}\n").as_bytes()).map_err(failed())?;
+        writer.replace(FOUNDING, known.directory_file().to_text().as_bytes()).map_err(failed())
     }
 
     /// The key of the profile in this folder. If there is none, a key is created, and the rest of the profile can
     /// be written later.
     pub fn key_in(folder: &Path) -> Result<SecretKey, Error> {
-        let make = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-            let _lock = lock(folder)?;
+        let failed = || Error::io(format!("cannot write a key in {}", folder.display()));
+        DirBuilder::new().recursive(true).mode(0o700).create(folder).map_err(failed())?;
+        let make = |writer: &Writer| {
             if fs::exists(folder.join(KEY))? {
                 Ok(())
             } else {
-                replace(folder, KEY, &seed_of(&keel_net::random_key()))
+                writer.replace(KEY, &seed_of(&keel_net::random_key()))
             }
         };
-        make().map_err(Error::io(format!("cannot write a key in {}", folder.display())))?;
+        profile_lock::change(folder, |writer| make(writer).map_err(failed()))?;
         read_key(folder)
     }
 
@@ -212,8 +222,11 @@ impl Profile {
     /// Makes what the user has seen durable. Call it before showing anyone an answer, so that no later
     /// command can show an older one. It blocks on the disk.
     pub fn remember(&self, user: &User) -> Result<(), Error> {
+        profile_lock::change(&self.folder, |writer| self.merge_in(writer, user))
+    }
+
+    fn merge_in(&self, writer: &Writer, user: &User) -> Result<(), Error> {
         let failed = || Error::io(format!("cannot write to the profile in {}", self.folder.display()));
-        let _lock = lock(&self.folder).map_err(failed())?;
         let before = self.memory()?;
         let mut memory = before.clone();
         memory.absorb(user);
@@ -221,21 +234,23 @@ impl Profile {
         let mut trust = trusted_before.clone();
         trust.merge(&user.trust());
         if trust != trusted_before {
-            replace(&self.folder, TRUST, trust.to_text().as_bytes()).map_err(failed())?;
+            writer.replace(TRUST, trust.to_text().as_bytes()).map_err(failed())?;
         }
         // A gateway watches only the `memory` file for changes, so that file is also replaced when only the trust
         // changed.
-        if memory != before || trust != trusted_before {
-            replace(&self.folder, MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
+        if memory != before || trust != trusted_before || writer.follows_unfinished {
+            writer.replace(MEMORY, memory.to_text().as_bytes()).map_err(failed())?;
         }
         let directory = user.client().directory();
-        if memory.records != before.records || directory.introductions() != self.directory.introductions() {
+        if writer.follows_unfinished
+            || memory.records != before.records
+            || directory.introductions() != self.directory.introductions()
+        {
             // Another command may have written a newer one meanwhile.
             let mut known = read_directory(&self.folder)?;
             let is_newer = directory.layouts().last().is_some_and(|layout| known.adopt(Arc::clone(layout)));
             if known.take_introductions(directory.introductions()) || is_newer {
-                replace(&self.folder, FOUNDING, known.directory_file().to_text().as_bytes())
-                    .map_err(failed())?;
+                writer.replace(FOUNDING, known.directory_file().to_text().as_bytes()).map_err(failed())?;
             }
         }
         Ok(())
@@ -331,21 +346,4 @@ fn damaged(folder: &Path, name: &str) -> Error {
         _ => "restore it from a copy",
     };
     Error::io(format!("{} is damaged", folder.join(name).display()))(io::Error::other(advice))
-}
-
-/// Locks the profile, until the returned file is dropped.
-fn lock(folder: &Path) -> io::Result<File> {
-    let file = File::create(folder.join(LOCK))?;
-    file.lock()?;
-    Ok(file)
-}
-
-/// Replaces a file atomically and durably. The caller holds the lock, so one temporary name is enough.
-fn replace(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let draft = folder.join(format!("{name}.new"));
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_data()?;
-    fs::rename(draft, folder.join(name))?;
-    File::open(folder)?.sync_all()
 }

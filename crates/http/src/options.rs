@@ -31,6 +31,7 @@ impl Options {
         if profile.directory().cluster != client.directory().cluster {
             return Err(cannot_serve(profile, "it is a profile of another cluster"));
         }
+        client.set_catalog_patience(self.patience);
         let user = client.user(profile.key().clone());
         let user = self.patience.map_or(user.clone(), |patience| user.with_patience(patience));
         Ok((user.clone(), FloorStore::new(profile.clone(), user)?))

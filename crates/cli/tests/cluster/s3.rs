@@ -650,9 +650,7 @@ fn xml_that_does_not_match_its_sha256_is_refused_for_that_reason() {
     assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 200);
 }
 
-// Known issue F1d.
 #[test]
-#[should_panic(expected = "the XML was refused")]
 fn xml_may_be_sent_aws_chunked() {
     let cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "");
@@ -667,9 +665,137 @@ fn xml_may_be_sent_aws_chunked() {
     assert_eq!(status, "200", "the XML was refused");
 }
 
-// Known issue F1e.
+/// The test holds the lock, as does a process that is paused while it writes.
 #[test]
-#[should_panic(expected = "the gateway blamed itself")]
+fn a_paused_process_holds_up_no_gateway_or_command_of_its_profile() {
+    let cluster = Cluster::start();
+    let shell = Shell::elsewhere(&cluster);
+    let gateway = Gateway::start(&shell, "");
+    let pause = || {
+        let lock = std::fs::File::create(shell.profile.folder().join("lock")).unwrap();
+        lock.lock().map(|()| lock).unwrap()
+    };
+    let _paused = pause();
+    assert_eq!(gateway.status("PUT /demo/a", &[], "new"), 200);
+    let _paused = pause();
+    assert_eq!(shell.run("cat keel://demo/a"), "new");
+}
+
+/// The timeout is longer than the default, so that a busy machine cannot fail this test.
+#[test]
+fn the_timeout_applies_to_the_lookup_of_a_name() {
+    let cluster = Cluster::start();
+    let shell = Shell::elsewhere(&cluster);
+    let gateway = Gateway::start(&shell, "--timeout 20");
+    cluster.kill_all();
+    let waits = |who, ask: &dyn Fn()| {
+        let began = std::time::Instant::now();
+        ask();
+        assert!(began.elapsed().as_secs() >= 20, "the {who} gave up after {:?}", began.elapsed());
+    };
+    thread::scope(|threads| {
+        threads.spawn(|| waits("gateway", &|| assert_eq!(gateway.status("GET /reef/a", &[], ""), 503)));
+        waits("command", &|| shell.fails("--timeout 20 cat keel://reef/a", 5, "no server"));
+    });
+}
+
+const DELETE: &str = "<Delete><Object><Key>hello.txt</Key></Object></Delete>";
+
+/// A request whose body is in signed chunks of 7 bytes, and is said to have `length` bytes.
+fn in_signed_chunks(gateway: &Gateway, line: &str, attempt: u8, xml: &str, length: usize) -> String {
+    let (length, attempt) =
+        (format!("x-amz-decoded-content-length:{length}"), format!("amz-sdk-request:attempt={attempt}"));
+    let headers = [&length, &attempt, "amz-sdk-invocation-id:one"];
+    let head = gateway.sign_payload(line, &headers, "STREAMING-AWS4-HMAC-SHA256-PAYLOAD".into());
+    let after = |name| head.split_once(name).unwrap().1.lines().next().unwrap().to_owned();
+    let (now, mut signature, mut body) = (after("x-amz-date:"), after("Signature="), String::new());
+    let scope = format!("{}/keel/s3/aws4_request", &now[..8]);
+    for chunk in xml.as_bytes().chunks(7).chain([&[][..]]) {
+        let [empty, sha256] = [&[][..], chunk].map(|bytes| hex::encode(Sha256::digest(bytes)));
+        let statement = format!("AWS4-HMAC-SHA256-PAYLOAD\n{now}\n{scope}\n{signature}\n{empty}\n{sha256}");
+        let mut key = format!("AWS4{}", gateway.secret).into_bytes();
+        for step in scope.split('/').chain([statement.as_str()]) {
+            let mac = Hmac::<Sha256>::new_from_slice(&key).unwrap();
+            key = mac.chain_update(step).finalize().into_bytes().to_vec();
+        }
+        signature = hex::encode(key);
+        let chunk = str::from_utf8(chunk).unwrap();
+        body += &format!("{:x};chunk-signature={signature}\r\n{chunk}\r\n", chunk.len());
+    }
+    format!(
+        "{head}connection:close\r\ntransfer-encoding:chunked\r\n\r\n{:x}\r\n{body}\r\n0\r\n\r\n",
+        body.len()
+    )
+}
+
+#[track_caller]
+fn assert_refused(stream: TcpStream, status: u16, code: &str) {
+    let answer = std::io::read_to_string(stream).unwrap();
+    assert!(answer.starts_with(&format!("HTTP/1.1 {status}")) && answer.contains(code), "{answer}");
+}
+
+#[test]
+fn xml_in_chunks_applies_only_if_all_of_it_is_signed() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let delete =
+        |attempt, xml: &str, length| in_signed_chunks(&gateway, "POST /demo?delete=", attempt, xml, length);
+    let cdata = "<Delete><Object><Key>hello.txt    <![CDATA[x]]></Key></Object></Delete>";
+    for attempt in [1, 2] {
+        let sound = delete(attempt, DELETE, DELETE.len());
+        for (request, status, code) in [
+            (sound.replace("hello.t", "other.t"), 403, "SignatureDoesNotMatch"),
+            (delete(attempt, DELETE, DELETE.len() + 1), 400, "IncompleteBody"),
+            (delete(attempt, DELETE, 0), 400, "IncompleteBody"),
+            (delete(attempt, DELETE, 9 << 20), 400, "MaxMessageLengthExceeded"),
+            // A chunk ends within `<![`.
+            (delete(attempt, cdata, cdata.len()), 400, "CDATA"),
+        ] {
+            let (status, code) = if attempt == 1 { (status, code) } else { (503, "may yet apply") };
+            assert_refused(gateway.begin(&request), status, code);
+        }
+        assert_refused(gateway.begin(&sound.replace("one\r\n", "two\r\n")), 403, "SignatureDoesNotMatch");
+    }
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 200);
+    assert_eq!(gateway.status_of(&delete(3, DELETE, DELETE.len())), "200");
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 404);
+
+    let versioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    for (line, xml) in [("PUT /reef", ""), ("PUT /reef?versioning=", versioning)] {
+        assert_eq!(gateway.status_of(&in_signed_chunks(&gateway, line, 1, xml, xml.len())), "200", "{line}");
+    }
+}
+
+#[test]
+fn xml_in_chunks_must_match_its_trailer_and_stay_near_its_length() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let length = format!("x-amz-decoded-content-length:{}", DELETE.len());
+    let (headers, payload) =
+        ([&length, "x-amz-trailer:x-amz-checksum-crc32"], "STREAMING-UNSIGNED-PAYLOAD-TRAILER");
+    let head = gateway.sign_payload("POST /demo?delete=", &headers, payload.into());
+    for trailer in ["x-amz-checksum-crc32:AAAAAA==\r\n", ""] {
+        let body = format!("{:x}\r\n{DELETE}\r\n0\r\n{trailer}\r\n", DELETE.len());
+        let request = format!("{head}connection:close\r\ncontent-length:{}\r\n\r\n{body}", body.len());
+        assert_refused(gateway.begin(&request), 400, "BadDigest");
+    }
+    // Such short XML has no share of the budget, so the gateway must not gather a chunk of 48 MiB for it.
+    let start = format!("{head}content-length:60000000\r\n\r\n3000000\r\n{}", " ".repeat(64 << 10));
+    assert_refused(gateway.begin(&start), 400, "far longer");
+    assert_eq!(gateway.status("HEAD /demo/hello.txt", &[], ""), 200);
+}
+
+#[test]
+fn xml_that_breaks_off_is_refused_for_that_reason() {
+    let cluster = Cluster::start();
+    let gateway = Gateway::start(&Shell::new(&cluster), "");
+    let head = gateway.sign("POST /demo?delete=", &[], DELETE);
+    let stream = gateway.begin(&format!("{head}content-length:{}\r\n\r\n<Delete>", DELETE.len()));
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_refused(stream, 400, "IncompleteBody");
+}
+
+#[test]
 fn xml_that_is_too_long_is_refused_for_that_reason() {
     let cluster = Cluster::start();
     let gateway = Gateway::start(&Shell::new(&cluster), "");

@@ -221,12 +221,17 @@ impl Client {
         }
     }
 
+    /// Sets how long a lookup in the catalog may take. All users share those, so [`User::with_patience`] does not apply.
+    pub fn set_catalog_patience(&self, patience: Option<Duration>) {
+        *lock(&self.0.visitor_patience) = patience;
+    }
+
     /// An anonymous user, for reading the catalog.
     fn visitor(&self) -> User {
         User {
             client: self.clone(),
             session: self.0.visitor.clone(),
-            patience: None,
+            patience: *lock(&self.0.visitor_patience),
             private: Arc::default(),
         }
     }

@@ -64,6 +64,7 @@ struct Shared {
     driver: Arc<Driver>,
     /// An anonymous session for reading the catalog, which any key may read.
     visitor: Session,
+    visitor_patience: Mutex<Option<Duration>>,
     records: Mutex<Records>,
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
@@ -106,6 +107,7 @@ impl Client {
         let shared = Arc::new(Shared {
             driver: Driver::spawn(core, endpoint, Arc::clone(&layout_outdated)),
             visitor,
+            visitor_patience: Mutex::default(),
             records: Mutex::default(),
             names: Mutex::default(),
             confirmation: Confirmation::default(),

@@ -129,10 +129,14 @@ fn with_idle_timeout(body: Option<StreamingBlob>) -> impl Stream<Item = io::Resu
     .fuse()
 }
 
-/// Turns an error in staging a body into an S3 error. The types of s3s's errors are private, so their text is
-/// matched.
 fn body_failure(error: Error) -> Failure {
     let Error::Io { cause, .. } = error else { return error.into() };
+    unreadable(&cause)
+}
+
+/// Turns an error in reading a body into an S3 error. The types of s3s's errors are private, so their text is
+/// matched.
+pub fn unreadable(cause: &io::Error) -> Failure {
     let why = cause.to_string();
     if why.contains("Sha256Mismatch") {
         Failure::sha256_mismatch()

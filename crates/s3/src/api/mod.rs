@@ -24,7 +24,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::bucket::Account;
 pub use attributes::BareETag;
-pub use body::UnknownLength;
+pub use body::{UnknownLength, unreadable};
 pub use chunk_limit::ChunkLimit;
 use named::NamedBuckets;
 pub use xml::{XmlBody, escape_returns};
@@ -40,6 +40,12 @@ pub struct Forwarded {
     pub source_bucket: String,
 }
 
+/// Marks a request whose signature the front end has checked and taken out, in order to decode its XML.
+#[derive(Clone)]
+pub struct Decoded {
+    pub access_key: String,
+}
+
 impl Api {
     pub fn new(accounts: impl IntoIterator<Item = (String, Account)>) -> Self {
         Self(Arc::new(accounts.into_iter().collect()))
@@ -47,6 +53,7 @@ impl Api {
 
     fn account<T>(&self, request: &S3Request<T>) -> S3Result<&Account> {
         let forwarded = request.extensions.get::<Forwarded>().map(|forwarded| &forwarded.access_key);
+        let forwarded = forwarded.or(request.extensions.get::<Decoded>().map(|decoded| &decoded.access_key));
         let key = request.credentials.as_ref().map(|signer| &signer.access_key).or(forwarded);
         let account = key.and_then(|key| self.0.get(key));
         account.ok_or_else(|| s3_error!(AccessDenied, "this gateway has no such access key"))

@@ -14,6 +14,7 @@ use percent_encoding::percent_decode_str;
 use s3s::dto::StreamingBlob;
 use s3s::{HttpRequest, HttpResponse, S3Request};
 
+use super::Decoded;
 use crate::checksum::{Algorithm, Hasher};
 use crate::failure::{Result, fail};
 
@@ -29,12 +30,18 @@ pub struct XmlBody {
 pub struct ObjectBody;
 
 impl XmlBody {
-    /// If the request has a body that is not an object's, has it copied into the request's extensions.
-    pub fn watch(mut request: HttpRequest) -> HttpRequest {
+    /// Whether a body of this request is an object's or a part's, if it is read at all.
+    pub fn would_be_an_object(request: &HttpRequest) -> bool {
         let path = percent_decode_str(request.uri().path()).decode_utf8_lossy();
         let names_an_object = path.splitn(3, '/').nth(2).is_some_and(|key| !key.is_empty());
-        let has_body = request.headers().get(CONTENT_LENGTH).is_some_and(|length| length != "0");
-        if !has_body || (names_an_object && request.method() != Method::POST) {
+        names_an_object && request.method() != Method::POST
+    }
+
+    /// If the request has a body that is not an object's, has it copied into the request's extensions.
+    pub fn watch(mut request: HttpRequest) -> HttpRequest {
+        let has_body = request.headers().get(CONTENT_LENGTH).is_some_and(|length| length != "0")
+            || request.extensions().get::<Decoded>().is_some();
+        if !has_body || Self::would_be_an_object(&request) {
             return request;
         }
         let copy = Self::default();

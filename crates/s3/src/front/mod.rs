@@ -1,5 +1,6 @@
 //! The gateway's HTTP front end: the listener, the access keys, and the checks that come before any operation.
 
+mod chunked_xml;
 mod early;
 mod errors;
 mod keel_source;
@@ -28,11 +29,12 @@ use tokio::runtime::Runtime;
 use crate::api::{Api, ChunkLimit, XmlBody, escape_returns};
 use crate::bucket::{Account, Attempt};
 use crate::failure::Failure;
+use chunked_xml::ChunkedXml;
 use early::EarlyCheck;
 pub use keys::AccessKey;
 pub use keys::REGION;
 use quirks::Quirks;
-use xml_limit::{Tags, XmlBudget};
+use xml_limit::{ReadFailure, Tags, XmlBudget};
 
 const MOST_THREADS: usize = 8;
 
@@ -79,9 +81,9 @@ impl Gateway {
             .set_access(supported::Supported(XmlBudget::new(gateway.keys.iter().map(|key| key.id.clone()))));
         service.set_validation(supported::ProjectNames);
         let (service, early) = (service.build(), EarlyCheck::new(&gateway.keys));
-        runtime.spawn(
-            listener.serve(service_fn(move |request| answer(service.clone(), early.clone(), request))),
-        );
+        let chunked = ChunkedXml::new(&gateway.keys);
+        let answer = move |request| answer(service.clone(), early.clone(), chunked.clone(), request);
+        runtime.spawn(listener.serve(service_fn(answer)));
         runtime.spawn(async move { client.warm(&[]).await });
         Ok(gateway)
     }
@@ -145,11 +147,12 @@ impl Drop for Gateway {
 async fn answer(
     service: S3Service,
     early: EarlyCheck,
+    chunked: ChunkedXml,
     request: Request<Incoming>,
 ) -> Result<HttpResponse, Infallible> {
     let (quirks, resource) = (Quirks::of(&request), request.uri().path().to_owned());
     let response = match admit(request.map(Body::from), &early).await {
-        Ok(request) => call(service, request).await,
+        Ok(request) => call(service, &chunked, request).await,
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let response = response.or_else(|| s3_error!(InternalError).to_http_response().ok());
@@ -160,15 +163,22 @@ async fn answer(
     Ok(response)
 }
 
-async fn call(service: S3Service, request: HttpRequest) -> Option<HttpResponse> {
+async fn call(service: S3Service, chunked: &ChunkedXml, request: HttpRequest) -> Option<HttpResponse> {
+    let unread = ReadFailure::default();
+    let request = match chunked.decode(request, &unread).await {
+        Ok(request) => XmlBody::watch(request),
+        Err(refusal) => return refusal.map(|refusal| *refusal),
+    };
     let (tags, xml) = (Tags::default(), request.extensions().get::<XmlBody>().cloned());
     let is_retry = Attempt::of(request.headers(), "").is_retry;
     let length = XmlBudget::length(request.headers());
     let sha256 = request.headers().get(X_AMZ_CONTENT_SHA256).and_then(|text| hex::decode(text).ok());
-    let response = service.call(tags.watch(request)).await.ok();
+    let response = service.call(tags.watch(request, &unread)).await.ok();
     let is_refused = response.as_ref().is_some_and(|response| response.status() == StatusCode::BAD_REQUEST);
     let error = if tags.are_too_many() {
         s3_error!(MalformedXML, "name at most 10,000 parts, or 1,000 objects")
+    } else if let Some(failure) = unread.take() {
+        if is_retry { failure.of_one_attempt().0 } else { failure.0 }
     } else if response.as_ref().is_some_and(errors::is_unexplained)
         && sha256.is_some_and(|sha256| xml.clone().unwrap_or_default().contradicts(length, &sha256))
     {
@@ -176,7 +186,7 @@ async fn call(service: S3Service, request: HttpRequest) -> Option<HttpResponse> 
         if is_retry { mismatch.of_one_attempt().0 } else { mismatch.0 }
     } else if is_retry && is_refused && xml.is_some_and(|xml| !xml.is_sound()) {
         // Without its XML, a retry does not know what to cancel.
-        Failure(s3_error!(MalformedXML, "its XML is damaged or malformed")).of_one_attempt().0
+        Failure(s3_error!(MalformedXML, "its XML is damaged, malformed or too long")).of_one_attempt().0
     } else {
         return response;
     };
@@ -185,5 +195,5 @@ async fn call(service: S3Service, request: HttpRequest) -> Option<HttpResponse> 
 
 async fn admit(request: HttpRequest, early: &EarlyCheck) -> S3Result<HttpRequest> {
     signed::check(request.method(), request.uri(), request.headers())?;
-    Ok(XmlBody::watch(ChunkLimit::watch(length::supply(request, early).await?)))
+    Ok(ChunkLimit::watch(length::supply(request, early).await?))
 }

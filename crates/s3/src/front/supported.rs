@@ -10,8 +10,8 @@ use s3s::S3Result;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::validation::NameValidation;
 
-use super::xml_limit::XmlBudget;
-use crate::api::UnknownLength;
+use super::xml_limit::{MOST_BYTES, XmlBudget};
+use crate::api::{Decoded, UnknownLength, XmlBody};
 use crate::checksum::Algorithm;
 use crate::failure::fail;
 
@@ -32,7 +32,8 @@ pub(super) struct Supported(pub XmlBudget);
 #[async_trait::async_trait]
 impl S3Access for Supported {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
-        let Some(key) = request.credentials().map(|signer| signer.access_key.clone()) else {
+        let decoded = request.extensions_mut().get::<Decoded>().map(|decoded| decoded.access_key.clone());
+        let Some(key) = request.credentials().map(|signer| signer.access_key.clone()).or(decoded) else {
             fail!(AccessDenied, "the request is not signed");
         };
         keel_http::keep_connection(request.extensions_mut());
@@ -41,9 +42,17 @@ impl S3Access for Supported {
         if !matches!(operation, "PutObject" | "UploadPart") {
             // s3s would refuse such XML too, but only at its end, which may never come.
             if request.extensions_mut().get::<UnknownLength>().is_some() {
-                fail!(MissingContentLength, "a long body that is not an object needs a Content-Length");
+                fail!(
+                    MissingContentLength,
+                    "XML needs a Content-Length, or an x-amz-decoded-content-length if it is aws-chunked"
+                );
             }
-            let share = self.0.reserve(&key, XmlBudget::length(request.headers())).await;
+            let length = XmlBudget::length(request.headers());
+            // s3s would report this as its own failure.
+            if length > MOST_BYTES && request.extensions_mut().get::<XmlBody>().is_some() {
+                fail!(MaxMessageLengthExceeded, "XML may have at most 8 MiB; send less in one request");
+            }
+            let share = self.0.reserve(&key, length).await;
             request.extensions_mut().insert(Arc::new(share));
         }
         Ok(())

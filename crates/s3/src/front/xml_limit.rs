@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
 use http::header::CONTENT_LENGTH;
 use s3s::HttpRequest;
@@ -16,7 +16,8 @@ use s3s::dto::StreamingBlob;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
-use crate::api::XmlBody;
+use crate::api::{XmlBody, unreadable};
+use crate::failure::Failure;
 
 /// Enough for 1,000 names of 1,024 bytes that are all escaped.
 pub(super) const MOST_BYTES: usize = 8 << 20;
@@ -31,13 +32,29 @@ const LARGEST_SHARE: usize = 48 << 20;
 /// A body of this size takes no share, so that small requests never wait for large ones.
 const FREE_BYTES: usize = 4096;
 
+/// Why a request's XML could not be read. s3s would only say that the gateway has failed.
+#[derive(Clone, Default)]
+pub(super) struct ReadFailure(Arc<Mutex<Option<Failure>>>);
+
+impl ReadFailure {
+    /// Keeps the first failure, since later ones follow from it. Returns an error with which to end the body.
+    pub fn note(&self, failure: Failure) -> io::Error {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert(failure);
+        io::Error::other("the XML is refused")
+    }
+
+    pub fn take(&self) -> Option<Failure> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+}
+
 /// The count of tags in as much of a request's XML as has been read.
 #[derive(Clone, Default)]
 pub(super) struct Tags(Arc<AtomicUsize>);
 
 impl Tags {
     /// If the request has XML, makes its body fail once it has too many tags, or has taken too long.
-    pub fn watch(&self, request: HttpRequest) -> HttpRequest {
+    pub fn watch(&self, request: HttpRequest, failure: &ReadFailure) -> HttpRequest {
         if request.extensions().get::<XmlBody>().is_none() {
             return request;
         }
@@ -51,7 +68,11 @@ impl Tags {
             }
             Ok(Some((bytes, (body, tags, Some(deadline)))))
         };
-        request.map(|body| StreamingBlob::wrap(stream::try_unfold((body, self.clone(), None), next)).into())
+        let failure = failure.clone();
+        let note = move |why| failure.note(unreadable(&why));
+        request.map(|body| {
+            StreamingBlob::wrap(stream::try_unfold((body, self.clone(), None), next).map_err(note)).into()
+        })
     }
 
     pub fn are_too_many(&self) -> bool {

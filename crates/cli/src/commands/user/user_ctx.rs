@@ -85,6 +85,7 @@ impl UserCtx {
     pub fn open(options: &Options) -> Result<Self> {
         let profile = options.profile()?;
         let user = profile.connect()?;
+        user.client().set_catalog_patience(options.timeout);
         let user = options.timeout.map_or(user.clone(), |patience| user.with_patience(patience));
         Ok(Self { profile, user, recency: options.recency(), json: options.json, projects: Mutex::default() })
     }
