@@ -19,7 +19,7 @@ with the decoded length (`s3/src/front/chunked_xml.rs`). So the budget, the coun
 The XML must have exactly its signed length, since s3s misses a body that ends between two chunks. It must match the checksum that is announced for its trailer. The encoded body may be longer than the XML by an eighth and 32 KiB,
 and is gathered in one buffer, so neither one huge chunk nor many tiny ones take more memory than that.
 
-XML with no `x-amz-decoded-content-length` still gets 411, on purpose: its share of the budget is not known ([K33](K33.md)). S3 demands that header too.
+XML with no `x-amz-decoded-content-length` still gets 411, on purpose: its share of the budget is not known. S3 demands that header too.
 
 ## Cost
 
