@@ -16,7 +16,7 @@ Once s3s has set out to decode a body, it takes the request's length for 0, and 
 Such a request first goes to a service that has no operations. There s3s checks its signature, and puts its decoder around the body, which checks each chunk's signature and the trailer's. The request then goes on as a plain one,
 with the decoded length (`s3/src/front/chunked_xml.rs`). So the budget, the count of tags, the digests and the search for CDATA all apply to the decoded XML, and nothing is read before the request has its share of the budget.
 
-The XML must have exactly its signed length, since s3s misses a body that ends between two chunks. It must match the checksum that is announced for its trailer. The encoded body may be longer than the XML by an eighth and 32 KiB,
+The XML must have exactly its signed length, since s3s misses a body that is cut off before its first chunk. It must match the checksum that is announced for its trailer. The encoded body may be longer than the XML by an eighth and 32 KiB,
 and is gathered in one buffer, so neither one huge chunk nor many tiny ones take more memory than that.
 
 XML with no `x-amz-decoded-content-length` still gets 411, on purpose: its share of the budget is not known. S3 demands that header too.

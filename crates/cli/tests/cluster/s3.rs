@@ -746,6 +746,8 @@ fn xml_in_chunks_applies_only_if_all_of_it_is_signed() {
         for (request, status, code) in [
             (sound.replace("hello.t", "other.t"), 403, "SignatureDoesNotMatch"),
             (delete(attempt, DELETE, DELETE.len() + 1), 400, "IncompleteBody"),
+            // All of the XML is cut off, and this operation could do without any.
+            (in_signed_chunks(&gateway, "PUT /reef", attempt, "", 99), 400, "IncompleteBody"),
             (delete(attempt, DELETE, 0), 400, "IncompleteBody"),
             (delete(attempt, DELETE, 9 << 20), 400, "MaxMessageLengthExceeded"),
             // A chunk ends within `<![`.

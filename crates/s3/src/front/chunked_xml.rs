@@ -67,7 +67,7 @@ impl ChunkedXml {
         let announced = announced(&head.headers);
         let xml = async move {
             let xml = gather(answer.into_body(), most).await?;
-            // s3s does not notice a body that ends early between two chunks. The length is signed.
+            // s3s would take a body that is cut off before its first chunk. The length is signed.
             if xml.len() != length {
                 fail!(IncompleteBody, "the body is not as long as the request says");
             }
