@@ -17,13 +17,15 @@ use std::time::Duration;
 use crate::Error;
 
 const LOCK: &str = "lock";
-/// A folder of drafts is named by this, the number of its writer's attempt, a dash and a random number.
+/// A folder of drafts is named by this, the number of its writer's attempt, a dash and random bytes in hex.
 const DRAFTS: &str = "drafts-";
+const RANDOM_BYTES: usize = 8;
 
 /// How long a writer may hold the lock while another waits. It doubles with each attempt, so that writers on a slow
 /// disk do not undo each other's work for ever.
 const FIRST_LEASE: Duration = Duration::from_secs(2);
-const ATTEMPTS: u32 = 6;
+const MOST_DOUBLINGS: u32 = 6;
+const ATTEMPTS: u32 = 24;
 /// How often a waiting writer looks at who holds the lock.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -61,11 +63,16 @@ impl Writer<'_> {
 pub(crate) fn change(folder: &Path, change: impl Fn(&Writer) -> Result<(), Error>) -> Result<(), Error> {
     let failed = || Error::io(format!("cannot write to the profile in {}", folder.display()));
     for attempt in 0..ATTEMPTS {
-        let _lock = lock(folder).map_err(failed())?;
-        let drafts =
-            folder.join(format!("{DRAFTS}{attempt}-{}", hex::encode(&keel_net::random_key().seed()[..8])));
-        DirBuilder::new().mode(0o700).create(&drafts).map_err(failed())?;
+        let _lock = lock(folder, attempt).map_err(failed())?;
+        let random = hex::encode(&keel_net::random_key().seed()[..RANDOM_BYTES]);
+        let drafts = folder.join(format!("{DRAFTS}{attempt}-{random}"));
         let mut writer = Writer { folder, drafts, follows_unfinished: attempt > 0 };
+        if let Err(error) = DirBuilder::new().mode(0o700).create(&writer.drafts) {
+            // Nothing can be replaced, as on a full disk, but perhaps nothing has to be. What was read is durable if no
+            // writer is unfinished afterwards.
+            let is_done = change(&writer).is_ok() && drafts_in(folder).is_ok_and(|all| all.is_empty());
+            return if is_done { Ok(()) } else { Err(failed()(error)) };
+        }
         let result = writer.fence_others().map_err(failed()).and_then(|()| change(&writer));
         match result {
             Ok(()) if fs::remove_dir(&writer.drafts).is_ok() => return Ok(()),
@@ -86,7 +93,7 @@ fn is_from_a_race(error: &Error) -> bool {
 }
 
 /// Locks the profile, until the returned file is dropped. The lock is taken from a holder by removing its file.
-fn lock(folder: &Path) -> io::Result<File> {
+fn lock(folder: &Path, attempt: u32) -> io::Result<File> {
     let path = folder.join(LOCK);
     loop {
         let file = File::create(&path)?;
@@ -111,24 +118,33 @@ fn lock(folder: &Path) -> io::Result<File> {
             let now = drafts_in(folder)?;
             waited = if now == holders { waited + LOOK_EVERY } else { LOOK_EVERY };
             holders = now;
-            if waited >= lease(&holders) && is_current() {
+            if waited >= lease(&holders, attempt) && is_current() {
                 fs::remove_file(&path).or_else(unless_gone)?;
             }
         }
     }
 }
 
-fn lease(holders: &BTreeSet<PathBuf>) -> Duration {
-    let attempt = |drafts: &PathBuf| drafts.file_name()?.to_str()?.split('-').nth(1)?.parse().ok();
-    FIRST_LEASE * 2u32.pow(holders.iter().filter_map(attempt).max().unwrap_or(0).min(ATTEMPTS))
+/// The waiter's own attempt counts too, since on a slow disk it takes long for the holder's folder to appear.
+fn lease(holders: &BTreeSet<PathBuf>, own_attempt: u32) -> Duration {
+    let attempt = holders.iter().filter_map(|drafts| attempt_of(drafts)).fold(own_attempt, u32::max);
+    FIRST_LEASE * 2u32.pow(attempt.min(MOST_DOUBLINGS))
+}
+
+/// The attempt that made this folder, if it is one of drafts. The whole name must fit, since such folders are removed,
+/// and people may keep their own beside a profile's files.
+fn attempt_of(path: &Path) -> Option<u32> {
+    let (attempt, random) = path.file_name()?.to_str()?.strip_prefix(DRAFTS)?.split_once('-')?;
+    let is_random = random.len() == 2 * RANDOM_BYTES && random.bytes().all(|digit| digit.is_ascii_hexdigit());
+    attempt.parse().ok().filter(|_| is_random)
 }
 
 fn drafts_in(folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
     let mut all = BTreeSet::new();
     for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_name().as_encoded_bytes().starts_with(DRAFTS.as_bytes()) {
-            all.insert(entry.path());
+        let path = entry?.path();
+        if attempt_of(&path).is_some() {
+            all.insert(path);
         }
     }
     Ok(all)
@@ -176,5 +192,54 @@ mod tests {
             };
             change(folder.path(), check).unwrap();
         }
+    }
+
+    #[test]
+    fn a_writer_removes_nothing_that_only_looks_like_drafts() {
+        let folder = tempfile::tempdir().unwrap();
+        let names =
+            ["drafts-thesis", "drafts-2026-10", "drafts-1-for-the-reviewer", "drafts-x-0123456789abcdef"];
+        let theirs = names.map(|name| folder.path().join(name));
+        theirs.iter().for_each(|path| fs::create_dir(path).unwrap());
+        append(folder.path(), "a", || {});
+        theirs.iter().for_each(|path| assert!(path.exists(), "{} is gone", path.display()));
+    }
+
+    #[test]
+    fn a_writer_on_a_slow_disk_outlasts_many_takeovers() {
+        let (folder, takeovers) = (tempfile::tempdir().unwrap(), Cell::new(0));
+        append(folder.path(), "a", || {
+            if takeovers.replace(takeovers.get() + 1) < 12 {
+                drafts_in(folder.path()).unwrap().iter().for_each(|drafts| fs::remove_dir(drafts).unwrap());
+            }
+        });
+        assert_eq!(fs::read_to_string(folder.path().join("file")).unwrap(), "a");
+    }
+
+    #[test]
+    fn a_waiter_that_was_taken_over_waits_longer_though_it_sees_no_drafts() {
+        assert_eq!(lease(&BTreeSet::new(), 0), FIRST_LEASE);
+        assert_eq!(lease(&BTreeSet::new(), 2), FIRST_LEASE * 4);
+    }
+
+    /// The path has room for short names only, so no folder of drafts can be made, as on a full disk.
+    #[test]
+    fn a_change_that_replaces_nothing_needs_no_room() {
+        let top = tempfile::tempdir().unwrap();
+        let mut folder = top.path().to_owned();
+        while fs::create_dir(folder.join("a".repeat(20))).is_ok() {
+            fs::remove_dir(folder.join("a".repeat(20))).unwrap();
+            folder.push("a".repeat(9));
+            fs::create_dir(&folder).unwrap();
+        }
+        change(&folder, |_| Ok(())).unwrap();
+        change(&folder, |writer| writer.replace("file", b"a").map_err(Error::io("cannot write")))
+            .unwrap_err();
+
+        // Another writer may not have synced what this one has read. Its folder is made by way of a shorter path.
+        let short = top.path().join("short");
+        std::os::unix::fs::symlink(&folder, &short).unwrap();
+        change(&short, |_| Err(Error::Denied)).unwrap_err();
+        change(&folder, |_| Ok(())).unwrap_err();
     }
 }
