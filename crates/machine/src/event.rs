@@ -7,7 +7,7 @@ use keel_proof::state::State;
 use keel_proof::{
     Block, Certificate, Directory, Epoch, EpochChain, Invalid, ProjectId, RingId, ServerId, Time,
 };
-use keel_proof::{EpochChange, Header, Height, Verified, View};
+use keel_proof::{EpochChange, Header, Height, PublicKey, Verified, View};
 use keel_wire::Tag;
 use keel_wire::admin::{Doubt, Inventory};
 
@@ -108,6 +108,8 @@ pub enum Notice {
     /// This connection showed a delegation from an administrator, an enrolled user, or a user with a right in a
     /// project.
     Recognised { link: Link, user: KnownUser },
+    /// The catalog has revoked these keys.
+    Revoked(Vec<PublicKey>),
     /// Another member could not show a chunk that it must keep. Its disk may be to blame.
     FailedChallenge(RingId, ServerId),
     /// This member began a view. It may not be allowed to vote yet, for example while it catches up.

@@ -1,4 +1,4 @@
-//! Keeps the directory up to date with the catalog's layout records.
+//! Keeps the directory up to date with the catalog's layout records, and reports what is new in the catalog's log.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use keel_machine::{Notice, Snapshot};
 use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
+use keel_proof::propagation::News;
 use keel_proof::{Directory, Epoch, Hash, ProjectId, ProvenLayout};
 
 /// How old the directory's proof may grow. Its date shows which changes of administrators have expired unpublished.
@@ -21,6 +22,8 @@ pub struct Layout {
     end_of_news: u64,
     /// The epoch and the end of the log that were last reported.
     reported: (Epoch, u64),
+    /// How far the log has been searched for revocations. Its numbers rise across recoveries too.
+    searched: u64,
 }
 
 impl Layout {
@@ -29,6 +32,22 @@ impl Layout {
         let now @ (_, end_of_news) = (epoch_chain.committee().epoch, self.end_of_news);
         (std::mem::replace(&mut self.reported, now) != now)
             .then(|| Notice::Catalog { epoch_chain: epoch_chain.clone(), end_of_news })
+    }
+
+    /// The notice to raise after [`Self::read`], if the next page of the catalog's log revokes anyone. One call reads
+    /// one page, so that a long log does not hold up reads after a restart.
+    pub fn revocations(&mut self, catalog: &Snapshot) -> Option<Notice> {
+        if self.searched >= self.end_of_news {
+            return None;
+        }
+        let mut keys = Vec::new();
+        for (number, news) in catalog.state.news(self.searched).ok()? {
+            self.searched = number;
+            if let News::Revoked(key) = news {
+                keys.push(key);
+            }
+        }
+        (!keys.is_empty()).then_some(Notice::Revoked(keys))
     }
 
     /// The amended directory, if this state of the catalog changes it. A new epoch changes its proof, since a

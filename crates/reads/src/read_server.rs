@@ -297,6 +297,7 @@ impl ReadServer {
         // If a node is missing from the disk, this succeeds once the state has been copied again.
         let amended = self.layout.read(catalog, &self.topology.context.directory);
         out.extend(self.layout.report(catalog).map(Action::Notice));
+        out.extend(self.layout.revocations(catalog).map(Action::Notice));
         let Ok(Some(directory)) = amended else { return };
         self.adopt(directory, out);
     }

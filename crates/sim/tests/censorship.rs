@@ -79,9 +79,7 @@ fn a_leader_that_sits_on_a_revocation_is_deposed() {
     );
 }
 
-// Known issue G7a.
 #[test]
-#[should_panic(expected = "she keeps her account")]
 fn a_revoked_user_is_a_stranger_to_every_server() {
     let (mut sim, user) = (Sim::new(1, Shape::tolerating(1), Detail::Nothing), 1);
     let read = |sim: &mut Sim| _ = sim.call(user, Ask::read(sim.file("file"), Recency::Fresh));
@@ -95,6 +93,7 @@ fn a_revoked_user_is_a_stranger_to_every_server() {
     assert!(is_known(&sim));
     assert_eq!(revoke_in(&mut sim, false).1, Some(Outcome::Refused(Refusal::Denied)));
     sim.run_for(secs(10));
+    assert!(!is_known(&sim), "her open connections keep their account");
     sim.redial(user);
     read(&mut sim);
     assert!(!is_known(&sim), "she keeps her account");

@@ -7,7 +7,7 @@
 //! A project's owner can give rights to any number of keys. So users are grouped by their project's founder, whom
 //! the administrators enrolled, and a shared resource is divided first among groups and then within each group.
 //! A client that connects with the key of an administrator or of a primary is a known user from its handshake on.
-//! A key has one account, however many founders have given it a right.
+//! A key has one account, however many founders have given it a right. A revoked key has none.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,6 +79,9 @@ struct Connection {
 pub(super) struct Accounts {
     /// The keys of the administrators and the primaries.
     listed: BTreeSet<PublicKey>,
+    /// The keys that the catalog has revoked. They are kept, since a ring that has not heard of that yet still
+    /// recognises them.
+    revoked: BTreeSet<PublicKey>,
     /// The user behind each connection key. When `users` is full, it replaces `earlier_users` and starts empty.
     users: BTreeMap<PublicKey, KnownUser>,
     earlier_users: BTreeMap<PublicKey, KnownUser>,
@@ -127,7 +130,9 @@ impl Accounts {
     }
 
     pub fn recognise(&mut self, link: Link, user: KnownUser) {
-        if self.listed.contains(&link.key) {
+        // An administrator stays one even if her key is revoked as a user's.
+        let is_revoked = self.revoked.contains(&user.key) && !self.listed.contains(&user.key);
+        if is_revoked || self.listed.contains(&link.key) {
             return;
         }
         let user = self.user_of(link).unwrap_or(user);
@@ -143,6 +148,17 @@ impl Accounts {
             self.earlier_users = std::mem::take(&mut self.users);
         }
         self.users.entry(link.key).or_insert(user);
+    }
+
+    /// Takes these users' accounts away. Their connections stay open, as those of unknown clients, since another user
+    /// may share one.
+    pub fn revoke(&mut self, keys: &[PublicKey]) {
+        self.revoked.extend(keys);
+        let is_revoked = |user: &KnownUser| self.revoked.contains(&user.key);
+        self.users.retain(|_, user| !is_revoked(user));
+        self.earlier_users.retain(|_, user| !is_revoked(user));
+        self.connected.retain(|_, (user, _)| !is_revoked(user));
+        self.open.values_mut().for_each(|connection| _ = connection.user.take_if(|user| is_revoked(user)));
     }
 
     /// Gives an open connection its user, unless it has one.

@@ -6,9 +6,9 @@
 //! - `accounts` says which account is charged for a message, and when that account's next message may be read.
 //!
 //! Admission learns by observing the parts' actions: the requests that they send, the epochs that they certify, the
-//! users that they recognise and the peers that they report. It may learn of an epoch later than the consensus part
-//! does. So it refuses only what it knows to be wrong, and consensus still checks membership before it counts a
-//! vote.
+//! users that they recognise or find revoked, and the peers that they report. It may learn of an epoch later than the
+//! consensus part does. So it refuses only what it knows to be wrong, and consensus still checks membership before it
+//! counts a vote.
 
 mod accounts;
 mod table;
@@ -171,6 +171,7 @@ impl Admission {
                 self.epoch_chains.insert(epoch_chain.ring(), epoch_chain.clone());
             }
             Action::Notice(Notice::Recognised { link, user }) => self.accounts.recognise(*link, *user),
+            Action::Notice(Notice::Revoked(keys)) => self.accounts.revoke(keys),
             Action::Notice(Notice::Misbehaved { peer, .. }) => self.accounts.note_offence(now, *peer),
             _ => {}
         }

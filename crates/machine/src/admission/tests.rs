@@ -315,6 +315,40 @@ fn connections_that_were_opened_before_their_key_was_known_share_the_one_account
     assert_eq!(silent.map(|link| admission.account(START, Peer::Client(link))), [Account::User(under(0)); 4]);
 }
 
+fn revoked(key: PublicKey) -> Action {
+    Action::Notice(Notice::Revoked(vec![key]))
+}
+
+#[test]
+fn a_revocation_takes_the_account_from_open_connections_and_from_remembered_keys() {
+    let (mut admission, her, other) = (admission(), link(50_000).key, link(50_001).key);
+    admission.opened(link(0));
+    // Enough keys that some are among the earlier ones.
+    for number in 0..20_000 {
+        admission.observe(START, &recognised(link(number), if number % 2 == 0 { her } else { other }));
+    }
+    admission.observe(START, &revoked(her));
+    let accounts = [0, 2, 19_998, 1].map(|number| admission.account(START, Peer::Client(link(number))));
+    assert_eq!(accounts[..3], [Account::Newcomers; 3]);
+    assert_eq!(accounts[3], Account::User(KnownUser::alone(other)));
+}
+
+#[test]
+fn a_revoked_user_is_not_recognised_again_but_one_who_shares_her_connection_is() {
+    let (mut admission, her, other) = (admission(), link(1).key, link(2).key);
+    let administrator = *admission.directory.administrators.keys.iter().next().unwrap();
+    let show = |admission: &mut Admission, number, user| {
+        admission.opened(link(number));
+        admission.observe(START, &recognised(link(number), user));
+        admission.account(START, Peer::Client(link(number)))
+    };
+    show(&mut admission, 0, her);
+    [her, administrator].into_iter().for_each(|key| admission.observe(START, &revoked(key)));
+    assert_eq!(show(&mut admission, 0, her), Account::Newcomers, "a ring that is behind gave it back");
+    assert_eq!(show(&mut admission, 0, other), Account::User(KnownUser::alone(other)));
+    assert_eq!(show(&mut admission, 3, administrator), Account::User(KnownUser::alone(administrator)));
+}
+
 #[test]
 fn a_client_with_the_key_of_an_administrator_or_a_primary_is_known_for_as_long_as_that_key_is_listed() {
     let mut admission = admission();

@@ -23,6 +23,11 @@ impl State {
     pub fn watermarks(&self, project: ProjectId) -> Lookup<Watermarks> {
         watermarks(&mut self.0.reader(), project)
     }
+
+    /// In the catalog's state: the page of its log that follows this number.
+    pub fn news(&self, after: u64) -> Lookup<Vec<(u64, News)>> {
+        entries_after(&mut self.0.reader(), NEWS, after, PAGE_NEWS)
+    }
 }
 
 impl Changes {
