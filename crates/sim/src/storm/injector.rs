@@ -19,6 +19,8 @@ use crate::{Backup, Damage, Identity, NetworkFaults, Node, SeededRng, Sim, SiteL
 const LOST_LOGS: u32 = 2;
 /// The most splits in one storm.
 const SPLITS: usize = 3;
+/// The size of a disk that is no longer full.
+const LARGE_DISK: u64 = 1 << 40;
 
 pub struct FaultInjector {
     pub done: usize,
@@ -202,6 +204,12 @@ impl FaultInjector {
         let now = sim.now();
         self.stalls.into_iter().filter(|(_, end)| now < *end).for_each(|(server, _)| sim.end_stall(server));
         self.undos.into_iter().for_each(|(_, undo)| undo.apply(sim));
+        // A rollback brings back the size that the disk had when it was backed up, perhaps after that fault's undo.
+        for server in self.backups.into_keys() {
+            if sim.disk_size(server).is_some_and(|bytes| bytes < LARGE_DISK) {
+                Undo::FullDisk(server).apply(sim);
+            }
+        }
     }
 
     /// A random server, which is often a leader.
@@ -464,7 +472,7 @@ impl Undo {
             Self::Resume(server) => sim.resume(server),
             Self::Clock(server) => sim.set_clock(server, 0),
             Self::Degrade(site) => sim.degrade(site, None),
-            Self::FullDisk(server) => sim.resize_disk(server, 1 << 40),
+            Self::FullDisk(server) => sim.resize_disk(server, LARGE_DISK),
             Self::SlowDisk(server) => sim.slow_disk(server, Duration::ZERO),
         }
     }
