@@ -63,6 +63,12 @@ disks can lag. For the other, we added a checker of chains, and it still caught 
 attacker ever offered a member a second chain that it could execute. Twins that swap audiences while agreement
 is stalled do, in 7 seeds of 600.
 
+## A fault that never ended
+
+A backup holds the size of its disk. If it was made while a storm had shrunk that disk, a later rollback made the disk small again, and nothing undid that. The storm then demanded a vote of a member with no room.
+That failed 4 storms of 16,800, such as `--faults full-disks --seed 6000185`. The end of the faults now enlarges such a disk (`FaultInjector::end`). The rollback still shrinks it, and no random number is drawn,
+so every seed has the faults that it had, and the same checks.
+
 ## Three checks that were wrong
 
 We first demanded that every honest member vote after a storm, and 1 seed in 125 failed. In those we read, a

@@ -14,7 +14,7 @@ A connection was displaced only if its holder had a third of a sample. One key c
 
 A key has one account ([G6](G6.md)). A full table refuses nobody: the largest sponsor in the sample loses a connection, whatever its share, and it is the oldest of that sponsor's largest user.
 In the first script, 0 of 100 are now refused. A revoked user's connections are not closed, since they keep nobody out.
-Such a user also keeps an account under its sponsor, for as long as a server remembers the key of its link: see [G7a](G7a.md).
+They count as a stranger's: see [G7a](G7a.md).
 
 ## Cost
 

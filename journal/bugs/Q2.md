@@ -26,6 +26,21 @@ That this was the cause of the first two sightings is likely, and cannot be prov
 
 One more hash of a header each time that a server's state advances.
 
+## The forks in those runs
+
+Four of the 400 pairs also failed the check "never a fork". Each had lost three of four members, and none was kept. That check allows one final header at each height, whatever its epoch, so it also fails when a recovery
+drops a header after warning that it may. That is [K60](K60.md).
+
+To see whether that is all, we simulated 800 new pairs under load. Each recovery followed the loss of two or three of four members, half the time with a server cut off just before. Jobs were interrupted, servers restarted or were cut off
+under them, and a third of the jobs had a second administrator's beside them. In half of the pairs, the lost servers could come back during a job. 43 pairs failed the check, and we compared every final header in all 800 with the ring's last epoch chain:
+
+- Each header that had a rival was above a recovery's cut, and every plan for that recovery had said that saves may be lost.
+- Each dropped header had become final before the loss, and only on members that were then lost. So none was saved by members that had resumed, as in [H2](H2.md).
+- No epoch had two headers at one height, and no two servers ended with different successors of an epoch, as in [H19a](H19a.md).
+- The other 757 pairs dropped nothing, and failed no check of safety.
+
+So all 43 are K60. The first four fit that too, which cannot be proved. In 2 of the 800, each with three members lost, the last recovery ended with an error: versions lacked their content.
+
 ## Tests
 
 `a_secondary_pushes_no_block_that_a_recovery_has_dropped` in `reads/tests/reads/following.rs`, with the planted bug `recovery-leaves-dropped-blocks-after-a-copy`.

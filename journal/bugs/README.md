@@ -18,7 +18,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G4g](G4g.md): a save that an overloaded member kept waits up to 8 s more if its answer is lost
 - [G5a](G5a.md): a crowd's burst on one ring, behind a narrow link, gets honest leaders replaced
 - [G5b](G5b.md): after a pause, reads can stay slow behind links with little room
-- [G7a](G7a.md): a revoked user's connections keep her share of a server
 - [H20d](H20d.md): an owner with many keys can put off their removal from a split project's later rings
 - [H20i](H20i.md): a ring that a limit once left no room needs the project's other rings for its next save
 - [K24](K24.md): a lasting overload by a crowd of clients gets almost no save answered
@@ -177,6 +176,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [G4e](G4e.md): after a moment's overload, a missed answer held up a client's saves for many seconds
 - [G6](G6.md): a reader of four projects stopped everybody's saves of over 8 KiB
 - [G7](G7.md): one user took every place for clients
+- [G7a](G7a.md): a revoked user's connections kept her share of a server
 - [H1](H1.md): a cluster of four or five sites could not be recovered
 - [H3](H3.md): a member that an unfinished recovery had fenced never voted again
 - [H3a](H3a.md): a liar that says it is fenced gets working rings into a recovery's plan

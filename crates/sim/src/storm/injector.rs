@@ -493,3 +493,23 @@ pub enum Faults {
     /// As `any`, and disks are nearly full, or checkpoints late, for a while.
     FullDisks,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Detail, Shape};
+
+    #[test]
+    fn a_disk_that_a_rollback_has_made_small_again_is_large_once_the_faults_end() {
+        let (sim, server) = (&mut Sim::new(1, Shape::tolerating(1), Detail::Nothing), ServerId(0));
+        let mut injector = FaultInjector::new(sim, Faults::FullDisks, SeededRng::new(1));
+        sim.resize_disk(server, 1000);
+        // The first of these only makes the backup.
+        injector.damage_disk(sim, server, Kind::RollBack);
+        Undo::FullDisk(server).apply(sim);
+        injector.damage_disk(sim, server, Kind::RollBack);
+        assert_eq!(sim.disk_size(server), Some(1000));
+        injector.end(sim);
+        assert_eq!(sim.disk_size(server), Some(LARGE_DISK));
+    }
+}
