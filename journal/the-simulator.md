@@ -66,8 +66,12 @@ is stalled do, in 7 seeds of 600.
 ## A fault that never ended
 
 A backup holds the size of its disk. If it was made while a storm had shrunk that disk, a later rollback made the disk small again, and nothing undid that. The storm then demanded a vote of a member with no room.
-That failed 4 storms of 16,800, such as `--faults full-disks --seed 6000185`. The end of the faults now enlarges such a disk (`FaultInjector::end`). The rollback still shrinks it, and no random number is drawn,
+That failed 4 storms of 16,800. Among 2,500 storms of full disks it failed seeds 6000185, 6000883, 6001008 and 6001937, which now pass.
+The end of the faults now enlarges such a disk (`FaultInjector::end`). The rollback still shrinks it, and no random number is drawn,
 so every seed has the faults that it had, and the same checks.
+
+Two others of those 2,500 fail with or without that. In 6002306 a split ends just after the minute of [B13a](bugs/B13a.md), and three members wait another minute in the child ring, which the storm does not put down to B13a.
+In 6002149 one ring's saves take 3 to 4 s each. That looks like [G4f](bugs/G4f.md), and was not traced to its end.
 
 ## Three checks that were wrong
 
