@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Notice, Snapshot};
+use keel_machine::{Action, Notice, Snapshot};
 use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
 use keel_proof::propagation::News;
@@ -34,20 +34,21 @@ impl Layout {
             .then(|| Notice::Catalog { epoch_chain: epoch_chain.clone(), end_of_news })
     }
 
-    /// The notice to raise after [`Self::read`], if the next page of the catalog's log revokes anyone. One call reads
-    /// one page, so that a long log does not hold up reads after a restart.
-    pub fn revocations(&mut self, catalog: &Snapshot) -> Option<Notice> {
+    /// After [`Self::read`], reports those whom the next page of the catalog's log revokes. One call reads one page, so
+    /// that a long log does not hold up reads after a restart. Returns whether another page can be read at once.
+    pub fn report_revocations(&mut self, catalog: &Snapshot, out: &mut Vec<Action>) -> bool {
         if self.searched >= self.end_of_news {
-            return None;
+            return false;
         }
-        let mut keys = Vec::new();
-        for (number, news) in catalog.state.news(self.searched).ok()? {
+        let (mut keys, before) = (Vec::new(), self.searched);
+        for (number, news) in catalog.state.news(self.searched).unwrap_or_default() {
             self.searched = number;
             if let News::Revoked(key) = news {
                 keys.push(key);
             }
         }
-        (!keys.is_empty()).then_some(Notice::Revoked(keys))
+        out.extend((!keys.is_empty()).then_some(Action::Notice(Notice::Revoked(keys))));
+        before < self.searched && self.searched < self.end_of_news
     }
 
     /// The amended directory, if this state of the catalog changes it. A new epoch changes its proof, since a

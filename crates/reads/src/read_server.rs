@@ -38,6 +38,9 @@ pub struct ReadServer {
     spent_last: RingId,
     /// Whether there are new mirrors, whose timers are not set yet.
     unpolled: bool,
+    /// Whether the last poll left pages of the catalog's log unread. An idle server would otherwise take minutes over a
+    /// long log.
+    has_more_news: bool,
     /// A server that is about to stop takes no new followers.
     stopping: bool,
 }
@@ -54,6 +57,7 @@ impl ReadServer {
             unstored_updates: usize::MAX,
             spent_last: RingId::CATALOG,
             unpolled: false,
+            has_more_news: false,
             stopping: false,
         };
         for snapshot in &recovered.snapshots {
@@ -293,11 +297,12 @@ impl ReadServer {
 
     /// Applies changes in the catalog's layout, and tells the other parts of the server.
     fn follow_layout(&mut self, out: &mut Vec<Action>) {
+        self.has_more_news = false;
         let Some(catalog) = self.mirrors.get(&RingId::CATALOG).and_then(Mirror::served) else { return };
         // If a node is missing from the disk, this succeeds once the state has been copied again.
         let amended = self.layout.read(catalog, &self.topology.context.directory);
         out.extend(self.layout.report(catalog).map(Action::Notice));
-        out.extend(self.layout.revocations(catalog).map(Action::Notice));
+        self.has_more_news = self.layout.report_revocations(catalog, out);
         let Ok(Some(directory)) = amended else { return };
         self.adopt(directory, out);
     }
@@ -346,7 +351,7 @@ impl Machine for ReadServer {
     }
 
     fn deadline(&self) -> Option<Instant> {
-        if self.unpolled {
+        if self.unpolled || self.has_more_news {
             return Some(Instant::default());
         }
         let mirrors = self.mirrors.values().filter_map(|mirror| mirror.deadline(self.shared.budget.opens()));

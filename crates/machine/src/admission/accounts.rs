@@ -72,6 +72,8 @@ impl Account {
 struct Connection {
     /// Kept for as long as the connection is open, however many other keys come and go.
     user: Option<KnownUser>,
+    /// The last other user that it has shown, who is charged for it if `user` is revoked.
+    next_user: Option<KnownUser>,
     used_as_newcomer: Duration,
 }
 
@@ -97,7 +99,11 @@ pub(super) struct Accounts {
 impl Accounts {
     pub fn set_directory(&mut self, directory: &Directory) {
         let primaries = directory.primaries().map(|server| server.identity);
-        self.listed = directory.administrators.keys.iter().copied().chain(primaries).collect();
+        let listed = directory.administrators.keys.iter().copied().chain(primaries).collect();
+        let before = std::mem::replace(&mut self.listed, listed);
+        // A revoked key is recognised for as long as it is listed, so it may have an account still.
+        let unlisted = before.difference(&self.listed).filter(|key| self.revoked.contains(key));
+        self.revoke(&Vec::from_iter(unlisted.copied()));
     }
 
     pub fn of(&self, now: Instant, peer: Peer) -> Account {
@@ -135,7 +141,10 @@ impl Accounts {
         if is_revoked || self.listed.contains(&link.key) {
             return;
         }
-        let user = self.user_of(link).unwrap_or(user);
+        let (shown, user) = (user, self.user_of(link).unwrap_or(user));
+        if shown.key != user.key {
+            self.open.entry(by_key(link)).and_modify(|connection| connection.next_user = Some(shown));
+        }
         self.assign(link, user);
         if !self.users.contains_key(&link.key) {
             // The other connections with this key are now the user's too, even if they never complete a message.
@@ -150,15 +159,24 @@ impl Accounts {
         self.users.entry(link.key).or_insert(user);
     }
 
-    /// Takes these users' accounts away. Their connections stay open, as those of unknown clients, since another user
-    /// may share one.
+    /// Takes these users' accounts away. Their connections stay open, as those of unknown clients. One that another
+    /// user has shared passes to that user, whose saves would otherwise wait among the revoked user's flood.
     pub fn revoke(&mut self, keys: &[PublicKey]) {
+        if keys.is_empty() {
+            return;
+        }
         self.revoked.extend(keys);
         let is_revoked = |user: &KnownUser| self.revoked.contains(&user.key);
         self.users.retain(|_, user| !is_revoked(user));
         self.earlier_users.retain(|_, user| !is_revoked(user));
         self.connected.retain(|_, (user, _)| !is_revoked(user));
-        self.open.values_mut().for_each(|connection| _ = connection.user.take_if(|user| is_revoked(user)));
+        let mut shared = Vec::new();
+        for (&(key, number), connection) in &mut self.open {
+            if connection.user.take_if(|user| is_revoked(user)).is_some() {
+                shared.extend(connection.next_user.take().map(|user| (Link { number, key }, user)));
+            }
+        }
+        shared.into_iter().for_each(|(link, user)| self.recognise(link, user));
     }
 
     /// Gives an open connection its user, unless it has one.

@@ -350,6 +350,39 @@ fn a_revoked_user_is_not_recognised_again_but_one_who_shares_her_connection_is()
 }
 
 #[test]
+fn a_revoked_users_connections_pass_at_once_to_another_user_who_has_shared_one() {
+    let (mut admission, [her, other, third]) = (admission(), [1, 2, 3].map(|number| link(number).key));
+    let [reads, saves, later] = [0, 1, 2].map(|number| Link { number, key: link(0).key });
+    let accounts = |admission: &Admission| {
+        [reads, saves, later].map(|link| admission.account(START, Peer::Client(link)))
+    };
+    [reads, saves].into_iter().for_each(|link| admission.opened(link));
+    for user in [her, other, her, third] {
+        admission.observe(START, &recognised(reads, user));
+    }
+    admission.observe(START, &revoked(third));
+    assert_eq!(accounts(&admission), [Account::User(KnownUser::alone(her)); 3]);
+    [other, her].into_iter().for_each(|user| admission.observe(START, &recognised(reads, user)));
+    admission.observe(START, &revoked(her));
+    assert_eq!(accounts(&admission), [Account::User(KnownUser::alone(other)); 3]);
+    admission.observe(START, &revoked(other));
+    assert_eq!(accounts(&admission), [Account::Newcomers; 3]);
+}
+
+#[test]
+fn a_revoked_administrator_loses_her_account_when_she_is_replaced() {
+    let mut admission = admission();
+    let mut directory = (*admission.directory).clone();
+    let her = *directory.administrators.keys.iter().next().unwrap();
+    admission.observe(START, &revoked(her));
+    admission.opened(link(0));
+    admission.observe(START, &recognised(link(0), her));
+    directory.administrators.keys = [link(1).key].into();
+    admission.observe(START, &Action::Tell(Part::Consensus, Event::Directory(Arc::new(directory))));
+    assert_eq!(admission.account(START, Peer::Client(link(0))), Account::Newcomers);
+}
+
+#[test]
 fn a_client_with_the_key_of_an_administrator_or_a_primary_is_known_for_as_long_as_that_key_is_listed() {
     let mut admission = admission();
     let mut directory = (*admission.directory).clone();

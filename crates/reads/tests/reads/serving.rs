@@ -439,3 +439,23 @@ fn an_enrolled_user_is_known_by_her_introduction_though_she_has_no_right() {
         }
     }
 }
+
+#[test]
+fn an_idle_server_finds_the_last_revocation_of_a_long_log_soon_after_a_restart() {
+    let mut world = with_file(1);
+    let keys = Vec::from_iter((0..4000).map(|number| key("revoked", number).public()));
+    for &key in &keys {
+        world.publish(catalog::Record::User(catalog::User { key, name: "rev".into(), revoked: true }));
+    }
+    world.run(ms(5000));
+    let server = world.ranked(HOME)[0];
+    world.notices.clear();
+    world.restart(server);
+    world.run(ms(1000));
+    let found = world.notices.iter().filter_map(|(at, notice)| match notice {
+        Notice::Revoked(keys) if *at == server => Some(keys.clone()),
+        _ => None,
+    });
+    let found = Vec::from_iter(found.flatten());
+    assert!(found == keys, "it has found {} of them", found.len());
+}
