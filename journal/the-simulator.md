@@ -71,7 +71,7 @@ The end of the faults now enlarges such a disk (`FaultInjector::end`). The rollb
 so every seed has the faults that it had, and the same checks.
 
 Two others of those 2,500 fail with or without that. In 6002306 a split ends just after the minute of [B13a](bugs/B13a.md), and three members wait another minute in the child ring, which the storm does not put down to B13a.
-In 6002149 one ring's saves take 3 to 4 s each. That looks like [G4f](bugs/G4f.md), and was not traced to its end.
+In 6002149 one ring's saves take 3 to 4 s each. That is [G4f](bugs/G4f.md), which tells how.
 
 ## Three checks that were wrong
 

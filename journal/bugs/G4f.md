@@ -7,6 +7,9 @@
 Storms 880163, 3200154 and 4000626 failed "saves keep a rate". In each a liar led, and the network or the disks had lately been slow. Saves took 2 to 4 s each. None was lost.
 So it was at 6e88ab5e in storms 6004559 and 6006020, in 6200364 of the handovers and in 6304122 of the full disks. Given more time, those four ran to a clean end.
 
+Storm 6002149 of the full disks was traced. Its leader ignores clients. Three of four clients had heard of an overload, sent to it alone, and brought in a witness after 2.4 to 4 s. Each save then took half a second more.
+One client paid twice, since an honest witness still spoke of an overload 8 s after the faults had ended. Given more time, the next 54 rounds of saves took 0.4 to 0.6 s each, and the storm ended clean.
+
 ## Cause
 
 Rule L10. A client that has heard of an overload sends a save to the leader alone, and brings in a witness after 2 to 4 s. It believes that for 30 s, or until a save is prompt, so each client pays at least once. The members go on saying it
