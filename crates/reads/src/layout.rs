@@ -1,11 +1,12 @@
-//! Keeps the directory up to date with the catalog's layout records.
+//! Keeps the directory up to date with the catalog's layout records, and reports what is new in the catalog's log.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use keel_machine::{Notice, Snapshot};
+use keel_machine::{Action, Notice, Snapshot};
 use keel_proof::catalog::Record;
 use keel_proof::map::MissingNode;
+use keel_proof::propagation::News;
 use keel_proof::{Directory, Epoch, Hash, ProjectId, ProvenLayout};
 
 /// How old the directory's proof may grow. Its date shows which changes of administrators have expired unpublished.
@@ -21,6 +22,8 @@ pub struct Layout {
     end_of_news: u64,
     /// The epoch and the end of the log that were last reported.
     reported: (Epoch, u64),
+    /// How far the log has been searched for revocations. Its numbers rise across recoveries too.
+    searched: u64,
 }
 
 impl Layout {
@@ -29,6 +32,23 @@ impl Layout {
         let now @ (_, end_of_news) = (epoch_chain.committee().epoch, self.end_of_news);
         (std::mem::replace(&mut self.reported, now) != now)
             .then(|| Notice::Catalog { epoch_chain: epoch_chain.clone(), end_of_news })
+    }
+
+    /// After [`Self::read`], reports those whom the next page of the catalog's log revokes. One call reads one page, so
+    /// that a long log does not hold up reads after a restart. Returns whether another page can be read at once.
+    pub fn report_revocations(&mut self, catalog: &Snapshot, out: &mut Vec<Action>) -> bool {
+        if self.searched >= self.end_of_news {
+            return false;
+        }
+        let (mut keys, before) = (Vec::new(), self.searched);
+        for (number, news) in catalog.state.news(self.searched).unwrap_or_default() {
+            self.searched = number;
+            if let News::Revoked(key) = news {
+                keys.push(key);
+            }
+        }
+        out.extend((!keys.is_empty()).then_some(Action::Notice(Notice::Revoked(keys))));
+        before < self.searched && self.searched < self.end_of_news
     }
 
     /// The amended directory, if this state of the catalog changes it. A new epoch changes its proof, since a

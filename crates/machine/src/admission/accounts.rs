@@ -7,7 +7,7 @@
 //! A project's owner can give rights to any number of keys. So users are grouped by their project's founder, whom
 //! the administrators enrolled, and a shared resource is divided first among groups and then within each group.
 //! A client that connects with the key of an administrator or of a primary is a known user from its handshake on.
-//! A key has one account, however many founders have given it a right.
+//! A key has one account, however many founders have given it a right. A revoked key has none.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -72,6 +72,8 @@ impl Account {
 struct Connection {
     /// Kept for as long as the connection is open, however many other keys come and go.
     user: Option<KnownUser>,
+    /// The last other user that it has shown, who is charged for it if `user` is revoked.
+    next_user: Option<KnownUser>,
     used_as_newcomer: Duration,
 }
 
@@ -79,6 +81,9 @@ struct Connection {
 pub(super) struct Accounts {
     /// The keys of the administrators and the primaries.
     listed: BTreeSet<PublicKey>,
+    /// The keys that the catalog has revoked. They are kept, since a ring that has not heard of that yet still
+    /// recognises them.
+    revoked: BTreeSet<PublicKey>,
     /// The user behind each connection key. When `users` is full, it replaces `earlier_users` and starts empty.
     users: BTreeMap<PublicKey, KnownUser>,
     earlier_users: BTreeMap<PublicKey, KnownUser>,
@@ -94,7 +99,11 @@ pub(super) struct Accounts {
 impl Accounts {
     pub fn set_directory(&mut self, directory: &Directory) {
         let primaries = directory.primaries().map(|server| server.identity);
-        self.listed = directory.administrators.keys.iter().copied().chain(primaries).collect();
+        let listed = directory.administrators.keys.iter().copied().chain(primaries).collect();
+        let before = std::mem::replace(&mut self.listed, listed);
+        // A revoked key is recognised for as long as it is listed, so it may have an account still.
+        let unlisted = before.difference(&self.listed).filter(|key| self.revoked.contains(key));
+        self.revoke(&Vec::from_iter(unlisted.copied()));
     }
 
     pub fn of(&self, now: Instant, peer: Peer) -> Account {
@@ -127,10 +136,15 @@ impl Accounts {
     }
 
     pub fn recognise(&mut self, link: Link, user: KnownUser) {
-        if self.listed.contains(&link.key) {
+        // An administrator stays one even if her key is revoked as a user's.
+        let is_revoked = self.revoked.contains(&user.key) && !self.listed.contains(&user.key);
+        if is_revoked || self.listed.contains(&link.key) {
             return;
         }
-        let user = self.user_of(link).unwrap_or(user);
+        let (shown, user) = (user, self.user_of(link).unwrap_or(user));
+        if shown.key != user.key {
+            self.open.entry(by_key(link)).and_modify(|connection| connection.next_user = Some(shown));
+        }
         self.assign(link, user);
         if !self.users.contains_key(&link.key) {
             // The other connections with this key are now the user's too, even if they never complete a message.
@@ -143,6 +157,26 @@ impl Accounts {
             self.earlier_users = std::mem::take(&mut self.users);
         }
         self.users.entry(link.key).or_insert(user);
+    }
+
+    /// Takes these users' accounts away. Their connections stay open, as those of unknown clients. One that another
+    /// user has shared passes to that user, whose saves would otherwise wait among the revoked user's flood.
+    pub fn revoke(&mut self, keys: &[PublicKey]) {
+        if keys.is_empty() {
+            return;
+        }
+        self.revoked.extend(keys);
+        let is_revoked = |user: &KnownUser| self.revoked.contains(&user.key);
+        self.users.retain(|_, user| !is_revoked(user));
+        self.earlier_users.retain(|_, user| !is_revoked(user));
+        self.connected.retain(|_, (user, _)| !is_revoked(user));
+        let mut shared = Vec::new();
+        for (&(key, number), connection) in &mut self.open {
+            if connection.user.take_if(|user| is_revoked(user)).is_some() {
+                shared.extend(connection.next_user.take().map(|user| (Link { number, key }, user)));
+            }
+        }
+        shared.into_iter().for_each(|(link, user)| self.recognise(link, user));
     }
 
     /// Gives an open connection its user, unless it has one.
