@@ -12,7 +12,7 @@ use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{
     Blob, ClusterId, Delegation, Entry, Epoch, Header, Height, Invalid, Key, Op, PublicKey, Receipt,
 };
-use keel_proof::{Certificate, View};
+use keel_proof::{Certificate, Committee, View};
 use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
 use keel_wire::consensus::Update;
 use parking_lot::Mutex;
@@ -129,6 +129,19 @@ impl Session {
         // An earlier call may have sent the same successor.
         let was_sent = AtomicBool::new(true);
         SignedUpdate { key, shared: Arc::new(Signed { signed, bytes, receipts, upload_began, was_sent }) }
+    }
+
+    /// The update as it is sent to these members. If it names a version, it is signed for their epoch, so the caller
+    /// must have checked that no recovery up to that epoch has dropped what the user has seen (rule F7).
+    pub(crate) fn update_for(&self, signed_update: &SignedUpdate, committee: &Committee) -> Update {
+        let (mut update, request) = (signed_update.update(), signed_update.request());
+        // The two halves of a split count their epochs alike, and only one half's recoveries have been checked.
+        let is_its_ring = committee.range.contains(&request.key);
+        if update.entry.signed.has_lapsed_in(committee.epoch) && is_its_ring && request.author == self.user()
+        {
+            update.entry.signed = request.clone().sign_for(committee.epoch, &self.0.key);
+        }
+        update
     }
 
     pub fn floor(&self, ring: RingId) -> Floor {

@@ -7,6 +7,7 @@ use keel_client::{Error, Recency};
 use keel_proof::catalog::{Announcement, Record};
 use keel_proof::*;
 use keel_wire::Message;
+use keel_wire::consensus::ToConsensus;
 use keel_wire::reads::ToReads;
 use keel_wire::reply::{Declined, Reply};
 
@@ -123,4 +124,23 @@ fn an_order_completes_only_the_split_that_its_header_names() {
     assert_eq!(unaware.epoch_chain.committee(), ring.epoch_chain.committee());
     let ordered = unaware.epoch_chain.child_rings(Epoch(0)).next().unwrap();
     assert_eq!(ordered.committee(), child_ring.epoch_chain.committee());
+}
+
+/// A signature for an epoch of the lower half would also be good in the upper, which may have been recovered.
+#[test]
+fn an_update_that_names_a_version_is_signed_for_no_epoch_of_the_other_half() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    let erasure = Op::Erase(VersionNumber(1));
+    let prepared = stage.session.prepare(stage.now.time, 0, ring.key("a"), erasure, Blob::default()).unwrap();
+    stage.start(Operation::Update(prepared));
+    let (leader, _) = stage.sent().remove(0);
+    let split = ring.split("a").epoch_chain.committee().epoch;
+    ring.recover();
+    stage.reply(leader, Reply::Declined(Declined::NotHere(epoch_changes(&ring))));
+    let signed_for = stage.sent().into_iter().filter_map(|(_, message)| match message {
+        Message::Consensus(ToConsensus::Submit { update, .. }) => Some(update.entry.signed.epoch),
+        _ => None,
+    });
+    assert_eq!(signed_for.max(), Some(split));
 }

@@ -94,15 +94,17 @@ impl Replica {
         }
     }
 
-    /// Drops the pooled requests whose keys have gone to a child ring, and tells their clients of the split.
-    pub(super) fn redirect_split_off_requests(&mut self, ctx: &mut Ctx) {
-        // An overloaded ring has thousands of waiters, and a proof of the split for each would fill every member's
+    /// Drops the pooled requests that a new epoch cannot order, and tells their clients of that epoch. Their keys have
+    /// gone to a child ring, or they name a version and must be signed again (rule F7).
+    pub(super) fn redirect_lapsed_requests(&mut self, ctx: &mut Ctx) {
+        // An overloaded ring has thousands of waiters, and a proof of the epoch for each would fill every member's
         // link. So each connection gets the proof once, with its newest request, which the client is least likely
         // to have given up on.
         let mut shown = BTreeSet::new();
         for request in self.pool.keys().into_iter().rev() {
-            let key = self.pool.get(&request).map(|pending| &pending.update.entry.signed.request.key);
-            if key.is_some_and(|key| !self.pbft.committee().range.contains(key)) {
+            let signed = self.pool.get(&request).map(|pending| &pending.update.entry.signed);
+            let (range, epoch) = (&self.pbft.committee().range, self.pbft.committee().epoch);
+            if signed.is_some_and(|it| !range.contains(&it.request.key) || it.has_lapsed_in(epoch)) {
                 self.pool.remove(&request);
                 for waiter in self.waiters.take(&request) {
                     if shown.insert((waiter.link, waiter.reply_to.epoch)) {

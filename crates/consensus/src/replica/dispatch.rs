@@ -95,7 +95,6 @@ impl Replica {
                 self.on_range(ctx, from, above, full_blocks, certificate)?
             }
             ToMember::FetchRange { above, up_to } => self.on_fetch_range(ctx, from, above, up_to),
-            ToMember::Forward { update, .. } if self.may_name_a_dropped_version(&update, epoch) => {}
             ToMember::Forward { update, guaranteed } if self.is_member() => {
                 self.on_forward(ctx, from, update, guaranteed)
             }

@@ -37,13 +37,12 @@ impl Replica {
         self.pbft = Pbft::new(self.me, Arc::clone(&committee), BlockId::from(last.last_header()));
         self.pacemaker.on_epoch(ctx.instant(), Arc::clone(&committee));
         self.carry_leader_over(ctx);
-        self.forget_stale_numbers(old);
 
         if committee.range != ended.range {
             self.announce_child_rings(old);
             self.pass_on_uncertified_splits(ctx);
-            self.redirect_split_off_requests(ctx);
         }
+        self.redirect_lapsed_requests(ctx);
         // Every certificate that we know is of an epoch that has now ended. One above that end is lost to a recovery,
         // or was forged with the epoch's keys (rule E1).
         let end = new.iter().map(|it| it.last_header().height).fold(last.last_header().height, Ord::min);

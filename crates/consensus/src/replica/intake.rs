@@ -8,7 +8,7 @@ use keel_machine::Link;
 use keel_machine::admission::KnownUser;
 use keel_proof::catalog::USERS;
 use keel_proof::limits::{CLOCK_TOLERANCE, REQUEST_LIFETIME};
-use keel_proof::{Entry, Epoch, Hash, Invalid, Op, PublicKey, Request, RequestKey, ServerId};
+use keel_proof::{Entry, Hash, Invalid, Op, PublicKey, Request, RequestKey, ServerId};
 use keel_wire::consensus::{Intent, ReplyTo, Update};
 use keel_wire::reply::{Declined, Reply};
 
@@ -43,8 +43,8 @@ impl Replica {
         if reply_to.epoch < committee.epoch && !committee.range.contains(&update.entry.signed.request.key) {
             return self.redirect(ctx, &waiter);
         }
-        // Rule F7. The client must first learn whether a recovery has dropped the version that it means.
-        if self.may_name_a_dropped_version(&update, reply_to.epoch) {
+        // Rule F7. The client must learn whether a recovery has dropped the version that it means, and sign again.
+        if reply_to.epoch < committee.epoch && update.entry.signed.has_lapsed_in(committee.epoch) {
             return self.redirect(ctx, &waiter);
         }
         let is_open = match intent {
@@ -56,22 +56,6 @@ impl Replica {
             let refusal = self.take_in(ctx, request, update, Source::Client(intent)).err();
             if let Some(declined) = refusal.or(self.backlog_notice(ctx)) {
                 ctx.reply(link, reply_to.tag, Reply::Declined(declined));
-            }
-        }
-    }
-
-    /// Rule F7: whether this update names a version, and comes from an epoch before a recovery.
-    pub(super) fn may_name_a_dropped_version(&self, update: &Update, epoch: Epoch) -> bool {
-        update.entry.signed.request.op.names_a_version()
-            && self.epoch_chain.since(epoch).iter().any(|it| it.cut().is_some())
-    }
-
-    /// Rule F7: forgets such updates, once a recovery has ended the epoch in which we took them. A client that still
-    /// means its update sends it again.
-    pub(super) fn forget_stale_numbers(&mut self, ended: Epoch) {
-        for request in self.pool.keys() {
-            if self.pool.get(&request).is_some_and(|it| self.may_name_a_dropped_version(&it.update, ended)) {
-                self.pool.remove(&request);
             }
         }
     }

@@ -134,7 +134,10 @@ impl Ring {
     }
 
     pub fn entry(&mut self, author: u32, name: Key, op: Op) -> Entry {
-        Entry { signed: self.request(author, name, op).sign(&key(author)), receipts: Vec::new() }
+        Entry {
+            signed: self.request(author, name, op).sign_for(self.rules.committee.epoch, &key(author)),
+            receipts: Vec::new(),
+        }
     }
 
     pub fn draft(&self) -> Draft {

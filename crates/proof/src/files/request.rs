@@ -1,10 +1,11 @@
 //! An update as its author signs it, and its possible outcomes.
 //!
 //! A request's id is the hash of the request without its signature, and a retry sends the same request again.
-//! Receipts are not covered by the id, so they can be renewed without making a second request.
+//! Receipts are not covered by the id, so they can be renewed without making a second request. Nor is the epoch for which
+//! a request is signed.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -167,10 +168,13 @@ pub enum Right {
     Own,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedRequest {
     pub request: Request,
     pub signature: Signature,
+    /// If the request names a version, the last epoch of its ring that may order it (rule F7). Otherwise it is 0, and is
+    /// not encoded.
+    pub epoch: Epoch,
 }
 
 /// A request in a batch.
@@ -267,7 +271,7 @@ impl FromStr for RequestKey {
 
 impl Op {
     /// Whether the operation names a version of a file by its number. A recovery that drops a save may give that number
-    /// to another.
+    /// to another. The encoding of a [`SignedRequest`] depends on this.
     pub fn names_a_version(&self) -> bool {
         let names = |condition: &Condition| matches!(condition, Condition::Version(number) if number.0 > 0);
         match self {
@@ -294,7 +298,13 @@ impl Request {
     }
 
     pub fn sign(self, author: &SecretKey) -> SignedRequest {
-        SignedRequest { signature: author.sign(&self.id().0), request: self }
+        self.sign_for(Epoch(0), author)
+    }
+
+    /// Signs the request for this epoch of its ring. That matters only if it names a version.
+    pub fn sign_for(self, epoch: Epoch, author: &SecretKey) -> SignedRequest {
+        let epoch = if self.op.names_a_version() { epoch } else { Epoch(0) };
+        SignedRequest { signature: author.sign(&signed_digest(self.id(), epoch)), request: self, epoch }
     }
 
     /// The content that the request saves, if any.
@@ -359,6 +369,33 @@ impl Request {
     }
 }
 
+/// What an author signs.
+fn signed_digest(id: RequestId, epoch: Epoch) -> Hash {
+    if epoch == Epoch(0) { id.0 } else { Hash::of("keel/request-for-epoch/1", &(id, epoch)) }
+}
+
+impl SignedRequest {
+    /// Rule F7: whether the request names a version, and its author has not signed it for this epoch or a later one.
+    pub fn has_lapsed_in(&self, epoch: Epoch) -> bool {
+        self.request.op.names_a_version() && self.epoch < epoch
+    }
+}
+
+impl BorshSerialize for SignedRequest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.request, &self.signature).serialize(writer)?;
+        if self.request.op.names_a_version() { self.epoch.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for SignedRequest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (request, signature) = <(Request, Signature)>::deserialize_reader(reader)?;
+        let epoch = if request.op.names_a_version() { Epoch::deserialize_reader(reader)? } else { Epoch(0) };
+        Ok(Self { request, signature, epoch })
+    }
+}
+
 impl Verifier {
     /// Checks a request's shape and signature, and returns its key.
     pub fn request(
@@ -372,14 +409,15 @@ impl Verifier {
         }
         request.check_shape()?;
         let key = request.request_key();
-        self.signature(&request.author, &key.id.0, &signed.signature)?;
+        self.signature(&request.author, &signed_digest(key.id, signed.epoch), &signed.signature)?;
         Ok(Verified(key))
     }
 
     /// Checks these entries' signatures as a batch, so that [`Self::request`] later finds them in the cache.
     pub fn preverify<'a>(&self, entries: impl IntoIterator<Item = &'a Entry>) -> Result<(), Invalid> {
-        let claim =
-            |Entry { signed, .. }: &Entry| (signed.request.author, signed.request.id().0, signed.signature);
+        let claim = |Entry { signed, .. }: &Entry| {
+            (signed.request.author, signed_digest(signed.request.id(), signed.epoch), signed.signature)
+        };
         self.signatures(entries.into_iter().map(claim).collect())
     }
 }

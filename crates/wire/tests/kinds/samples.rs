@@ -151,7 +151,7 @@ pub fn entry() -> Entry {
         key: key(),
         op: Op::Erase(NUMBER),
     };
-    Entry { signed: SignedRequest { request, signature: SIGNATURE }, receipts: vec![receipt()] }
+    Entry { signed: SignedRequest { request, signature: SIGNATURE, epoch: EPOCH }, receipts: vec![receipt()] }
 }
 
 pub fn block() -> Arc<Block> {

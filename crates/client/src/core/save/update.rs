@@ -319,7 +319,8 @@ impl Update {
     }
 
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
-        let (reply_to, update) = (self.reply_to(ctx), self.signed_update.update());
+        let update = self.session.update_for(&self.signed_update, ctx.cluster_view.committee(self.ring));
+        let reply_to = self.reply_to(ctx);
         self.sent_in = Some(reply_to.epoch);
         self.signed_update.set_sent();
         if intent == Intent::Order {
