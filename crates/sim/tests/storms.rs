@@ -61,7 +61,7 @@ fn a_seed_replays_exactly() {
 #[test]
 fn no_forgery_breaks_a_promise_while_rings_split() {
     let summary = batch(0..64, Faults::Forgeries, threads(), |_, _| {});
-    assert_only_known_issues(&summary);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert!(summary.rare[&RareEvent::SplitOff] >= 32, "{summary}");
 }
 

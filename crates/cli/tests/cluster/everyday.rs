@@ -216,15 +216,13 @@ fn an_unknown_outcome_can_be_asked_for_again_but_only_of_its_own_file() {
     });
     let ask = ["outcome", "keel://demo/note", error["request"].as_str().unwrap()];
     RING[1..].iter().for_each(|name| cluster.restart(name));
-    let answer = |question: &[&str]| {
-        let mut code = None;
-        eventually("the ring answers", || {
-            code = cluster.keel(question).output().unwrap().status.code();
-            code != Some(5)
-        });
-        code
-    };
-    let answers = [&ask[..], &["stat", "keel://demo/note"], &ask].map(answer);
+    let answer = |question: &[&str]| cluster.keel(question).output().unwrap().status.code();
+    let mut first = None;
+    eventually("the outcome is known", || {
+        first = answer(&ask);
+        first != Some(5)
+    });
+    let answers = [first, answer(&["stat", "keel://demo/note"]), answer(&ask)];
     assert!(answers == [Some(0); 3] || answers == [Some(3); 3], "{answers:?}");
 
     succeeds(&mut cluster.keel(&["project", "create", "elsewhere", "--home", "tokyo"]));

@@ -278,9 +278,19 @@ fn run(shell: &Shell, seed: u64, more: More) {
     ));
 }
 
-/// No fault excuses anything here: every sync ends with 0 or 4, and none leaves a draft. The links lead nowhere.
 #[test]
 fn syncs_without_faults_lose_no_edit_and_leave_no_draft() {
+    run_without_faults(false);
+}
+
+#[test]
+fn syncs_without_faults_lose_no_edit_though_every_local_time_is_long_past() {
+    run_without_faults(true);
+}
+
+/// No fault excuses anything here: every sync ends with 0 or 4, and none leaves a draft. The links lead nowhere.
+/// With `sets_times`, every file is dated to 1970 before each sync, whether it has changed or not.
+fn run_without_faults(sets_times: bool) {
     let cluster = Cluster::start();
     let shell = Shell::new(&cluster);
     for seed in 0..3 {
@@ -295,7 +305,12 @@ fn syncs_without_faults_lose_no_edit_and_leave_no_draft() {
             let lines = folders.each_ref().map(|folder| {
                 (0..rng.below(3)).for_each(|_| edit(&shell, folder, &mut rng, &mut wanted));
                 let (sync, name) = (["sync", "sync --delete"][rng.below(2)], &folder.name);
-                if rng.below(2) == 0 {
+                let is_download = rng.below(2) == 0;
+                if sets_times {
+                    let seconds = 2 * round + u64::from(is_download);
+                    shell.script(&format!("find {name} ! -type d -exec touch -h -d @{seconds} {{}} +"));
+                }
+                if is_download {
                     format!("{sync} {shared} {name}")
                 } else {
                     format!("{sync} {name} {shared}")
