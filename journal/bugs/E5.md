@@ -38,3 +38,8 @@ Such a save takes up to 3 s longer. The test is `propagation::a_later_ring_saves
 A ring's word counts only if every ring has erased the old project before the private one exists. A creation saw to that for the last project of the name alone. By reading, if that one's own creation had failed, a ring that was cut off
 could still confirm the project before it. A private creation now finishes the removal of every plain project that has had the name, and so needs all their rings. The test shows that such a ring is asked, and not the leak itself:
 `removal::a_name_is_made_private_only_once_every_earlier_plain_project_of_it_is_erased`. Planted: `private-name-waits-only-for-the-last-project`.
+
+## The first script, run again
+
+It gave no verdict at 71885cc6, since `keel login` now takes a key's backup only with `--backup` ([I2](I2.md)). With that flag the bug does not show: the second machine saves, and no primary's memory has the text.
+The same search does find a save to a public project.

@@ -48,3 +48,8 @@ and were counted as 27,581. That space is never written, so the estimate was lef
 One frame can take a small secondary about 100 MiB past its limit.
 The test `no_frame_takes_more_than_a_small_secondary_has_for_all_frames` in `net/src/accept/arriving.rs` is marked as expected to fail. It weighs the decoded message, and [K32](K32.md) weighs the process.
 Refusing the test's kind of message before it is decoded would pass the test and fix nothing, since a parent's push can carry such lists too. A client also decodes each reply before it is counted, with the same bound of 13 times.
+
+## The first script, run again
+
+It gave no verdict at 71885cc6, since it greets servers with version 1 of the messages, and they speak version 3. Its order was also in the old format, and of a record that is no longer the smallest.
+With those changed, the three servers reached 412, 436 and 278 MiB, and 175, 173 and 90 MiB in the control. The script passes, since it allows half as much again as a server's setting. But the secondary is set to 256 MiB, so what is still open does show.

@@ -37,3 +37,7 @@ A silent connection had no user until it completed a message, so nothing bound t
 ## Limits
 
 It takes 21 sponsors to hold every pass. Two can still hold up frames of over 1.5 MiB, which only very large orders are. Two keys of one sponsor can still hold up that sponsor's other users.
+
+## The first script, run again
+
+It gave no verdict at 71885cc6, since it greets servers with version 1 of the messages, and they speak version 3. With that changed the bug does not show: beside the reader's unfinished frames, all three saves took at most 0.3 s.

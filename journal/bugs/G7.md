@@ -23,3 +23,7 @@ With more honest clients than places, each new one displaces another, which must
 ## Tests
 
 `a_full_table_makes_room_at_the_cost_of_its_largest_holders` in `net/src/accept/clients.rs`. The planted bug is `connections-refused-by-a-full-table`.
+
+## The first script, run again
+
+It gave no verdict at 71885cc6, since it greets servers with version 1 of the messages, and they speak version 3. With that changed the bug does not show: the user held 760 connections, and 0 of 100 new clients were refused.

@@ -69,3 +69,8 @@ In the other, the same change is signed and abandoned, and its keys send the sam
 its only survivor. The same holds for the file that a user is given after the first history. Only a certificate of the publication would tell them apart, and in the first history every copy of it may be lost.
 
 The expected failure is `a_change_of_administrators_that_was_never_published_recovers_no_ring`. It shows the check that such a server is left with.
+
+## The first script, run again
+
+It gave no verdict at 71885cc6, since it forges the file of orders by fixed offsets, and an order now has two more fields, and the file has grounds after it. With that changed the bug does not show: the signers are shown "in place of version 3",
+the kept file counts for no signature, and the retired key counts for none either. The script offers the file only to the honest command. That the catalog refuses such an order is shown by the tests above.
