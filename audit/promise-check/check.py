@@ -356,10 +356,19 @@ class History:
                 self.breach("P7", f"served {line['t0'] - latest:.1f} s after it was replaced", mine, line)
 
     def presigned(self):
+        """A gateway dates a URL by its own clock. If that is over 15 minutes behind, the URL is from the future, and
+        would last for more than seven days. Then it must be refused, and only then may it be refused for its date."""
+        set_back = [l for l in self.by["fault"] if l["kind"] == "desk clock" and l["shift"] < -900]
         for line in [l for l in self.by["put"] if "presigned" in l]:
             self.counts["P77"] += 1
             skipped = any(line["t0"] - 4 < s["t0"] < line["t1"] for s in self.by["skip"])
-            if line["outcome"] == ("denied" if line["presigned"] == "sound" else "ok") and not skipped:
+            behind = [l for l in set_back if l["servers"] == [line["site"] + "-desk"] and l["t0"] < line["t1"] and line["t0"] < l["t1"]]
+            if behind and line["status"] == 403 and "RequestTimeTooSkewed" in line["err"]:
+                continue
+            # A fault's record begins a moment before the clock is set, and ends a moment after it is right again.
+            if line["outcome"] == "ok" and any(l["t0"] + 1 < line["t0"] and line["t1"] < l["t1"] - 1 for l in behind) and not skipped:
+                self.breach("P77", "a presigned URL from the gateway's future was accepted", line)
+            elif line["outcome"] == ("denied" if line["presigned"] == "sound" else "ok") and not skipped:
                 self.breach("P77", f"a presigned URL ({line['presigned']}) got {line['status']}", line)
 
     def long_listings(self):

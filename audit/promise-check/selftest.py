@@ -14,6 +14,12 @@ ok = lambda l, op: l["op"] == op and l.get("outcome") == "ok"
 plain = lambda l: l.get("project") == "alpha" and l["path"].endswith("/r")
 older = lambda l: next((v for v in range(l["version"] - 1, 0, -1) if true.fact(file_of(l), v, "sha")), None)
 at_floor = lambda l, floors, back=0: floors.at(l["t0"] - back)[0] == l["version"] and older(l)
+sound = lambda l: ok(l, "put") and l.get("presigned") == "sound"
+refuse = lambda l, code="RequestTimeTooSkewed": l.update(outcome="denied", status=403, err=code)
+
+
+def set_back(l, all, **other):
+    all.append({"op": "fault", "kind": "desk clock", "servers": [l["site"] + "-desk"], "shift": -90_000, "t0": l["t0"] - 2, "t1": l["t1"] + 2, **other})
 
 
 def go_back(l, all):
@@ -77,6 +83,12 @@ DOCTORS = [
     ("a version outlasts its age", "P7", lambda l: l["op"] == "age_get" and l["outcome"] == "gone" and any(p["version"] == l["asked"] + 1 and l["t0"] - p["t1"] > 22 for p in true.by["age_put"]), lambda l, _: l.update(outcome="ok")),
     ("a flawed URL is accepted", "P77", lambda l: ok(l, "put") and "presigned" in l, lambda l, _: l.update(presigned="lapsed")),
     ("a sound URL is refused", "P77", lambda l: "presigned" in l and l["outcome"] == "denied", lambda l, _: l.update(presigned="sound")),
+    ("a URL from the future is accepted", "P77", sound, lambda l, all: set_back(l, all)),
+    ("a slow gateway refuses for no date", "P77", sound, lambda l, all: (set_back(l, all), refuse(l, "AccessDenied"))),
+    ("a gateway refuses a date in its bounds", "P77", sound, lambda l, all: (set_back(l, all, shift=-700), refuse(l))),
+    ("a fast gateway refuses a date", "P77", sound, lambda l, all: (set_back(l, all, shift=90_000), refuse(l))),
+    ("another gateway's clock is slow", "P77", sound, lambda l, all: (set_back(l, all, servers=["other-desk"]), refuse(l))),
+    ("a gateway's clock was slow earlier", "P77", sound, lambda l, all: (set_back(l, all, t1=l["t0"] - 1), refuse(l))),
     ("a refused URL saves", "P74", lambda l: ok(l, "put") and "presigned" in l, lambda l, _: l.update(presigned="lapsed", outcome="denied")),
     ("an honest server is convicted", "P81", lambda l: l["op"] == "status" and l["exit"] == 0, lambda l, _: l["status"]["rings"][0].update(proven_liars=["honest-p1"])),
 ]
