@@ -43,5 +43,4 @@ Storm 6002653 fails as "saves resume": its ring waited the whole minute just aft
 In `sim/tests/restarts.rs`: the expected failure `a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive`, and `members_wait_as_long_for_the_intact_one_however_new_their_old_disks_are`,
 which catches the planted bug `r1-short-wait-after-a-short-outage`. The checker's own tests are `a_wait_in_one_ring_excuses_another_only_for_as_long_as_it_holds_that_up` and `a_wait_excuses_nothing_once_every_member_has_answered`.
 
-In `sim/tests/seats/recoveries.rs`, `one_run_of_a_recovery_outlasts_lost_orders_and_a_reboot_of_the_fenced_members` is expected to fail too. It passed before the fix of B13. The ring is recovered and saves, but the rebooted members
-of the catalog wait their minute, so the job ends with an error after waiting 30 s for the catalog. After a kill in place of the power cut, the same run succeeds.
+The minute also failed an operator's job at its last step, which is [B13c](B13c.md).

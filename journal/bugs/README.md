@@ -111,6 +111,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [B12](B12.md): a lying leader made each member hold 500 MB for every ring that it led
 - [B12a](B12a.md): a liar that led many rings could have the blocks of honest rings dropped
 - [B13b](B13b.md): a ring waits a minute if f+1 members restart together while a liar answers no SYNC
+- [B13c](B13c.md): a job failed with its work done, while the catalog waited after a reboot
 - [B14](B14.md): after a recovery, members prepared a block on a handover that the recovery had passed over
 - [B15](B15.md): a recovery from over 512 heights past the last certificate killed the ring
 - [B16](B16.md): a leader that stamped its headers two seconds early kept every joiner out

@@ -211,7 +211,7 @@ impl<T: Transport> Operator<T> {
                 let epoch = ring.committee().epoch;
                 let open = reached || catalog.has_certified() && catalog.has_quorum();
                 if open && announced.insert(*id, epoch) != Some(epoch) {
-                    self.announce(ring).await?;
+                    self.announce_patiently(ring).await?;
                 }
             }
             if reached && self.all_have_content(&all, &mut lacking_since)? {

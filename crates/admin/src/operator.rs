@@ -4,15 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keel_client::Class;
 use keel_proof::{Command, Directory, Epoch, Order, ProvenOrder, RingId, SecretKey, ServerId, Verifier};
 use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
 
 use crate::grounds::CLOCK_SLACK;
+use crate::moves::POLL;
 use crate::{Error, Heard, Question, RingSurvey, Transport};
 
 /// How long to wait for a new epoch's first certificate. An idle ring certifies a header about once a second.
 const EPOCH_BEGINS: Duration = Duration::from_secs(5);
+
+/// How long a job asks a catalog that has enough members and does not answer. After a reboot, rule R1 may have them
+/// wait a minute for a silent one.
+const CATALOG_RESUMES: Duration = Duration::from_secs(90);
 
 /// A source of the administrators' signatures.
 pub trait Authority: Sync {
@@ -118,6 +124,23 @@ impl<T: Transport> Operator<T> {
             self.transport.submit(op).await?;
         }
         Ok(())
+    }
+
+    /// Announces a ring for a job, which would otherwise fail with its work done. It outwaits a catalog that is
+    /// restarting, but not one that has lost its quorum.
+    pub(crate) async fn announce_patiently(&self, ring: &RingSurvey) -> Result<(), Error> {
+        let patience = self.transport.now() + CATALOG_RESUMES;
+        loop {
+            let result = self.announce(ring).await;
+            let is_unanswered = result.as_ref().is_err_and(|error| error.class() == Class::Unavailable);
+            if !is_unanswered
+                || self.transport.now() > patience
+                || !self.survey().await.rings[&RingId::CATALOG].has_quorum()
+            {
+                return result;
+            }
+            self.transport.pause(POLL).await;
+        }
     }
 
     /// Announces each ring that has entered an epoch under the catalog's present administrators. It first waits a

@@ -94,7 +94,7 @@ impl<T: Transport> Operator<T> {
             let survey = self.survey().await;
             match (survey.rings.get(&lower), survey.rings.get(&upper)) {
                 (Some(parent), Some(child_ring)) if parent.has_certified() && child_ring.has_certified() => {
-                    self.announce(parent).await?;
+                    self.announce_patiently(parent).await?;
                     // The child ring's number does not depend on the boundary, so another order may have made it.
                     let at = child_ring.committee().range.start.clone();
                     if split.at.as_ref().is_some_and(|wanted| *wanted != at) {

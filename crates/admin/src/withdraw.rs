@@ -95,7 +95,7 @@ impl<T: Transport> Operator<T> {
         // Otherwise the catalog may be the ring that has stopped, and the recovery announces every ring.
         if withdrawal == Withdrawal::Done {
             for ring in &done {
-                self.announce(ring).await?;
+                self.announce_patiently(ring).await?;
             }
         }
         Ok(withdrawal)
