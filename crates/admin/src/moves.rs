@@ -233,7 +233,7 @@ impl<T: Transport> Operator<T> {
         introduction: &ProvenOrder,
     ) -> Result<(), Error> {
         let order = self.renewed(authority, introduction)?.order;
-        match self.transport.submit(Op::Order(Box::new(order))).await {
+        match self.submit_patiently(Op::Order(Box::new(order))).await {
             // The catalog has these records already, or others in their place, which `keel status` reports.
             Err(keel_client::Error::Refused(_)) => Ok(()),
             result => Ok(result?),

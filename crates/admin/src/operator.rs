@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keel_client::Class;
-use keel_proof::{Command, Directory, Epoch, Order, ProvenOrder, RingId, SecretKey, ServerId, Verifier};
+use keel_proof::{Command, Directory, Epoch, Op, Order, ProvenOrder, RingId, SecretKey, ServerId, Verifier};
 use keel_wire::admin::{Instruction, Report};
 use keel_wire::reply::Reply;
 
@@ -126,12 +126,20 @@ impl<T: Transport> Operator<T> {
         Ok(())
     }
 
-    /// Announces a ring for a job, which would otherwise fail with its work done. It outwaits a catalog that is
-    /// restarting, but not one that has lost its quorum.
+    /// Announces a ring for a job, which would otherwise fail with its work done.
     pub(crate) async fn announce_patiently(&self, ring: &RingSurvey) -> Result<(), Error> {
+        for op in self.directory.unannounced(&ring.epoch_chain) {
+            self.submit_patiently(op).await?;
+        }
+        Ok(())
+    }
+
+    /// Submits an operation that may be carried out twice. It outwaits a catalog that is restarting, but not one that
+    /// has lost its quorum.
+    pub(crate) async fn submit_patiently(&self, op: Op) -> Result<(), keel_client::Error> {
         let patience = self.transport.now() + CATALOG_RESUMES;
         loop {
-            let result = self.announce(ring).await;
+            let result = self.transport.submit(op.clone()).await;
             let is_unanswered = result.as_ref().is_err_and(|error| error.class() == Class::Unavailable);
             if !is_unanswered
                 || self.transport.now() > patience
@@ -154,7 +162,7 @@ impl<T: Transport> Operator<T> {
                 |ring: &&RingSurvey| ring.has_certified() && ring.committee().appointment == appointment;
             if survey.rings.values().all(|ring| ready(&ring)) || self.transport.now() > patience {
                 for ring in survey.rings.values().filter(ready) {
-                    self.announce(ring).await?;
+                    self.announce_patiently(ring).await?;
                 }
                 return Ok(());
             }

@@ -139,14 +139,31 @@ fn epoch_changes(sim: &mut Sim, ring: RingId) -> Vec<EpochChange> {
 
 /// Does what `keel admin rotate` does, for the last of these changes of administrators.
 fn rotate(sim: &mut Sim, rotations: &[Order]) {
+    appoint(sim, rotations);
+    let job = sim.operate(async |operator| operator.announce_appointment().await);
+    sim.finish(&job, Duration::from_secs(20)).expect("the job ends").unwrap();
+}
+
+fn appoint(sim: &mut Sim, rotations: &[Order]) {
     assert_eq!(submit(sim, CATALOG, Op::Order(Box::new(rotations.last().unwrap().clone()))), DONE);
     assert_eq!(submit(sim, CATALOG, Op::Appoint(rotations.to_vec())), DONE);
     sim.run_for(Duration::from_secs(1));
     let epochs = epoch_changes(sim, CATALOG);
     assert_eq!(submit(sim, RING, Op::FollowCatalog(epochs)), DONE);
     assert_eq!(submit(sim, RING, Op::Appoint(rotations.to_vec())), DONE);
+}
+
+#[test]
+fn a_change_of_administrators_outwaits_a_catalog_that_is_restarting() {
+    let mut sim = cluster();
+    let rotations = [rotation(&sim, &[], 0, 1)];
+    appoint(&mut sim, &rotations);
+    sim.run_for(Duration::from_secs(3));
+    (0..3).for_each(|server| sim.cut_power(ServerId(server)));
+    (0..2).for_each(|server| sim.start(ServerId(server)));
     let job = sim.operate(async |operator| operator.announce_appointment().await);
-    sim.finish(&job, Duration::from_secs(20)).expect("the job ends").unwrap();
+    sim.finish(&job, Duration::from_secs(120)).expect("the job ends").unwrap();
+    assert!(!takes_over(&mut sim, 0, &[]));
 }
 
 /// Whether the catalog accepts a recovery of the ring that this administrator signs, and so passes it to every

@@ -150,6 +150,7 @@ impl Transport for SimTransport {
         let number = self.begin(Key::new(ProjectId::CATALOG, ""), op);
         match self.until(|state| state.outcomes.remove(&number)).await {
             Some(Outcome::Saved(_)) => Ok(()),
+            Some(Outcome::Refused(refusal)) => Err(Error::Refused(refusal)),
             _ => Err(Error::Unavailable(Default::default())),
         }
     }
