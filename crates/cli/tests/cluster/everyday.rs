@@ -205,7 +205,10 @@ fn a_certificate_is_checked_with_every_server_dead_and_no_change_to_it_passes() 
 fn an_unknown_outcome_can_be_asked_for_again_but_only_of_its_own_file() {
     let mut cluster = Cluster::start();
     succeeds(&mut cluster.keel(&["cp", "keel://demo/hello.txt", "note"]));
-    cluster.kill(&RING[1..]);
+    // These stop the ring but not the catalog, which has no member in Singapore. If both stopped, nothing could confirm
+    // the project's name after two seconds, and no save would be signed.
+    let killed = [RING[1], RING[2], "singapore-primary"];
+    cluster.kill(&killed);
     // On a busy machine the time may run out while the project's name is looked up. Nothing has been signed then.
     let mut error = Value::Null;
     eventually("a save is signed", || {
@@ -215,7 +218,7 @@ fn an_unknown_outcome_can_be_asked_for_again_but_only_of_its_own_file() {
         error["request"].is_string()
     });
     let ask = ["outcome", "keel://demo/note", error["request"].as_str().unwrap()];
-    RING[1..].iter().for_each(|name| cluster.restart(name));
+    killed.iter().for_each(|name| cluster.restart(name));
     let answer = |question: &[&str]| cluster.keel(question).output().unwrap().status.code();
     let mut first = None;
     eventually("the outcome is known", || {
