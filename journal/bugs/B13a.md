@@ -42,3 +42,5 @@ Storm 6002653 fails as "saves resume": its ring waited the whole minute just aft
 
 In `sim/tests/restarts.rs`: the expected failure `a_ring_resumes_within_seconds_of_a_power_cut_that_one_member_does_not_survive`, and `members_wait_as_long_for_the_intact_one_however_new_their_old_disks_are`,
 which catches the planted bug `r1-short-wait-after-a-short-outage`. The checker's own tests are `a_wait_in_one_ring_excuses_another_only_for_as_long_as_it_holds_that_up` and `a_wait_excuses_nothing_once_every_member_has_answered`.
+
+The minute also failed an operator's job at its last step, which is [B13c](B13c.md).

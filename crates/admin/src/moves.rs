@@ -211,7 +211,7 @@ impl<T: Transport> Operator<T> {
                 let epoch = ring.committee().epoch;
                 let open = reached || catalog.has_certified() && catalog.has_quorum();
                 if open && announced.insert(*id, epoch) != Some(epoch) {
-                    self.announce(ring).await?;
+                    self.announce_patiently(ring).await?;
                 }
             }
             if reached && self.all_have_content(&all, &mut lacking_since)? {
@@ -233,7 +233,7 @@ impl<T: Transport> Operator<T> {
         introduction: &ProvenOrder,
     ) -> Result<(), Error> {
         let order = self.renewed(authority, introduction)?.order;
-        match self.transport.submit(Op::Order(Box::new(order))).await {
+        match self.submit_patiently(Op::Order(Box::new(order))).await {
             // The catalog has these records already, or others in their place, which `keel status` reports.
             Err(keel_client::Error::Refused(_)) => Ok(()),
             result => Ok(result?),
