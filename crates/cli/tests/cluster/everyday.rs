@@ -218,7 +218,9 @@ fn an_unknown_outcome_can_be_asked_for_again_but_only_of_its_own_file() {
         error["request"].is_string()
     });
     let ask = ["outcome", "keel://demo/note", error["request"].as_str().unwrap()];
-    killed.iter().for_each(|name| cluster.restart(name));
+    // Now the catalog stops too, and both must come back.
+    cluster.kill(&RING[3..]);
+    killed.iter().chain(&RING[3..]).for_each(|name| cluster.restart(name));
     let answer = |question: &[&str]| cluster.keel(question).output().unwrap().status.code();
     let mut first = None;
     eventually("the outcome is known", || {
