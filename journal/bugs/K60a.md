@@ -22,6 +22,9 @@ So such a request is now signed for an epoch, and is an invalid entry in any lat
 The epoch is outside the request's id, as receipts are. So the request is still the same one, applies at most once, and keeps its ticket. Other requests have the bytes that they had, and an exported certificate holds no request.
 The client signs only for the ring that holds the key, since the halves of a split count their epochs alike.
 
+As first written, the fix had honest leaders blamed. A leader that was late for the new epoch took the new copy for a duplicate, and then dropped the old one, while the members that had forwarded it timed it.
+So a member now takes the later signature in place of the one that it holds.
+
 Two other designs were set aside, on paper:
 
 - *An epoch inside the id, and a certified refusal.* Signing again would make a second request, and a sound update would be refused, against P27.
@@ -45,6 +48,7 @@ as she already could not read. If she sends an earlier request again, its outcom
 `an_update_that_waited_through_a_recovery_does_not_replace_the_version_that_has_its_number` and `a_member_that_has_not_heard_of_a_recovery_passes_on_no_update_that_names_a_version` show the two ways without a liar.
 `a_liar_cannot_pass_on_an_update_that_names_a_version_from_before_a_recovery` and `a_lying_leader_cannot_order_an_update_that_names_a_version_from_before_a_recovery` show the third, with `f7-epoch-is-not-signed` and `f7-member-takes-a-stale-number`.
 `an_update_that_names_a_version_is_signed_again_after_a_handover` catches `f7-member-keeps-a-stale-number` and `f7-client-is-not-told-of-the-epoch`.
+`a_leader_that_is_late_for_an_epoch_keeps_the_update_that_was_signed_for_it` catches `f7-member-keeps-the-older-signature` and `f7-newer-signature-is-not-checked`.
 `an_update_that_names_a_version_is_signed_for_no_epoch_of_the_other_half`, in `client/tests/core/splits.rs`, catches `f7-client-signs-for-the-other-half`.
 `a_conditional_save_that_waited_through_a_recovery_is_sent_again_if_nothing_was_dropped` shows that a sound update is not lost.
 `a_number_that_a_dropped_save_had_replaces_nothing_whichever_profile_names_it` is expected to fail.

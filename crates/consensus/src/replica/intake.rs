@@ -159,6 +159,14 @@ impl Replica {
         update: Update,
         source: Source,
     ) -> Result<(), Declined> {
+        // Rule F7. The sender may be an epoch ahead of us. If we kept the old signature, we would drop the request as we
+        // enter that epoch, while the members that have forwarded it time us on it.
+        let signed = &update.entry.signed;
+        if self.pool.get(&request).is_some_and(|pending| pending.update.entry.signed.epoch < signed.epoch)
+            && ctx.context.verifier.request(self.pbft.committee().cluster, signed).is_ok()
+        {
+            self.pool.renew_signature(&request, signed.clone());
+        }
         // A pooled request is replaced only by a copy with renewed receipts, and only if the old copy is about to
         // become invalid.
         match self.pool.get(&request) {
