@@ -35,6 +35,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K60](K60.md): a recovery that must drop a save uses its number again
 - [K60b](K60b.md): a recovery that drops a gift of room leaves that room in two rings
 - [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
+- [K60f](K60f.md): a recovery that drops a whole epoch uses its number again, and the user is not told
 - [K67](K67.md): on starved machines, storms leave updates unanswered and reads failed
 - [K74](K74.md): on very slow processors, an idle cluster answers nothing
 - [K75](K75.md): slow reads of a map that is larger than memory get honest leaders replaced

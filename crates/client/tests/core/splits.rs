@@ -83,6 +83,35 @@ fn a_user_is_told_in_the_child_ring_of_what_its_parent_lost() {
     assert!(matches!(stage.result(), Some(Err(Error::Rewound { .. }))));
 }
 
+// Known issue K60f. The user has followed a handover of which no survivor knows, and the catalog announces the recovery.
+#[test]
+#[should_panic(expected = "the user is not told of the loss")]
+fn a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch() {
+    let mut ring = Ring::new();
+    let mut stage = Stage::new(&ring, HOME, owner());
+    ring.save("a", b"one");
+    let mut lost = ring.fork();
+    lost.hand_over();
+    let seen = lost.save("a", b"two");
+    stage.core.cluster_view().follow(ring.epoch_chain.ring(), &epoch_changes(&lost)).unwrap();
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&seen, &read, b"two"));
+    assert!(matches!(stage.result(), Some(Ok(Done::Read(_)))));
+
+    ring.recover();
+    ring.certify(START, None);
+    ring.certify(START, None);
+    let other = ring.save("a", b"2nd");
+    let (mut directory, committee) = ((*ring.directory).clone(), (**ring.epoch_chain.committee()).clone());
+    let cuts = epoch_changes(&ring).iter().filter_map(EpochChange::cut).collect();
+    directory.amend(Record::Announcement(Box::new(Announcement { committee, cuts })));
+    stage.core.cluster_view().amend(Arc::new(directory));
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&other, &read, b"2nd"));
+    let result = stage.result().expect("the read ends");
+    assert!(matches!(result, Err(Error::Rewound { .. })), "the user is not told of the loss: {result:?}");
+}
+
 /// The user's floor in the lower half is no higher than the split, so only the header's range gives the answer away.
 #[test]
 fn a_listing_from_before_a_split_is_refused_once_the_upper_half_is_known() {
