@@ -5,7 +5,7 @@ use std::{fmt, io, time::Duration};
 use keel_proof::{Height, Invalid, PublicKey, Refusal, RingId, ServerId, VersionNumber};
 use keel_wire::reply::Declined;
 
-use crate::{PrivacyError, Ticket};
+use crate::{LeftBehind, PrivacyError, Ticket};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -64,9 +64,13 @@ pub enum Error {
     NameTaken(String),
     #[error(
         "the project {name:?} that you knew was removed, and user {creator:.8} has created another of that name; \
-         if you mean to use theirs, run `keel project forget {name}`"
+         if you mean to use theirs, run `keel project forget {name}`{}",
+        left.as_ref().map_or(String::new(), |left| format!("; {left}"))
     )]
-    ChangedHands { name: String, creator: PublicKey },
+    ChangedHands { name: String, creator: PublicKey, left: Option<Box<LeftBehind>> },
+    /// An earlier project of this name is in the way, and this user could not finish its removal.
+    #[error("{0}")]
+    LeftBehind(LeftBehind),
     #[error("{0}")]
     NotFound(String),
     /// A certificate shows that the version once existed. That distinguishes this error from `NotFound`.
@@ -151,6 +155,7 @@ impl Error {
             | Self::Refused(Refusal::NoProject | Refusal::NoUpload) => Class::NotFound,
             Self::Conflict { .. }
             | Self::NameTaken(_)
+            | Self::LeftBehind(_)
             | Self::Refused(
                 Refusal::Outdated
                 | Refusal::NotEmpty
@@ -191,6 +196,12 @@ impl Error {
 
     pub(crate) fn no_project(name: &str) -> Self {
         Self::NotFound(format!("there is no project named {name:?}; see `keel project ls`"))
+    }
+
+    /// As [`Self::no_project`], for a name whose last project may have been left behind.
+    pub(crate) fn no_project_but(name: &str, left: Option<LeftBehind>) -> Self {
+        let but = |left| Self::NotFound(format!("there is no project named {name:?}, but {left}"));
+        left.map_or_else(|| Self::no_project(name), but)
     }
 
     /// For `map_err`: an IO error, with what was being attempted.

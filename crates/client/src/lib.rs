@@ -45,7 +45,9 @@ pub use etag::{ETAG_LABEL, Md5};
 pub use floor_store::FloorStore;
 pub use handle::{Access, Change, DeletedFile, DeletedPage, Earlier, Identity, IdentityKind};
 pub use handle::{Applied, Client, Draft, File, Page, Paging, Pick, Staged, User, WHOLE, moves_that_fit};
-pub use handle::{DIVISIONS, KeyHolders, Lister, MissedRings, divide_quota, needs_dividing_again};
+pub use handle::{
+    DIVISIONS, KeyHolders, LeftBehind, Lister, MissedRings, divide_quota, needs_dividing_again,
+};
 pub use private::{Fingerprint, Holder, PrivacyError, Role};
 pub use profile::{HOME_VARIABLE, Profile};
 pub use text::printable;

@@ -18,7 +18,7 @@ use keel_proof::{
 use keel_proof::{EpochChain, EpochChange, Time, Unreadable, Verifier};
 
 use crate::core::Floor;
-use crate::handle::Records;
+use crate::handle::{Rechecked, Records};
 use crate::private::trust::Trust;
 use crate::{Client, Error, User};
 
@@ -31,6 +31,8 @@ const SITE: &str = "site";
 const MEMORY: &str = "memory";
 const TRUST: &str = "private-projects";
 const LOCK: &str = "lock";
+
+const TO_DO_WITHOUT_MEMORY: &str = "remove it, and read fresh until each project has been read once";
 
 #[derive(Clone)]
 pub struct Profile {
@@ -47,12 +49,13 @@ struct Memory {
     /// Each ring's epoch changes, with the epoch that they lead to.
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: Records,
+    rechecked: Rechecked,
     confirmation_due: Time,
 }
 
 impl Document for Memory {
     const KIND: &'static str = "memory";
-    const FORMAT: u32 = 3;
+    const FORMAT: u32 = 4;
 }
 
 impl Profile {
@@ -177,9 +180,10 @@ impl Profile {
             Client::connecting_as(&link_key, Arc::clone(&self.directory), self.site, Verifier::default());
         // Either the directory's file or the memory may have the newer version of a record.
         for layout in self.directory.layouts().iter().rev() {
-            memory.records.merge(Records::of(layout.versions()));
+            memory.records.merge(Records::of_layout(layout));
         }
         client.learn(memory.records);
+        client.note_rechecked(memory.rechecked);
         client.put_off_confirmation(memory.confirmation_due);
         // A child ring becomes known only once its parent's epoch changes have been followed.
         let (mut epoch_chains, knows) = (memory.epoch_changes, |ring| {
@@ -268,6 +272,7 @@ impl Memory {
             self.floors.entry(ring).or_default().raise(floor);
         }
         self.records.merge(user.client().records());
+        self.rechecked.merge(user.client().rechecked());
         self.confirmation_due = user.client().confirmation_due();
         user.client().driver().cluster_view(|cluster_view| {
             for epoch_chain in cluster_view.epoch_chains() {
@@ -317,6 +322,10 @@ fn parse<T: FromStr>(bytes: &[u8]) -> Option<T> {
 
 fn document<T: Document>(folder: &Path, name: &str) -> Result<T, Error> {
     read(folder, name, |bytes| Some(T::from_text(bytes)))?.map_err(|why| match why {
+        Unreadable::Format { found, known } if name == MEMORY && found < known => {
+            let why = format!("{why}; {TO_DO_WITHOUT_MEMORY}");
+            Error::io(format!("cannot read {}", folder.join(name).display()))(io::Error::other(why))
+        }
         Unreadable::Format { .. } => {
             Error::io(format!("cannot read {}", folder.join(name).display()))(io::Error::other(why))
         }
@@ -326,7 +335,7 @@ fn document<T: Document>(folder: &Path, name: &str) -> Result<T, Error> {
 
 fn damaged(folder: &Path, name: &str) -> Error {
     let advice = match name {
-        MEMORY => "remove it, and read fresh until each project has been read once",
+        MEMORY => TO_DO_WITHOUT_MEMORY,
         TRUST => "remove it, and run `keel project accept` again for each private project",
         _ => "restore it from a copy",
     };

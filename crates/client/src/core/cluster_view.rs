@@ -366,6 +366,14 @@ impl ClusterView {
         family.try_for_each(|(of, floor)| self.check_kept(of, floor))
     }
 
+    /// The epoch that the latest known recovery began, for the catalog and each ring of this project's family.
+    pub(crate) fn last_recoveries(&self, project: ProjectId) -> Vec<(RingId, Epoch)> {
+        let child_rings = self.rings.range(RingId::FIRST_CHILD_RING..).map(|(id, _)| *id);
+        let family = child_rings.filter(|id| id.founded() == project.born_in());
+        let last = |id| Some((id, self.rings.get(&id).filter(|ring| !ring.disowned)?.cuts.last()?.epoch));
+        [RingId::CATALOG, project.born_in()].into_iter().chain(family).filter_map(last).collect()
+    }
+
     /// Whether the ring has a member that the directory does not list.
     pub(crate) fn lacks_a_member(&self, ring: RingId) -> bool {
         self.committee(ring).servers().any(|server| !self.directory.servers.contains_key(&server))

@@ -14,7 +14,7 @@ use keel_proof::{KeyRange, Op, ProvenLayout, Refusal, Right};
 
 use super::names::NAME_LEASE;
 use super::propagation::{PAUSE, REREADS};
-use super::{Client, Pick, User};
+use super::{Client, LeftBehind, Pick, User};
 use crate::driver::lock;
 use crate::{Certified, Error, Paging, PrivacyError, Recency};
 
@@ -22,30 +22,80 @@ use crate::{Certified, Error, Paging, PrivacyError, Recency};
 /// hangs on the catalog.
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Verified catalog records by path, each with its version. A deleted record is `None`.
+/// Verified catalog records by path.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Records(BTreeMap<String, (VersionNumber, Option<Record>)>);
+pub(crate) struct Records(BTreeMap<String, Known>);
+
+/// One version of a record.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Known {
+    number: VersionNumber,
+    /// The epoch that the catalog's last recovery before this version was read began, or 0. Numbers are comparable only
+    /// between two recoveries.
+    recovery: Epoch,
+    /// `None` for a delete.
+    record: Option<Record>,
+}
+
+impl Known {
+    fn new(version: &Version, recovery: Epoch) -> Self {
+        Self { number: version.number, recovery, record: Record::from_metadata(&version.metadata) }
+    }
+
+    /// Rule W15: a version that was read after a recovery of the catalog replaces any from before.
+    fn is_newer_than(&self, other: &Self) -> bool {
+        match (&self.record, &other.record) {
+            (Some(Record::Announcement(ours)), Some(Record::Announcement(theirs)))
+                if ours.committee.epoch != theirs.committee.epoch =>
+            {
+                ours.committee.epoch > theirs.committee.epoch
+            }
+            _ if self.retires_keys() || other.retires_keys() => {
+                (self.number, self.recovery) > (other.number, other.recovery)
+            }
+            _ => (self.recovery, self.number) > (other.recovery, other.number),
+        }
+    }
+
+    /// ⚠ Retired keys may have been stolen since, so an older version must not bring them back.
+    fn retires_keys(&self) -> bool {
+        matches!(self.record, Some(Record::Administrators(_) | Record::Departure(_)))
+    }
+}
+
+/// The epoch that the last of these recoveries up to `epoch` began, or 0.
+///
+/// ⚠ A handover does not count. The catalog's members can certify one by themselves, and only the administrators can
+/// order a recovery.
+fn last_recovery(epoch_changes: &[EpochChange], epoch: Epoch) -> Epoch {
+    let recoveries = epoch_changes.iter().filter_map(EpochChange::cut).map(|cut| cut.epoch);
+    recoveries.filter(|began| *began <= epoch).max().unwrap_or_default()
+}
 
 impl Records {
     /// Keeps the newer version of each record.
     pub fn merge(&mut self, other: Self) {
-        for (path, (number, record)) in other.0 {
-            if self.0.get(&path).is_none_or(|(known, _)| *known < number) {
-                self.0.insert(path, (number, record));
+        for (path, new) in other.0 {
+            if self.0.get(&path).is_none_or(|known| new.is_newer_than(known)) {
+                self.0.insert(path, new);
             }
         }
     }
 
-    pub(crate) fn of<'a>(versions: impl IntoIterator<Item = &'a Version>) -> Self {
+    fn of<'a>(versions: impl IntoIterator<Item = &'a Version>, recovery: Epoch) -> Self {
         let entry = |version: &Version| {
-            let record = Record::from_metadata(&version.metadata)?;
-            Some((record.key().path, (version.number, Some(record))))
+            let known = Known::new(version, recovery);
+            Some((known.record.as_ref()?.key().path, known))
         };
         Self(versions.into_iter().filter_map(entry).collect())
     }
 
+    pub(crate) fn of_layout(layout: &ProvenLayout) -> Self {
+        Self::of(layout.versions(), last_recovery(layout.catalog().since(Epoch(0)), layout.as_of().0))
+    }
+
     pub(super) fn all(&self) -> impl Iterator<Item = &Record> {
-        self.0.values().filter_map(|(_, record)| record.as_ref())
+        self.0.values().filter_map(|known| known.record.as_ref())
     }
 
     /// The projects whose ids match their names. That check stops a lying catalog from giving one project two
@@ -59,7 +109,7 @@ impl Records {
 
     /// The version that deleted this record, if that is the latest one known.
     fn removal(&self, path: &str) -> Option<VersionNumber> {
-        self.0.get(path).filter(|(_, record)| record.is_none()).map(|(number, _)| *number)
+        self.0.get(path).filter(|known| known.record.is_none()).map(|known| known.number)
     }
 
     /// Forgets a removal that was known before a fresh read, if that read shows that the catalog lacks it. A recovery
@@ -74,8 +124,8 @@ impl Records {
     }
 
     fn project(&self, name: &str) -> Option<Project> {
-        match self.0.get(&catalog::project_key(name).path)? {
-            (_, Some(Record::Project(project))) if project.name == name && project.check().is_ok() => {
+        match &self.0.get(&catalog::project_key(name).path)?.record {
+            Some(Record::Project(project)) if project.name == name && project.check().is_ok() => {
                 Some(project.clone())
             }
             _ => None,
@@ -98,17 +148,40 @@ impl Client {
 
     /// Asks the catalog even if the name is cached, since the project may have been removed or created again.
     pub async fn look_up_project(&self, name: &str, recency: Recency) -> Result<Option<Project>, Error> {
+        self.catalogs_project(name, recency).await?;
+        Ok(self.known_project(name))
+    }
+
+    /// Looks a name up, and caches the answer. Returns the project in that answer, whatever the cache had.
+    pub(super) async fn catalogs_project(
+        &self,
+        name: &str,
+        recency: Recency,
+    ) -> Result<Option<ProjectId>, Error> {
         let key = catalog::project_key(name);
         let removal = lock(&self.0.records).removal(&key.path);
-        let found = self.visitor().stat(&key, Pick::Latest, recency).await?.value;
+        let found = self.visitor().stat(&key, Pick::Latest, recency).await?;
         if let Some(removal) = removal.filter(|_| recency == Recency::Fresh) {
-            lock(&self.0.records).forget_if_lost(&key.path, removal, found.as_ref());
+            lock(&self.0.records).forget_if_lost(&key.path, removal, found.value.as_ref());
         }
-        if let Some(version) = found {
-            let record = Record::from_metadata(&version.metadata);
-            self.learn(Records(BTreeMap::from([(key.path, (version.number, record))])));
-        }
-        Ok(self.known_project(name))
+        let news = self.record_in(key.path, &found);
+        let project = news.project(name).map(|project| project.id);
+        self.learn(news);
+        Ok(project)
+    }
+
+    /// The record at this path, or its delete, in an answer of the catalog.
+    fn record_in(&self, path: String, found: &Certified<Option<Version>>) -> Records {
+        let known = found.value.as_ref().map(|version| Known::new(version, self.recovery_before(found)));
+        Records(known.map(|known| (path, known)).into_iter().collect())
+    }
+
+    /// The catalog's last recovery before this answer of its was certified.
+    fn recovery_before<T>(&self, answer: &Certified<T>) -> Epoch {
+        self.driver().cluster_view(|cluster_view| {
+            let epoch_changes = cluster_view.ring(RingId::CATALOG).epoch_chain.since(Epoch(0));
+            last_recovery(epoch_changes, answer.certificate.header.epoch)
+        })
     }
 
     /// The project that had this name when the name was last looked up.
@@ -144,7 +217,7 @@ impl Client {
 
     /// Whether the project that has this name, or had it last, is known not to be the first of that name.
     pub(super) fn is_reused(&self, name: &str) -> bool {
-        lock(&self.0.records).0.get(&catalog::project_key(name).path).is_some_and(|(number, _)| number.0 > 1)
+        lock(&self.0.records).0.get(&catalog::project_key(name).path).is_some_and(|known| known.number.0 > 1)
     }
 
     pub(super) fn name_of(&self, project: ProjectId) -> Option<String> {
@@ -178,7 +251,7 @@ impl Client {
             Ok(layout) => (layout, true),
             Err(_) => (brief.proven_layout(Recency::NEVER_BACKWARD).await?, false),
         };
-        self.learn_with(Records::of(layout.versions()), Some(layout));
+        self.learn_with(Records::of_layout(&layout), Some(layout));
         Ok(recent)
     }
 
@@ -249,16 +322,15 @@ impl User {
     /// earlier command's lookups left their records in the profile, but no floor.
     async fn unlisted_news(&self, listed: &Records) -> Result<Records, Error> {
         let (mut news, projects) = (self.client.records(), catalog::project_key("").path);
-        news.0.retain(|path, (number, record)| {
-            path.starts_with(&projects) && listed.0.get(path).map_or(record.is_some(), |(it, _)| it < number)
+        news.0.retain(|path, known| {
+            path.starts_with(&projects)
+                && listed.0.get(path).map_or(known.record.is_some(), |it| known.is_newer_than(it))
         });
         // A listing leaves out deletes, so the project may have been removed since the lookup.
         for path in Vec::from_iter(news.0.keys().cloned()) {
             let key = Key::new(ProjectId::CATALOG, &path);
-            if let Some(version) = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?.value {
-                let record = Record::from_metadata(&version.metadata);
-                news.merge(Records(BTreeMap::from([(path, (version.number, record))])));
-            }
+            let found = self.stat(&key, Pick::Latest, Recency::NEVER_BACKWARD).await?;
+            news.merge(self.client.record_in(path, &found));
         }
         Ok(news)
     }
@@ -293,7 +365,26 @@ impl User {
         token: Option<Hash>,
         condition: Condition,
     ) -> Result<Project, Error> {
-        self.claim_and_found(self.plan_project(name, home, faults).await?, token, condition).await
+        Ok(self.claim_and_found(self.plan_project(name, home, faults).await?, token, condition).await?.0)
+    }
+
+    /// As [`Self::create_project`] or [`Self::create_private_project`], for a caller who can tell a person of the
+    /// earlier projects of this name that a recovery has left behind.
+    pub async fn create_project_and_report(
+        &self,
+        name: &str,
+        home: SiteId,
+        faults: u8,
+        is_private: bool,
+    ) -> Result<(Project, Vec<LeftBehind>), Error> {
+        let (plan, meant) = (self.plan_project(name, home, faults).await?, self.means(name));
+        let plan = if is_private { plan.into_private() } else { plan };
+        let (project, last) = self.claim_and_found(plan, None, Condition::Absent).await?;
+        let mut left = Vec::from_iter(last);
+        if let Some(meant) = meant.filter(|meant| left.iter().all(|left| left.project != *meant)) {
+            left.extend(self.left_behind(name, meant).await);
+        }
+        Ok((project, left))
     }
 
     /// As [`Self::create_project`], for a project whose files only its members can read. This user holds its key.
@@ -317,15 +408,16 @@ impl User {
 
     /// As [`Self::create_project`], for a caller who chooses the ring and the id.
     pub async fn found_project(&self, wanted: Project) -> Result<Project, Error> {
-        self.claim_and_found(wanted, None, Condition::Absent).await
+        Ok(self.claim_and_found(wanted, None, Condition::Absent).await?.0)
     }
 
+    /// Also returns the name's previous project, if it is left behind.
     async fn claim_and_found(
         &self,
         wanted: Project,
         token: Option<Hash>,
         condition: Condition,
-    ) -> Result<Project, Error> {
+    ) -> Result<(Project, Option<LeftBehind>), Error> {
         wanted.check().map_err(Error::Invalid)?;
         let (name, home, faults) = (wanted.name.clone(), wanted.home, wanted.faults);
         let is_private = wanted.id.is_private();
@@ -352,17 +444,18 @@ impl User {
             // A project has had the name since the claim was planned, and is gone again.
             return Err(Error::NameTaken(name));
         }
-        self.client.learn(Records::of(&found.value));
+        self.client.learn(self.client.record_in(key.path.clone(), &found));
         let project = self.client.project(&name).await?;
         if (project.owner, project.home, project.faults, project.id.is_private())
             != (self.key(), home, faults, is_private)
         {
             return Err(Error::NameTaken(project.name));
         }
+        let mut left = None;
         if found.as_ref().is_some_and(|record| record.number.0 > 1) {
             // The name has been used before. Finish that project's removal, or a client that remembers it would go
             // on reading it.
-            self.finish_earlier_removal(&name).await?;
+            left = Box::pin(self.finish_earlier_removal(&name)).await?;
             if is_private {
                 Box::pin(self.finish_plain_removals(&name)).await?;
             }
@@ -384,7 +477,7 @@ impl User {
             // Until then, someone's save could still go to the earlier project, in the clear.
             tokio::time::sleep(NAME_LEASE).await;
         }
-        Ok(project)
+        Ok((project, left))
     }
 
     /// The catalog's record at this key, with its proof.
@@ -459,12 +552,13 @@ impl User {
         let prefix = Key::new(ProjectId::CATALOG, prefix);
         let (mut records, mut from) = (Records::default(), Some(String::new()));
         while let Some(start) = from {
-            let page = self.list(&prefix, Paging::starting_at(&start), recency).await?.value;
-            records.merge(Records::of(page.items.iter().filter_map(|item| match item {
+            let page = self.list(&prefix, Paging::starting_at(&start), recency).await?;
+            let versions = page.items.iter().filter_map(|item| match item {
                 Listed::File { version, .. } => Some(version),
                 Listed::Folder { .. } => None,
-            })));
-            from = page.next;
+            });
+            records.merge(Records::of(versions, self.client.recovery_before(&page)));
+            from = page.value.next;
         }
         Ok(records)
     }

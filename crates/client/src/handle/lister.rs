@@ -15,6 +15,9 @@ pub struct Lister<'a> {
     /// See [`Paging`].
     pub delimiter: Option<&'a str>,
     pub deleted: bool,
+    /// Whether to pass over each ring that denies the user, unless all do. For a project that some have erased.
+    pub skips_denied: bool,
+    has_read: bool,
     asked: Recency,
     /// The `from` of the next page, and the recency that it needs.
     next: Option<(String, Recency)>,
@@ -27,7 +30,19 @@ impl<'a> Lister<'a> {
     /// Lists the live files whose path starts with `prefix.path`, from the path `from` on.
     pub fn new(user: &'a User, prefix: Key, from: &str, recency: Recency) -> Self {
         let next = Some((from.to_owned(), recency));
-        Self { user, prefix, delimiter: None, deleted: false, asked: recency, next, fixed: None, restarts: 0 }
+        let (deleted, skips_denied, has_read) = (false, false, false);
+        Self {
+            user,
+            prefix,
+            delimiter: None,
+            deleted,
+            skips_denied,
+            has_read,
+            asked: recency,
+            next,
+            fixed: None,
+            restarts: 0,
+        }
     }
 
     /// The next items, which may be none, or `None` at the end.
@@ -48,6 +63,10 @@ impl<'a> Lister<'a> {
                 Err(Error::KeepsMoving) if self.restarts < RESTARTS => {
                     (self.restarts, self.fixed) = (self.restarts + 1, None);
                     self.next = Some((start, self.asked));
+                    return Ok(Some(Vec::new()));
+                }
+                Err(Error::Denied) if self.skips_denied && held.is_empty() => {
+                    self.skip_ring()?;
                     return Ok(Some(Vec::new()));
                 }
                 page => page?,
@@ -78,8 +97,17 @@ impl<'a> Lister<'a> {
         let paging = Paging { from, delimiter: self.delimiter, deleted: self.deleted, limit };
         let moment = self.fixed.as_ref().map(|fixed| fixed.time);
         let page = self.user.list_at(&self.prefix, paging, moment, *recency).await?;
+        self.has_read = true;
         self.next = page.next.clone().map(|from| (from, page.next_recency(&self.prefix, self.asked)));
         Ok(Some(page))
+    }
+
+    fn skip_ring(&mut self) -> Result<(), Error> {
+        let Some((from, _)) = self.next.take() else { return Ok(()) };
+        let next = self.user.client.next_ring(&self.key_of(&from))?;
+        self.next =
+            next.filter(|key| key.path.starts_with(&self.prefix.path)).map(|key| (key.path, Recency::Fresh));
+        if self.next.is_none() && !self.has_read { Err(Error::Denied) } else { Ok(()) }
     }
 
     fn goes_on_in(&self, header: &Header) -> bool {

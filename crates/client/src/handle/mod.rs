@@ -6,6 +6,7 @@ mod catalog;
 mod confirmation;
 mod content;
 mod groups;
+mod left_behind;
 mod lister;
 mod moves;
 mod names;
@@ -42,6 +43,8 @@ pub(crate) use catalog::Records;
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
 pub use groups::MissedRings;
+pub use left_behind::LeftBehind;
+pub(crate) use left_behind::Rechecked;
 pub use lister::Lister;
 pub use moves::moves_that_fit;
 pub use past::{Change, DeletedFile, DeletedPage, Earlier};
@@ -67,6 +70,9 @@ struct Shared {
     records: Mutex<Records>,
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
+    rechecked: Mutex<Rechecked>,
+    /// When each project's name is next looked up, if a lookup after a recovery has settled nothing.
+    recheck_due: Mutex<BTreeMap<ProjectId, tokio::time::Instant>>,
     confirmation: Confirmation,
     windows: Windows,
     next_nonce: AtomicU64,
@@ -108,6 +114,8 @@ impl Client {
             visitor,
             records: Mutex::default(),
             names: Mutex::default(),
+            rechecked: Mutex::default(),
+            recheck_due: Mutex::default(),
             confirmation: Confirmation::default(),
             windows: Windows::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),

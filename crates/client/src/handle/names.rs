@@ -68,10 +68,11 @@ impl User {
         let meant = || self.client.known_project(name).filter(|known| self.means(name) == Some(known.id));
         if let (Some(project), Recency::Fresh) = (meant(), recency) {
             self.try_to_confirm(&Key::new(project.id, ""), name).await;
+            self.recheck_name(project.id, name).await;
         }
         let project = match meant() {
             Some(project) => project,
-            None => Box::pin(self.look_up(name, recency)).await?,
+            None => Box::pin(self.look_up_unless_left(name, recency)).await?,
         };
         self.bind(&project)?;
         self.last_confirmation(project.id);
@@ -90,8 +91,24 @@ impl User {
             let patient = self.with_patience(self.patience.unwrap_or(UPDATE_PATIENCE));
             Box::pin(patient.confirm_fresh(key, &name)).await?;
         }
+        self.recheck_name(project, &name).await;
         let removed = || Error::NotFound(format!("not saved: the project {name:?} has just been removed"));
         has_name().then_some(()).ok_or_else(removed)
+    }
+
+    /// As [`Self::look_up`]. If the project that the name meant has files that a recovery left behind, this fails and
+    /// says where they are, until the user forgets that project.
+    async fn look_up_unless_left(&self, name: &str, recency: Recency) -> Result<Project, Error> {
+        let found = self.look_up(name, recency).await;
+        let (Ok(_) | Err(Error::NotFound(_)), Some(meant)) = (&found, self.means(name)) else { return found };
+        match (found, self.left_behind(name, meant).await) {
+            (Err(_), left @ Some(_)) => Err(Error::no_project_but(name, left)),
+            // A private project's name has a sterner error of its own.
+            (Ok(new), Some(left)) if self.pinned_project(name).is_none() => {
+                Err(Error::ChangedHands { name: new.name, creator: new.owner, left: Some(left.into()) })
+            }
+            (found, _) => found,
+        }
     }
 
     /// Looks a name up afresh. Without the catalog's word, the project's own ring must show that it still exists.

@@ -187,9 +187,8 @@ fn the_catalogs_word_alone_erases_nothing() {
     assert_eq!([ring.touch(), ring.follow(&catalog), ring.touch()], [saved(1), INVALID, saved(2)]);
 }
 
-// Known issue K60e. Each creation under the project's name brings the decision to the ring, and fails with it.
+/// A recovery gives the catalog's word no more weight, so an owner must freeze the project again.
 #[test]
-#[should_panic(expected = "the ring refused the removal")]
 fn a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal() {
     let (mut catalog, mut ring) = (Ring::catalog(), Ring::with_project());
     let kept = ring.tip.clone();
@@ -198,5 +197,6 @@ fn a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal() {
     ring.rules.committee = Committee { recovered_from: Some(kept.header.hash()), ..next }.into();
     ring.tip = kept;
     ring.idle(3);
-    assert_ne!(ring.follow(&catalog), INVALID, "the ring refused the removal");
+    assert_eq!([ring.follow(&catalog), ring.freeze()], [INVALID, DONE]);
+    assert_eq!([ring.follow(&catalog), ring.touch()], [DONE, NO_PROJECT]);
 }

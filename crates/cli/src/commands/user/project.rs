@@ -9,6 +9,7 @@ use keel_proof::catalog::Project;
 use serde_json::json;
 
 use super::address::project_name;
+use super::exit::note;
 use super::show::Line;
 use super::user_ctx::{UserCtx, site_named};
 use super::{private, settings, share};
@@ -95,18 +96,18 @@ async fn create(
     let directory = client.directory();
     let home = home.as_ref().map_or(Ok(client.site()), |name| site_named(&directory, name))?;
     let faults = faults.unwrap_or(directory.usual_faults(home));
-    let created = if *private {
-        user_ctx.user.create_private_project(name, home, faults).await
-    } else {
-        user_ctx.user.create_project(name, home, faults).await
-    };
-    let project = match created {
+    let (project, left) = match user_ctx.user.create_project_and_report(name, home, faults, *private).await {
         Err(Error::Refused(Refusal::Denied)) => {
             return Err(Error::Refused(Refusal::Denied))
                 .context("only users whom the administrators enrolled create projects");
         }
+        Err(error @ Error::LeftBehind(_)) => {
+            return Err(error)
+                .context("run this again once the earlier project, which is not private, is gone");
+        }
         result => result?,
     };
+    left.iter().for_each(|left| note!("keel: {left}"));
     let mut text =
         format!("keel://{name} is yours, at home in {}, with f = {faults}", directory.site_name(home));
     if *private {

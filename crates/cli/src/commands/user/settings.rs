@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use keel_client::{Certified, Error, Recency};
+use keel_client::{Certified, Error, LeftBehind, Recency};
 use keel_proof::removal::History;
 use keel_proof::{Ledger, ProjectId, Refusal, Setting, Settings, Takeover, Versioning};
 use serde_json::json;
@@ -95,7 +95,11 @@ pub async fn set(user_ctx: &UserCtx, args: &Set) -> Result<()> {
 
 pub async fn remove(user_ctx: &UserCtx, Remove { name, erase_history }: &Remove) -> Result<()> {
     let history = if *erase_history { History::Erase } else { History::MustBeEmpty };
-    match user_ctx.user.remove_project(name, history).await {
+    let removed = match LeftBehind::parse(name) {
+        Some(left) => user_ctx.user.remove_left_behind(left, history).await,
+        None => user_ctx.user.remove_project(name, history).await,
+    };
+    match removed {
         Err(Error::Refused(Refusal::HasHistory)) => {
             return usage(format!("{name} still keeps old versions; --erase-history removes them too"));
         }

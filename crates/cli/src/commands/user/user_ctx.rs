@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keel_client::{Certified, Error, Lister, Pick, Profile, Recency, User};
+use keel_client::{Certified, Error, LeftBehind, Lister, Pick, Profile, Recency, User};
 use keel_proof::catalog::Project;
 use keel_proof::content::Content;
 use keel_proof::{Directory, Key, Listed, Metadata, ProjectId, SiteId, Time, Version, VersionNumber};
@@ -106,11 +106,18 @@ impl UserCtx {
     }
 
     pub async fn key(&self, address: &Address) -> Result<Key> {
-        Ok(Key::new(self.project(&address.project).await?.id, address.path.clone()))
+        let project = match LeftBehind::parse(&address.project) {
+            Some(left) => left.project,
+            None => self.project(&address.project).await?.id,
+        };
+        Ok(Key::new(project, address.path.clone()))
     }
 
     /// The key to which bytes are about to be sent. `--max-stale` does not apply to its project's name.
     pub async fn key_to_save(&self, address: &Address) -> Result<Key> {
+        if LeftBehind::parse(&address.project).is_some() {
+            return usage("a project that was left behind takes no new files; save them in another");
+        }
         Ok(Key::new(self.same_project(&address.project, Recency::Fresh).await?.id, address.path.clone()))
     }
 
@@ -144,7 +151,7 @@ impl UserCtx {
         delimiter: Option<&str>,
         mut take: impl FnMut(Vec<Listed>) -> Result<()>,
     ) -> Result<usize> {
-        let mut lister = Lister::new(&self.user, self.key(prefix).await?, "", self.recency);
+        let mut lister = self.lister(prefix).await?;
         lister.delimiter = delimiter;
         let mut count = 0;
         while let Some(items) = lister.next().await.with_context(|| prefix.to_string())? {
@@ -154,9 +161,15 @@ impl UserCtx {
         Ok(count)
     }
 
+    async fn lister(&self, prefix: &Address) -> Result<Lister<'_>> {
+        let mut lister = Lister::new(&self.user, self.key(prefix).await?, "", self.recency);
+        lister.skips_denied = LeftBehind::parse(&prefix.project).is_some();
+        Ok(lister)
+    }
+
     /// A listing of a folder and all below it, with the deleted files.
     pub async fn lister_with_deleted(&self, folder: &Address) -> Result<Lister<'_>> {
-        let mut lister = Lister::new(&self.user, self.key(folder).await?, "", self.recency);
+        let mut lister = self.lister(folder).await?;
         lister.deleted = true;
         Ok(lister)
     }

@@ -89,7 +89,7 @@ impl User {
             return Ok(());
         }
         if bound.is_some() && *owner != self.key() && !is_pinned {
-            return Err(Error::ChangedHands { name: name.clone(), creator: *owner });
+            return Err(Error::ChangedHands { name: name.clone(), creator: *owner, left: None });
         }
         self.change_trust(|trust| trust.bind(name, Some(*id)));
         Ok(())

@@ -1,0 +1,216 @@
+//! What a project's name means after a recovery that has dropped a removal or a claim.
+
+use std::fs;
+use std::process::Command;
+
+use keel_client::{Profile, Recency, User};
+use keel_proof::catalog::removal_key;
+use keel_proof::removal::History;
+use keel_proof::{Condition, Key, KeyRange, Op, ProjectId};
+use rustix::process::Signal;
+
+use crate::harness::{eventually, fails, succeeds};
+use crate::site_by_site::Installation;
+
+/// They have no seat before the recovery, and each has a copy of the catalog.
+const SPARES: [&str; 3] = ["b-2", "c-2", "d-2"];
+
+/// Every ring has the same four members. Una owns the projects, and Ada may write in them.
+struct Scene(Installation);
+
+impl Scene {
+    fn new() -> Self {
+        let mut cluster = Installation::running();
+        for person in ["una", "ada"] {
+            succeeds(&mut cluster.order(&["invite", person]));
+            succeeds(&mut cluster.keel(person, &["login", &format!("{person}.invite")]));
+        }
+        fs::write(cluster.path("precious"), "precious").unwrap();
+        SPARES.iter().for_each(|name| cluster.prepare(name, &[]));
+        succeeds(&mut cluster.order(&["add", "cluster.toml"]));
+        SPARES.iter().for_each(|name| cluster.install(name));
+        Self(cluster)
+    }
+
+    fn keel(&self, person: &str, line: &str) -> Command {
+        self.0.keel(person, &Vec::from_iter(line.split(' ')))
+    }
+
+    #[track_caller]
+    fn run(&self, person: &str, line: &str) -> String {
+        succeeds(&mut self.keel(person, line))
+    }
+
+    /// Gives what the command said on standard error.
+    #[track_caller]
+    fn says(&self, person: &str, line: &str, code: i32) -> String {
+        let output = self.keel(person, line).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(code), "{line}: {said}");
+        said
+    }
+
+    /// Calls the library as Una, with a client whose links end with the call.
+    fn call<T>(&self, call: impl AsyncFnOnce(User) -> T) -> T {
+        let profile = Profile::open(self.0.path("una")).unwrap();
+        tokio::runtime::Runtime::new().unwrap().block_on(async { call(profile.connect().unwrap()).await })
+    }
+
+    /// Una creates a project, and Ada's profile remembers it.
+    fn create(&self, name: &str) -> ProjectId {
+        self.run("una", &format!("project create {name}"));
+        self.run("una", &format!("share {name} ada --right write"));
+        self.run("ada", &format!("ls keel://{name}"));
+        self.call(async |una| una.client().project(name).await.unwrap().id)
+    }
+
+    fn await_spares(&self) {
+        let read = async |una: User| una.watermarks(&Key::new(ProjectId::CATALOG, ""), Recency::Fresh).await;
+        let reached = self.call(read).unwrap().certificate.header.height.0 as f64;
+        let height = |server| {
+            let metrics = self.0.get(server, "/metrics");
+            metrics.lines().find_map(|line| line.strip_prefix("keel_ring_height{ring=\"0\"} ")?.parse().ok())
+        };
+        eventually("the spares have the catalog", || SPARES.iter().all(|it| height(it) >= Some(reached)));
+    }
+
+    /// Of the members, only one survives, which has missed all that `meanwhile` does. So have `absent`.
+    fn lose(&mut self, absent: &[&str], meanwhile: impl FnOnce(&Self)) {
+        self.0.await_all_well();
+        self.await_spares();
+        ["a-1"].iter().chain(absent).for_each(|name| _ = self.0.stop(name, Signal::TERM));
+        meanwhile(self);
+        ["b-1", "c-1", "d-1"].iter().for_each(|name| _ = self.0.stop(name, Signal::KILL));
+        for name in ["a-1"].iter().chain(absent) {
+            self.0.start(name);
+            eventually("it listens", || !self.0.get(name, "/health").is_empty());
+        }
+        succeeds(&mut self.0.order(&["recover", "--lost", "b-1,c-1,d-1"]));
+        // Una has seen what was lost, and accepts that.
+        fs::remove_file(self.0.path("una").join("memory")).unwrap();
+    }
+
+    /// The rings lose the removal of these projects, and the catalog keeps it.
+    fn lose_removals(&mut self, names: &[&str]) {
+        self.lose(&[], |scene| {
+            for name in names {
+                scene.run("una", &format!("cp precious keel://{name}/dropped"));
+                scene.run("una", &format!("rm -r keel://{name}"));
+                scene.run("una", &format!("project rm --erase-history {name}"));
+            }
+            scene.await_spares();
+        });
+    }
+}
+
+fn address(name: &str, project: ProjectId) -> String {
+    format!("keel://{name}~{:x}", project.0)
+}
+
+#[test]
+fn a_removal_that_a_ring_has_lost_is_finished_if_that_erases_no_save() {
+    let mut scene = Scene::new();
+    let names = ["empty", "full", "late", "past", "theirs"];
+    let ids = names.map(|name| scene.create(name));
+    let [empty, full, late, past, theirs] = std::array::from_fn(|at| address(names[at], ids[at]));
+    scene.run("una", "cp precious keel://full/a");
+    scene.run("una", "cp precious keel://past/a");
+    scene.run("una", "rm keel://past/a");
+    scene.lose_removals(&names);
+    scene.call(async |una| {
+        una.save(&Key::new(ids[2], "a"), "precious".into(), Condition::Always).await.unwrap().saved().unwrap()
+    });
+
+    // A member's profile takes no ring's word for a name, and says where the files are for as long as there are any.
+    fails(&mut scene.keel("ada", "cp precious keel://empty/b"), 3, "no project named");
+    for _ in 0..2 {
+        fails(&mut scene.keel("ada", "cp precious keel://full/b"), 3, &full);
+    }
+
+    assert_eq!(scene.says("una", "project create empty", 0), "");
+    scene.run("una", "cp precious keel://empty/new");
+    fails(&mut scene.keel("una", &format!("ls {empty}")), 6, "may not read");
+
+    for (name, old) in [("full", &full), ("late", &late), ("past", &past)] {
+        assert!(scene.says("una", &format!("project create {name}"), 0).contains(old), "{name}");
+        scene.run("una", &format!("cp precious keel://{name}/new"));
+        assert_eq!(scene.run("una", &format!("ls keel://{name}")), "new\n");
+        fails(&mut scene.keel("ada", &format!("cp precious keel://{name}/b")), 6, old);
+        assert_eq!(scene.run("ada", &format!("cat --version 1 {old}/a")), "precious");
+    }
+
+    // Only an owner can freeze it. Until one does, its ring would confirm the name of a project that is not private.
+    fails(&mut scene.keel("ada", "project create theirs --private"), 4, &theirs);
+    scene.run("una", &format!("project rm {theirs}"));
+    scene.run("ada", "project create theirs --private");
+
+    // The advice works.
+    fails(&mut scene.keel("ada", &format!("cp precious {full}/b")), 2, "no new files");
+    fails(&mut scene.keel("una", &format!("project rm --erase-history {full}")), 4, &full);
+    scene.run("ada", &format!("cp -r {full} rescued"));
+    assert_eq!(fs::read(scene.0.path("rescued/a")).unwrap(), b"precious");
+    scene.run("una", &format!("rm -r {full}"));
+    scene.run("una", &format!("project rm --erase-history {full}"));
+    fails(&mut scene.keel("una", &format!("ls {full}")), 6, "may not read");
+    assert_eq!(scene.run("una", "cat keel://full/new"), "precious");
+}
+
+#[test]
+fn a_split_project_that_is_left_behind_keeps_its_files_within_reach() {
+    let mut scene = Scene::new();
+    let project = scene.create("reef");
+    let old = address("reef", project);
+    for line in ["cp precious keel://reef/a", "cp precious keel://reef/z", "rm keel://reef/z"] {
+        scene.run("una", line);
+    }
+    succeeds(&mut scene.0.order(&["split", "--at", "reef/m"]));
+    scene.lose_removals(&["reef"]);
+
+    fails(&mut scene.keel("una", "project rm reef"), 3, &old);
+    fails(&mut scene.keel("una", &format!("project rm --erase-history {old}")), 4, &old);
+    assert_eq!(scene.run("una", &format!("cat --version 1 {old}/z")), "precious");
+
+    // The first ring erases its part, as one does that has lost nothing.
+    scene.run("una", &format!("rm {old}/a"));
+    scene.call(async |una| {
+        let (first, last) = (Key::new(project, ""), Key::new(project, "z"));
+        una.save(&last, "late".into(), Condition::Always).await.unwrap().saved().unwrap();
+        let freeze = una.prepare(first.clone(), Op::Freeze(History::Erase)).unwrap();
+        una.submit(&freeze).await.unwrap().saved().unwrap();
+        let removal = una.prove(removal_key(project), Recency::Fresh).await.unwrap();
+        una.import(removal, &KeyRange { start: first.clone(), end: first }).await.unwrap();
+    });
+    fails(&mut scene.keel("ada", "ls keel://reef"), 3, &old);
+    scene.run("ada", &format!("cp -r {old} rescued"));
+    assert_eq!(fs::read(scene.0.path("rescued/z")).unwrap(), b"late");
+    scene.run("una", &format!("rm -r {old}"));
+    scene.run("una", &format!("project rm --erase-history {old}"));
+    fails(&mut scene.keel("una", &format!("ls {old}")), 6, "may not read");
+}
+
+#[test]
+fn a_project_that_the_catalog_lost_hides_no_later_project() {
+    let mut scene = Scene::new();
+    scene.lose(&SPARES, |scene| {
+        for line in ["create reef", "rm reef", "create reef", "create atoll", "rm atoll"] {
+            scene.run("una", &format!("project {line}"));
+        }
+        // A lookup is anonymous, so Ada's profile has the records, and no floor that would show their loss.
+        scene.run("ada", "project forget reef");
+        scene.run("ada", "project forget atoll");
+    });
+    for name in ["reef", "atoll"] {
+        scene.run("una", &format!("project create {name}"));
+        scene.run("una", &format!("cp precious keel://{name}/a"));
+        scene.run("una", &format!("share {name} ada"));
+    }
+    scene.run("ada", "project ls");
+    assert!(
+        scene.run("ada", "project ls --max-stale 1h").contains("atoll"),
+        "the lost removal hid the project"
+    );
+    fails(&mut scene.keel("ada", "cat keel://reef/a"), 6, "keel project forget reef");
+    scene.run("ada", "project forget reef");
+    // Each command starts from the profile's file, so the new record has replaced the lost one there too.
+    assert_eq!(scene.run("ada", "cat --max-stale 1h keel://reef/a"), "precious");
+}
