@@ -42,7 +42,7 @@ impl Known {
         Self { number: version.number, recovery, record: Record::from_metadata(&version.metadata) }
     }
 
-    /// Rule W15: a version that was read after a recovery of the catalog replaces any from before.
+    /// Rule W17: a version that was read after a recovery of the catalog replaces any from before.
     fn is_newer_than(&self, other: &Self) -> bool {
         match (&self.record, &other.record) {
             (Some(Record::Announcement(ours)), Some(Record::Announcement(theirs)))
@@ -568,5 +568,34 @@ impl User {
         let answer =
             Answer { epoch_changes, certificate: found.certificate.into_inner(), proof: found.proof };
         Fact { path: key.path, answer }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keel_proof::catalog::Announcement;
+
+    use super::*;
+
+    fn zeroed<T: BorshDeserialize>() -> T {
+        T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+    }
+
+    #[test]
+    fn a_recovery_of_the_catalog_brings_back_no_retired_keys() {
+        let announced = |epoch| {
+            let mut announcement: Announcement = zeroed();
+            announcement.committee.epoch = Epoch(epoch);
+            Record::Announcement(announcement.into())
+        };
+        for (lost, kept) in [
+            (Record::Administrators(zeroed()), Record::Administrators(zeroed())),
+            (Record::Departure(zeroed()), Record::Server(zeroed())),
+            (announced(5), announced(4)),
+        ] {
+            let lost = Known { number: VersionNumber(2), recovery: Epoch(0), record: Some(lost) };
+            let kept = Known { number: VersionNumber(1), recovery: Epoch(1), record: Some(kept) };
+            assert!(lost.is_newer_than(&kept) && !kept.is_newer_than(&lost));
+        }
     }
 }

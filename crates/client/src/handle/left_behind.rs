@@ -1,5 +1,5 @@
 //! Projects that have lost their name and that a ring still has, because a recovery dropped a step of their removal
-//! (rule W14).
+//! (rule W16).
 //!
 //! The ring goes on taking saves in such a project, and goes on confirming its name. So after a recovery a client asks
 //! the catalog about the name again. The project's files are kept, and are reached by its id.

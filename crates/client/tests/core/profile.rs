@@ -54,6 +54,24 @@ async fn a_damaged_memory_is_an_error_and_not_a_fresh_start() {
     assert!(profile.connect().is_err_and(|error| error.to_string().contains("is damaged")));
 }
 
+#[tokio::test]
+async fn a_memory_of_an_earlier_format_is_refused_and_left_as_it_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
+    let user = profile.connect().unwrap();
+    user.session().raise(RingId(1), floor(7));
+    profile.remember(&user).unwrap();
+
+    let path = folder.path().join("memory");
+    let old = fs::read_to_string(&path).unwrap().replacen('4', "3", 1);
+    fs::write(&path, &old).unwrap();
+    for error in [profile.connect().err().unwrap(), profile.remember(&user).unwrap_err()] {
+        let said = error.to_string();
+        assert!(said.contains("it is in format 3") && said.contains("remove it"), "{said}");
+    }
+    assert_eq!(fs::read_to_string(&path).unwrap(), old);
+}
+
 const MOVER: ServerId = ServerId(0);
 
 /// Has the catalog publish a new address of one server, in place of this version of its record. Returns the file that a
@@ -110,6 +128,30 @@ async fn a_founding_file_brings_a_profile_forward_and_never_back() {
     let addresses = [0, 1, 0, 2].map(|at| address_after(folder.path(), &files[at]).unwrap());
     assert_eq!(addresses, ["old:1", "new:1", "new:1", "new:1"]);
     assert_eq!(Profile::open(&folder).unwrap().directory().directory_file(), files[1]);
+}
+
+#[tokio::test]
+async fn only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record() {
+    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
+    catalog.certify(START, None);
+    let (mut liars, mut recovered) = (catalog.fork(), catalog.fork());
+    moved(&mut catalog, 0, "lost:1");
+    let lost = moved(&mut catalog, 1, "lost:2");
+    assert_eq!(address_after(folder.path(), &lost).unwrap(), "lost:2");
+
+    let deceived = tempfile::tempdir().unwrap();
+    address_after(deceived.path(), &lost).unwrap();
+    let id = liars.epoch_chain.committee().members[0].server.0;
+    let member = secret("identity", id);
+    let voting = OfferedKey::new(&secret("new voting", id), member.public());
+    liars.apply(&member, "", Op::Rekey { epoch: Epoch(0), voting });
+    assert_eq!(liars.epoch_chain.committee().epoch, Epoch(1));
+    assert_eq!(address_after(deceived.path(), &moved(&mut liars, 0, "liars:1")).unwrap(), "lost:2");
+
+    recovered.recover();
+    let files = [moved(&mut recovered, 0, "new:1"), moved(&mut recovered, 1, "new:2"), lost];
+    let addresses = [0, 2, 1, 0].map(|at| address_after(folder.path(), &files[at]).unwrap());
+    assert_eq!(addresses, ["new:1", "new:1", "new:2", "new:2"]);
 }
 
 #[tokio::test]
