@@ -1,6 +1,6 @@
 # K60d: a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
 
-**State:** narrowed
+**State:** fixed
 
 ## How it showed
 
@@ -13,17 +13,23 @@ A profile keeps the catalog's record with the highest number, and such a recover
 
 ## Fix
 
-A fresh lookup of a name forgets a removal that was known before it began, if its answer shows that the catalog lacks that removal (`client/src/handle/catalog.rs`).
+At first, a fresh lookup only forgot a removal that the catalog lacked. That stays, for a catalog that has no version of the name at all. It left every other dropped record, and any listing that was not fresh.
+
+Each remembered record now has the epoch that the catalog's last recovery began, and records are ordered by that and then by number: rule W17 of [the protocol](../../docs/protocol.md#changes-to-several-rings), in `client/src/handle/catalog.rs`.
+The header's own epoch would not do, since the catalog's members can certify a handover by themselves. A profile that learns of the recovery looks its names up again, and says where a lost project's files are ([K60e](K60e.md)).
+The first case was run again with real processes, and the profile read the new project's file.
 
 ## Cost
 
-The profile's file keeps the lost removal, so each command looks that name up again, and needs the catalog's quorum for it.
+- The profile's memory has format 4. A file of format 3 is refused and left as it is, since nothing says after which recovery its records were read.
+- A dropped change of administrators, removal of a server or announcement still holds in a profile that saw it, on purpose: the keys that it retired may have been stolen.
+- A project whose claim was dropped keeps its name in a profile that knew it, until another takes the name. Each command then looks the name up.
+- If its ring was not recovered too, such a profile can go on using it for up to an hour more, until it next reads the catalog's layout.
 
 ## Tests
 
-`a_removal_that_the_catalog_lost_hides_no_later_project` in `cli/tests/cluster/projects.rs`. It renumbers what the profile remembers, and runs no recovery. Planted: `lost-removal-hides-a-project`.
+`a_project_that_the_catalog_lost_hides_no_later_project` in `cli/tests/cluster/lost_names.rs` replaces the expected failure of that name, which renumbered a profile's file and ran no recovery. It recovers a real catalog, and covers a lost project and a lost removal.
+`a_removal_that_the_catalog_lost_hides_no_later_project` in `cli/tests/cluster/projects.rs` shows the first fix.
+`only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record` and `a_memory_of_an_earlier_format_is_refused_and_left_as_it_is` are in `client/tests/core/profile.rs`, and `a_recovery_of_the_catalog_brings_back_no_retired_keys` is beside the code.
 
-## Still open
-
-A dropped record that is not a removal still hides later ones with no higher number, and so does a dropped removal in a listing that is not fresh. `a_project_that_the_catalog_lost_hides_no_later_project` is expected to fail, and shows the first.
-Forgetting such a record in one command would not last, since the profile's file is merged by number too. Each record would have to be kept with the catalog's epoch, which changes that file's format, and was not tried.
+Planted: `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `recovery-brings-back-retired-keys` and `recovery-brings-back-a-retired-epoch`.

@@ -1,6 +1,6 @@
 # K60e: a recovery that drops a project's freeze leaves its removal unfinished for good
 
-**State:** open
+**State:** fixed
 
 ## How it showed
 
@@ -18,14 +18,36 @@ It was then brought about on purpose. One member of the project's ring was stopp
 A ring erases a project only if it has frozen it, so that a forged catalog certificate erases nothing. The recovery drops the freeze, and the ring then refuses the catalog's decision as invalid (`follow_removal` in `execution/src/removal.rs`).
 A creation claims the name, and then brings the previous project's removal to its rings, so it fails there. Nothing freezes the old project again.
 
+The member's profile asked only the ring whether the project still had its name.
+
 ## Fix
 
-None has been tried. The ring cannot just take the catalog's word, and it may have live files again. A creation that went on regardless would leave the old project in use.
+The rings are unchanged, and the client follows rule W16 of [the protocol](../../docs/protocol.md#changes-to-several-rings).
+
+- A creation that a recovered ring refuses freezes the old project again, and has it erased, if no ring has any version of it. Otherwise, or if the creator is no owner of it, the creation goes on, and says what was left behind.
+  A private creation fails with that message instead, since the old ring could confirm the name to someone who then sends plain bytes.
+- After a recovery of a project's ring or of the catalog, a profile looks the name up again, once. If the name is gone or is another's, and the old project has versions, each use of the name says where they are, until `project forget`.
+- `keel://NAME~ID` reaches the old project: to list, copy and delete its files, and for `project rm`. Its listing passes over rings that have erased their part.
+
+Two other ways were weighed and not tried. A recovered ring could erase an empty project, or refuse saves, on the catalog's word. Either gives a forged certificate a power that it lacks now.
+
+The first case was run again with real processes. All three creations succeeded, the save under the name worked, and the member's save was refused with exit code 6. In a second run the old projects had files, one was private,
+and a member's S3 gateway ran throughout. The gateway refused the next save, both users read the files by the address, and the owner ended both projects as the message says.
 
 ## Cost
 
-None.
+- The profile's memory has format 4.
+- Each profile makes two reads of the catalog for each name after a recovery. It repeats them in each command until it has read the recovery's announcement, which it does within an hour.
+- If the catalog has no quorum then, each command waits up to 2 s for it, and a gateway does so once a minute for each project.
+- If no copy of the catalog shows the removal in that time, the member's save goes to the old project, since projects must work without the catalog. It is kept, and the member is told where once a copy answers.
+- The gateways refuse the name, and give no way to the old files. Nor does the error for a private project whose name another has taken, though the creator is told.
 
 ## Tests
 
-`a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal` in `execution/tests/execution/removal.rs` is expected to fail. It shows the ring's refusal. No test in CI shows what the commands then do.
+In `cli/tests/cluster/lost_names.rs`, with real recoveries: `a_removal_that_a_ring_has_lost_is_finished_if_that_erases_no_save` and `a_split_project_that_is_left_behind_keeps_its_files_within_reach`.
+`a_forged_removal_gets_no_owner_to_freeze_a_project` is in `client/tests/core/private_projects.rs`.
+
+`a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal` in `execution/tests/execution/removal.rs` was the expected failure. It demanded that the ring take the decision with no new freeze, which it cannot tell from a forgery.
+It now demands the refusal, and then the erasure after an owner's freeze.
+
+Planted: `name-outlives-a-recovery`, `lost-freeze-is-not-made-again`, `lost-freeze-erases-old-versions`, `lost-freeze-erases-part-of-a-project`, `name-is-private-beside-a-plain-project` and `forged-removal-is-frozen-for`.
