@@ -21,7 +21,7 @@ The first case was run again with real processes, and the profile read the new p
 
 ## Cost
 
-- The profile's memory has format 4. A file of format 3 is refused and left as it is, since nothing says after which recovery its records were read.
+- The profile's memory has format 4. A file of format 3 is still read. Its records count as read after the last recovery that it knows, so that none is rolled back. One that this recovery had dropped is then mended only by removing the file.
 - A dropped change of administrators, removal of a server or announcement still holds in a profile that saw it, on purpose: the keys that it retired may have been stolen.
 - A project whose claim was dropped keeps its name in a profile that knew it, until another takes the name. Each command then looks the name up.
 - If its ring was not recovered too, such a profile can go on using it for up to an hour more, until it next reads the catalog's layout.
@@ -30,6 +30,6 @@ The first case was run again with real processes, and the profile read the new p
 
 `a_project_that_the_catalog_lost_hides_no_later_project` in `cli/tests/cluster/lost_names.rs` replaces the expected failure of that name, which renumbered a profile's file and ran no recovery. It recovers a real catalog, and covers a lost project and a lost removal.
 `a_removal_that_the_catalog_lost_hides_no_later_project` in `cli/tests/cluster/projects.rs` shows the first fix.
-`only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record` and `a_memory_of_an_earlier_format_is_refused_and_left_as_it_is` are in `client/tests/core/profile.rs`, and `a_recovery_of_the_catalog_brings_back_no_retired_keys` is beside the code.
+`only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record` and `a_memory_of_the_format_before_keeps_its_floors_and_its_records` are in `client/tests/core/profile.rs`, and `a_recovery_of_the_catalog_brings_back_no_retired_keys` is beside the code.
 
-Planted: `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `recovery-brings-back-retired-keys` and `recovery-brings-back-a-retired-epoch`.
+Planted: `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `earlier-memory-is-rolled-back`, `recovery-brings-back-retired-keys` and `recovery-brings-back-a-retired-epoch`.

@@ -33,6 +33,7 @@ Two other ways were weighed and not tried. A recovered ring could erase an empty
 
 The first case was run again with real processes. All three creations succeeded, the save under the name worked, and the member's save was refused with exit code 6. In a second run the old projects had files, one was private,
 and a member's S3 gateway ran throughout. The gateway refused the next save, both users read the files by the address, and the owner ended both projects as the message says.
+In a third, the catalog had no quorum after the recovery. The member's save in the removed project failed with exit code 5, and a save in another project of that ring took 2.0 s.
 
 ## Cost
 

@@ -18,7 +18,7 @@ use keel_proof::{
 use keel_proof::{EpochChain, EpochChange, Time, Unreadable, Verifier};
 
 use crate::core::Floor;
-use crate::handle::{Rechecked, Records};
+use crate::handle::{NumberedRecords, Rechecked, Records};
 use crate::private::trust::Trust;
 use crate::{Client, Error, User};
 
@@ -31,8 +31,6 @@ const SITE: &str = "site";
 const MEMORY: &str = "memory";
 const TRUST: &str = "private-projects";
 const LOCK: &str = "lock";
-
-const TO_DO_WITHOUT_MEMORY: &str = "remove it, and read fresh until each project has been read once";
 
 #[derive(Clone)]
 pub struct Profile {
@@ -56,6 +54,28 @@ struct Memory {
 impl Document for Memory {
     const KIND: &'static str = "memory";
     const FORMAT: u32 = 4;
+}
+
+/// The `memory` file in format 3, which is still read, so that its floors are not lost.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EarlierMemory {
+    floors: BTreeMap<RingId, Floor>,
+    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
+    records: NumberedRecords,
+    confirmation_due: Time,
+}
+
+impl Document for EarlierMemory {
+    const KIND: &'static str = Memory::KIND;
+    const FORMAT: u32 = 3;
+}
+
+impl From<EarlierMemory> for Memory {
+    fn from(EarlierMemory { floors, epoch_changes, records, confirmation_due }: EarlierMemory) -> Self {
+        let catalog = epoch_changes.get(&RingId::CATALOG).map_or(&[][..], |(_, changes)| changes);
+        let records = Records::of_numbered(records, catalog);
+        Self { floors, epoch_changes, records, rechecked: Rechecked::default(), confirmation_due }
+    }
 }
 
 impl Profile {
@@ -297,7 +317,16 @@ fn read<T>(folder: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Option<T>) ->
 
 /// Reads the `memory` file. Damage is an error, since starting afresh would silently let reads go backward.
 fn read_memory(folder: &Path) -> Result<Memory, Error> {
-    if folder.join(MEMORY).exists() { document(folder, MEMORY) } else { Ok(Memory::default()) }
+    if !folder.join(MEMORY).exists() {
+        return Ok(Memory::default());
+    }
+    let either = |bytes: &[u8]| match Memory::from_text(bytes) {
+        Err(Unreadable::Format { found: EarlierMemory::FORMAT, .. }) => {
+            EarlierMemory::from_text(bytes).map(Memory::from)
+        }
+        read => read,
+    };
+    read(folder, MEMORY, |bytes| Some(either(bytes)))?.map_err(|why| unreadable(folder, MEMORY, why))
 }
 
 fn path_in(variable: &str) -> Option<PathBuf> {
@@ -321,21 +350,21 @@ fn parse<T: FromStr>(bytes: &[u8]) -> Option<T> {
 }
 
 fn document<T: Document>(folder: &Path, name: &str) -> Result<T, Error> {
-    read(folder, name, |bytes| Some(T::from_text(bytes)))?.map_err(|why| match why {
-        Unreadable::Format { found, known } if name == MEMORY && found < known => {
-            let why = format!("{why}; {TO_DO_WITHOUT_MEMORY}");
-            Error::io(format!("cannot read {}", folder.join(name).display()))(io::Error::other(why))
-        }
+    read(folder, name, |bytes| Some(T::from_text(bytes)))?.map_err(|why| unreadable(folder, name, why))
+}
+
+fn unreadable(folder: &Path, name: &str, why: Unreadable) -> Error {
+    match why {
         Unreadable::Format { .. } => {
             Error::io(format!("cannot read {}", folder.join(name).display()))(io::Error::other(why))
         }
         _ => damaged(folder, name),
-    })
+    }
 }
 
 fn damaged(folder: &Path, name: &str) -> Error {
     let advice = match name {
-        MEMORY => TO_DO_WITHOUT_MEMORY,
+        MEMORY => "remove it, and read fresh until each project has been read once",
         TRUST => "remove it, and run `keel project accept` again for each private project",
         _ => "restore it from a copy",
     };

@@ -26,6 +26,9 @@ const LAYOUT_PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Records(BTreeMap<String, Known>);
 
+/// Records as an earlier format of the profile has them, with only their numbers.
+pub(crate) type NumberedRecords = BTreeMap<String, (VersionNumber, Option<Record>)>;
+
 /// One version of a record.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Known {
@@ -88,6 +91,17 @@ impl Records {
             Some((known.record.as_ref()?.key().path, known))
         };
         Self(versions.into_iter().filter_map(entry).collect())
+    }
+
+    /// ⚠ Each counts as read after the last of the catalog's known epoch changes, so that no old copy replaces it.
+    pub(crate) fn of_numbered(records: NumberedRecords, epoch_changes: &[EpochChange]) -> Self {
+        let recovery = last_recovery(epoch_changes, Epoch(u64::MAX));
+        Self(
+            records
+                .into_iter()
+                .map(|(path, (number, record))| (path, Known { number, recovery, record }))
+                .collect(),
+        )
     }
 
     pub(crate) fn of_layout(layout: &ProvenLayout) -> Self {

@@ -39,7 +39,7 @@ use crate::Error;
 use crate::core::{Core, Done, Operation, Session, Windows};
 use crate::driver::{Driver, lock};
 pub use calls::Applied;
-pub(crate) use catalog::Records;
+pub(crate) use catalog::{NumberedRecords, Records};
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
 pub use groups::MissedRings;

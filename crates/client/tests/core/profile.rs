@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -52,24 +53,6 @@ async fn a_damaged_memory_is_an_error_and_not_a_fresh_start() {
     bytes[52] ^= 1;
     fs::write(&path, bytes).unwrap();
     assert!(profile.connect().is_err_and(|error| error.to_string().contains("is damaged")));
-}
-
-#[tokio::test]
-async fn a_memory_of_an_earlier_format_is_refused_and_left_as_it_is() {
-    let folder = tempfile::tempdir().unwrap();
-    let profile = Profile::create(&folder, &founding(), &owner(), HOME).unwrap();
-    let user = profile.connect().unwrap();
-    user.session().raise(RingId(1), floor(7));
-    profile.remember(&user).unwrap();
-
-    let path = folder.path().join("memory");
-    let old = fs::read_to_string(&path).unwrap().replacen('4', "3", 1);
-    fs::write(&path, &old).unwrap();
-    for error in [profile.connect().err().unwrap(), profile.remember(&user).unwrap_err()] {
-        let said = error.to_string();
-        assert!(said.contains("it is in format 3") && said.contains("remove it"), "{said}");
-    }
-    assert_eq!(fs::read_to_string(&path).unwrap(), old);
 }
 
 const MOVER: ServerId = ServerId(0);
@@ -183,4 +166,42 @@ fn a_directory_keeps_its_proof_of_records_that_a_recovery_lost() {
     let empty = listed(&recovered.certify(START, None)).open().unwrap();
     assert!(directory.adopt(Arc::clone(&empty.layouts()[0])));
     assert_eq!(directory.directory_file().open().unwrap().servers[&MOVER].address, "lost:1");
+}
+
+/// A profile's `memory` in format 3.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+struct EarlierMemory {
+    floors: BTreeMap<RingId, Floor>,
+    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
+    records: BTreeMap<String, (VersionNumber, Option<Record>)>,
+    confirmation_due: Time,
+}
+
+impl Document for EarlierMemory {
+    const KIND: &'static str = "memory";
+    const FORMAT: u32 = 3;
+}
+
+#[tokio::test]
+async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
+    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
+    catalog.certify(START, None);
+    catalog.recover();
+    let old = moved(&mut catalog, 0, "old:1");
+    let new = Record::Server(Server { address: "new:1".into(), ..catalog.directory.servers[&MOVER].clone() });
+    let memory = EarlierMemory {
+        floors: [(RingId(1), floor(7))].into(),
+        epoch_changes: [(RingId::CATALOG, (Epoch(1), catalog.epoch_chain.since(Epoch(0)).to_vec()))].into(),
+        records: [(new.key().path, (VersionNumber(2), Some(new)))].into(),
+        confirmation_due: Time(0),
+    };
+    fs::write(folder.path().join("memory"), memory.to_text()).unwrap();
+    for _ in 0..2 {
+        assert_eq!(address_after(folder.path(), &old).unwrap(), "new:1");
+        let profile = Profile::open(&folder).unwrap();
+        let user = profile.connect().unwrap();
+        assert_eq!(user.session().floor(RingId(1)), floor(7));
+        user.session().raise(RingId(2), floor(1));
+        profile.remember(&user).unwrap();
+    }
 }
