@@ -53,16 +53,19 @@ impl Known {
             {
                 ours.committee.epoch > theirs.committee.epoch
             }
-            _ if self.retires_keys() || other.retires_keys() => {
+            // ⚠ Retired keys may have been stolen since, so an older version must not bring them back.
+            (Some(Record::Administrators(_)), _) | (_, Some(Record::Administrators(_))) => {
                 (self.number, self.recovery) > (other.number, other.recovery)
+            }
+            // A removal is final, so it is the later of the two whatever their numbers.
+            (Some(Record::Departure(ours)), Some(Record::Server(theirs)))
+            | (Some(Record::Server(ours)), Some(Record::Departure(theirs)))
+                if ours.identity == theirs.identity =>
+            {
+                matches!(self.record, Some(Record::Departure(_)))
             }
             _ => (self.recovery, self.number) > (other.recovery, other.number),
         }
-    }
-
-    /// ⚠ Retired keys may have been stolen since, so an older version must not bring them back.
-    fn retires_keys(&self) -> bool {
-        matches!(self.record, Some(Record::Administrators(_) | Record::Departure(_)))
     }
 }
 
@@ -611,5 +614,25 @@ mod tests {
             let kept = Known { number: VersionNumber(1), recovery: Epoch(1), record: Some(kept) };
             assert!(lost.is_newer_than(&kept) && !kept.is_newer_than(&lost));
         }
+    }
+
+    #[test]
+    fn a_servers_removal_is_final_on_either_side_of_a_recovery() {
+        let known = |number, recovery, record| Known {
+            number: VersionNumber(number),
+            recovery: Epoch(recovery),
+            record: Some(record),
+        };
+        // The server's address has changed since its removal was lost, or had changed in what was lost.
+        for (removed_in, listed_in) in [(0, 1), (1, 0)] {
+            let removed = known(2, removed_in, Record::Departure(zeroed()));
+            let listed = known(3, listed_in, Record::Server(zeroed()));
+            assert!(removed.is_newer_than(&listed) && !listed.is_newer_than(&removed));
+        }
+        // The catalog has lost all of that server, and has given its id to another.
+        let another = keel_proof::Server { identity: keel_proof::PublicKey([1; 32]), ..zeroed() };
+        let (removed, listed) =
+            (known(2, 0, Record::Departure(zeroed())), known(1, 1, Record::Server(another)));
+        assert!(listed.is_newer_than(&removed) && !removed.is_newer_than(&listed));
     }
 }
