@@ -75,7 +75,7 @@ impl Scene {
     }
 
     /// Of the members, only one survives, which has missed all that `meanwhile` does. So have `absent`.
-    fn lose(&mut self, absent: &[&str], meanwhile: impl FnOnce(&Self)) {
+    fn fail(&mut self, absent: &[&str], meanwhile: impl FnOnce(&Self)) {
         self.0.await_all_well();
         self.await_spares();
         ["a-1"].iter().chain(absent).for_each(|name| _ = self.0.stop(name, Signal::TERM));
@@ -85,9 +85,14 @@ impl Scene {
             self.0.start(name);
             eventually("it listens", || !self.0.get(name, "/health").is_empty());
         }
-        succeeds(&mut self.0.order(&["recover", "--lost", "b-1,c-1,d-1"]));
         // Una has seen what was lost, and accepts that.
         fs::remove_file(self.0.path("una").join("memory")).unwrap();
+    }
+
+    /// As [`Self::fail`], and every ring is then recovered.
+    fn lose(&mut self, absent: &[&str], meanwhile: impl FnOnce(&Self)) {
+        self.fail(absent, meanwhile);
+        succeeds(&mut self.0.order(&["recover", "--lost", "b-1,c-1,d-1"]));
     }
 
     /// The rings lose the removal of these projects, and the catalog keeps it.
@@ -213,4 +218,18 @@ fn a_project_that_the_catalog_lost_hides_no_later_project() {
     scene.run("ada", "project forget reef");
     // Each command starts from the profile's file, so the new record has replaced the lost one there too.
     assert_eq!(scene.run("ada", "cat --max-stale 1h keel://reef/a"), "precious");
+}
+
+#[test]
+fn a_plain_read_shows_no_file_of_a_project_that_has_lost_its_name() {
+    let mut scene = Scene::new();
+    let [reef, _] = ["reef", "atoll"].map(|name| address(name, scene.create(name)));
+    scene.run("una", "cp precious keel://reef/a");
+    scene.run("una", "cp precious keel://atoll/a");
+    scene.lose_removals(&["reef", "atoll"]);
+
+    // This answer is the first that shows Ada's profile the recovery.
+    fails(&mut scene.keel("ada", "cat --max-stale 1h keel://reef/a"), 3, "has been removed");
+    fails(&mut scene.keel("ada", "ls --max-stale 1h keel://atoll"), 3, "has been removed");
+    assert_eq!(scene.run("ada", &format!("cat --max-stale 1h {reef}/a")), "precious");
 }

@@ -96,6 +96,21 @@ impl User {
         has_name().then_some(()).ok_or_else(removed)
     }
 
+    /// Fails if a recovery has left this project without its name. A plain read has no confirmation before it, so its
+    /// own answer may be the first to show the recovery. This applies only to a project that was found by
+    /// [`Self::project`].
+    pub(super) async fn require_name_after_plain_read(&self, project: ProjectId) -> Result<(), Error> {
+        let is_named = self.private.confirmed.lock().contains_key(&project);
+        if !is_named || self.client.recoveries(project).is_empty() {
+            return Ok(());
+        }
+        let Some(name) = self.client.name_of(project) else { return Ok(()) };
+        Box::pin(self.recheck_name(project, &name)).await;
+        let has_name = self.client.known_project(&name).is_some_and(|known| known.id == project);
+        let removed = || Error::NotFound(format!("the project {name:?} that you knew has been removed"));
+        has_name.then_some(()).ok_or_else(removed)
+    }
+
     /// As [`Self::look_up`]. If the project that the name meant has files that a recovery left behind, this fails and
     /// says where they are, until the user forgets that project.
     async fn look_up_unless_left(&self, name: &str, recency: Recency) -> Result<Project, Error> {

@@ -226,8 +226,15 @@ impl User {
         if !borsh::object_length(&query).is_ok_and(|bytes| bytes <= QUERY_BYTES) {
             return Err(Error::Invalid(Invalid::Malformed("a path may have at most 1024 bytes")));
         }
+        let is_of_files = matches!(
+            query,
+            Query::Latest(_) | Query::Version(..) | Query::History { .. } | Query::List { .. }
+        );
         let done = self.run(key, Operation::Read { query, span, recency }, READ_PATIENCE).await?;
         let Done::Read(reading) = done else { unreachable!("a read ends in a reading") };
+        if is_of_files && ![Recency::Fresh, Recency::NEVER_BACKWARD].contains(&recency) {
+            self.require_name_after_plain_read(key.project).await?;
+        }
         Ok(reading.split())
     }
 }
