@@ -1,6 +1,6 @@
 # K60d: a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -19,17 +19,29 @@ Each remembered record now has the epoch that the catalog's last recovery began,
 The header's own epoch would not do, since the catalog's members can certify a handover by themselves. A profile that learns of the recovery looks its names up again, and says where a lost project's files are ([K60e](K60e.md)).
 The first case was run again with real processes, and the profile read the new project's file.
 
+An attack on the fix found that a server's removal went by its number. So a change of that server's address on the other side of the recovery could undo the removal, or hide it. A removal now comes after every other record of that server.
+
 ## Cost
 
-- The profile's memory has format 4. A file of format 3 is still read. Its records count as read after the last recovery that it knows, so that none is rolled back. One that this recovery had dropped is then mended only by removing the file.
+- The profile's memory has format 4. A file of format 3 is still read. Its records count as read after the last recovery that it knows, so that none is rolled back.
 - A dropped change of administrators, removal of a server or announcement still holds in a profile that saw it, on purpose: the keys that it retired may have been stolen.
 - A project whose claim was dropped keeps its name in a profile that knew it, until another takes the name. Each command then looks the name up.
-- If its ring was not recovered too, such a profile can go on using it for up to an hour more, until it next reads the catalog's layout.
+
+## What is left
+
+Both break P19, and let a save go where nobody else looks for it.
+
+- If the dropped project's ring was not recovered too, nothing shows a profile the recovery until it next reads the catalog, which can take an hour. It uses that project meanwhile, though another has the name.
+  Only a read of the catalog in every command would close that, and it was not tried.
+- A file of format 3 that knows the recovery does not say which of its records were read before it. A dropped one hides the later ones until the file is removed. To count them all as read before it would let an old copy roll the others back.
 
 ## Tests
 
 `a_project_that_the_catalog_lost_hides_no_later_project` in `cli/tests/cluster/lost_names.rs` replaces the expected failure of that name, which renumbered a profile's file and ran no recovery. It recovers a real catalog, and covers a lost project and a lost removal.
 `a_removal_that_the_catalog_lost_hides_no_later_project` in `cli/tests/cluster/projects.rs` shows the first fix.
-`only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record` and `a_memory_of_the_format_before_keeps_its_floors_and_its_records` are in `client/tests/core/profile.rs`, and `a_recovery_of_the_catalog_brings_back_no_retired_keys` is beside the code.
+`only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record` and `a_memory_of_the_format_before_keeps_its_floors_and_its_records` are in `client/tests/core/profile.rs`, and `a_recovery_of_the_catalog_brings_back_no_retired_keys` and `a_servers_removal_is_final_on_either_side_of_a_recovery` are beside the code.
 
-Planted: `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `earlier-memory-is-rolled-back`, `recovery-brings-back-retired-keys` and `recovery-brings-back-a-retired-epoch`.
+Two that are expected to fail show what is left: `a_name_means_its_new_project_at_once_if_only_the_catalog_was_recovered` in `lost_names.rs`, and `a_lost_project_in_an_earlier_memory_hides_no_later_project` in `projects.rs`.
+The second is the earlier expected failure, unchanged but for its name.
+
+Planted: `lost-removal-hides-a-project`, `lost-record-hides-a-later-one`, `handover-rolls-a-record-back`, `earlier-memory-is-rolled-back`, `recovery-brings-back-retired-keys`, `recovery-brings-back-a-removed-server` and `recovery-brings-back-a-retired-epoch`.

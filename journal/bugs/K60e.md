@@ -1,6 +1,6 @@
 # K60e: a recovery that drops a project's freeze leaves its removal unfinished for good
 
-**State:** fixed
+**State:** narrowed
 
 ## How it showed
 
@@ -35,20 +35,28 @@ The first case was run again with real processes. All three creations succeeded,
 and a member's S3 gateway ran throughout. The gateway refused the next save, both users read the files by the address, and the owner ended both projects as the message says.
 In a third, the catalog had no quorum after the recovery. The member's save in the removed project failed with exit code 5, and a save in another project of that ring took 2.0 s.
 
+An attack on the fix found that a read with `--max-stale` looked no name up, so a profile that made only such reads was shown the old project for good. Such a read now looks the name up after its answer, and fails if the name is gone.
+
 ## Cost
 
 - The profile's memory has format 4.
 - Each profile makes two reads of the catalog for each name after a recovery. It repeats them in each command until it has read the recovery's announcement, which it does within an hour.
-- If the catalog has no quorum then, each command waits up to 2 s for it, and a gateway does so once a minute for each project.
-- If no copy of the catalog shows the removal in that time, the member's save goes to the old project, since projects must work without the catalog. It is kept, and the member is told where once a copy answers.
+- If the catalog has no quorum then, each command waits up to 2 s for it, a plain read too, and a gateway does so once a minute for each project.
 - The gateways refuse the name, and give no way to the old files. Nor does the error for a private project whose name another has taken, though the creator is told.
+
+## What is left
+
+If no copy of the catalog shows the removal within 2 s, a member still reads the old project, and her save goes there, which breaks P19 and P61. It is kept, and she is told where once a copy answers.
+If the name has become a private project's, and she has not used that one, the save is in the clear.
+With the catalog silent, a client cannot tell this project from one that was never removed. To refuse would stop every project of a recovered ring while the catalog is down, against P37.
 
 ## Tests
 
-In `cli/tests/cluster/lost_names.rs`, with real recoveries: `a_removal_that_a_ring_has_lost_is_finished_if_that_erases_no_save` and `a_split_project_that_is_left_behind_keeps_its_files_within_reach`.
+In `cli/tests/cluster/lost_names.rs`, with real recoveries: `a_removal_that_a_ring_has_lost_is_finished_if_that_erases_no_save`, `a_split_project_that_is_left_behind_keeps_its_files_within_reach` and `a_plain_read_shows_no_file_of_a_project_that_has_lost_its_name`.
+`a_removed_project_takes_no_save_while_the_catalog_is_down` there shows what is left, and is expected to fail.
 `a_forged_removal_gets_no_owner_to_freeze_a_project` is in `client/tests/core/private_projects.rs`.
 
 `a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal` in `execution/tests/execution/removal.rs` was the expected failure. It demanded that the ring take the decision with no new freeze, which it cannot tell from a forgery.
 It now demands the refusal, and then the erasure after an owner's freeze.
 
-Planted: `name-outlives-a-recovery`, `lost-freeze-is-not-made-again`, `lost-freeze-erases-old-versions`, `lost-freeze-erases-part-of-a-project`, `name-is-private-beside-a-plain-project` and `forged-removal-is-frozen-for`.
+Planted: `name-outlives-a-recovery`, `plain-read-outlives-a-name`, `lost-freeze-is-not-made-again`, `lost-freeze-erases-old-versions`, `lost-freeze-erases-part-of-a-project`, `name-is-private-beside-a-plain-project` and `forged-removal-is-frozen-for`.

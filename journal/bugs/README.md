@@ -79,6 +79,8 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K55](K55.md): signing out of `keel web` left its token working
 - [K59](K59.md): a member with an old disk votes in one ring before another shows its loss
 - [K60a](K60a.md): an update that names a dropped save's number hits the save that has it now
+- [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
+- [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
 - [K72](K72.md): a leader that is slow on purpose can cost more than its bar
 - [K73](K73.md): members' memory grows for half an hour
 - [K89](K89.md): the audit left out many commands and faults
@@ -236,8 +238,6 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [K57](K57.md): damage to huge files was found late
 - [K57a](K57a.md): a test of the store failed now and then, as the compactor raced it
 - [K60c](K60c.md): a request that had applied was reported as failed when it was sent again after a recovery
-- [K60d](K60d.md): a record that a recovery of the catalog dropped hides the later ones from a profile that saw it
-- [K60e](K60e.md): a recovery that drops a project's freeze leaves its removal unfinished for good
 - [K73a](K73a.md): an index kept its first size when `memory_bytes` was lowered
 - [K73b](K73b.md): an index could stop flushing for good, and grow in memory
 - [K78](K78.md): the audit excused more unanswered updates than it had to, and had dropped a command that failed

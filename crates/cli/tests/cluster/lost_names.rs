@@ -233,3 +233,33 @@ fn a_plain_read_shows_no_file_of_a_project_that_has_lost_its_name() {
     fails(&mut scene.keel("ada", "ls --max-stale 1h keel://atoll"), 3, "has been removed");
     assert_eq!(scene.run("ada", &format!("cat --max-stale 1h {reef}/a")), "precious");
 }
+
+// Known issue K60e.
+#[test]
+#[should_panic(expected = "the save went to the removed project")]
+fn a_removed_project_takes_no_save_while_the_catalog_is_down() {
+    let mut scene = Scene::new();
+    let ring = scene.create("reef").born_in().0.to_string();
+    scene.fail(&SPARES, |scene| _ = scene.run("una", "project rm reef"));
+    // The catalog's members have the removal, and are only down. So the command cannot announce the recovery.
+    fails(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1", "--ring", &ring]), 5, "the catalog");
+    let save = scene.keel("ada", "cp precious keel://reef/a").output().unwrap();
+    assert!(!save.status.success(), "the save went to the removed project");
+}
+
+// Known issue K60d.
+#[test]
+#[should_panic(expected = "the save went to the project that the catalog lost")]
+fn a_name_means_its_new_project_at_once_if_only_the_catalog_was_recovered() {
+    let mut scene = Scene::new();
+    scene.fail(&SPARES, |scene| _ = scene.create("reef"));
+    succeeds(&mut scene.0.order(&["recover", "--lost", "b-1,c-1,d-1", "--ring", "0"]));
+    ["b-1", "c-1", "d-1"].iter().for_each(|name| scene.0.start(name));
+    scene.0.await_all_well();
+    scene.run("una", "project create reef");
+    let save = scene.keel("ada", "cp precious keel://reef/a").output().unwrap();
+    // Any read of the catalog ends that.
+    scene.run("ada", "project ls");
+    fails(&mut scene.keel("ada", "cp precious keel://reef/b"), 6, "keel project forget reef");
+    assert!(!save.status.success(), "the save went to the project that the catalog lost");
+}

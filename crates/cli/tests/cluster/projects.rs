@@ -164,3 +164,25 @@ fn a_removal_that_the_catalog_lost_hides_no_later_project() {
         }
     }
 }
+
+// Known issue K60d. A file of format 3 does not say whether a record was read before the last recovery that it knows.
+// So a dropped record in it is ordered by its number alone, as this one is.
+#[test]
+#[should_panic(expected = "the lost project hid the new one")]
+fn a_lost_project_in_an_earlier_memory_hides_no_later_project() {
+    let cluster = Cluster::start();
+    let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let look_up = |shell: &Shell| {
+        runtime.block_on(async {
+            let user = shell.profile.connect().unwrap();
+            user.client().look_up_project("reef", keel_client::Recency::Fresh).await.unwrap().unwrap().id
+        })
+    };
+    owner.run("project create reef");
+    owner.run(&format!("share reef {}", guest.profile.key().public()));
+    guest.run("ls keel://reef");
+    renumber_remembered_name(&guest, "reef", 1, 3);
+    owner.script("keel project rm reef; keel project create reef");
+    assert_eq!(look_up(&guest), look_up(&owner), "the lost project hid the new one");
+}
