@@ -165,10 +165,11 @@ fn a_removal_that_the_catalog_lost_hides_no_later_project() {
     }
 }
 
-// Known issue K60d.
+// Known issue K60d. A file of format 3 does not say whether a record was read before the last recovery that it knows.
+// So a dropped record in it is ordered by its number alone, as this one is.
 #[test]
 #[should_panic(expected = "the lost project hid the new one")]
-fn a_project_that_the_catalog_lost_hides_no_later_project() {
+fn a_lost_project_in_an_earlier_memory_hides_no_later_project() {
     let cluster = Cluster::start();
     let (owner, guest) = (Shell::new(&cluster), Shell::stranger(&cluster));
     let runtime = tokio::runtime::Runtime::new().unwrap();

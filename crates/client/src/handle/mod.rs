@@ -6,6 +6,7 @@ mod catalog;
 mod confirmation;
 mod content;
 mod groups;
+mod left_behind;
 mod lister;
 mod moves;
 mod names;
@@ -38,10 +39,12 @@ use crate::Error;
 use crate::core::{Core, Done, Operation, Session, Windows};
 use crate::driver::{Driver, lock};
 pub use calls::Applied;
-pub(crate) use catalog::Records;
+pub(crate) use catalog::{NumberedRecords, Records};
 use confirmation::Confirmation;
 pub use content::{Draft, Staged};
 pub use groups::MissedRings;
+pub use left_behind::LeftBehind;
+pub(crate) use left_behind::Rechecked;
 pub use lister::Lister;
 pub use moves::moves_that_fit;
 pub use past::{Change, DeletedFile, DeletedPage, Earlier};
@@ -68,6 +71,9 @@ struct Shared {
     records: Mutex<Records>,
     /// The name of every project that the catalog has shown, even if the name now belongs to another project.
     names: Mutex<BTreeMap<ProjectId, String>>,
+    rechecked: Mutex<Rechecked>,
+    /// When each project's name is next looked up, if a lookup after a recovery has settled nothing.
+    recheck_due: Mutex<BTreeMap<ProjectId, tokio::time::Instant>>,
     confirmation: Confirmation,
     windows: Windows,
     next_nonce: AtomicU64,
@@ -110,6 +116,8 @@ impl Client {
             visitor_patience: Mutex::default(),
             records: Mutex::default(),
             names: Mutex::default(),
+            rechecked: Mutex::default(),
+            recheck_due: Mutex::default(),
             confirmation: Confirmation::default(),
             windows: Windows::default(),
             next_nonce: AtomicU64::new(u64::from_le_bytes(first_nonce)),
