@@ -18,7 +18,7 @@ use keel_proof::{
 use keel_proof::{EpochChain, EpochChange, Time, Unreadable, Verifier};
 
 use crate::core::Floor;
-use crate::handle::Records;
+use crate::handle::{NumberedRecords, Rechecked, Records};
 use crate::private::trust::Trust;
 use crate::profile_lock::{self, Writer};
 use crate::{Client, Error, User};
@@ -47,12 +47,35 @@ struct Memory {
     /// Each ring's epoch changes, with the epoch that they lead to.
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: Records,
+    rechecked: Rechecked,
     confirmation_due: Time,
 }
 
 impl Document for Memory {
     const KIND: &'static str = "memory";
+    const FORMAT: u32 = 4;
+}
+
+/// The `memory` file in format 3, which is still read, so that its floors are not lost.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EarlierMemory {
+    floors: BTreeMap<RingId, Floor>,
+    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
+    records: NumberedRecords,
+    confirmation_due: Time,
+}
+
+impl Document for EarlierMemory {
+    const KIND: &'static str = Memory::KIND;
     const FORMAT: u32 = 3;
+}
+
+impl From<EarlierMemory> for Memory {
+    fn from(EarlierMemory { floors, epoch_changes, records, confirmation_due }: EarlierMemory) -> Self {
+        let catalog = epoch_changes.get(&RingId::CATALOG).map_or(&[][..], |(_, changes)| changes);
+        let records = Records::of_numbered(records, catalog);
+        Self { floors, epoch_changes, records, rechecked: Rechecked::default(), confirmation_due }
+    }
 }
 
 impl Profile {
@@ -187,9 +210,10 @@ impl Profile {
             Client::connecting_as(&link_key, Arc::clone(&self.directory), self.site, Verifier::default());
         // Either the directory's file or the memory may have the newer version of a record.
         for layout in self.directory.layouts().iter().rev() {
-            memory.records.merge(Records::of(layout.versions()));
+            memory.records.merge(Records::of_layout(layout));
         }
         client.learn(memory.records);
+        client.note_rechecked(memory.rechecked);
         client.put_off_confirmation(memory.confirmation_due);
         // A child ring becomes known only once its parent's epoch changes have been followed.
         let (mut epoch_chains, knows) = (memory.epoch_changes, |ring| {
@@ -283,6 +307,7 @@ impl Memory {
             self.floors.entry(ring).or_default().raise(floor);
         }
         self.records.merge(user.client().records());
+        self.rechecked.merge(user.client().rechecked());
         self.confirmation_due = user.client().confirmation_due();
         user.client().driver().cluster_view(|cluster_view| {
             for epoch_chain in cluster_view.epoch_chains() {
@@ -307,7 +332,16 @@ fn read<T>(folder: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Option<T>) ->
 
 /// Reads the `memory` file. Damage is an error, since starting afresh would silently let reads go backward.
 fn read_memory(folder: &Path) -> Result<Memory, Error> {
-    if folder.join(MEMORY).exists() { document(folder, MEMORY) } else { Ok(Memory::default()) }
+    if !folder.join(MEMORY).exists() {
+        return Ok(Memory::default());
+    }
+    let either = |bytes: &[u8]| match Memory::from_text(bytes) {
+        Err(Unreadable::Format { found: EarlierMemory::FORMAT, .. }) => {
+            EarlierMemory::from_text(bytes).map(Memory::from)
+        }
+        read => read,
+    };
+    read(folder, MEMORY, |bytes| Some(either(bytes)))?.map_err(|why| unreadable(folder, MEMORY, why))
 }
 
 fn path_in(variable: &str) -> Option<PathBuf> {
@@ -331,12 +365,16 @@ fn parse<T: FromStr>(bytes: &[u8]) -> Option<T> {
 }
 
 fn document<T: Document>(folder: &Path, name: &str) -> Result<T, Error> {
-    read(folder, name, |bytes| Some(T::from_text(bytes)))?.map_err(|why| match why {
+    read(folder, name, |bytes| Some(T::from_text(bytes)))?.map_err(|why| unreadable(folder, name, why))
+}
+
+fn unreadable(folder: &Path, name: &str, why: Unreadable) -> Error {
+    match why {
         Unreadable::Format { .. } => {
             Error::io(format!("cannot read {}", folder.join(name).display()))(io::Error::other(why))
         }
         _ => damaged(folder, name),
-    })
+    }
 }
 
 fn damaged(folder: &Path, name: &str) -> Error {

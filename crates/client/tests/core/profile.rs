@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -113,6 +114,30 @@ async fn a_founding_file_brings_a_profile_forward_and_never_back() {
 }
 
 #[tokio::test]
+async fn only_a_recovery_of_the_catalog_lets_a_lower_number_replace_a_record() {
+    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
+    catalog.certify(START, None);
+    let (mut liars, mut recovered) = (catalog.fork(), catalog.fork());
+    moved(&mut catalog, 0, "lost:1");
+    let lost = moved(&mut catalog, 1, "lost:2");
+    assert_eq!(address_after(folder.path(), &lost).unwrap(), "lost:2");
+
+    let deceived = tempfile::tempdir().unwrap();
+    address_after(deceived.path(), &lost).unwrap();
+    let id = liars.epoch_chain.committee().members[0].server.0;
+    let member = secret("identity", id);
+    let voting = OfferedKey::new(&secret("new voting", id), member.public());
+    liars.apply(&member, "", Op::Rekey { epoch: Epoch(0), voting });
+    assert_eq!(liars.epoch_chain.committee().epoch, Epoch(1));
+    assert_eq!(address_after(deceived.path(), &moved(&mut liars, 0, "liars:1")).unwrap(), "lost:2");
+
+    recovered.recover();
+    let files = [moved(&mut recovered, 0, "new:1"), moved(&mut recovered, 1, "new:2"), lost];
+    let addresses = [0, 2, 1, 0].map(|at| address_after(folder.path(), &files[at]).unwrap());
+    assert_eq!(addresses, ["new:1", "new:1", "new:2", "new:2"]);
+}
+
+#[tokio::test]
 async fn a_founding_file_signed_with_retired_keys_changes_no_profile_that_knows_better() {
     let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
     let first = moved(&mut catalog, 0, "true:1");
@@ -141,4 +166,42 @@ fn a_directory_keeps_its_proof_of_records_that_a_recovery_lost() {
     let empty = listed(&recovered.certify(START, None)).open().unwrap();
     assert!(directory.adopt(Arc::clone(&empty.layouts()[0])));
     assert_eq!(directory.directory_file().open().unwrap().servers[&MOVER].address, "lost:1");
+}
+
+/// A profile's `memory` in format 3.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+struct EarlierMemory {
+    floors: BTreeMap<RingId, Floor>,
+    epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
+    records: BTreeMap<String, (VersionNumber, Option<Record>)>,
+    confirmation_due: Time,
+}
+
+impl Document for EarlierMemory {
+    const KIND: &'static str = "memory";
+    const FORMAT: u32 = 3;
+}
+
+#[tokio::test]
+async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
+    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
+    catalog.certify(START, None);
+    catalog.recover();
+    let old = moved(&mut catalog, 0, "old:1");
+    let new = Record::Server(Server { address: "new:1".into(), ..catalog.directory.servers[&MOVER].clone() });
+    let memory = EarlierMemory {
+        floors: [(RingId(1), floor(7))].into(),
+        epoch_changes: [(RingId::CATALOG, (Epoch(1), catalog.epoch_chain.since(Epoch(0)).to_vec()))].into(),
+        records: [(new.key().path, (VersionNumber(2), Some(new)))].into(),
+        confirmation_due: Time(0),
+    };
+    fs::write(folder.path().join("memory"), memory.to_text()).unwrap();
+    for _ in 0..2 {
+        assert_eq!(address_after(folder.path(), &old).unwrap(), "new:1");
+        let profile = Profile::open(&folder).unwrap();
+        let user = profile.connect().unwrap();
+        assert_eq!(user.session().floor(RingId(1)), floor(7));
+        user.session().raise(RingId(2), floor(1));
+        profile.remember(&user).unwrap();
+    }
 }
