@@ -166,6 +166,7 @@ was found while checking the fix of the bug before that letter. *Narrowed* means
 - [F9a](F9a.md): a call that was told that there is no bucket applied in a later one
 - [F9b](F9b.md): a creation whose gateway stopped can apply twice
 - [F9c](F9c.md): the retry of a `CreateBucket` was told that it had failed, though its call applied
+- [F9d](F9d.md): a creation that a removal overtook was refused as not valid
 - [F10](F10.md): a change of metadata brought old bytes back over a confirmed save
 - [F10a](F10a.md): a change of a large object's metadata brought old bytes back over a confirmed save
 - [G1](G1.md): a stranger who sent 20 kB a second stopped the replacement of dead servers
