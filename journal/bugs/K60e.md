@@ -37,6 +37,9 @@ In a third, the catalog had no quorum after the recovery. The member's save in t
 
 An attack on the fix found that a read with `--max-stale` looked no name up, so a profile that made only such reads was shown the old project for good. Such a read now looks the name up after its answer, and fails if the name is gone.
 
+The new address also reaches a project that still has its name, and `sync` and `mv` compared addresses as text. So a forced `sync --delete` from a folder onto its parent, with the project written in both ways, deleted its own source.
+Both now refuse two addresses that name one project in two ways.
+
 ## Cost
 
 - The profile's memory has format 4.
@@ -54,6 +57,7 @@ With the catalog silent, a client cannot tell this project from one that was nev
 
 In `cli/tests/cluster/lost_names.rs`, with real recoveries: `a_removal_that_a_ring_has_lost_is_finished_if_that_erases_no_save`, `a_split_project_that_is_left_behind_keeps_its_files_within_reach` and `a_plain_read_shows_no_file_of_a_project_that_has_lost_its_name`.
 `a_removed_project_takes_no_save_while_the_catalog_is_down` there shows what is left, and is expected to fail.
+`a_project_is_not_synced_or_moved_onto_itself_by_way_of_its_id` is there too, with the planted bug `an-id-hides-an-overlap`.
 `a_forged_removal_gets_no_owner_to_freeze_a_project` is in `client/tests/core/private_projects.rs`.
 
 `a_ring_whose_recovery_drops_a_freeze_can_finish_the_removal` in `execution/tests/execution/removal.rs` was the expected failure. It demanded that the ring take the decision with no new freeze, which it cannot tell from a forgery.

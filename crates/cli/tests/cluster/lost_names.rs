@@ -263,3 +263,19 @@ fn a_name_means_its_new_project_at_once_if_only_the_catalog_was_recovered() {
     fails(&mut scene.keel("ada", "cp precious keel://reef/b"), 6, "keel project forget reef");
     assert!(!save.status.success(), "the save went to the project that the catalog lost");
 }
+
+#[test]
+fn a_project_is_not_synced_or_moved_onto_itself_by_way_of_its_id() {
+    let scene = Scene::new();
+    let by_id = address("data", scene.create("data"));
+    scene.run("una", "cp precious keel://data/sub/a");
+    for line in [
+        format!("sync --delete --force {by_id}/sub keel://data"),
+        format!("sync --delete --force keel://data/sub {by_id}"),
+        format!("mv {by_id}/sub/a keel://data/sub/a"),
+    ] {
+        let said = scene.keel("una", &line).output().unwrap();
+        assert_eq!(scene.run("una", "cat keel://data/sub/a"), "precious", "{line}");
+        assert!(String::from_utf8_lossy(&said.stderr).contains("the same project"), "{line}: {said:?}");
+    }
+}

@@ -111,6 +111,7 @@ async fn pairs(
     user_ctx: &UserCtx,
     Args { source, destination, recursive, .. }: &Args,
 ) -> Result<Vec<(Stored, Address)>> {
+    user_ctx.require_one_spelling(source, destination).await?;
     if *recursive {
         if source.overlaps(destination) {
             return usage("neither folder may be inside the other");

@@ -114,6 +114,15 @@ impl UserCtx {
         Ok(Key::new(project, address.path.clone()))
     }
 
+    /// Refuses two addresses that name one project in two ways, since the checks for overlap compare their text.
+    pub async fn require_one_spelling(&self, a: &Address, b: &Address) -> Result<()> {
+        let has_an_id = [a, b].iter().any(|address| LeftBehind::parse(&address.project).is_some());
+        if has_an_id && a.project != b.project && self.key(a).await?.project == self.key(b).await?.project {
+            return usage("both addresses are in the same project; write it in the same way in both");
+        }
+        Ok(())
+    }
+
     /// The key to which bytes are about to be sent. `--max-stale` does not apply to its project's name.
     pub async fn key_to_save(&self, address: &Address) -> Result<Key> {
         if LeftBehind::parse(&address.project).is_some() {

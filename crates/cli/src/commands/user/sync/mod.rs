@@ -63,7 +63,8 @@ pub async fn run(user_ctx: &UserCtx, args: &Args) -> Result<()> {
         (Place::Keel(from), Place::Keel(to)) if from.overlaps(to) => {
             return usage("neither folder may be inside the other");
         }
-        (Place::Keel(_) | Place::Local(_), Place::Keel(_)) | (Place::Keel(_), Place::Local(_)) => {}
+        (Place::Keel(from), Place::Keel(to)) => user_ctx.require_one_spelling(from, to).await?,
+        (Place::Local(_), Place::Keel(_)) | (Place::Keel(_), Place::Local(_)) => {}
         _ => return usage("a sync is between two folders, of which one is a keel://project/folder"),
     }
     let record = Record::open(user_ctx, &args.source, &args.destination).await?;
