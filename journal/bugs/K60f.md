@@ -1,6 +1,6 @@
 # K60f: a recovery that drops a whole epoch uses its number again, and the user is not told
 
-**State:** open
+**State:** narrowed
 
 ## How it showed
 
@@ -18,16 +18,28 @@ So the user's floor seems to come from after the cut, and her signature for the 
 
 ## Fix
 
-None has been tried yet. Each half changes a format, and the signature is of no use alone, since a client that misses the loss signs again.
+A floor now has its epoch's *lineage*: the last recovery that the epoch descends from. The catalog's cuts name their recoveries. If a recovery began an epoch from the lineage's to the floor's, and is not the lineage, it has dropped the floor's epoch.
+An order that only completes a handover begins no lineage, since others have the certificate instead. Of two floors that merge, the dropped one stays. A ring's cuts also apply to the floor in the child ring of a split that was dropped.
 
-- *The floor* could name its committee by hash. A floor whose committee is not in the chain is then past every cut from its epoch or before.
-- *The signature* could cover that hash too, with a block valid only under that very committee. A member that is an epoch behind must still keep the update, or it is blamed as in [K60a](K60a.md).
+*The signature* is still good in the recovered epoch.
+
+The committee's hash was set aside, on paper. A client's chain begins at the catalog's last announcement, so it often lacks the floor's epoch.
+
+**What remains.** All but the first are by reading.
+
+- The dropped epochs had a recovery of their own, which the catalog has not announced, with a higher number than the recovery that drops them. Its lineage looks like one that the client has yet to hear of.
+- An order completes one handover (F5), and so drops the epochs after another. Both have the same lineage.
+- A split was dropped, and the ring splits again before the user reads, or her only floor is in a child of the dropped child. She is not told in every ring that has those keys.
+- A floor from a profile of format 3 has no lineage until it is next raised.
 
 ## Cost
 
-None.
+A cut has up to 9 more bytes, so an announcement has room for a ring's last 61, where it had 85. A floor has 17 more. A profile's memory of format 3 that lists a cut is refused, and left as it is.
 
 ## Tests
 
-Both are expected to fail: `a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch` in `client/tests/core/splits.rs`, and
-`a_liar_cannot_pass_on_an_update_that_was_signed_for_an_epoch_that_a_recovery_dropped` in `sim/tests/seats/recoveries.rs`.
+In `client/tests/core/splits.rs`, `a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch` catches `lineage-of-a-floor-is-ignored`,
+`only_a_floor_from_a_dropped_epoch_is_lost_however_floors_merge_and_recoveries_follow` catches `lineage-is-lost-in-a-merge`, `an_order_that_only_completes_a_handover_drops_no_epoch` catches `lineage-begins-at-a-completed-handover`,
+and `a_user_is_told_of_a_save_that_was_lost_with_a_split` catches `lineage-of-a-dropped-split-is-ignored`. `a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_dropped` is expected to fail.
+
+`a_liar_cannot_pass_on_an_update_that_was_signed_for_an_epoch_that_a_recovery_dropped`, in `sim/tests/seats/recoveries.rs`, is expected to fail.

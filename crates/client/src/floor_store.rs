@@ -87,7 +87,9 @@ impl FloorStore {
 
     fn has_remembered(&self, seen: &Seen) -> bool {
         let remembered = self.remembered.lock();
-        let covers = |kept: &Floor, floor: &Floor| kept.epoch >= floor.epoch && kept.height >= floor.height;
+        let covers = |kept: &Floor, floor: &Floor| {
+            kept.epoch >= floor.epoch && kept.height >= floor.height && kept.lineage == floor.lineage
+        };
         remembered.trust_revision >= seen.trust_revision
             && seen
                 .floors

@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keel_proof::{
     Committee, Directory, DirectoryFile, Document, Epoch, Founding, Hash, RingId, SecretKey, SiteId,
 };
-use keel_proof::{EpochChain, EpochChange, Time, Unreadable, Verifier};
+use keel_proof::{EpochChain, EpochChange, Height, Time, Unreadable, Verifier, View};
 
 use crate::core::Floor;
 use crate::handle::{NumberedRecords, Rechecked, Records};
@@ -59,7 +59,7 @@ impl Document for Memory {
 /// The `memory` file in format 3, which is still read, so that its floors are not lost.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct EarlierMemory {
-    floors: BTreeMap<RingId, Floor>,
+    floors: BTreeMap<RingId, (Epoch, Height, View)>,
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: NumberedRecords,
     confirmation_due: Time,
@@ -74,6 +74,8 @@ impl From<EarlierMemory> for Memory {
     fn from(EarlierMemory { floors, epoch_changes, records, confirmation_due }: EarlierMemory) -> Self {
         let catalog = epoch_changes.get(&RingId::CATALOG).map_or(&[][..], |(_, changes)| changes);
         let records = Records::of_numbered(records, catalog);
+        let floor = |(ring, (epoch, height, view))| (ring, Floor { epoch, height, view, lineage: None });
+        let floors = floors.into_iter().map(floor).collect();
         Self { floors, epoch_changes, records, rechecked: Rechecked::default(), confirmation_due }
     }
 }
@@ -336,8 +338,9 @@ fn read_memory(folder: &Path) -> Result<Memory, Error> {
         return Ok(Memory::default());
     }
     let either = |bytes: &[u8]| match Memory::from_text(bytes) {
-        Err(Unreadable::Format { found: EarlierMemory::FORMAT, .. }) => {
-            EarlierMemory::from_text(bytes).map(Memory::from)
+        // One that lists a recovery's cut does not decode. It is not damaged, so it is refused for its format.
+        Err(format @ Unreadable::Format { found: EarlierMemory::FORMAT, .. }) => {
+            EarlierMemory::from_text(bytes).map(Memory::from).or(Err(format))
         }
         read => read,
     };

@@ -28,7 +28,7 @@ use crate::files::{Write, is_live, number_of};
 
 /// How many of a ring's latest recovery cuts an announcement keeps: as many as fit in a record beside the largest
 /// committee.
-const ANNOUNCED_CUTS: usize = 85;
+const ANNOUNCED_CUTS: usize = 61;
 
 /// The catalog's first state, in which the founding administrators are version 1 of their record.
 pub(crate) fn genesis_state(empty: &State, directory: &Directory) -> Result<State, MissingNode> {

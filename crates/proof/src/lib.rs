@@ -34,7 +34,7 @@ pub use cluster::proven_layout::{LayoutProof, ProvenLayout};
 pub use cluster::proven_order::{FoundingSummary, ProvenOrder};
 pub use cluster::{balance, catalog, group};
 pub use consensus::committee::{Committee, Endorsement, Member, VotingKeys};
-pub use consensus::epoch_chain::{Cut, EpochChain, EpochChange};
+pub use consensus::epoch_chain::{Cut, EpochChain, EpochChange, Lineage};
 pub use consensus::evidence::Evidence;
 pub use consensus::fresh::{Attestation, Freshness};
 pub use consensus::header::{Batch, Block, Header};

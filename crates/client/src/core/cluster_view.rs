@@ -8,7 +8,9 @@ use keel_machine::Instant;
 use keel_machine::flow::BanList;
 use keel_proof::catalog::Announcement;
 use keel_proof::{Certificate, Committee, Directory, Epoch, EpochChain, Hash, Invalid, Key, RingId};
-use keel_proof::{Cut, EpochChange, KeyRange, ProjectId, ServerId, SiteId, Verified, Verifier, View};
+use keel_proof::{
+    Cut, EpochChange, KeyRange, Lineage, ProjectId, ServerId, SiteId, Verified, Verifier, View,
+};
 
 use super::content::{Detours, Transit};
 use super::lateness::Slack;
@@ -345,19 +347,32 @@ impl ClusterView {
     /// Fails if a recovery restarted the ring from before a header that the user has seen. The floor alone would not
     /// reveal that loss, since the ring reaches the same height again with other contents.
     pub(crate) fn check_kept(&self, ring: RingId, floor: Floor) -> Result<(), Error> {
-        let since = self.rings[&ring].cuts.iter().filter(|cut| cut.epoch > floor.epoch);
+        let cuts = &self.rings[&ring].cuts;
+        let since = cuts.iter().filter(|cut| cut.epoch > floor.epoch);
         // Lemma 2 vouches only for a header at or past the floor's position. Views start anew in each epoch.
         let is_on_an_earlier_branch = |cut: &Cut| cut.epoch == floor.epoch.next() && cut.view < floor.view;
         let lossy = since.filter(|cut| cut.height < floor.height || is_on_an_earlier_branch(cut));
-        match lossy.map(|cut| cut.height).min() {
+        // A recovery that drops a handover uses the epoch's number again, so the floor only seems to be after its cut.
+        let bypassed = cuts.iter().filter(|cut| cut.lineage().is_some_and(|it| floor.bypasses(it)));
+        match lossy.chain(bypassed).map(|cut| cut.height).min() {
             Some(kept) => Err(Error::Rewound { ring, seen: floor.height, kept }),
             None => Ok(()),
         }
     }
 
-    /// As [`Self::check_kept`], for a child ring in which the user has no floor yet. The user may have seen headers
+    /// The lineage of one of the ring's epochs.
+    pub(crate) fn lineage(&self, ring: RingId, epoch: Epoch) -> Lineage {
+        Lineage::of(epoch, self.rings[&ring].cuts.iter().copied())
+    }
+
+    /// As [`Self::check_kept`], for the user's floors in other rings. If a recovery has dropped a split, this ring has the
+    /// keys of the child ring again. And in a child ring in which the user has no floor yet, the user may have seen headers
     /// that a related ring lost, so the floors in all rings of the same family are checked.
     pub(crate) fn check_inherited(&self, ring: RingId, session: &Session) -> Result<(), Error> {
+        // A split that we have yet to hear of comes after every cut that we know, so its floor passes.
+        if !self.rings[&ring].cuts.is_empty() {
+            self.check_kept(ring, session.floor(ring.child_ring(&self.committee(ring).range)))?;
+        }
         if ring == ring.founded() || session.floor(ring) != Floor::default() {
             return Ok(());
         }

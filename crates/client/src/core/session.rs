@@ -12,7 +12,7 @@ use keel_proof::limits::REQUEST_LIFETIME;
 use keel_proof::{
     Blob, ClusterId, Delegation, Entry, Epoch, Header, Height, Invalid, Key, Op, PublicKey, Receipt,
 };
-use keel_proof::{Certificate, Committee, View};
+use keel_proof::{Certificate, Committee, Lineage, View};
 use keel_proof::{Request, RequestKey, RingId, SecretKey, SignedRequest, Time};
 use keel_wire::consensus::Update;
 use parking_lot::Mutex;
@@ -43,6 +43,8 @@ pub struct Floor {
     pub height: Height,
     /// The view in which that header was certified, or the earliest if it was certified in several.
     pub view: View,
+    /// The lineage of that epoch. `None` if the floor is from a profile that did not keep it.
+    pub lineage: Option<Lineage>,
 }
 
 /// A signed update. However often it is submitted, it applies at most once.
@@ -161,9 +163,9 @@ impl Session {
         self.0.floors.lock().entry(ring).or_default().raise(floor);
     }
 
-    pub(crate) fn saw(&self, certificate: &Certificate) {
+    pub(crate) fn saw(&self, certificate: &Certificate, lineage: Lineage) {
         let Header { ring, epoch, height, .. } = certificate.header;
-        self.raise(ring, Floor { epoch, height, view: certificate.view });
+        self.raise(ring, Floor { epoch, height, view: certificate.view, lineage: Some(lineage) });
     }
 }
 
@@ -175,8 +177,17 @@ fn is_fit_for_a_private_project(request: &Request) -> bool {
 
 impl Floor {
     pub fn raise(&mut self, other: Self) {
-        let newer = max_by_key(*self, other, |floor| (floor.epoch, floor.height, Reverse(floor.view)));
-        *self = Self { height: self.height.max(other.height), ..newer };
+        // If a recovery has dropped the epoch of one of the two, that one stays, so that the loss is still reported.
+        let kept = max_by_key((*self, other), (other, *self), |(floor, rival)| {
+            let is_dropped = rival.lineage.is_some_and(|recovery| floor.bypasses(recovery));
+            (is_dropped, floor.epoch, floor.height, Reverse(floor.view), floor.lineage)
+        });
+        *self = Self { height: self.height.max(other.height), ..kept.0 };
+    }
+
+    /// Whether the floor is in an epoch that this recovery has dropped whole.
+    pub(crate) fn bypasses(&self, recovery: Lineage) -> bool {
+        self.lineage.is_some_and(|lineage| lineage.bypasses(self.epoch, recovery))
     }
 }
 

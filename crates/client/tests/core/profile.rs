@@ -171,7 +171,7 @@ fn a_directory_keeps_its_proof_of_records_that_a_recovery_lost() {
 /// A profile's `memory` in format 3.
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct EarlierMemory {
-    floors: BTreeMap<RingId, Floor>,
+    floors: BTreeMap<RingId, (Epoch, Height, View)>,
     epoch_changes: BTreeMap<RingId, (Epoch, Vec<EpochChange>)>,
     records: BTreeMap<String, (VersionNumber, Option<Record>)>,
     confirmation_due: Time,
@@ -190,7 +190,7 @@ async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
     let old = moved(&mut catalog, 0, "old:1");
     let new = Record::Server(Server { address: "new:1".into(), ..catalog.directory.servers[&MOVER].clone() });
     let memory = EarlierMemory {
-        floors: [(RingId(1), floor(7))].into(),
+        floors: [(RingId(1), (Epoch(0), Height(7), View(0)))].into(),
         epoch_changes: [(RingId::CATALOG, (Epoch(1), catalog.epoch_chain.since(Epoch(0)).to_vec()))].into(),
         records: [(new.key().path, (VersionNumber(2), Some(new)))].into(),
         confirmation_due: Time(0),

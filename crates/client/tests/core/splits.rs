@@ -83,9 +83,8 @@ fn a_user_is_told_in_the_child_ring_of_what_its_parent_lost() {
     assert!(matches!(stage.result(), Some(Err(Error::Rewound { .. }))));
 }
 
-// Known issue K60f. The user has followed a handover of which no survivor knows, and the catalog announces the recovery.
+/// The user has followed a handover of which no survivor knows, and the catalog announces the recovery.
 #[test]
-#[should_panic(expected = "the user is not told of the loss")]
 fn a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch() {
     let mut ring = Ring::new();
     let mut stage = Stage::new(&ring, HOME, owner());
@@ -110,6 +109,108 @@ fn a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch() {
     stage.reply(server, honest(&other, &read, b"2nd"));
     let result = stage.result().expect("the read ends");
     assert!(matches!(result, Err(Error::Rewound { .. })), "the user is not told of the loss: {result:?}");
+}
+
+/// A new process, which knows only the catalog's announcement of the ring's present epoch.
+fn announced(ring: &Ring) -> Stage {
+    let mut stage = Stage::new(ring, HOME, owner());
+    let (mut directory, committee) = ((*ring.directory).clone(), (**ring.epoch_chain.committee()).clone());
+    let cuts = epoch_changes(ring).iter().filter_map(EpochChange::cut).collect();
+    directory.amend(Record::Announcement(Box::new(Announcement { committee, cuts })));
+    stage.core.cluster_view().amend(Arc::new(directory));
+    stage
+}
+
+/// Saves, and returns the floor of a process that has followed the ring from its founding and read that save.
+fn floor_of_a_save(ring: &mut Ring) -> (RingId, Floor) {
+    let (mut stage, id) = (Stage::new(ring, HOME, owner()), ring.epoch_chain.ring());
+    stage.core.cluster_view().follow(id.founded(), &epoch_changes(ring)).unwrap();
+    let seen = ring.save("a", b"two");
+    let (server, read) = stage.read(ring, PLAIN);
+    stage.reply(server, honest(&seen, &read, b"two"));
+    assert!(matches!(stage.result(), Some(Ok(Done::Read(_)))));
+    (id, stage.session.floor(id))
+}
+
+/// Whether a new process that has merged these floors reports a loss. If not, its read succeeds.
+fn reports_a_loss(ring: &mut Ring, floors: &[(RingId, Floor)]) -> bool {
+    let mut stage = announced(ring);
+    floors.iter().for_each(|(id, floor)| stage.session.raise(*id, *floor));
+    (0..9).for_each(|_| _ = ring.certify(START, None));
+    let latest = ring.save("a", b"2nd");
+    let (server, read) = stage.read(ring, PLAIN);
+    stage.reply(server, honest(&latest, &read, b"2nd"));
+    let result = stage.result().expect("the read ends");
+    assert!(matches!(result, Ok(_) | Err(Error::Rewound { .. })), "{result:?}");
+    result.is_err()
+}
+
+#[test]
+fn only_a_floor_from_a_dropped_epoch_is_lost_however_floors_merge_and_recoveries_follow() {
+    let mut ring = Ring::new();
+    let before = floor_of_a_save(&mut ring);
+    let (mut handed_over, mut recovered) = (ring.fork(), ring.fork());
+    handed_over.hand_over();
+    recovered.certify(START, None);
+    recovered.recover();
+    let dropped = [floor_of_a_save(&mut handed_over), floor_of_a_save(&mut recovered)];
+    let mut kept = vec![before];
+    for _ in 0..3 {
+        ring.recover();
+        (0..3).for_each(|_| _ = ring.certify(START, None));
+        let after = floor_of_a_save(&mut ring);
+        kept.push(after);
+        assert!(kept.iter().all(|floor| !reports_a_loss(&mut ring, &[*floor])));
+        assert!(!reports_a_loss(&mut ring, &kept));
+        assert!(!reports_a_loss(&mut ring, &[(after.0, Floor { lineage: None, ..after.1 })]));
+        assert!(dropped.iter().all(|floor| reports_a_loss(&mut ring, &[*floor])));
+        assert!(reports_a_loss(&mut ring, &[dropped[0], kept[1]]), "a merge hides the loss");
+        assert!(reports_a_loss(&mut ring, &[kept[1], dropped[0]]), "a merge hides the loss");
+    }
+}
+
+/// Rule F5: the user has the handover's certificate, and the catalog has the order.
+#[test]
+fn an_order_that_only_completes_a_handover_drops_no_epoch() {
+    let mut ring = Ring::new();
+    let mut ordered = ring.fork();
+    ring.hand_over();
+    let last = epoch_changes(&ring)[0].last_header().clone();
+    ordered.follow_recovery(last, (**ring.epoch_chain.committee()).clone()).unwrap();
+    let floor = floor_of_a_save(&mut ring);
+    ring.epoch_chain = ordered.epoch_chain;
+    assert!(!reports_a_loss(&mut ring, &[floor]));
+}
+
+#[test]
+fn a_user_is_told_of_a_save_that_was_lost_with_a_split() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let dropped = floor_of_a_save(&mut ring.fork().split("a"));
+    ring.recover();
+    assert!(reports_a_loss(&mut ring, &[dropped]));
+    let unheard_of = floor_of_a_save(&mut ring.fork().split("a"));
+    let mut stage = announced(&ring);
+    stage.session.raise(unheard_of.0, unheard_of.1);
+    let latest = ring.save("a", b"2nd");
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&latest, &read, b"2nd"));
+    assert!(matches!(stage.result(), Some(Ok(_))));
+}
+
+// Known issue K60f. The dropped epochs had a recovery of their own, with a higher number than the one that drops them.
+#[test]
+#[should_panic(expected = "the user is not told of the loss")]
+fn a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_dropped() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let mut lost = ring.fork();
+    lost.hand_over();
+    lost.recover();
+    let dropped = floor_of_a_save(&mut lost);
+    ring.recover();
+    ring.split("b");
+    assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
 }
 
 /// The user's floor in the lower half is no higher than the split, so only the header's range gives the answer away.

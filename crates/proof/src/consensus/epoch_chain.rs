@@ -38,6 +38,37 @@ pub struct Cut {
     pub height: Height,
     /// The view in which the kept header was prepared. It need not descend from a lower header of a later view.
     pub view: View,
+    /// The name of the [`Lineage`] that the recovery began. `None` if it only completed a handover (rule F5), since others may have come
+    /// into that epoch by the handover's certificate.
+    pub name: Option<u64>,
+}
+
+/// Names the last recovery that an epoch descends from, and is the default if there was none. A recovery that drops a
+/// handover uses the epoch's number again, and this tells the two epochs apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    /// The epoch that the recovery began.
+    pub since: Epoch,
+    /// The start of the hash of that epoch's committee. It can be short, since the administrators choose the committee.
+    pub name: u64,
+}
+
+impl Cut {
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.name.map(|name| Lineage { since: self.epoch, name })
+    }
+}
+
+impl Lineage {
+    /// The lineage of this epoch, in a chain with these cuts, oldest first.
+    pub fn of(epoch: Epoch, cuts: impl DoubleEndedIterator<Item = Cut>) -> Self {
+        cuts.rev().filter(|cut| cut.epoch <= epoch).find_map(|cut| cut.lineage()).unwrap_or_default()
+    }
+
+    /// Whether `epoch`, which is of this lineage, is late enough to descend from that recovery and yet does not.
+    pub fn bypasses(self, epoch: Epoch, recovery: Self) -> bool {
+        self != recovery && (self.since..=epoch).contains(&recovery.since)
+    }
 }
 
 /// A ring's chain of epochs: each committee, and the proof that it followed the committee before. Every link has been
@@ -70,7 +101,14 @@ impl EpochChange {
     /// Where a recovery cut the chain. `None` for a handover.
     pub fn cut(&self) -> Option<Cut> {
         let Command::Recover { last, next, position } = self.recovery_order()?.command() else { return None };
-        Some(Cut { epoch: next.epoch, height: last.height, view: position.map_or(View(0), |it| it.view) })
+        let [a, b, c, d, e, f, g, h, ..] = crate::Hash::of("keel/lineage/1", next).0;
+        let name = next.recovered_from.map(|_| u64::from_le_bytes([a, b, c, d, e, f, g, h]));
+        Some(Cut {
+            epoch: next.epoch,
+            height: last.height,
+            view: position.map_or(View(0), |it| it.view),
+            name,
+        })
     }
 
     /// The ring whose epoch this epoch change claims to end.

@@ -215,7 +215,8 @@ fn state(pins: &mut Pins) {
 }
 
 fn administration(pins: &mut Pins) {
-    let (name, cuts) = (|| "name".to_owned(), vec![Cut { epoch: EPOCH, height: HEIGHT, view: VIEW }]);
+    let (name, cuts) =
+        (|| "name".to_owned(), vec![Cut { epoch: EPOCH, height: HEIGHT, view: VIEW, name: Some(7) }]);
     let project = Project { id: PROJECT, name: name(), home: SITE, faults: 1, owner: USER, salt: 2 };
     pins.variants([
         Record::Administrators(administrators()),

@@ -137,7 +137,8 @@ impl Read {
     fn raise_floor<T>(&self, ctx: &Ctx, answer: &Certified<T>) -> Result<(), Error> {
         ctx.cluster_view.check_kept(self.ring, self.floor)?;
         ctx.cluster_view.check_inherited(self.ring, &self.session)?;
-        self.session.saw(&answer.certificate);
+        let lineage = ctx.cluster_view.lineage(self.ring, answer.certificate.header.epoch);
+        self.session.saw(&answer.certificate, lineage);
         Ok(())
     }
 

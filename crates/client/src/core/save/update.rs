@@ -456,7 +456,8 @@ impl Update {
         // If a recovery lost headers that the user has seen, leave the floor alone. Raising it into the new epoch
         // would hide the loss from the user's next read.
         if self.check_kept(ctx).is_ok() {
-            self.session.saw(&outcome.certificate);
+            let lineage = ctx.cluster_view.lineage(self.ring, outcome.certificate.header.epoch);
+            self.session.saw(&outcome.certificate, lineage);
         }
         Some(Ok(Done::Updated(outcome)))
     }
