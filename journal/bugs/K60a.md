@@ -32,7 +32,7 @@ Two other designs were set aside, on paper:
 
 **What remains.** The update still applies in two cases.
 
-- *The recovery dropped the whole epoch for which it is signed.* The recovered epoch then has the same number ([K60f](K60f.md)).
+- *The recovery dropped the whole epoch for which it is signed.* The recovered epoch then has the same number. Only rare forms of this are left ([K60f](K60f.md)).
 - *The number was carried to a profile that never saw the dropped save.* No fix is possible while [K60](K60.md) stands. In one run a user is given the number 2 by the author of the dropped save, and in another by the author of the new
   version 2. Her client and every server have the same inputs in both. P27 forbids a conflict in the second run, so the update applies in the first.
 

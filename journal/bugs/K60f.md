@@ -21,11 +21,12 @@ So the user's floor seems to come from after the cut, and her signature for the 
 A floor now has its epoch's *lineage*: the last recovery that the epoch descends from. The catalog's cuts name their recoveries. If a recovery began an epoch from the lineage's to the floor's, and is not the lineage, it has dropped the floor's epoch.
 An order that only completes a handover begins no lineage, since others have the certificate instead. Of two floors that merge, the dropped one stays. A ring's cuts also apply to the floor in the child ring of a split that was dropped.
 
-*The signature* is still good in the recovered epoch.
+The signature of rule F7 covers the lineage too, and the ring judges it by the same test. A handover keeps the lineage, so a member that is an epoch behind still keeps the update ([K60a](K60a.md)).
+A signature for a dropped epoch may have the higher number, so it does not displace a pooled one.
 
-The committee's hash was set aside, on paper. A client's chain begins at the catalog's last announcement, so it often lacks the floor's epoch.
+The committee's hash was set aside, on paper. A client's chain begins at the catalog's last announcement, so it often lacks the floor's epoch. And a member that is behind could not judge a signature.
 
-**What remains.** All but the first are by reading.
+**What remains.** The first has a test, and the others are by reading. In the first two, the signature stays good too.
 
 - The dropped epochs had a recovery of their own, which the catalog has not announced, with a higher number than the recovery that drops them. Its lineage looks like one that the client has yet to hear of.
 - An order completes one handover (F5), and so drops the epochs after another. Both have the same lineage.
@@ -34,7 +35,7 @@ The committee's hash was set aside, on paper. A client's chain begins at the cat
 
 ## Cost
 
-A cut has up to 9 more bytes, so an announcement has room for a ring's last 61, where it had 85. A floor has 17 more. A profile's memory of format 3 that lists a cut is refused, and left as it is.
+A cut has up to 9 more bytes, so an announcement has room for a ring's last 61, where it had 85. A floor has 17 more, and a request that names a version 16. A profile's memory of format 3 that lists a cut is refused, and left as it is.
 
 ## Tests
 
@@ -42,4 +43,5 @@ In `client/tests/core/splits.rs`, `a_user_is_told_of_a_lost_save_though_the_reco
 `only_a_floor_from_a_dropped_epoch_is_lost_however_floors_merge_and_recoveries_follow` catches `lineage-is-lost-in-a-merge`, `an_order_that_only_completes_a_handover_drops_no_epoch` catches `lineage-begins-at-a-completed-handover`,
 and `a_user_is_told_of_a_save_that_was_lost_with_a_split` catches `lineage-of-a-dropped-split-is-ignored`. `a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_dropped` is expected to fail.
 
-`a_liar_cannot_pass_on_an_update_that_was_signed_for_an_epoch_that_a_recovery_dropped`, in `sim/tests/seats/recoveries.rs`, is expected to fail.
+`a_liar_cannot_pass_on_an_update_that_was_signed_for_an_epoch_that_a_recovery_dropped`, in `sim/tests/seats/recoveries.rs`, catches `f7-dropped-epoch-counts` and `f7-lineage-is-not-signed`.
+`a_signature_for_a_dropped_epoch_does_not_displace_a_good_one` catches `f7-dropped-signature-displaces`.

@@ -786,6 +786,7 @@ impl<T: Transport> Operator<T> {
                 let rules = Rules {
                     directory: Arc::clone(&self.directory),
                     committee,
+                    lineage: Default::default(),
                     verifier: self.verifier.clone(),
                 };
                 rules.genesis(Arc::new(MemoryNodes::default())).header

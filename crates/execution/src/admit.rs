@@ -12,7 +12,7 @@ impl Rules {
         self.check_bounds(entry, time)?;
         let key = self.verifier.request(self.committee.cluster, &entry.signed)?;
         // Rule F7: a recovery that the author has not heard of may have given her number to another version.
-        if entry.signed.has_lapsed_in(self.committee.epoch) {
+        if entry.signed.has_lapsed_in(self.committee.epoch, self.lineage) {
             return Err(Invalid::Epoch { expected: self.committee.epoch, found: entry.signed.epoch });
         }
         self.check_receipts(entry, time)?;

@@ -249,7 +249,12 @@ fn nobody_signs_a_recovery_from_an_earlier_header_than_the_survivors_hold() {
         if let Command::Recover { last, next, position } = &mut order.command {
             *position = None;
             let (committee, verifier) = (directory.rings[&next.ring].clone(), Default::default());
-            let rules = keel_execution::Rules { directory: directory.clone().into(), committee, verifier };
+            let rules = keel_execution::Rules {
+                directory: directory.clone().into(),
+                committee,
+                lineage: Default::default(),
+                verifier,
+            };
             **last = rules.genesis(Arc::new(keel_proof::map::MemoryNodes::default())).header;
             next.recovered_from = Some(last.hash());
         }
@@ -301,8 +306,12 @@ fn nobody_signs_a_step_of_a_recovery_that_the_fenced_members_do_not_confirm() {
     orders.truncate(1);
     let Command::Reserve(old) = &mut orders[0].command else { panic!("it reserves nothing") };
     let (committee, verifier) = (directory.rings[&old.next.ring].clone(), Default::default());
-    let rules =
-        keel_execution::Rules { directory: directory.clone().into(), committee: committee.clone(), verifier };
+    let rules = keel_execution::Rules {
+        directory: directory.clone().into(),
+        committee: committee.clone(),
+        lineage: Default::default(),
+        verifier,
+    };
     old.last = rules.genesis(Arc::new(keel_proof::map::MemoryNodes::default())).header;
     (old.position, old.next.recovered_from) = (None, Some(old.last.hash()));
     let promised = Some(old.rank());

@@ -135,13 +135,20 @@ impl Session {
 
     /// The update as it is sent to these members. If it names a version, it is signed for their epoch, so the caller
     /// must have checked that no recovery up to that epoch has dropped what the user has seen (rule F7).
-    pub(crate) fn update_for(&self, signed_update: &SignedUpdate, committee: &Committee) -> Update {
+    pub(crate) fn update_for(
+        &self,
+        signed_update: &SignedUpdate,
+        committee: &Committee,
+        lineage: Lineage,
+    ) -> Update {
         let (mut update, request) = (signed_update.update(), signed_update.request());
         // The two halves of a split count their epochs alike, and only one half's recoveries have been checked.
         let is_its_ring = committee.range.contains(&request.key);
-        if update.entry.signed.has_lapsed_in(committee.epoch) && is_its_ring && request.author == self.user()
+        if update.entry.signed.has_lapsed_in(committee.epoch, lineage)
+            && is_its_ring
+            && request.author == self.user()
         {
-            update.entry.signed = request.clone().sign_for(committee.epoch, &self.0.key);
+            update.entry.signed = request.clone().sign_for(committee.epoch, lineage, &self.0.key);
         }
         update
     }

@@ -55,6 +55,7 @@ impl Colluders {
             let rules = Rules {
                 directory: directory.clone(),
                 committee: committee.clone(),
+                lineage: Default::default(),
                 verifier: Verifier::default(),
             };
             let genesis = rules.genesis(Arc::new(MemoryNodes::default()));

@@ -103,8 +103,8 @@ impl Replica {
         let mut shown = BTreeSet::new();
         for request in self.pool.keys().into_iter().rev() {
             let signed = self.pool.get(&request).map(|pending| &pending.update.entry.signed);
-            let (range, epoch) = (&self.pbft.committee().range, self.pbft.committee().epoch);
-            if signed.is_some_and(|it| !range.contains(&it.request.key) || it.has_lapsed_in(epoch)) {
+            let range = &self.pbft.committee().range;
+            if signed.is_some_and(|it| !range.contains(&it.request.key) || self.has_lapsed(it)) {
                 self.pool.remove(&request);
                 for waiter in self.waiters.take(&request) {
                     if shown.insert((waiter.link, waiter.reply_to.epoch)) {

@@ -44,7 +44,7 @@ impl Replica {
             return self.redirect(ctx, &waiter);
         }
         // Rule F7. The client must learn whether a recovery has dropped the version that it means, and sign again.
-        if reply_to.epoch < committee.epoch && update.entry.signed.has_lapsed_in(committee.epoch) {
+        if reply_to.epoch < committee.epoch && self.has_lapsed(&update.entry.signed) {
             return self.redirect(ctx, &waiter);
         }
         let is_open = match intent {
@@ -163,6 +163,7 @@ impl Replica {
         // enter that epoch, while the members that have forwarded it time us on it.
         let signed = &update.entry.signed;
         if self.pool.get(&request).is_some_and(|pending| pending.update.entry.signed.epoch < signed.epoch)
+            && !self.has_lapsed(signed)
             && ctx.context.verifier.request(self.pbft.committee().cluster, signed).is_ok()
         {
             self.pool.renew_signature(&request, signed.clone());

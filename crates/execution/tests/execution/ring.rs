@@ -91,8 +91,12 @@ impl Ring {
         };
         let (directory, nodes) =
             (Arc::new(Directory::new(founding).unwrap()), Arc::new(MemoryNodes::default()));
-        let rules =
-            Rules { committee: directory.rings[&ring].clone(), directory, verifier: Verifier::default() };
+        let rules = Rules {
+            committee: directory.rings[&ring].clone(),
+            directory,
+            lineage: Default::default(),
+            verifier: Verifier::default(),
+        };
         Self {
             tip: rules.genesis(nodes.clone()),
             rules,
@@ -135,7 +139,11 @@ impl Ring {
 
     pub fn entry(&mut self, author: u32, name: Key, op: Op) -> Entry {
         Entry {
-            signed: self.request(author, name, op).sign_for(self.rules.committee.epoch, &key(author)),
+            signed: self.request(author, name, op).sign_for(
+                self.rules.committee.epoch,
+                self.rules.lineage,
+                &key(author),
+            ),
             receipts: Vec::new(),
         }
     }

@@ -212,6 +212,11 @@ impl EpochChain {
         )
     }
 
+    /// The lineage of this epoch. The chain must begin at the founding, as a server's does.
+    pub fn lineage(&self, epoch: Epoch) -> Lineage {
+        Lineage::of(epoch, self.epoch_changes.iter().filter_map(EpochChange::cut))
+    }
+
     /// The committee before the newest, if a handover led from one to the other.
     pub fn handed_over_from(&self) -> Option<&Arc<Committee>> {
         self.committees.iter().nth_back(1).filter(|_| self.committee().recovered_from.is_none())

@@ -9,6 +9,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::Lineage;
 use crate::balance::Observation;
 use crate::call::{Action, Call, Effect};
 use crate::catalog::{Fact, Invitation};
@@ -175,6 +176,8 @@ pub struct SignedRequest {
     /// If the request names a version, the last epoch of its ring that may order it (rule F7). Otherwise it is 0, and is
     /// not encoded.
     pub epoch: Epoch,
+    /// The lineage of that epoch. It is encoded only if the epoch is.
+    pub lineage: Lineage,
 }
 
 /// A request in a batch.
@@ -298,13 +301,14 @@ impl Request {
     }
 
     pub fn sign(self, author: &SecretKey) -> SignedRequest {
-        self.sign_for(Epoch(0), author)
+        self.sign_for(Epoch(0), Lineage::default(), author)
     }
 
     /// Signs the request for this epoch of its ring. That matters only if it names a version.
-    pub fn sign_for(self, epoch: Epoch, author: &SecretKey) -> SignedRequest {
-        let epoch = if self.op.names_a_version() { epoch } else { Epoch(0) };
-        SignedRequest { signature: author.sign(&signed_digest(self.id(), epoch)), request: self, epoch }
+    pub fn sign_for(self, epoch: Epoch, lineage: Lineage, author: &SecretKey) -> SignedRequest {
+        let (epoch, lineage) = if self.op.names_a_version() { (epoch, lineage) } else { Default::default() };
+        let signature = author.sign(&signed_digest(self.id(), epoch, lineage));
+        SignedRequest { request: self, signature, epoch, lineage }
     }
 
     /// The content that the request saves, if any.
@@ -370,29 +374,36 @@ impl Request {
 }
 
 /// What an author signs.
-fn signed_digest(id: RequestId, epoch: Epoch) -> Hash {
-    if epoch == Epoch(0) { id.0 } else { Hash::of("keel/request-for-epoch/1", &(id, epoch)) }
+fn signed_digest(id: RequestId, epoch: Epoch, lineage: Lineage) -> Hash {
+    let is_first = (epoch, lineage) == Default::default();
+    if is_first { id.0 } else { Hash::of("keel/request-for-epoch/1", &(id, epoch, lineage)) }
 }
 
 impl SignedRequest {
     /// Rule F7: whether the request names a version, and its author has not signed it for this epoch or a later one.
-    pub fn has_lapsed_in(&self, epoch: Epoch) -> bool {
-        self.request.op.names_a_version() && self.epoch < epoch
+    /// An epoch that this one's last recovery has dropped does not count, whatever its number.
+    pub fn has_lapsed_in(&self, epoch: Epoch, lineage: Lineage) -> bool {
+        self.request.op.names_a_version()
+            && (self.epoch < epoch || self.lineage.bypasses(self.epoch, lineage))
     }
 }
 
 impl BorshSerialize for SignedRequest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.request, &self.signature).serialize(writer)?;
-        if self.request.op.names_a_version() { self.epoch.serialize(writer) } else { Ok(()) }
+        if self.request.op.names_a_version() { (self.epoch, self.lineage).serialize(writer) } else { Ok(()) }
     }
 }
 
 impl BorshDeserialize for SignedRequest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (request, signature) = <(Request, Signature)>::deserialize_reader(reader)?;
-        let epoch = if request.op.names_a_version() { Epoch::deserialize_reader(reader)? } else { Epoch(0) };
-        Ok(Self { request, signature, epoch })
+        let (epoch, lineage) = if request.op.names_a_version() {
+            <(Epoch, Lineage)>::deserialize_reader(reader)?
+        } else {
+            Default::default()
+        };
+        Ok(Self { request, signature, epoch, lineage })
     }
 }
 
@@ -409,14 +420,22 @@ impl Verifier {
         }
         request.check_shape()?;
         let key = request.request_key();
-        self.signature(&request.author, &signed_digest(key.id, signed.epoch), &signed.signature)?;
+        self.signature(
+            &request.author,
+            &signed_digest(key.id, signed.epoch, signed.lineage),
+            &signed.signature,
+        )?;
         Ok(Verified(key))
     }
 
     /// Checks these entries' signatures as a batch, so that [`Self::request`] later finds them in the cache.
     pub fn preverify<'a>(&self, entries: impl IntoIterator<Item = &'a Entry>) -> Result<(), Invalid> {
         let claim = |Entry { signed, .. }: &Entry| {
-            (signed.request.author, signed_digest(signed.request.id(), signed.epoch), signed.signature)
+            (
+                signed.request.author,
+                signed_digest(signed.request.id(), signed.epoch, signed.lineage),
+                signed.signature,
+            )
         };
         self.signatures(entries.into_iter().map(claim).collect())
     }

@@ -51,10 +51,14 @@ fn request_bytes() {
          01000000 01000000 62 01000000 08",
     );
     assert_bytes(&request.id().0.0, "04360a8fffc1e9ce05e8c48a61995415c6cd2a1ea5c02d844407ac1c1103252d");
-    let later = encode(&request.clone().sign_for(Epoch(9), &key(0)));
+    let later = encode(&request.clone().sign_for(
+        Epoch(9),
+        keel_proof::Lineage { since: Epoch(8), name: 7 },
+        &key(0),
+    ));
     let (signature, epoch) = later[encode(&request).len()..].split_at(64);
-    assert_bytes(epoch, "09 00*7");
-    assert_bytes(&signature[..32], "f8dd45041d10fa175064e23f22c8e46f8d45e0b938bd54294fc22c5702f44dc9");
+    assert_bytes(epoch, "09 00*7 08 00*7 07 00*7");
+    assert_bytes(&signature[..32], "2cc34524520f8f1f8002dc05bf601235e7a4c580c136c94913c8e1e32bbea87a");
     assert_bytes(
         &request.sign(&key(0)).signature.0[..32],
         "d2bed6fd23de69cf30d2757f67044444f46a1c2c7aa828cc10d8642856f29d0a",

@@ -27,6 +27,7 @@ impl Ring {
         let rules = Rules {
             directory: directory.clone(),
             committee: epoch_chain.committee().clone(),
+            lineage: Default::default(),
             verifier: verifier.clone(),
         };
         let last = rules.genesis(Arc::new(MemoryNodes::default()));
@@ -74,7 +75,12 @@ impl Ring {
     /// Certifies a block in which every entry is saved.
     pub fn certify(&mut self, time: Time, entries: Vec<Entry>) -> Event {
         let committee = self.epoch_chain.committee().clone();
-        let rules = Rules { directory: self.directory.clone(), committee, verifier: self.verifier.clone() };
+        let rules = Rules {
+            directory: self.directory.clone(),
+            committee,
+            lineage: Default::default(),
+            verifier: self.verifier.clone(),
+        };
         let mut draft = rules.draft(&self.last.header, &self.last.state, self.view, time);
         for entry in entries {
             let outcome = draft.push(entry).unwrap();

@@ -107,7 +107,7 @@ fn a_block_can_be_fetched_whatever_chunks_its_refused_saves_name() {
     sim.run_for(Duration::from_millis(600));
     sim.cut_power(liar);
     let (directory, committee) = (Arc::clone(&sim.directory), Arc::new(sim.committee(RING).clone()));
-    let rules = Rules { directory, committee, verifier: Default::default() };
+    let rules = Rules { directory, committee, lineage: Default::default(), verifier: Default::default() };
     let mut tip = rules.genesis(Arc::new(MemoryNodes::default()));
     while let Some(block) = blocks.borrow().iter().find(|block| block.header.parent == tip.header.hash()) {
         tip = rules.replay(&tip.header, &tip.state, block).unwrap();

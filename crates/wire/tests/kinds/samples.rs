@@ -151,7 +151,15 @@ pub fn entry() -> Entry {
         key: key(),
         op: Op::Erase(NUMBER),
     };
-    Entry { signed: SignedRequest { request, signature: SIGNATURE, epoch: EPOCH }, receipts: vec![receipt()] }
+    Entry {
+        signed: SignedRequest {
+            request,
+            signature: SIGNATURE,
+            epoch: EPOCH,
+            lineage: keel_proof::Lineage { since: EPOCH, name: 7 },
+        },
+        receipts: vec![receipt()],
+    }
 }
 
 pub fn block() -> Arc<Block> {

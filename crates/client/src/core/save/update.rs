@@ -319,7 +319,9 @@ impl Update {
     }
 
     fn submit(&mut self, ctx: &mut Ctx, server: ServerId, intent: Intent) {
-        let update = self.session.update_for(&self.signed_update, ctx.cluster_view.committee(self.ring));
+        let committee = ctx.cluster_view.committee(self.ring);
+        let lineage = ctx.cluster_view.lineage(self.ring, committee.epoch);
+        let update = self.session.update_for(&self.signed_update, committee, lineage);
         let reply_to = self.reply_to(ctx);
         self.sent_in = Some(reply_to.epoch);
         self.signed_update.set_sent();
