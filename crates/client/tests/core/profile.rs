@@ -205,3 +205,33 @@ async fn a_memory_of_the_format_before_keeps_its_floors_and_its_records() {
         profile.remember(&user).unwrap();
     }
 }
+
+/// Format 3 with one record: the tag and the fields of an announcement, whose cuts have no names.
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+struct EarlierMemoryWithACut {
+    no_floors_or_epoch_changes: [u32; 2],
+    records: BTreeMap<String, (VersionNumber, Option<EarlierAnnouncement>)>,
+    confirmation_due: Time,
+}
+
+type EarlierAnnouncement = (u8, Committee, Vec<(Epoch, Height, View)>);
+
+impl Document for EarlierMemoryWithACut {
+    const KIND: &'static str = "memory";
+    const FORMAT: u32 = 3;
+}
+
+#[tokio::test]
+async fn a_memory_of_the_format_before_that_lists_a_cut_is_refused_and_left_as_it_is() {
+    let (mut catalog, folder) = (Ring::catalog(), tempfile::tempdir().unwrap());
+    catalog.certify(START, None);
+    let announcement = (7, (**catalog.epoch_chain.committee()).clone(), vec![(Epoch(1), Height(5), View(0))]);
+    let records = [("ring".to_owned(), (VersionNumber(1), Some(announcement)))].into();
+    let text =
+        EarlierMemoryWithACut { no_floors_or_epoch_changes: [0; 2], records, confirmation_due: Time(0) }
+            .to_text();
+    fs::write(folder.path().join("memory"), &text).unwrap();
+    let error = address_after(folder.path(), &moved(&mut catalog, 0, "old:1")).unwrap_err();
+    assert!(format!("{error:?}").contains("found: 3"), "{error:?}");
+    assert_eq!(fs::read_to_string(folder.path().join("memory")).unwrap(), text);
+}
