@@ -170,6 +170,11 @@ impl Chain {
         if skips_epochs(&self.snapshot.epoch_chain, &push.tip) {
             return Ok(Pushed::OutOfReach);
         }
+        // A former member or joiner may know of later epochs than its state has reached. A header of an epoch that has
+        // ended is then old, and no lie. If the parent only cut its push short, a resend would end there again.
+        if epoch_after(&theirs.header) < self.snapshot.epoch_chain.committee().epoch {
+            return Ok(if push.more { Pushed::OutOfReach } else { Pushed::Stale });
+        }
         let (epoch_chain, certificate) = verify_tip(context, &self.snapshot.epoch_chain, push.tip)?;
         if builds_on(&blocks, &certificate.header)? != self.header().hash() {
             let elsewhere = Invalid::Malformed("pushed blocks do not follow our header");

@@ -260,6 +260,37 @@ fn an_answer_to_what_was_asked_before_a_restart_blames_nobody() {
     }
 }
 
+/// A server that joins or leaves a ring may store a state together with later epochs, and follow from there. Its parent
+/// then pushes a header of an epoch that it knows has ended: the parent lags, or the blocks do not fit in one push.
+#[test]
+fn a_follower_that_knows_of_a_later_epoch_than_a_push_blames_nobody() {
+    for is_cut_short in [false, true] {
+        let mut world = World::new(1);
+        let server = world.ranked(MEMBERLESS)[0];
+        world.run_busy(ms(500));
+        let mut stored = world.ring.snapshot.clone().unwrap();
+        world.meddler = Box::new(move |_, to, _| (to != server).then_some(ms(0)));
+        for nth in 0..if is_cut_short { 700 } else { 1 } {
+            world.save(&format!("{nth:0900}"), b"in the old epoch");
+        }
+        if !is_cut_short {
+            world.lagging.extend(world.ring.members());
+        }
+        world.rekey(ServerId(0));
+        world.run(ms(1100));
+        stored.epoch_chain = world.ring.epoch_chain.clone();
+        world.disks[&server].checkpoints.lock().unwrap().insert(RING, stored);
+        world.restart(server);
+        world.silence(&[]);
+        world.run(ms(1000));
+        assert_eq!(world.blamed(), BTreeSet::new(), "cut short: {is_cut_short}");
+        assert!(!is_cut_short || world.is_current(server));
+        world.lagging.clear();
+        world.run_busy(ms(3000));
+        assert!(world.is_current(server) && world.blamed().is_empty());
+    }
+}
+
 #[test]
 fn a_restarted_secondary_catches_up_before_it_answers_unless_it_is_cut_off() {
     let mut world = World::new(1);
