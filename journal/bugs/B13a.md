@@ -37,6 +37,8 @@ Storms 3200138 and 3200758, and 3100281 and 3100687 of the handovers, had waits 
 So it was in storms 5000019 and 5001108. Their waits ended 7 and 10 s into a read that has 10 s, just before the check failed, so they fail under the plain name "what is saved can be read".
 So does storm 6005086, at 6e88ab5e, whose waits ended 5.5 s into the read. By then the read's own wait had doubled to 5 s, and it spent that on a silent liar. The next read took 0.4 s.
 Storm 6002653 fails as "saves resume": its ring waited the whole minute just after a split, and the checker does not put the new ring's delay down to its parent's wait. Both rings saved within a second of its end.
+Storm 7000259 of the handovers also fails as "saves resume", at a15e2044. A power cut came just after two rings had replaced a liar, and before any member had stored that handover. So they restarted in the old epoch, and waited the whole minute for the liar.
+The checker looks for a silent member only in a ring's newest committee. Both rings saved within 3 s of the wait's end.
 
 ## Tests
 
