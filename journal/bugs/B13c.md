@@ -25,7 +25,7 @@ Both can be finished afterwards, the first by running it again and the second by
 
 ## Cost
 
-If the catalog's members answer but certify nothing, such a job fails after 90 to 120 s, where it failed after 30. `--timeout` shortens each request, but not the 90 s.
+If the catalog's members answer but certify nothing, each announcement fails after 90 to 120 s, where it failed after 30. `--timeout` shortens each request, but not the 90 s.
 
 ## Tests
 
