@@ -124,7 +124,9 @@ fn announced(ring: &Ring) -> Stage {
 /// Saves, and returns the floor of a process that has followed the ring from its founding and read that save.
 fn floor_of_a_save(ring: &mut Ring) -> (RingId, Floor) {
     let (mut stage, id) = (Stage::new(ring, HOME, owner()), ring.epoch_chain.ring());
-    stage.core.cluster_view().follow(id.founded(), &epoch_changes(ring)).unwrap();
+    for epoch_change in epoch_changes(ring) {
+        stage.core.cluster_view().follow(epoch_change.ring().unwrap(), &[epoch_change]).unwrap();
+    }
     let seen = ring.save("a", b"two");
     let (server, read) = stage.read(ring, PLAIN);
     stage.reply(server, honest(&seen, &read, b"two"));
@@ -211,6 +213,138 @@ fn a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_drop
     ring.recover();
     ring.split("b");
     assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
+}
+
+// Known issue K60f. Neither handover begins a lineage.
+#[test]
+#[should_panic(expected = "the user is not told of the loss")]
+fn a_user_is_told_of_a_lost_save_though_an_order_completed_another_handover() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let (mut lost, mut ordered) = (ring.fork(), ring.fork());
+    lost.hand_over();
+    let dropped = floor_of_a_save(&mut lost);
+    ring.split("b");
+    let last = epoch_changes(&ring)[0].last_header().clone();
+    ordered.follow_recovery(last, (**ring.epoch_chain.committee()).clone()).unwrap();
+    ring.epoch_chain = ordered.epoch_chain;
+    assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
+}
+
+// Known issue K60f. The second split gives the child ring's id to other keys, and the user's file stays in the parent.
+#[test]
+#[should_panic(expected = "the user is not told of the loss")]
+fn a_user_is_told_of_a_save_that_was_lost_with_a_split_though_the_ring_has_split_again() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let dropped = floor_of_a_save(&mut ring.fork().split("a"));
+    ring.recover();
+    ring.split("b");
+    assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
+}
+
+// Known issue K60f. The ring's range gives the id of its child, and not of that child's.
+#[test]
+#[should_panic(expected = "the user is not told of the loss")]
+fn a_user_is_told_of_a_save_that_was_lost_with_two_splits() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let dropped = floor_of_a_save(&mut ring.fork().split("0").split("a"));
+    ring.recover();
+    assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
+}
+
+// Known issue K60f. A memory of format 3 kept no lineage.
+#[test]
+#[should_panic(expected = "the user is not told of the loss")]
+fn a_user_is_told_of_a_dropped_epoch_though_her_floor_is_of_the_format_before() {
+    let mut ring = Ring::new();
+    ring.save("a", b"one");
+    let mut lost = ring.fork();
+    lost.hand_over();
+    let (id, dropped) = floor_of_a_save(&mut lost);
+    ring.recover();
+    let dropped = (id, Floor { lineage: None, ..dropped });
+    assert!(reports_a_loss(&mut ring, &[dropped]), "the user is not told of the loss");
+}
+
+/// A ring whose first recovery order was voided by a higher header, and a process that has followed that order. The
+/// second order names the same members, and loses nothing.
+fn on_a_voided_order() -> (Ring, Stage) {
+    let mut ring = Ring::new();
+    let (mut stage, mut voided) = (Stage::new(&ring, HOME, owner()), ring.fork());
+    voided.recover();
+    stage.core.cluster_view().follow(ring.epoch_chain.ring(), &epoch_changes(&voided)).unwrap();
+    ring.save("a", b"one");
+    ring.recover();
+    (ring, stage)
+}
+
+// Known issue K60g. A certificate names its epoch only by number, so the process gives its floor the voided lineage.
+#[test]
+#[should_panic(expected = "a loss is reported that did not happen")]
+fn a_user_who_has_read_under_a_voided_order_is_told_of_no_loss() {
+    let (mut ring, mut stage) = on_a_voided_order();
+    let seen = ring.save("a", b"two");
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&seen, &read, b"two"));
+    assert!(matches!(stage.result(), Some(Ok(Done::Read(_)))));
+    let floors = Vec::from_iter(stage.session.floors());
+    assert!(!reports_a_loss(&mut ring, &floors), "a loss is reported that did not happen");
+}
+
+// Known issue K60g. Until it reads the announcement, the process cannot tell which of the two orders was voided.
+#[test]
+#[should_panic(expected = "a loss is reported that did not happen")]
+fn a_process_on_a_voided_order_reports_no_loss_for_a_floor_from_the_later_one() {
+    let (mut ring, mut stage) = on_a_voided_order();
+    let (id, floor) = floor_of_a_save(&mut ring);
+    stage.session.raise(id, floor);
+    let latest = ring.save("a", b"2nd");
+    let (server, read) = stage.read(&ring, PLAIN);
+    stage.reply(server, honest(&latest, &read, b"2nd"));
+    let result = stage.result().expect("the read ends");
+    assert!(!matches!(result, Err(Error::Rewound { .. })), "a loss is reported that did not happen");
+}
+
+/// Every history of four steps that loses nothing. Each process starts from the announcement of some step, follows the
+/// rest, and has the floors of all the processes before it. Its lineage must be the members'.
+#[test]
+fn no_loss_is_reported_after_recoveries_and_splits_that_lose_nothing() {
+    for history in 0..4usize.pow(4) {
+        let (mut ring, mut floors, mut earlier) = (Ring::new(), Vec::new(), Vec::new());
+        for (step, (lower, upper)) in [("0", "z"), ("1", "y"), ("2", "x"), ("3", "w")].into_iter().enumerate()
+        {
+            earlier.push(announced(&ring));
+            let (mut ordered, parent, ended) =
+                (ring.fork(), ring.epoch_chain.ring(), ring.epoch_chain.committee().epoch);
+            match history >> (2 * step) & 3 {
+                0 => ring.recover(),
+                1 => ring = ring.split(lower),
+                2 => _ = ring.split(upper),
+                _ => {
+                    ring.split(upper);
+                    let last = ring.epoch_chain.since(ended)[0].last_header().clone();
+                    ordered.follow_recovery(last, (**ring.epoch_chain.committee()).clone()).unwrap();
+                    ring.epoch_chain = ordered.epoch_chain;
+                }
+            }
+            let (id, seen) = (ring.epoch_chain.ring(), ring.save("a", b"two"));
+            let lineage = ring.epoch_chain.lineage(ended.next());
+            earlier
+                .iter_mut()
+                .for_each(|it| it.core.cluster_view().follow(parent, ring.epoch_chain.since(ended)).unwrap());
+            for stage in earlier.iter_mut().chain([&mut announced(&ring)]) {
+                floors.iter().rev().for_each(|(id, floor)| stage.session.raise(*id, *floor));
+                let (server, read) = stage.read(&ring, PLAIN);
+                stage.reply(server, honest(&seen, &read, b"two"));
+                let result = stage.result();
+                assert!(matches!(result, Some(Ok(_))), "history {history}, step {step}: {result:?}");
+                assert_eq!(stage.session.floor(id).lineage, Some(lineage), "history {history}, step {step}");
+                floors.push((id, stage.session.floor(id)));
+            }
+        }
+    }
 }
 
 /// The user's floor in the lower half is no higher than the split, so only the header's range gives the answer away.
