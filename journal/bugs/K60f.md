@@ -24,6 +24,8 @@ An order that only completes a handover begins no lineage, since others have the
 The signature of rule F7 covers the lineage too, and the ring judges it by the same test. A handover keeps the lineage, so a member that is an epoch behind still keeps the update ([K60a](K60a.md)).
 A signature for a dropped epoch may have the higher number, so it does not displace a pooled one.
 
+An announcement keeps the cut that began the present lineage, however old. At first it did not: after 61 completed handovers, a new client would have signed for a lineage that the members refuse.
+
 The committee's hash was set aside, on paper. A client's chain begins at the catalog's last announcement, so it often lacks the floor's epoch. And a member that is behind could not judge a signature.
 
 **What remains.** The first has a test, and the others are by reading. In the first two, the signature stays good too.
@@ -45,3 +47,4 @@ and `a_user_is_told_of_a_save_that_was_lost_with_a_split` catches `lineage-of-a-
 
 `a_liar_cannot_pass_on_an_update_that_was_signed_for_an_epoch_that_a_recovery_dropped`, in `sim/tests/seats/recoveries.rs`, catches `f7-dropped-epoch-counts` and `f7-lineage-is-not-signed`.
 `a_signature_for_a_dropped_epoch_does_not_displace_a_good_one` catches `f7-dropped-signature-displaces`.
+`an_announcement_keeps_the_last_lineage_however_many_completed_handovers_follow`, in `execution/tests/execution/orders.rs`, catches `lineage-is-trimmed-from-an-announcement`.

@@ -155,7 +155,13 @@ impl Execution {
             return Ok(());
         }
         for mut new in child_rings.into_iter().chain([known]) {
-            new.cuts.drain(..new.cuts.len().saturating_sub(ANNOUNCED_CUTS));
+            // Keep the cut that began the present lineage, however old, since clients sign for it (rule F7).
+            let excess = new.cuts.len().saturating_sub(ANNOUNCED_CUTS);
+            let began = new.cuts.iter().rposition(|cut| cut.name.is_some());
+            if let Some(at) = began.filter(|at| *at < excess) {
+                new.cuts.swap(at, excess);
+            }
+            new.cuts.drain(..excess);
             self.publish(id, request, &Record::Announcement(Box::new(new)))?;
         }
         Ok(())

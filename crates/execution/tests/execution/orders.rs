@@ -651,6 +651,31 @@ fn a_recovery_applies_to_one_epoch_under_its_own_administrators_and_voids_every_
     assert_eq!([&sound, &retiring_nobody, &early].map(follows), [true, false, false]);
 }
 
+/// A client signs for the lineage that the announcement gives it, and the members refuse any earlier one (rule F7).
+#[test]
+fn an_announcement_keeps_the_last_lineage_however_many_completed_handovers_follow() {
+    let mut cluster = Cluster::new();
+    let mut chain = EpochChain::new(cluster.ring.rules.committee.clone());
+    for _ in 0..100 {
+        let (ended, tip) = (chain.committee(), cluster.ring.tip.header.clone());
+        let (mut last, mut next) = (Header { epoch: ended.epoch, ..tip }, ended.successor(VIEW));
+        if ended.epoch == Epoch(0) {
+            next.recovered_from = Some(last.hash());
+        } else {
+            last.handover = Some(Header::digest_of_successors(std::slice::from_ref(&next)));
+        }
+        let order = cluster.sign(Command::Recover { last: last.into(), next: next.into(), position: None });
+        let epoch_changes = vec![EpochChange::Recovery(cluster.proven(&[], &order))];
+        chain.extend(&Verifier::default(), &epoch_changes).unwrap();
+        let announce = Op::Announce { ring: RingId(1), epoch_changes };
+        assert_eq!(cluster.catalog.run(GUEST, Key::new(ProjectId::CATALOG, ""), announce), DONE);
+        let (epoch, cuts) =
+            (chain.committee().epoch, cluster.catalog.directory().announcements[&RingId(1)].cuts.clone());
+        assert!(cuts.is_sorted_by_key(|cut| cut.epoch) && cuts.len() <= 61);
+        assert_eq!(Lineage::of(epoch, cuts.into_iter()), chain.lineage(epoch), "in {epoch:?}");
+    }
+}
+
 /// The catalog's only survivor has missed its last handover, so the recovery ends the same epoch a second time.
 // Known issue I3e.
 #[test]
