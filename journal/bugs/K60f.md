@@ -28,7 +28,7 @@ An announcement keeps the cut that began the present lineage, however old. At fi
 
 The committee's hash was set aside, on paper. A client's chain begins at the catalog's last announcement, so it often lacks the floor's epoch. And a member that is behind could not judge a signature.
 
-**What remains.** The first has a test, and the others are by reading. In the first two, the signature stays good too.
+**What remains.** Each has a test that is expected to fail. In the first two, the signature stays good too.
 
 - The dropped epochs had a recovery of their own, which the catalog has not announced, with a higher number than the recovery that drops them. Its lineage looks like one that the client has yet to hear of.
 - An order completes one handover (F5), and so drops the epochs after another. Both have the same lineage.
@@ -37,13 +37,20 @@ The committee's hash was set aside, on paper. A client's chain begins at the cat
 
 ## Cost
 
+After a voided recovery order, a loss can be reported that did not happen: [K60g](K60g.md).
 A cut has up to 9 more bytes, so an announcement has room for a ring's last 61, where it had 85. A floor has 17 more, and a request that names a version 16. A profile's memory of format 3 that lists a cut is refused, and left as it is.
 
 ## Tests
 
 In `client/tests/core/splits.rs`, `a_user_is_told_of_a_lost_save_though_the_recovery_dropped_its_whole_epoch` catches `lineage-of-a-floor-is-ignored`,
 `only_a_floor_from_a_dropped_epoch_is_lost_however_floors_merge_and_recoveries_follow` catches `lineage-is-lost-in-a-merge`, `an_order_that_only_completes_a_handover_drops_no_epoch` catches `lineage-begins-at-a-completed-handover`,
-and `a_user_is_told_of_a_save_that_was_lost_with_a_split` catches `lineage-of-a-dropped-split-is-ignored`. `a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_dropped` is expected to fail.
+and `a_user_is_told_of_a_save_that_was_lost_with_a_split` catches `lineage-of-a-dropped-split-is-ignored`.
+`no_loss_is_reported_after_recoveries_and_splits_that_lose_nothing` tries 256 histories. These are expected to fail:
+
+- `a_user_is_told_of_a_lost_save_though_a_handover_and_a_recovery_were_both_dropped`
+- `a_user_is_told_of_a_lost_save_though_an_order_completed_another_handover`
+- `a_user_is_told_of_a_save_that_was_lost_with_a_split_though_the_ring_has_split_again` and `a_user_is_told_of_a_save_that_was_lost_with_two_splits`
+- `a_user_is_told_of_a_dropped_epoch_though_her_floor_is_of_the_format_before`
 
 `a_liar_cannot_pass_on_an_update_that_was_signed_for_an_epoch_that_a_recovery_dropped`, in `sim/tests/seats/recoveries.rs`, catches `f7-dropped-epoch-counts` and `f7-lineage-is-not-signed`.
 `a_signature_for_a_dropped_epoch_does_not_displace_a_good_one` catches `f7-dropped-signature-displaces`.
